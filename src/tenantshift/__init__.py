@@ -1,0 +1,1 @@
+"""Moves per-tenant databases between database servers."""

@@ -1,0 +1,1 @@
+"""The HTTP data API over the router."""

@@ -1,0 +1,1 @@
+"""Catalog records, admission control and store adapters."""

@@ -1,0 +1,1 @@
+"""The control plane process: workflows, operations, failover, route feed and admin API."""

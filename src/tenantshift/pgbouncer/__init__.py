@@ -1,0 +1,1 @@
+"""The sidecar that keeps a PgBouncer in step with the route feed."""

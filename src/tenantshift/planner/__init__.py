@@ -1,0 +1,1 @@
+"""Placement and scheduling decisions as pure functions."""

@@ -1,0 +1,1 @@
+"""Value types, messages and errors that processes exchange."""

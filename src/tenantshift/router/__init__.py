@@ -1,0 +1,1 @@
+"""Client library that finds a tenant's server and follows its moves."""

@@ -1,0 +1,1 @@
+"""Process plumbing: settings, credentials, TLS, TCP transport, HTTP and logging."""

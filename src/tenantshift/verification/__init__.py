@@ -1,0 +1,1 @@
+"""Load generator and promise checker. Uses only the public interface."""
