@@ -1,0 +1,84 @@
+"""A volatile store, for simulation and tests."""
+
+import bisect
+from collections.abc import AsyncGenerator, Sequence
+
+from tenantshift.catalog.store import (
+    ABSENT_VERSION,
+    Change,
+    ChangeBatch,
+    ConflictError,
+    Entry,
+    Snapshot,
+    StoreStatus,
+    Transaction,
+    check_boot_id,
+)
+from tenantshift.catalog.stores.change_log import DEFAULT_RETAINED_CHANGE_COUNT, ChangeLog
+
+
+class MemoryStore:
+    """One boot of a store. To model a restart, pass `take_snapshot()` to a new instance."""
+
+    def __init__(
+        self,
+        boot_id: str = "memory",
+        snapshot: Snapshot | None = None,
+        retained_change_count: int = DEFAULT_RETAINED_CHANGE_COUNT,
+    ) -> None:
+        snapshot = snapshot or Snapshot([], revision=1)
+        self.boot_id = boot_id
+        self.change_log = ChangeLog(snapshot.revision, retained_change_count)
+        self._entries = {entry.key: entry for entry in snapshot.entries}
+        self._sorted_keys = sorted(self._entries)
+
+    def take_snapshot(self) -> Snapshot:
+        return self._select_entries(self._sorted_keys)
+
+    async def get_status(self) -> StoreStatus:
+        return StoreStatus(self.boot_id, self.change_log.revision)
+
+    async def read_keys(self, boot_id: str, keys: Sequence[str]) -> Snapshot:
+        check_boot_id(boot_id, self.boot_id)
+        return self._select_entries(keys)
+
+    async def read_range(self, boot_id: str, start: str, end: str, limit: int) -> Snapshot:
+        check_boot_id(boot_id, self.boot_id)
+        start_index = bisect.bisect_left(self._sorted_keys, start)
+        end_index = min(bisect.bisect_left(self._sorted_keys, end), start_index + limit)
+        return self._select_entries(self._sorted_keys[start_index:end_index])
+
+    async def commit(self, boot_id: str, transaction: Transaction) -> int:
+        check_boot_id(boot_id, self.boot_id)
+        for key, expected_version in transaction.expected_versions.items():
+            version = self._entries[key].version if key in self._entries else ABSENT_VERSION
+            if version != expected_version:
+                raise ConflictError(f"key={key} has version={version}, not {expected_version}")
+        changes = [
+            Change(key, value, self.change_log.revision + 1)
+            for key, value in transaction.writes.items()
+            if value is not None or key in self._entries
+        ]
+        for change in changes:
+            self._apply_change(change)
+        self.change_log.append(changes)
+        return self.change_log.revision
+
+    def watch(
+        self, boot_id: str, prefix: str, after_revision: int
+    ) -> AsyncGenerator[ChangeBatch, None]:
+        check_boot_id(boot_id, self.boot_id)
+        return self.change_log.watch(prefix, after_revision)
+
+    def _select_entries(self, keys: Sequence[str]) -> Snapshot:
+        entries = [self._entries[key] for key in keys if key in self._entries]
+        return Snapshot(entries, self.change_log.revision)
+
+    def _apply_change(self, change: Change) -> None:
+        if change.value is None:
+            del self._entries[change.key]
+            del self._sorted_keys[bisect.bisect_left(self._sorted_keys, change.key)]
+            return
+        if change.key not in self._entries:
+            bisect.insort(self._sorted_keys, change.key)
+        self._entries[change.key] = Entry(change.key, change.value, change.version)
