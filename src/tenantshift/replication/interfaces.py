@@ -1,0 +1,103 @@
+"""The contract between the replicated log and the state machine that it drives.
+
+A record is an opaque byte string. The primary groups the records of one commit into an entry.
+Every member applies committed entries, and no others, in log order.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Protocol
+
+import msgspec
+
+MAX_RECORD_BYTES = 4 * 1024 * 1024
+
+
+class LogPosition(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):
+    """Identifies one entry, and with it all earlier entries. The greater position is newer."""
+
+    generation: int
+    index: int
+
+
+EMPTY_LOG_POSITION = LogPosition(0, 0)
+
+
+class Peer(msgspec.Struct, frozen=True):
+    """Another member of the same server."""
+
+    name: str
+    rpc_address: str
+
+
+class ReplicatedLog(Protocol):
+    """What the state machine may ask of the log."""
+
+    def append_record(self, record: bytes) -> asyncio.Future[None]:
+        """Order `record` into the log. Records commit in the order of the calls.
+
+        Raises UnavailableError, with nothing appended, unless this member is serving and its
+        queue has room. The future completes after the record is committed and applied on this
+        member. It fails with OutcomeUnknownError if the member stops serving first. Cancelling
+        the future does not withdraw the record. `len(record)` is at most MAX_RECORD_BYTES.
+        """
+
+    async def confirm_read(self) -> None:
+        """Return once this member's applied state is known to be no older than the call.
+
+        Concurrent calls share one round trip. With replica_count=1 the call does not suspend.
+        On return, every required peer has also applied all that this member had applied when
+        the call began. Raises UnavailableError if the member is not serving.
+        """
+
+    def get_required_peers(self) -> Sequence[Peer]:
+        """Return the other members that a commit waits for now; empty on a standby.
+
+        A record that refers to files outside the log (prepare, seed) may be appended only if
+        every peer in this list holds those files, with no `await` between check and append.
+        A member that joins later is in sync only once `StateMachine.is_complete` is true.
+        """
+
+    def get_primary(self) -> Peer | None:
+        """Return the primary that this standby follows; None on the primary or if unknown."""
+
+
+class StateMachine(Protocol):
+    """What the log asks of the state machine. The log calls it on the event loop."""
+
+    def get_checkpoint_position(self) -> LogPosition:
+        """Return the last entry whose effects are durable without the WAL.
+
+        It is EMPTY_LOG_POSITION on an empty disk. After a restart, `apply_entry` resumes with
+        the next entry, so a replay over table files that are already newer must be harmless.
+        """
+
+    def apply_entry(self, position: LogPosition, records: Sequence[bytes]) -> None:
+        """Apply one committed entry, which may have no records. Deterministic; never fails."""
+
+    async def write_checkpoint(self) -> None:
+        """Advance the checkpoint position to at least the entry last applied before the call.
+
+        The log calls this when the WAL is a quarter full, and retries after an OSError. Entries
+        are applied meanwhile. The state machine may also write checkpoints on its own.
+        """
+
+    def start_serving(self, generation: int) -> None:
+        """This member is the primary of `generation` and has applied every earlier entry."""
+
+    def stop_serving(self) -> None:
+        """Drop the primary's volatile state: uncommitted writes, freezes and exports."""
+
+    def encode_snapshot(self) -> bytes:
+        """Return the applied state without table contents: copies, their LSNs, the ledger."""
+
+    async def install_snapshot(self, position: LogPosition, snapshot: bytes) -> None:
+        """Durably replace the state with another member's snapshot, taken at `position`.
+
+        No entry is applied during the call. Afterwards the checkpoint position is `position`,
+        and each copy whose local files do not match the snapshot is incomplete, also after a
+        restart. Entries after `position` are applied while incomplete copies are repaired.
+        """
+
+    def is_complete(self) -> bool:
+        """Return whether this disk holds verified files for every live or prepared copy."""
