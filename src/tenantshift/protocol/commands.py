@@ -1,0 +1,224 @@
+"""Requests to the primary of a server, from orchestrators and from the other server of a move.
+
+Every request is idempotent. A member that is not the primary raises `NotPrimaryError`. A request
+with `wait_seconds` starts work that continues in the background, and replies when that work has
+ended or the time has passed. Repeat it until the reply is final: that also restarts the work
+after a failover.
+"""
+
+from enum import StrEnum
+
+from msgspec import Struct
+
+from tenantshift.protocol.network import ReplyT, Request
+from tenantshift.protocol.types import (
+    CatalogVersion,
+    CopyId,
+    CopyRole,
+    Footprint,
+    MoveSpec,
+    ServerLimits,
+    TenantSpec,
+    TenantUsage,
+    UsageReport,
+)
+
+
+class ServerRequest(Request[ReplyT], frozen=True, kw_only=True):
+    """Refused with `StaleIncarnationError` by any other server or incarnation."""
+
+    server: str
+    incarnation: int
+
+
+class Command(ServerRequest[ReplyT], frozen=True, kw_only=True):
+    """A decision that the catalog recorded at `catalog.revision`.
+
+    The server persists the highest revision that it has acted on. It follows the first catalog
+    identity that it sees, and refuses others with `CatalogMismatchError` until `AdoptCatalog`.
+    """
+
+    catalog: CatalogVersion
+
+
+class CopyStatus(Struct, frozen=True):
+    role: CopyRole | None  # None: the copy's files are gone, and it can never exist again
+    report: UsageReport
+
+
+class ExportState(StrEnum):
+    RUNNING = "running"
+    HANDED_OFF = "handed_off"
+    ABORTED = "aborted"  # the handoff can never commit, and the outbound slot is free
+
+
+class ExportStatus(Struct, frozen=True):
+    state: ExportState
+    token: bytes = b""  # HANDED_OFF only
+    reason: str = ""  # why the export was aborted, or the last error of a running one
+    copied_bytes: int = 0
+    write_pause_ms: float | None = None  # None: no cutover yet, or measured by an earlier primary
+
+
+class StartImport(Command[CopyStatus], frozen=True):
+    """Target: reserve an inbound slot and `move.footprint`. Send it before `RunExport`."""
+
+    move: MoveSpec
+
+
+class RunExport(Command[ExportStatus], frozen=True):
+    """Source: copy the tenant and cut over. The source aborts by itself if it cannot."""
+
+    move: MoveSpec
+    wait_seconds: float
+
+
+class AbortExport(Command[ExportStatus], frozen=True):
+    """Source: abort the move unless its handoff has committed. The export need not exist."""
+
+    move: MoveSpec
+    reason: str
+    wait_seconds: float
+
+
+class FreezePoint(Struct, frozen=True):
+    """The state of a frozen copy."""
+
+    lsn: int
+    digest: bytes
+    changes: bytes = b""  # what the target still lacks, in the driver's encoding
+
+
+class PrepareImport(ServerRequest[int], frozen=True):
+    """Source to target: verify the import against `point`. The reply is the prepared LSN."""
+
+    copy: CopyId
+    point: FreezePoint
+    token_hash: bytes
+
+
+class ActivateImport(ServerRequest[CopyStatus], frozen=True):
+    """Anyone to target: present the handoff token. Replies once the activation has committed."""
+
+    allows_data_token = True
+
+    copy: CopyId
+    token: bytes
+
+
+class DiscardImport(Command[CopyStatus], frozen=True):
+    """Target: delete the import, which need not exist.
+
+    Without `source_aborted`, a prepared import is kept. An active copy is always kept. A reply
+    with the role `DELETING` or None proves that the handoff can never commit.
+    """
+
+    copy: CopyId
+    source_aborted: bool
+    wait_seconds: float
+
+
+class DropRetiredCopy(Command[CopyStatus], frozen=True):
+    """Source: delete a copy that was handed off, after the target committed its activation."""
+
+    copy: CopyId
+    wait_seconds: float
+
+
+class CreateTenant(Command[CopyStatus], frozen=True):
+    """Done when the role is `ACTIVE`. After a `RefusedError`, compensate with `DeleteTenant`."""
+
+    spec: TenantSpec
+    wait_seconds: float
+
+
+class DeleteTenant(Command[CopyStatus], frozen=True):
+    """Delete a copy that is active or being created. It need not exist."""
+
+    copy: CopyId
+    wait_seconds: float
+    keep_data: bool = False  # PostgreSQL: release the database instead of dropping it
+
+
+class SetLimits(Command[UsageReport], frozen=True):
+    """Ignored if newer limits are stored. `BudgetExceededError` if a budget is below its use."""
+
+    limits: ServerLimits
+
+
+class SetSealed(Command[UsageReport], frozen=True):
+    """Seal or unseal. Refused if a command with a higher `catalog.revision` did either.
+
+    Sealing is refused while the server holds any copy or unmanaged database. Unsealing is refused
+    once a conversion has started.
+    """
+
+    sealed: bool
+
+
+class RunConversion(Command[bool], frozen=True):
+    """Run a hook on a sealed server. The reply says whether it has finished.
+
+    A failed hook is reported once, as `RefusedError`. The next command runs it again.
+    """
+
+    hook: str | None  # None: only record that the conversion has started
+    wait_seconds: float
+
+
+class GetUsageReport(ServerRequest[UsageReport], frozen=True):
+    pass
+
+
+class ListTenantUsage(ServerRequest[list[TenantUsage]], frozen=True):
+    """Size and load of active copies."""
+
+    copies: tuple[CopyId, ...] | None = None  # None: all
+
+
+class CopyEntry(Struct, frozen=True, omit_defaults=True):
+    """A copy in a server's local ledger."""
+
+    copy: CopyId
+    role: CopyRole
+    reservation: Footprint | None = None  # until the copy is active or gone
+    move: MoveSpec | None = None  # inbound until activation; outbound once retired
+    token_hash: bytes = b""  # PREPARED only
+    keep_data: bool = False  # DELETING only
+
+
+class DiskScan(Struct, frozen=True):
+    """What is really on one member's disk, found without consulting the ledger."""
+
+    member: str
+    file_count: int
+    copies: list[CopyId]
+    problems: list[str]  # unexpected entries, missing files, leaked replication slots
+
+
+class Inventory(Struct, frozen=True):
+    """A server's committed state, confirmed to be current when the request arrived."""
+
+    catalog: CatalogVersion | None
+    limits: ServerLimits | None
+    report: UsageReport
+    copies: list[CopyEntry]
+    exports: list[MoveSpec]  # neither handed off nor closed
+    epoch_floors: dict[str, int]
+    sealed: bool
+    conversion_started: bool
+    disks: list[DiskScan]
+
+
+class GetInventory(ServerRequest[Inventory], frozen=True):
+    scan_disks: bool = False
+
+
+class AdoptCatalog(ServerRequest[Inventory], frozen=True):
+    """Catalog recovery: follow `catalog` if the server follows `previous_identity` or none.
+
+    This fences every command of the previous catalog.
+    """
+
+    previous_identity: str | None
+    catalog: CatalogVersion

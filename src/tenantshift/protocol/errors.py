@@ -1,0 +1,125 @@
+"""Errors that cross process boundaries. The `code` identifies the class on the wire."""
+
+from typing import ClassVar
+
+_ERROR_TYPES: dict[str, type["TenantshiftError"]] = {}
+
+
+class TenantshiftError(Exception):
+    """Base class. A subclass that sets its own `code` is raised as itself by a remote caller."""
+
+    code: ClassVar[str] = "error"
+    http_status: ClassVar[int] = 500
+    retryable: ClassVar[bool] = False
+
+    def __init_subclass__(cls) -> None:
+        _ERROR_TYPES.setdefault(cls.code, cls)
+
+
+def build_error(code: str, message: str) -> TenantshiftError:
+    """Rebuild an error that a peer sent."""
+    return _ERROR_TYPES.get(code, TenantshiftError)(message)
+
+
+class OutcomeUnknownError(TenantshiftError):
+    """The request may have been applied, or may still be applied later."""
+
+    code = "outcome_unknown"
+    http_status = 504
+
+
+class UnavailableError(TenantshiftError):
+    """The request was not applied, and the same request may succeed later."""
+
+    code = "unavailable"
+    http_status = 503
+    retryable = True
+
+
+class UnreachableError(UnavailableError):
+    """The request was never sent, because no connection could be established."""
+
+
+class NotPrimaryError(UnavailableError):
+    """This member is not the primary of its server. Another member may be."""
+
+    code = "not_primary"
+
+
+class RefusedError(TenantshiftError):
+    """The request was not applied, and repeating it in the same state gives the same answer."""
+
+    code = "conflict"
+    http_status = 409
+
+
+class InvalidRequestError(RefusedError):
+    code = "invalid_request"
+    http_status = 400
+
+
+class UnauthorizedError(RefusedError):
+    code = "unauthorized"
+    http_status = 401
+
+
+class UnsupportedVersionError(RefusedError):
+    """A peer's protocol version or a stored format version is not supported."""
+
+    code = "unsupported_version"
+    http_status = 400
+
+
+class NotFoundError(RefusedError):
+    code = "not_found"
+    http_status = 404
+
+
+class TenantNotFoundError(NotFoundError):
+    """Only the catalog may raise this. A server without the copy raises `StaleEpochError`."""
+
+    code = "tenant_not_found"
+
+
+class RowNotFoundError(NotFoundError):
+    code = "row_not_found"
+
+
+class PreconditionFailedError(RefusedError):
+    code = "precondition_failed"
+    http_status = 412
+
+
+class StaleEpochError(RefusedError):
+    """The server has no usable copy at the request's epoch, or the epoch is below its floor."""
+
+    code = "stale_epoch"
+
+
+class StaleIncarnationError(RefusedError):
+    """The request names another server, or another incarnation of this one."""
+
+    code = "stale_incarnation"
+
+
+class CatalogMismatchError(RefusedError):
+    """The command comes from a catalog other than the one that the server follows."""
+
+    code = "catalog_mismatch"
+
+
+class BudgetExceededError(RefusedError):
+    """The request would exceed the server's file budget, byte budget or tenant limit."""
+
+    code = "file_budget_exceeded"
+    http_status = 507
+
+
+class MoveLimitError(RefusedError):
+    """All inbound or outbound move slots of the server are in use."""
+
+    code = "move_limit_reached"
+
+
+TRANSIENT_ERRORS = (UnavailableError, OutcomeUnknownError)
+"""After one of these errors, an idempotent request should be sent again."""

@@ -1,0 +1,159 @@
+"""Value types shared by messages and stored records."""
+
+from enum import StrEnum
+
+from msgspec import Struct
+
+
+class Strategy(StrEnum):
+    AUTO = "auto"
+    DUMP = "dump"
+    STREAM = "stream"
+
+
+class DriverName(StrEnum):
+    STANDIN = "standin"
+    POSTGRES = "postgres"
+
+
+class ServerState(StrEnum):
+    ACTIVE = "active"
+    CORDONED = "cordoned"
+    DRAINING = "draining"
+    DRAINED = "drained"
+    REBUILDING = "rebuilding"
+    QUARANTINED = "quarantined"
+
+
+class MovePhase(StrEnum):
+    COPYING = "copying"
+    HANDED_OFF = "handed_off"
+    PUBLISHED = "published"
+    SUCCEEDED = "succeeded"
+    ABORTED = "aborted"
+    ROLLED_BACK = "rolled_back"
+
+
+class CopyRole(StrEnum):
+    """Only an `ACTIVE` copy serves reads and writes."""
+
+    CREATING = "creating"
+    IMPORTING = "importing"
+    PREPARED = "prepared"
+    ACTIVE = "active"
+    RETIRED = "retired"
+    DELETING = "deleting"
+
+
+class CopyId(Struct, frozen=True, order=True, array_like=True, gc=False):
+    """Identifies one copy of a tenant in its whole region, for all time."""
+
+    tenant: str
+    epoch: int
+
+    def __str__(self) -> str:
+        return f"{self.tenant}.{self.epoch}"
+
+
+class Footprint(Struct, frozen=True, array_like=True, gc=False):
+    """Disk resources. `file_count` counts inodes, so it includes a copy's directory."""
+
+    file_count: int = 0
+    size_bytes: int = 0
+
+    def __add__(self, other: "Footprint") -> "Footprint":
+        return Footprint(self.file_count + other.file_count, self.size_bytes + other.size_bytes)
+
+    def __sub__(self, other: "Footprint") -> "Footprint":
+        return Footprint(self.file_count - other.file_count, self.size_bytes - other.size_bytes)
+
+
+class ServerLimits(Struct, frozen=True):
+    file_budget: int = 25_000_000
+    byte_budget: int | None = None  # None: unlimited
+    max_tenants: int = 4000
+    max_inbound_moves: int = 8
+    max_outbound_moves: int = 16
+
+
+class CatalogVersion(Struct, frozen=True):
+    """The catalog's identity, and the revision of the records that a decision was based on."""
+
+    identity: str
+    revision: int
+
+
+class ServerEndpoint(Struct, frozen=True):
+    """How to reach a server. A greater `(incarnation, generation)` is newer."""
+
+    name: str
+    incarnation: int
+    generation: int
+    addresses: tuple[str, ...]  # RPC addresses of the members, the last known primary first
+    driver: DriverName = DriverName.STANDIN
+
+
+class TenantUsage(Struct, frozen=True, array_like=True, gc=False):
+    """Size and smoothed load of one copy. Rates are per second."""
+
+    tenant: str
+    epoch: int
+    file_count: int  # inodes, as in `Footprint`
+    size_bytes: int
+    request_rate: float = 0.0
+    write_rate: float = 0.0
+
+
+class UsageReport(Struct, frozen=True):
+    """A server's usage. Apply reports only in increasing `order`.
+
+    `file_count` and `size_bytes` exclude copies that a reservation covers (imports and tenants
+    being created). They include retired copies, the server's own files and its safety margin.
+    """
+
+    incarnation: int
+    generation: int
+    sequence: int
+    file_count: int
+    size_bytes: int
+    tenant_count: int  # active and retired copies
+    request_rate: float
+    activated: tuple[CopyId, ...] = ()
+    """The latest imports that this report includes. Their reservations count twice if kept."""
+
+    @property
+    def order(self) -> tuple[int, int, int]:
+        return self.incarnation, self.generation, self.sequence
+
+
+class MoveSpec(Struct, frozen=True, kw_only=True):
+    """Everything that the two servers need to carry out a move without the control plane."""
+
+    move_id: str
+    tenant: str
+    source: ServerEndpoint
+    source_epoch: int
+    target: ServerEndpoint
+    epoch: int  # of the target's copy
+    strategy: Strategy  # never AUTO
+    footprint: Footprint  # the initial reservation on the target
+    max_write_pause_ms: int = 1000
+    progress_timeout_seconds: float = 60.0
+
+    @property
+    def source_copy(self) -> CopyId:
+        return CopyId(self.tenant, self.source_epoch)
+
+    @property
+    def target_copy(self) -> CopyId:
+        return CopyId(self.tenant, self.epoch)
+
+
+class TenantSpec(Struct, frozen=True, kw_only=True):
+    """The initial contents of a new tenant."""
+
+    copy: CopyId
+    footprint: Footprint  # the reservation
+    seed_file_count: int = 0  # tables of generated rows
+    seed_size_bytes: int = 0
+    adopted_database: str | None = None  # PostgreSQL: take over this database instead

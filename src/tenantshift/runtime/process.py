@@ -1,0 +1,97 @@
+"""The entry point that every tenantshift process shares."""
+
+import asyncio
+import contextlib
+import gc
+import logging
+import resource
+import signal
+import sys
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TypeVar
+
+import structlog
+import uvloop
+
+from tenantshift.protocol.environment import Environment
+from tenantshift.protocol.errors import InvalidRequestError, TenantshiftError
+from tenantshift.protocol.network import Dispatcher
+from tenantshift.runtime.addresses import is_loopback, split_address
+from tenantshift.runtime.credentials import CredentialsFile
+from tenantshift.runtime.rpc import RpcServer, TcpNetwork
+from tenantshift.runtime.settings import ProcessSettings, parse_settings
+from tenantshift.runtime.tls import create_client_context, create_server_context
+
+ProcessSettingsT = TypeVar("ProcessSettingsT", bound=ProcessSettings)
+
+
+class ProcessContext:
+    """The credentials, TLS contexts and network of a real process."""
+
+    def __init__(self, settings: ProcessSettings) -> None:
+        self.settings = settings
+        self.get_credentials = CredentialsFile(Path(settings.credentials_file)).get_credentials
+        directory = settings.tls_directory
+        self.server_tls = create_server_context(Path(directory)) if directory else None
+        self.client_tls = create_client_context(Path(directory)) if directory else None
+        network = TcpNetwork(lambda: self.get_credentials().cluster_tokens[0], self.client_tls)
+        self.environment = Environment(network)
+
+    def get_listen_address(self, advertised_address: str) -> tuple[str, int]:
+        """Return the host and port to bind. Refuses plaintext beyond loopback by default."""
+        advertised_host, port = split_address(advertised_address)
+        host = self.settings.listen_host or advertised_host
+        if not (is_loopback(host) or self.server_tls or self.settings.allow_plaintext):
+            raise InvalidRequestError(
+                f"listening on host={host} requires --tls-directory, or --allow-plaintext=true"
+            )
+        return host, port
+
+    async def serve_rpc(self, dispatcher: Dispatcher) -> int:
+        """Serve `dispatcher` at `settings.rpc_address` until the process ends. Return the port."""
+        host, port = self.get_listen_address(self.settings.rpc_address)
+        self._rpc_server = RpcServer(dispatcher, self.get_credentials)
+        return await self._rpc_server.listen(host, port, self.server_tls)
+
+
+def configure_logging(process_name: str) -> None:
+    """Write one JSON object per line to standard error."""
+    structlog.configure(
+        processors=[
+            structlog.contextvars.merge_contextvars,
+            structlog.processors.add_log_level,
+            structlog.processors.TimeStamper(fmt="iso"),
+            structlog.processors.format_exc_info,
+            structlog.processors.JSONRenderer(default=str),
+        ],
+        wrapper_class=structlog.make_filtering_bound_logger(logging.INFO),
+        logger_factory=structlog.WriteLoggerFactory(sys.stderr),
+        cache_logger_on_first_use=True,
+    )
+    structlog.contextvars.bind_contextvars(process=process_name)
+
+
+def run_process(
+    settings_type: type[ProcessSettingsT],
+    serve: Callable[[ProcessSettingsT, ProcessContext], Awaitable[None]],
+) -> None:
+    """Parse the command line and run `serve` until it ends, or SIGTERM or SIGINT cancels it."""
+    settings = parse_settings(settings_type)
+    configure_logging(settings.name)
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    gc.freeze()  # Keeps the imported modules out of every later full collection.
+
+    async def serve_until_signal() -> None:
+        task = asyncio.ensure_future(serve(settings, ProcessContext(settings)))
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+    try:
+        uvloop.run(serve_until_signal())
+    except (TenantshiftError, OSError) as error:
+        structlog.get_logger().error("process_failed", error=str(error))
+        sys.exit(1)
