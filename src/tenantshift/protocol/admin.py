@@ -1,0 +1,415 @@
+"""Request and view types of the admin API.
+
+`/openapi.json` is generated from these types, and their constraints are the API's input
+validation. Request types reject unknown fields. View types ignore them, so an older client can
+read a newer orchestrator's replies.
+"""
+
+from datetime import datetime
+from enum import StrEnum
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+MAX_PAGE_SIZE = 10_000
+MAX_BATCH_SIZE = 5_000
+
+# `$` also matches before a final newline in Python; the lookahead excludes that.
+Name = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9_-]{0,47}$(?!\n)")]
+Identifier = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}$(?!\n)")]
+LabelText = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_./-]{0,62}$(?!\n)")]
+Labels = Annotated[dict[LabelText, LabelText], Meta(max_length=64)]
+Names = Annotated[list[Name], Meta(max_length=MAX_BATCH_SIZE)]
+Count = Annotated[int, Meta(ge=0, le=2**53)]
+PositiveCount = Annotated[int, Meta(ge=1, le=2**53)]
+PageSize = Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)]
+Cursor = Annotated[str, Meta(pattern=r"^[!-~]{1,256}$(?!\n)")]
+
+DriverName = Literal["standin", "postgres"]
+RequestedStrategy = Literal["auto", "dump", "stream"]
+ControlAction = Literal["pause", "resume", "cancel"]
+
+
+class ServerState(StrEnum):
+    ACTIVE = "active"
+    CORDONED = "cordoned"
+    DRAINING = "draining"
+    DRAINED = "drained"
+    REBUILDING = "rebuilding"
+    QUARANTINED = "quarantined"
+
+
+class MovePhase(StrEnum):
+    COPYING = "copying"
+    HANDED_OFF = "handed_off"
+    PUBLISHED = "published"
+    SUCCEEDED = "succeeded"
+    ABORTED = "aborted"
+    ROLLED_BACK = "rolled_back"
+
+    @property
+    def is_final(self) -> bool:
+        return self in (MovePhase.SUCCEEDED, MovePhase.ROLLED_BACK)
+
+
+class OperationState(StrEnum):
+    RUNNING = "running"
+    BLOCKED = "blocked"
+    PAUSED = "paused"
+    SUCCEEDED = "succeeded"
+    FAILED = "failed"
+    CANCELLED = "cancelled"
+
+    @property
+    def is_final(self) -> bool:
+        return self in (OperationState.SUCCEEDED, OperationState.FAILED, OperationState.CANCELLED)
+
+
+class Input(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Base of request bodies and query strings."""
+
+
+class View(Struct, frozen=True, kw_only=True):
+    """Base of response bodies."""
+
+
+class ErrorView(View, frozen=True, kw_only=True):
+    """The body of every response whose status is not 2xx."""
+
+    code: str
+    message: str
+    retryable: bool
+
+
+# Servers
+
+
+class ServerSpec(Input, frozen=True, kw_only=True):
+    """A server to register. Its members are named `NAME-0` to `NAME-(replica_count - 1)`."""
+
+    name: Name
+    driver: DriverName = "standin"
+    labels: Labels = {}
+    replica_count: Annotated[int, Meta(ge=1, le=9)] = 3
+    file_budget: PositiveCount = 25_000_000
+    byte_budget: PositiveCount | None = None
+    max_tenants: Count = 4000
+    max_inbound_moves: Count = 8
+    max_outbound_moves: Count = 16
+
+
+class ServerUpdate(Input, frozen=True, kw_only=True):
+    """Changes to a server. A null field keeps its value."""
+
+    file_budget: PositiveCount | None = None
+    byte_budget: PositiveCount | None = None
+    max_tenants: Count | None = None
+    max_inbound_moves: Count | None = None
+    max_outbound_moves: Count | None = None
+    set_labels: Labels = {}
+    remove_labels: Annotated[list[LabelText], Meta(max_length=64)] = []
+
+
+class ServerSelection(Input, frozen=True, kw_only=True):
+    """The servers that one request changes."""
+
+    servers: Names
+
+
+class MemberView(View, frozen=True, kw_only=True):
+    """One process of a server. `url` is null until its first heartbeat."""
+
+    name: str
+    url: str | None
+    healthy: bool
+
+
+class ServerView(View, frozen=True, kw_only=True):
+    """A server's limits, usage and health. `load` is in requests per second."""
+
+    name: str
+    region: str
+    driver: str
+    state: ServerState
+    state_reason: str | None = None
+    labels: dict[str, str]
+    incarnation: int
+    tenant_count: int
+    max_tenants: int
+    file_count: int
+    reserved_file_count: int
+    file_budget: int
+    size_bytes: int
+    byte_budget: int | None = None
+    load: float
+    inbound_move_count: int
+    max_inbound_moves: int
+    outbound_move_count: int
+    max_outbound_moves: int
+    healthy: bool
+    generation: int
+    primary: str | None
+    in_sync: list[str]
+    members: list[MemberView]
+
+
+# Tenants
+
+
+class TenantSpec(Input, frozen=True, kw_only=True):
+    """A tenant to create. A null `server` leaves the choice to the planner.
+
+    `file_count` and `size_bytes` fill the tenant with generated rows.
+    """
+
+    name: Name
+    server: Name | None = None
+    file_count: Count = 0
+    size_bytes: Count = 0
+    pinned: bool = False
+    selector: Labels = {}
+
+
+class TenantBatch(Input, frozen=True, kw_only=True):
+    """Tenants to create. Each succeeds or fails independently."""
+
+    tenants: Annotated[list[TenantSpec], Meta(max_length=MAX_BATCH_SIZE)]
+
+
+class TenantUpdate(Input, frozen=True, kw_only=True):
+    """Changes to a tenant's placement constraints. A null field keeps its value."""
+
+    pinned: bool | None = None
+    selector: Labels | None = None
+
+
+class TenantQuery(Input, frozen=True, kw_only=True):
+    """Selects a page of tenants, in name order. `after` is the previous `next_cursor`."""
+
+    server: Name | None = None
+    prefix: Name | None = None
+    after: Cursor | None = None
+    limit: PageSize = 1000
+
+
+class TenantView(View, frozen=True, kw_only=True):
+    """A tenant's placement and last reported usage."""
+
+    name: str
+    region: str
+    server: str
+    epoch: int
+    file_count: int
+    size_bytes: int
+    load: float = 0.0
+    pinned: bool = False
+    selector: dict[str, str] = {}
+    move_id: str | None = None
+    connection_url: str | None = None
+
+
+class TenantPage(View, frozen=True, kw_only=True):
+    """`next_cursor` is null on the last page."""
+
+    items: list[TenantView]
+    next_cursor: str | None
+
+
+class TenantBatchResult(View, frozen=True, kw_only=True):
+    """`tenants` exist now, whether or not this request created them. `errors` is by name."""
+
+    tenants: list[TenantView]
+    errors: dict[str, ErrorView]
+
+
+# Moves
+
+
+class MoveQuery(Input, frozen=True, kw_only=True):
+    """Selects a page of moves. `server` matches the source or the target."""
+
+    include_finished: bool = False
+    tenant: Name | None = None
+    server: Name | None = None
+    operation_id: Identifier | None = None
+    after: Cursor | None = None
+    limit: PageSize = 1000
+
+
+class TimelineEntry(View, frozen=True, kw_only=True):
+    """One step in the history of a move."""
+
+    time: datetime
+    event: str
+    detail: str = ""
+
+
+class MoveView(View, frozen=True, kw_only=True):
+    """One tenant's transfer between two servers. `epoch` is the target's."""
+
+    id: str
+    region: str
+    tenant: str
+    source: str
+    target: str
+    epoch: int
+    strategy: str
+    phase: MovePhase
+    started_at: datetime
+    finished_at: datetime | None
+    write_pause_ms: float | None
+    file_count: int
+    size_bytes: int
+    operation_id: str | None = None
+    paused: bool = False
+    error: str | None = None
+    timeline: list[TimelineEntry] = []
+
+
+class MovePage(View, frozen=True, kw_only=True):
+    """`next_cursor` is null on the last page. An earlier page may be empty."""
+
+    items: list[MoveView]
+    next_cursor: str | None
+
+
+# Operations
+
+
+class MoveSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="move"):
+    """Moves one tenant."""
+
+    tenant: Name
+    target: Name
+    strategy: RequestedStrategy = "auto"
+
+
+class DrainSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="drain"):
+    """Cordons and empties servers."""
+
+    servers: Names
+
+
+class FillSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="fill"):
+    """Uncordons servers and moves their share of the tenants onto them."""
+
+    servers: Names
+
+
+class RebuildSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="rebuild"):
+    """Drains, converts and refills `servers`, or the servers whose labels match `selector`."""
+
+    servers: Names = []
+    selector: Labels = {}
+    max_unavailable: PositiveCount = 1
+    hook: Name | None = None
+    health_hook: Name | None = None
+    set_labels: Labels = {}
+    pause_after: PositiveCount | None = None
+
+
+class RebalanceSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="rebalance"):
+    """Moves tenants until the region is balanced."""
+
+
+OperationSpec = MoveSpec | DrainSpec | FillSpec | RebuildSpec | RebalanceSpec
+
+
+class QueuedMoveView(View, frozen=True, kw_only=True):
+    """A planned move. `waiting_for` names the limit that delays its admission."""
+
+    tenant: str
+    source: str
+    target: str
+    file_count: int
+    size_bytes: int
+    strategy: str = "auto"
+    waiting_for: str | None = None
+
+
+class PlanView(View, frozen=True, kw_only=True):
+    """The result of a dry run. The moves that run may differ as the fleet changes."""
+
+    region: str
+    servers: list[str] = []
+    moves: list[QueuedMoveView]
+    blocked_reason: str | None = None
+    estimated_duration_seconds: float | None = None
+
+
+class OperationView(View, frozen=True, kw_only=True):
+    """An operation's progress. `blocked_reason` also explains `paused` and `failed`."""
+
+    id: str
+    region: str
+    kind: str
+    state: OperationState
+    blocked_reason: str | None
+    spec: OperationSpec
+    created_at: datetime
+    finished_at: datetime | None = None
+    estimated_finish_at: datetime | None = None
+    bottleneck: str | None = None
+    total_move_count: int = 0
+    succeeded_move_count: int = 0
+    running_move_count: int = 0
+    rolled_back_move_count: int = 0
+    server_steps: dict[str, str] = {}
+    queued_moves: list[QueuedMoveView] = []
+
+
+# Region
+
+
+class RegionUpdate(Input, frozen=True, kw_only=True):
+    """Pauses or resumes the admission of moves in a region."""
+
+    moves_paused: bool
+    reason: Annotated[str, Meta(max_length=500)] = ""
+
+
+class AppServerView(View, frozen=True, kw_only=True):
+    """A subscriber of the route feed. `lag_seconds` is the age of its oldest unapplied change."""
+
+    name: str
+    applied_revision: int
+    lag_seconds: float
+    healthy: bool
+
+
+class WritePauseView(View, frozen=True, kw_only=True):
+    """Write pause percentiles over recently finished moves."""
+
+    move_count: int
+    p50_ms: float
+    p99_ms: float
+    max_ms: float
+
+
+class RegionView(View, frozen=True, kw_only=True):
+    """The state of a region's control plane. A null reason means normal operation."""
+
+    region: str
+    moves_paused_reason: str | None = None
+    recovery_reason: str | None = None
+    write_pause: WritePauseView | None = None
+    app_servers: list[AppServerView] = []
+    recent_moves: list[MoveView] = []
+
+
+class AuditMismatch(View, frozen=True, kw_only=True):
+    """One difference between the catalog and a server's disk."""
+
+    server: str
+    tenant: str | None
+    kind: str
+    message: str
+
+
+class AuditView(View, frozen=True, kw_only=True):
+    """The result of comparing the catalog with every server's disk."""
+
+    region: str
+    server_count: int
+    tenant_count: int
+    mismatches: list[AuditMismatch]
