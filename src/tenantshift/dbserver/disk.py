@@ -1,0 +1,82 @@
+"""The file system interface of a database server, so that a simulation can replace the disk."""
+
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from typing import Protocol
+
+
+class Disk(Protocol):
+    """The files under one data directory.
+
+    A path is relative to that directory and uses `/`; `.` is the directory itself. Failures are
+    `OSError`s, as in `os`. A power loss may drop any change that was not synced: syncing a file
+    covers its contents and size, and syncing a directory covers its entries.
+    """
+
+    def open_file(self, path: str, *, create: bool = False) -> int:
+        """Return a read-write descriptor. `create` creates a missing file and never truncates."""
+
+    def close_file(self, descriptor: int) -> None: ...
+
+    def read_at(self, descriptor: int, offset: int, size: int) -> bytes:
+        """Return `size` bytes, or fewer at the end of the file."""
+
+    def write_at(self, descriptor: int, offset: int, data: bytes | memoryview) -> None:
+        """Write all of `data`. A gap before `offset` reads as zeros."""
+
+    def get_file_size(self, descriptor: int) -> int: ...
+
+    def truncate_file(self, descriptor: int, size: int) -> None: ...
+
+    def rename_file(self, path: str, new_path: str) -> None:
+        """Replace `new_path` atomically."""
+
+    def remove_file(self, path: str) -> None: ...
+
+    def create_directory(self, path: str) -> None:
+        """Create the directory unless it exists. Its parent must exist."""
+
+    def remove_directory(self, path: str) -> None:
+        """Remove an empty directory."""
+
+    def list_directory(self, path: str) -> list[str]:
+        """Return the names of the directory's entries, in inode order."""
+
+    async def sync_file(self, descriptor: int) -> None:
+        """Make one open file durable."""
+
+    async def sync_paths(self, paths: Sequence[str]) -> None:
+        """Make any number of files and directories durable."""
+
+    async def write_back(self, descriptors: Sequence[int]) -> None:
+        """Send the files' dirty pages to the device. This bounds writeback and is not a sync."""
+
+
+@contextmanager
+def open_descriptor(disk: Disk, path: str, *, create: bool = False) -> Iterator[int]:
+    descriptor = disk.open_file(path, create=create)
+    try:
+        yield descriptor
+    finally:
+        disk.close_file(descriptor)
+
+
+def read_file(disk: Disk, path: str) -> bytes:
+    with open_descriptor(disk, path) as descriptor:
+        return disk.read_at(descriptor, 0, disk.get_file_size(descriptor))
+
+
+async def replace_file(
+    disk: Disk, path: str, data: bytes, *, prerequisite_paths: Sequence[str] = ()
+) -> None:
+    """Replace `path` atomically and durably, after `prerequisite_paths` have become durable.
+
+    Uses one more inode, `path + ".next"`, so calls for one path must not overlap.
+    """
+    temporary_path = f"{path}.next"
+    with open_descriptor(disk, temporary_path, create=True) as descriptor:
+        disk.write_at(descriptor, 0, data)
+        disk.truncate_file(descriptor, len(data))
+    await disk.sync_paths([temporary_path, *prerequisite_paths])
+    disk.rename_file(temporary_path, path)
+    await disk.sync_paths([path.rpartition("/")[0] or "."])

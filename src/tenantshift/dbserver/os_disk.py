@@ -1,0 +1,112 @@
+"""The `Disk` of a real Linux file system."""
+
+import asyncio
+import ctypes
+import os
+import sys
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+# Above this number of paths, one syncfs is cheaper than one fsync each.
+_MAX_FSYNC_COUNT = 16
+_SYNC_FILE_RANGE_WRITE = 2
+_SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+class OsDisk:
+    """Implements `Disk` with system calls relative to `data_directory`, which must exist.
+
+    Syncs run in threads. A failed sync ends the process: the kernel may have marked the unwritten
+    pages clean, so a second sync could succeed without writing them.
+    """
+
+    def __init__(self, data_directory: Path) -> None:
+        self._root = os.open(data_directory, os.O_RDONLY | os.O_DIRECTORY)
+
+    def open_file(self, path: str, *, create: bool = False) -> int:
+        flags = os.O_RDWR | os.O_NOATIME | (os.O_CREAT if create else 0)
+        return os.open(path, flags, 0o600, dir_fd=self._root)
+
+    def close_file(self, descriptor: int) -> None:
+        os.close(descriptor)
+
+    def read_at(self, descriptor: int, offset: int, size: int) -> bytes:
+        return os.pread(descriptor, size, offset)
+
+    def write_at(self, descriptor: int, offset: int, data: bytes | memoryview) -> None:
+        written_size = os.pwrite(descriptor, data, offset)
+        while written_size < len(data):
+            written_size += os.pwrite(descriptor, data[written_size:], offset + written_size)
+
+    def get_file_size(self, descriptor: int) -> int:
+        return os.fstat(descriptor).st_size
+
+    def truncate_file(self, descriptor: int, size: int) -> None:
+        os.ftruncate(descriptor, size)
+
+    def rename_file(self, path: str, new_path: str) -> None:
+        os.rename(path, new_path, src_dir_fd=self._root, dst_dir_fd=self._root)
+
+    def remove_file(self, path: str) -> None:
+        os.unlink(path, dir_fd=self._root)
+
+    def create_directory(self, path: str) -> None:
+        if not os.access(path, os.F_OK, dir_fd=self._root):
+            os.mkdir(path, 0o700, dir_fd=self._root)
+
+    def remove_directory(self, path: str) -> None:
+        os.rmdir(path, dir_fd=self._root)
+
+    def list_directory(self, path: str) -> list[str]:
+        descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY, dir_fd=self._root)
+        try:
+            with os.scandir(descriptor) as entries:
+                return [entry.name for entry in sorted(entries, key=os.DirEntry.inode)]
+        finally:
+            os.close(descriptor)
+
+    async def sync_file(self, descriptor: int) -> None:
+        # The thread owns a duplicate, because a cancelled caller may close `descriptor`.
+        await _run_in_thread(_sync_and_close, os.fdatasync, os.dup(descriptor))
+
+    async def sync_paths(self, paths: Sequence[str]) -> None:
+        await _run_in_thread(self._sync_paths, paths)
+
+    async def write_back(self, descriptors: Sequence[int]) -> None:
+        await _run_in_thread(_write_back, descriptors)
+
+    def _sync_paths(self, paths: Sequence[str]) -> None:
+        if len(paths) > _MAX_FSYNC_COUNT:
+            _sync_and_close(_sync_file_system, os.dup(self._root))
+            return
+        for path in paths:
+            _sync_and_close(os.fsync, os.open(path, os.O_RDONLY, dir_fd=self._root))
+
+
+async def _run_in_thread(function: Callable[..., None], *arguments: object) -> None:
+    await asyncio.get_running_loop().run_in_executor(None, function, *arguments)
+
+
+def _sync_and_close(sync: Callable[[int], None], descriptor: int) -> None:
+    try:
+        sync(descriptor)
+    except OSError as error:
+        print(f"fatal: disk sync failed: {error}", file=sys.stderr, flush=True)
+        os._exit(os.EX_IOERR)
+    os.close(descriptor)
+
+
+def _sync_file_system(descriptor: int) -> None:
+    if _libc.syncfs(descriptor) != 0:
+        error_number = ctypes.get_errno()
+        raise OSError(error_number, os.strerror(error_number))
+
+
+def _write_back(descriptors: Sequence[int]) -> None:
+    """Start writeback of all files, then wait for it. The later sync reports any I/O error."""
+    whole_file = ctypes.c_int64(0)
+    for flags in (_SYNC_FILE_RANGE_WRITE, _SYNC_FILE_RANGE_WRITE_AND_WAIT):
+        for descriptor in descriptors:
+            _libc.sync_file_range(descriptor, whole_file, whole_file, flags)
