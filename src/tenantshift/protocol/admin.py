@@ -11,6 +11,8 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from tenantshift.protocol.types import DriverName, MovePhase, ServerState, Strategy
+
 MAX_PAGE_SIZE = 10_000
 MAX_BATCH_SIZE = 5_000
 
@@ -25,31 +27,7 @@ PositiveCount = Annotated[int, Meta(ge=1, le=2**53)]
 PageSize = Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)]
 Cursor = Annotated[str, Meta(pattern=r"^[!-~]{1,256}$(?!\n)")]
 
-DriverName = Literal["standin", "postgres"]
-RequestedStrategy = Literal["auto", "dump", "stream"]
 ControlAction = Literal["pause", "resume", "cancel"]
-
-
-class ServerState(StrEnum):
-    ACTIVE = "active"
-    CORDONED = "cordoned"
-    DRAINING = "draining"
-    DRAINED = "drained"
-    REBUILDING = "rebuilding"
-    QUARANTINED = "quarantined"
-
-
-class MovePhase(StrEnum):
-    COPYING = "copying"
-    HANDED_OFF = "handed_off"
-    PUBLISHED = "published"
-    SUCCEEDED = "succeeded"
-    ABORTED = "aborted"
-    ROLLED_BACK = "rolled_back"
-
-    @property
-    def is_final(self) -> bool:
-        return self in (MovePhase.SUCCEEDED, MovePhase.ROLLED_BACK)
 
 
 class OperationState(StrEnum):
@@ -88,7 +66,7 @@ class ServerSpec(Input, frozen=True, kw_only=True):
     """A server to register. Its members are named `NAME-0` to `NAME-(replica_count - 1)`."""
 
     name: Name
-    driver: DriverName = "standin"
+    driver: DriverName = DriverName.STANDIN
     labels: Labels = {}
     replica_count: Annotated[int, Meta(ge=1, le=9)] = 3
     file_budget: PositiveCount = 25_000_000
@@ -281,7 +259,7 @@ class MoveSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="move"):
 
     tenant: Name
     target: Name
-    strategy: RequestedStrategy = "auto"
+    strategy: Strategy = Strategy.AUTO
 
 
 class DrainSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="drain"):
