@@ -42,8 +42,8 @@ class Disk(Protocol):
     def list_directory(self, path: str) -> list[str]:
         """Return the names of the directory's entries, in inode order."""
 
-    async def sync_file(self, descriptor: int) -> None:
-        """Make one open file durable."""
+    async def write_durably(self, descriptor: int, offset: int, data: bytes) -> None:
+        """Write and sync in one step. Calls run in order, and never queue behind other syncs."""
 
     async def sync_paths(self, paths: Sequence[str]) -> None:
         """Make any number of files and directories durable."""

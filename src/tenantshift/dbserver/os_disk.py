@@ -5,6 +5,7 @@ import ctypes
 import os
 import sys
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 # Above this number of paths, one syncfs is cheaper than one fsync each.
@@ -24,6 +25,7 @@ class OsDisk:
 
     def __init__(self, data_directory: Path) -> None:
         self._root = os.open(data_directory, os.O_RDONLY | os.O_DIRECTORY)
+        self._commit_executor = ThreadPoolExecutor(max_workers=1)
 
     def open_file(self, path: str, *, create: bool = False) -> int:
         flags = os.O_RDWR | os.O_NOATIME | (os.O_CREAT if create else 0)
@@ -67,15 +69,21 @@ class OsDisk:
         finally:
             os.close(descriptor)
 
-    async def sync_file(self, descriptor: int) -> None:
+    async def write_durably(self, descriptor: int, offset: int, data: bytes) -> None:
         # The thread owns a duplicate, because a cancelled caller may close `descriptor`.
-        await _run_in_thread(_sync_and_close, os.fdatasync, os.dup(descriptor))
+        await asyncio.get_running_loop().run_in_executor(
+            self._commit_executor, self._write_durably, os.dup(descriptor), offset, data
+        )
 
     async def sync_paths(self, paths: Sequence[str]) -> None:
         await _run_in_thread(self._sync_paths, paths)
 
     async def write_back(self, descriptors: Sequence[int]) -> None:
         await _run_in_thread(_write_back, descriptors)
+
+    def _write_durably(self, descriptor: int, offset: int, data: bytes) -> None:
+        self.write_at(descriptor, offset, data)
+        _sync_and_close(os.fdatasync, descriptor)
 
     def _sync_paths(self, paths: Sequence[str]) -> None:
         if len(paths) > _MAX_FSYNC_COUNT:
