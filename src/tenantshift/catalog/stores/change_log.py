@@ -1,13 +1,28 @@
-"""The recent commits of a single-process store, kept in memory for watches."""
+"""Turns the transactions of a single-process store into changes, and keeps them for watches."""
 
 import asyncio
 import bisect
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Mapping
 
-from tenantshift.catalog.store import Change, ChangeBatch, RevisionCompactedError
+from tenantshift.catalog.store import ABSENT_VERSION, Change, ChangeBatch, ConflictError, RevisionCompactedError, Transaction
 
 DEFAULT_RETAINED_CHANGE_COUNT = 50_000
 _MAX_BATCH_BYTES = 1024 * 1024
+
+
+def evaluate_transaction(
+    transaction: Transaction, versions: Mapping[str, int], revision: int
+) -> list[Change]:
+    """Return the changes to make at `revision`, given the `versions` of the keys that exist."""
+    for key, expected_version in transaction.expected_versions.items():
+        version = versions.get(key, ABSENT_VERSION)
+        if version != expected_version:
+            raise ConflictError(f"key={key} has version={version}, not {expected_version}")
+    return [
+        Change(key, value, revision)
+        for key, value in transaction.writes.items()
+        if value is not None or key in versions
+    ]
 
 
 class ChangeLog:

@@ -4,10 +4,8 @@ import bisect
 from collections.abc import AsyncGenerator, Sequence
 
 from tenantshift.catalog.store import (
-    ABSENT_VERSION,
     Change,
     ChangeBatch,
-    ConflictError,
     Entry,
     Snapshot,
     StoreStatus,
@@ -50,15 +48,9 @@ class MemoryStore:
 
     async def commit(self, boot_id: str, transaction: Transaction) -> int:
         check_boot_id(boot_id, self.boot_id)
-        for key, expected_version in transaction.expected_versions.items():
-            version = self._entries[key].version if key in self._entries else ABSENT_VERSION
-            if version != expected_version:
-                raise ConflictError(f"key={key} has version={version}, not {expected_version}")
-        changes = [
-            Change(key, value, self.change_log.revision + 1)
-            for key, value in transaction.writes.items()
-            if value is not None or key in self._entries
-        ]
+        current = self._select_entries([*transaction.expected_versions, *transaction.writes])
+        versions = {entry.key: entry.version for entry in current.entries}
+        changes = evaluate_transaction(transaction, versions, current.revision + 1)
         for change in changes:
             self._apply_change(change)
         self.change_log.append(changes)
