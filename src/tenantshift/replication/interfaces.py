@@ -10,17 +10,9 @@ from typing import Protocol
 
 import msgspec
 
+from tenantshift.protocol.membership import LogPosition
+
 MAX_RECORD_BYTES = 4 * 1024 * 1024
-
-
-class LogPosition(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):
-    """Identifies one entry, and with it all earlier entries. The greater position is newer."""
-
-    generation: int
-    index: int
-
-
-EMPTY_LOG_POSITION = LogPosition(0, 0)
 
 
 class Peer(msgspec.Struct, frozen=True):

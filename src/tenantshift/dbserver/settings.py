@@ -1,0 +1,18 @@
+"""Flags of a stand-in database server process."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+from tenantshift.runtime.settings import ProcessSettings
+
+
+class DbServerSettings(ProcessSettings, frozen=True, kw_only=True):
+    """One member of a stand-in database server. Its name is SERVER-INDEX."""
+
+    server: Annotated[str, Meta(description="name of the server that this member belongs to")]
+    data_directory: Annotated[str, Meta(description="directory for the WAL and the tenants")]
+    orchestrator_addresses: Annotated[
+        tuple[str, ...],
+        Meta(min_length=1, description="JSON list of the orchestrators' RPC addresses"),
+    ]

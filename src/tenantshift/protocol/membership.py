@@ -1,0 +1,113 @@
+"""Requests from the members of a server to the orchestrators of its region."""
+
+from msgspec import Struct
+
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.network import Request
+from tenantshift.protocol.types import CatalogVersion, DriverName, ServerLimits, UsageReport
+
+HEARTBEAT_INTERVAL_SECONDS = 1.0
+MIN_IN_SYNC_COUNT = 2
+
+
+class QuarantinedError(RefusedError):
+    """The member's log is older than a position that its server reported as committed."""
+
+    code = "quarantined"
+
+
+class LogPosition(Struct, frozen=True, order=True, array_like=True, gc=False):
+    """Identifies one log entry, and with it all earlier entries. The greater position is newer."""
+
+    generation: int
+    index: int
+
+    def __str__(self) -> str:
+        return f"{self.generation}:{self.index}"
+
+
+EMPTY_LOG_POSITION = LogPosition(0, 0)
+
+
+class ReplicaConfiguration(Struct, frozen=True, array_like=True):
+    """The roles of one incarnation's members. Each change increments `version`."""
+
+    in_sync: tuple[str, ...]
+    generation: int = 0
+    version: int = 0
+    primary: str | None = None  # None until the first promotion
+
+    @property
+    def order(self) -> tuple[int, int]:
+        return self.generation, self.version
+
+
+class ServerAssignment(Struct, frozen=True, kw_only=True):
+    """What the catalog records about a server. Members persist it, so it survives the catalog."""
+
+    server: str
+    driver: DriverName
+    incarnation: int
+    members: tuple[str, ...]
+    labels: dict[str, str]
+    limits: ServerLimits
+    configuration: ReplicaConfiguration
+    erasable_incarnation: int = 0
+    """The last incarnation that ended without tenants. A member may erase it and earlier ones."""
+    catalog: CatalogVersion | None = None
+    """The version of the server's record. None while it is unconfirmed after a catalog restart."""
+
+
+class AssignmentReply(Struct, frozen=True):
+    assignment: ServerAssignment
+    member_addresses: dict[str, str]  # RPC addresses of the members that have registered
+
+
+class MemberReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """The state of one member."""
+
+    assignment: ServerAssignment | None = None  # as persisted; None on an empty disk
+    is_serving: bool = False  # it is the primary, and its generation record has committed
+    is_ready: bool = False  # it is serving, or is a standby that has caught up
+    committed: LogPosition = EMPTY_LOG_POSITION
+    usage: UsageReport | None = None  # only while serving
+    problem: str | None = None  # a condition that needs an operator
+
+
+class Heartbeat(Request[AssignmentReply], frozen=True, kw_only=True):
+    """Sent to every orchestrator. The reply may be stale; `NotFoundError` for an unknown server."""
+
+    server: str
+    member: str
+    rpc_address: str
+    http_address: str
+    report: MemberReport
+
+
+class ReadAssignment(Request[AssignmentReply], frozen=True):
+    """Unlike the reply to a heartbeat, this one reflects every earlier change of the catalog."""
+
+    server: str
+
+
+class RequestPromotion(Request[AssignmentReply], frozen=True, kw_only=True):
+    """Make `member` the primary of a new generation, if the configuration is still `expected`.
+
+    The reply has the resulting configuration, whether or not it changed. If `expected` is newer
+    than the catalog's, the catalog has lost writes and first takes it over.
+    """
+
+    server: str
+    incarnation: int
+    expected: ReplicaConfiguration
+    member: str
+    log_end: LogPosition = EMPTY_LOG_POSITION
+
+
+class ProposeInSync(Request[AssignmentReply], frozen=True, kw_only=True):
+    """From the primary: replace `in_sync`. `expected` and the reply are as for a promotion."""
+
+    server: str
+    incarnation: int
+    expected: ReplicaConfiguration
+    in_sync: tuple[str, ...]

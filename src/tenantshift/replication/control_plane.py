@@ -1,0 +1,84 @@
+"""A member's connection to the orchestrators: heartbeats and configuration requests."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+
+import structlog
+
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, TenantshiftError
+from tenantshift.protocol.membership import HEARTBEAT_INTERVAL_SECONDS, AssignmentReply, Heartbeat
+from tenantshift.protocol.network import Network, Request
+from tenantshift.replication.wakeup import Wakeup
+
+REQUEST_TIMEOUT_SECONDS = 2.0
+HEDGE_DELAY_SECONDS = 0.25
+FIRST_RETRY_SECONDS = 0.05
+
+logger = structlog.get_logger()
+
+
+class ControlPlaneClient:
+    """Passes every reply of an orchestrator to `receive_assignment`, in no particular order."""
+
+    def __init__(
+        self,
+        network: Network,
+        orchestrator_addresses: Sequence[str],
+        build_heartbeat: Callable[[], Heartbeat],
+        receive_assignment: Callable[[AssignmentReply], None],
+    ) -> None:
+        self._network = network
+        self._addresses = list(orchestrator_addresses)
+        self._build_heartbeat = build_heartbeat
+        self._receive_assignment = receive_assignment
+        self._wakeups = {address: Wakeup() for address in orchestrator_addresses}
+
+    async def run(self) -> None:
+        """Send heartbeats to every orchestrator until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            for address in self._wakeups:
+                tasks.create_task(self._send_heartbeats(address))
+
+    def report_change(self) -> None:
+        """Send the next heartbeats at once."""
+        for wakeup in self._wakeups.values():
+            wakeup.notify()
+
+    async def call(self, request: Request[AssignmentReply]) -> AssignmentReply:
+        """Send an idempotent request, also to the next orchestrator if one fails or is slow."""
+        remaining = list(self._addresses)
+        calls: list[asyncio.Future[AssignmentReply]] = []
+        try:
+            while True:
+                if remaining:
+                    address = remaining.pop(0)
+                    calls.append(self._network.call(address, request, REQUEST_TIMEOUT_SECONDS))
+                timeout = HEDGE_DELAY_SECONDS if remaining else None
+                await asyncio.wait(calls, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+                for call in [call for call in calls if call.done()]:
+                    calls.remove(call)
+                    if isinstance(call.exception(), TRANSIENT_ERRORS) and (calls or remaining):
+                        continue
+                    self._receive_assignment(call.result())
+                    return call.result()
+        finally:
+            for call in calls:
+                call.cancel()
+
+    async def _send_heartbeats(self, address: str) -> None:
+        retry_seconds, last_error_code = FIRST_RETRY_SECONDS, None
+        while True:
+            delay_seconds = HEARTBEAT_INTERVAL_SECONDS
+            try:
+                heartbeat = self._build_heartbeat()
+                reply = await self._network.call(address, heartbeat, REQUEST_TIMEOUT_SECONDS)
+            except TenantshiftError as error:
+                if error.code != last_error_code:
+                    logger.warning("heartbeat_failed", orchestrator=address, error=str(error))
+                last_error_code = error.code
+                self._addresses.sort(key=address.__eq__)  # `call` tries this address last.
+                delay_seconds = retry_seconds = min(retry_seconds * 1.25, delay_seconds)
+            else:
+                last_error_code = None
+                self._receive_assignment(reply)
+            await self._wakeups[address].wait(delay_seconds)
