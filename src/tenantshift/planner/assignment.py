@@ -1,0 +1,105 @@
+"""A tentative assignment of tenants to servers, which the balance search edits and undoes."""
+
+import numpy as np
+
+from tenantshift.planner.fleet import (
+    MOVE_COST_WEIGHTS,
+    RESOURCE_COUNT,
+    Constraints,
+    Fleet,
+    Floats,
+    Indexes,
+    Inventory,
+    Mask,
+    PlannedMove,
+    matches_selector,
+)
+
+# Redirecting a tenant that already moves costs nothing; the value only avoids a division by zero.
+_REDIRECTION_COST = 10.0
+
+
+class Assignment:
+    """Tenants are numbered across all loaded inventories. Only movable tenants are numbered."""
+
+    def __init__(self, fleet: Fleet, constraints: Constraints, max_tenant_count: int) -> None:
+        self._fleet = fleet
+        self._selectors = constraints.selectors
+        self._immovable = constraints.pinned | constraints.cooling_down
+        self._names: list[str] = []
+        self._has_selector = np.zeros(max_tenant_count, dtype=bool)
+        # Departures free capacity only when they finish, and moves start in any order.
+        self._free_capacity = fleet.capacity - fleet.usage
+        self.usage = fleet.usage.copy()
+        self.demand = np.empty((max_tenant_count, RESOURCE_COUNT))
+        self.origins = np.empty(max_tenant_count, dtype=np.intp)
+        self.locations = np.empty(max_tenant_count, dtype=np.intp)
+        self.tenants_by_server: list[Indexes] = [np.empty(0, dtype=np.intp) for _ in fleet.names]
+        self.undo_log: list[tuple[int, int]] = []
+
+    def add_inventory(self, server: int, inventory: Inventory) -> None:
+        names, demand = inventory.names, inventory.demand
+        if not self._immovable.isdisjoint(names):
+            movable = [index for index, name in enumerate(names) if name not in self._immovable]
+            names, demand = [names[index] for index in movable], demand[movable]
+        tenants = np.arange(len(self._names), len(self._names) + len(names))
+        self._names.extend(names)
+        self.demand[tenants] = demand
+        self.origins[tenants] = self.locations[tenants] = server
+        self.tenants_by_server[server] = tenants
+        if self._selectors:
+            self._has_selector[tenants] = [name in self._selectors for name in names]
+
+    def compute_costs(self, tenants: Indexes) -> Floats:
+        """Return what reassigning each of `tenants` adds to the plan's cost."""
+        is_unmoved = self.locations[tenants] == self.origins[tenants]
+        return np.where(is_unmoved, self.demand[tenants] @ MOVE_COST_WEIGHTS, _REDIRECTION_COST)
+
+    def check_constraints(self, tenants: Indexes, targets: Indexes, demand: Floats) -> Mask:
+        """Return, per row, whether the target has room for `demand` and matches the selector."""
+        is_allowed: Mask = np.asarray((demand <= self._free_capacity[targets]).all(axis=1))
+        for row in np.flatnonzero(self._has_selector[tenants]):
+            selector = self._selectors[self._names[tenants[row]]]
+            is_allowed[row] &= matches_selector(self._fleet.servers[targets[row]].labels, selector)
+        is_allowed |= self.origins[tenants] == targets
+        return is_allowed
+
+    def assign_tenant(self, tenant: int, target: int) -> None:
+        self.undo_log.append((tenant, int(self.locations[tenant])))
+        self._set_location(tenant, target)
+
+    def roll_back(self, log_length: int) -> None:
+        """Undo every assignment made since `undo_log` had `log_length` entries."""
+        while len(self.undo_log) > log_length:
+            self._set_location(*self.undo_log.pop())
+
+    def list_moved_tenants(self) -> list[int]:
+        """Return the tenants that are not on their origin, most expensive first."""
+        tenants = np.unique(np.array([tenant for tenant, _ in self.undo_log], dtype=np.intp))
+        moved = tenants[self.locations[tenants] != self.origins[tenants]]
+        order = np.argsort(-(self.demand[moved] @ MOVE_COST_WEIGHTS), kind="stable")
+        return list(moved[order].tolist())
+
+    def build_moves(self) -> list[PlannedMove]:
+        return [
+            self._fleet.build_move(
+                self._names[tenant],
+                self.origins[tenant],
+                self.locations[tenant],
+                self.demand[tenant].tolist(),
+            )
+            for tenant in self.list_moved_tenants()
+        ]
+
+    def _set_location(self, tenant: int, target: int) -> None:
+        source, origin, demand = self.locations[tenant], self.origins[tenant], self.demand[tenant]
+        self.locations[tenant] = target
+        self.usage[source] -= demand
+        self.usage[target] += demand
+        if source != origin:
+            self._free_capacity[source] += demand
+        if target != origin:
+            self._free_capacity[target] -= demand
+        source_tenants = self.tenants_by_server[source]
+        self.tenants_by_server[source] = source_tenants[source_tenants != tenant]
+        self.tenants_by_server[target] = np.append(self.tenants_by_server[target], tenant)

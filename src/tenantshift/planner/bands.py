@@ -1,0 +1,68 @@
+"""The definition of "balanced": a band of acceptable usage for each server and resource."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from tenantshift.planner.fleet import FILES, MINIMUM_SCALE, Fleet, Floats, Indexes
+
+# Overload harms tenants, so it outweighs the file imbalance that its correction causes.
+_EXCESS_WEIGHTS = np.array([8.0, 1.0, 0.1, 0.1])
+_DEFICIT_WEIGHTS = np.array([1.0, 1.0, 0.1, 0.1])
+
+
+@dataclass(frozen=True, slots=True)
+class Tolerance:
+    """Allowed deviation from a server's even share, as a fraction, per resource."""
+
+    above: tuple[float, float, float, float]
+    below: tuple[float, float, float, float]
+
+
+class Bands:
+    """Scores usage by its distance from the band. A server inside its band scores zero."""
+
+    def __init__(self, fleet: Fleet, largest_demand: Floats, tolerance: Tolerance) -> None:
+        """`largest_demand` has, per server and resource, the largest tenant's demand, or zero.
+
+        A tenant larger than a server's even share raises that server's upper bound, and lowers
+        the other servers' lower bounds, because no move can spread it.
+        """
+        shares = fleet.compute_shares()
+        total = fleet.usage[fleet.is_active].sum(axis=0)
+        self.even_usage = shares * total
+        self.scale = fleet.compute_scale()
+        above, below = np.array(tolerance.above), np.array(tolerance.below)
+        unit = np.maximum(self.even_usage, MINIMUM_SCALE)
+        self.upper = np.maximum(
+            self.even_usage + above * unit, largest_demand + above * np.maximum(largest_demand, 1)
+        )
+        # In a nearly full fleet the band would otherwise reach past the file budget.
+        midpoint = (self.even_usage[:, FILES] + fleet.capacity[:, FILES]) / 2
+        self.upper[:, FILES] = np.minimum(self.upper[:, FILES], midpoint)
+        is_oversized = (largest_demand > self.even_usage) & fleet.is_active[:, None]
+        divisible_total = total - (largest_demand * is_oversized).sum(axis=0)
+        remaining_share = np.maximum((shares * ~is_oversized).sum(axis=0), 1e-9)
+        attainable = shares * divisible_total / remaining_share
+        self.lower = np.minimum(self.even_usage - below * unit, attainable - below * unit / 2)
+
+    def compute_penalty(self, servers: int | Indexes, usage: Floats) -> Floats:
+        """Score `usage`, whose last axis is the resource, against the bands of `servers`.
+
+        The quadratic term shares an unavoidable deviation evenly between servers.
+        """
+        excess = np.maximum(usage - self.upper[servers], 0) / self.scale
+        deficit = np.maximum(self.lower[servers] - usage, 0) / self.scale
+        return np.asarray(
+            (excess * (1 + excess)) @ _EXCESS_WEIGHTS + (deficit * (1 + deficit)) @ _DEFICIT_WEIGHTS
+        )
+
+    def compute_relief(self, server: int, usage: Floats, new_usage: Floats) -> Floats:
+        """Return how far each row of `new_usage` reduces the violations that `usage` has.
+
+        Violations that `new_usage` would add are ignored.
+        """
+        nearest_inside = np.clip(usage, self.lower[server], self.upper[server])
+        bounds = np.minimum(usage, nearest_inside), np.maximum(usage, nearest_inside)
+        remaining = self.compute_penalty(server, np.clip(new_usage, *bounds))
+        return self.compute_penalty(server, usage) - remaining

@@ -1,0 +1,131 @@
+"""Decides which queued moves start next, given the free move slots."""
+
+from collections import deque
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from enum import IntEnum
+from typing import Protocol, TypeVar
+
+from tenantshift.planner.fleet import PlannedMove
+
+# A queue that has started nothing for this long gets one slot ahead of higher priorities.
+STARVATION_TIMEOUT_SECONDS = 30.0
+
+
+class Priority(IntEnum):
+    """A lower value starts first."""
+
+    MANUAL = 0
+    DRAIN = 1
+    REBALANCE = 2
+
+
+@dataclass(slots=True)
+class ServerSlots:
+    max_inbound_moves: int
+    free_inbound_count: int
+    free_outbound_count: int
+
+
+class SlotTable(Protocol):
+    def __getitem__(self, server: str, /) -> ServerSlots: ...
+
+
+@dataclass(slots=True)
+class _PairQueue:
+    """The queued moves from one source to one target, most expensive first."""
+
+    moves: deque[PlannedMove] = field(default_factory=deque)
+    total_cost: float = 0.0
+
+
+class MoveQueue:
+    """One operation's queued moves, by source and target, so a full target blocks no other."""
+
+    def __init__(self, priority: Priority) -> None:
+        self.priority = priority
+        self.waiting_since = 0.0
+        self._pairs: dict[str, dict[str, _PairQueue]] = {}
+        self._move_count = 0
+
+    def __len__(self) -> int:
+        return self._move_count
+
+    def __iter__(self) -> Iterator[PlannedMove]:
+        for pairs in self._pairs.values():
+            for pair in pairs.values():
+                yield from pair.moves
+
+    def add_moves(self, moves: Iterable[PlannedMove], now: float) -> None:
+        if not self._move_count:
+            self.waiting_since = now
+        for move in sorted(moves, key=lambda move: -move.cost):
+            pairs = self._pairs.setdefault(move.source, {})
+            if move.target not in pairs:
+                pairs[move.target] = _PairQueue()
+            pair = pairs[move.target]
+            pair.moves.append(move)
+            pair.total_cost += move.cost
+            self._move_count += 1
+
+    def clear(self) -> None:
+        self._pairs.clear()
+        self._move_count = 0
+
+    def take_moves(self, slots: SlotTable) -> Iterator[PlannedMove]:
+        """Remove and yield moves that have a free slot on both servers, occupying those slots."""
+        for source in list(self._pairs):
+            source_slots = slots[source]
+            while source_slots.free_outbound_count > 0 and source in self._pairs:
+                target = _select_target(self._pairs[source], slots)
+                if target is None:
+                    break
+                source_slots.free_outbound_count -= 1
+                slots[target].free_inbound_count -= 1
+                yield self._remove_first_move(source, target)
+
+    def _remove_first_move(self, source: str, target: str) -> PlannedMove:
+        pairs = self._pairs[source]
+        pair = pairs[target]
+        move = pair.moves.popleft()
+        pair.total_cost -= move.cost
+        self._move_count -= 1
+        if not pair.moves:
+            del pairs[target]
+            if not pairs:
+                del self._pairs[source]
+        return move
+
+
+def _select_target(pairs: dict[str, _PairQueue], slots: SlotTable) -> str | None:
+    """Select the target with a free slot whose remaining moves will take the longest."""
+    best_target, longest_duration = None, 0.0
+    for target, pair in pairs.items():
+        target_slots = slots[target]
+        if target_slots.free_inbound_count > 0:
+            duration = max(pair.moves[0].cost, pair.total_cost / target_slots.max_inbound_moves)
+            if duration > longest_duration:
+                best_target, longest_duration = target, duration
+    return best_target
+
+
+Queue = TypeVar("Queue", bound=MoveQueue)
+
+
+def dispatch_moves(
+    queues: Iterable[Queue], slots: SlotTable, now: float
+) -> list[tuple[Queue, PlannedMove]]:
+    """Fill every usable slot, by priority, and within one priority the longest waiting first."""
+    ordered = sorted(filter(len, queues), key=lambda queue: (queue.priority, queue.waiting_since))
+    starved = [
+        queue for queue in ordered if now - queue.waiting_since >= STARVATION_TIMEOUT_SECONDS
+    ]
+    started = []
+    for queue in sorted(starved, key=lambda queue: queue.waiting_since):
+        if (move := next(queue.take_moves(slots), None)) is not None:
+            started.append((queue, move))
+    for queue in ordered:
+        started += [(queue, move) for move in queue.take_moves(slots)]
+    for queue, _ in started:
+        queue.waiting_since = now
+    return started

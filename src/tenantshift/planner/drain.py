@@ -1,0 +1,162 @@
+"""Plans the moves that empty one server."""
+
+from collections.abc import Collection
+from dataclasses import dataclass
+
+import numpy as np
+
+from tenantshift.planner.fleet import (
+    FILES,
+    Constraints,
+    Fleet,
+    Floats,
+    Inventory,
+    Mask,
+    PlannedMove,
+    describe_resources,
+)
+from tenantshift.planner.placement import Placer
+from tenantshift.planner.steps import Planning
+
+_TENANTS_PER_STEP = 128
+_MAX_EVICTION_CANDIDATES = 8
+_MAX_LISTED_TENANTS = 5
+
+
+@dataclass(frozen=True, slots=True)
+class DrainPlan:
+    """`blocked_reason` says why tenants remain after `moves`, if more planning cannot help."""
+
+    moves: list[PlannedMove]
+    blocked_reason: str | None = None
+
+
+def plan_drain(
+    fleet: Fleet, source: str, constraints: Constraints, avoided: Collection[str] = ()
+) -> Planning[DrainPlan]:
+    """Place the tenants of `source`, largest first, on the other active servers.
+
+    Servers in `avoided` will be drained later, so they receive only what the others cannot take.
+    If a tenant fits nowhere, the plan only evicts smaller tenants from a server that can then
+    hold it. The caller plans again when those moves have finished.
+    """
+    inventory = (yield [source]).get(source)
+    if inventory is None:
+        return DrainPlan([], f"server {source} is unreachable")
+    eligible = fleet.is_active & ~fleet.build_mask([source])
+    preferred = ~fleet.build_mask(avoided) if avoided else None
+    # Hot tenants go first too, unless capacity is so tight that only the packing matters.
+    for divisor in (fleet.compute_scale(), _compute_free_capacity(fleet, eligible).sum(axis=0) + 1):
+        placer = Placer(fleet, eligible, preferred)
+        order = np.argsort(-(inventory.demand / divisor).max(axis=1), kind="stable").tolist()
+        moves, unplaced = yield from _place_tenants(
+            fleet, placer, source, inventory, order, constraints
+        )
+        if not unplaced:
+            pinned = [name for name in inventory.names if name in constraints.pinned]
+            return DrainPlan(moves, _describe_pins(source, pinned) if pinned else None)
+    name, demand = inventory.names[unplaced[0]], inventory.demand[unplaced[0]]
+    evictions = yield from _plan_evictions(fleet, placer, name, demand, constraints)
+    if evictions:
+        return DrainPlan(moves + evictions)
+    return DrainPlan(moves, _describe_shortage(fleet, placer, inventory, unplaced, constraints))
+
+
+def _compute_free_capacity(fleet: Fleet, eligible: Mask) -> Floats:
+    return np.asarray(np.maximum(fleet.capacity - fleet.usage, 0)[eligible])
+
+
+def _place_tenants(
+    fleet: Fleet,
+    placer: Placer,
+    source: str,
+    inventory: Inventory,
+    order: list[int],
+    constraints: Constraints,
+) -> Planning[tuple[list[PlannedMove], list[int]]]:
+    """Return the moves, and the indexes of the unpinned tenants that fit nowhere."""
+    moves, unplaced = [], []
+    source_index = fleet.indexes[source]
+    for position, index in enumerate(order):
+        if position % _TENANTS_PER_STEP == 0:
+            yield ()
+        name, demand = inventory.names[index], inventory.demand[index]
+        if name in constraints.pinned:
+            continue
+        selector = constraints.selectors.get(name)
+        target = placer.place_tenant(demand, fleet.match_selector(selector) if selector else None)
+        if target is None:
+            unplaced.append(index)
+        else:
+            moves.append(fleet.build_move(name, source_index, target, demand.tolist()))
+    return moves, unplaced
+
+
+def _plan_evictions(
+    fleet: Fleet, placer: Placer, tenant: str, demand: Floats, constraints: Constraints
+) -> Planning[list[PlannedMove]]:
+    """Return moves after which one server has room for `demand`, or no moves."""
+    allowed = placer.eligible & fleet.match_selector(constraints.selectors.get(tenant, {}))
+    candidates = np.flatnonzero(allowed & (demand <= fleet.capacity).all(axis=1))
+    shortage = np.maximum(placer.usage + demand - fleet.capacity, 0) / fleet.compute_scale()
+    order = np.argsort(shortage[candidates].sum(axis=1), kind="stable")
+    names = [fleet.names[index] for index in candidates[order][:_MAX_EVICTION_CANDIDATES]]
+    for name, inventory in (yield names).items():
+        evictions = yield from _evict_tenants(fleet, placer, name, inventory, demand, constraints)
+        if evictions:
+            return evictions
+    return []
+
+
+def _evict_tenants(
+    fleet: Fleet,
+    placer: Placer,
+    server: str,
+    inventory: Inventory,
+    demand: Floats,
+    constraints: Constraints,
+) -> Planning[list[PlannedMove]]:
+    server_index = fleet.indexes[server]
+    trial = Placer(fleet, placer.eligible & ~fleet.build_mask([server]), usage=placer.usage)
+    shortage = placer.usage[server_index] + demand - fleet.capacity[server_index]
+    scarcest = int((shortage / fleet.compute_scale()).argmax())
+    order = np.argsort(-inventory.demand[:, scarcest], kind="stable").tolist()
+    moves, _ = yield from _place_tenants(fleet, trial, server, inventory, order, constraints)
+    for move_count, move in enumerate(moves, start=1):
+        shortage -= move.demand
+        if (shortage <= 0).all():
+            return moves[:move_count]
+    return []
+
+
+def _describe_pins(source: str, pinned: list[str]) -> str:
+    return (
+        f"{len(pinned)} tenant(s) on {source} are pinned "
+        f"({', '.join(pinned[:_MAX_LISTED_TENANTS])}); run `tenantshift tenant unpin`"
+    )
+
+
+def _describe_shortage(
+    fleet: Fleet,
+    placer: Placer,
+    inventory: Inventory,
+    unplaced: list[int],
+    constraints: Constraints,
+) -> str:
+    name = inventory.names[unplaced[0]]
+    selector = constraints.selectors.get(name, {})
+    allowed = placer.eligible & fleet.match_selector(selector)
+    free = np.maximum(fleet.capacity - placer.usage, 0)[allowed]
+    needed = inventory.demand[unplaced].sum(axis=0)
+    missing = describe_resources(needed - free.sum(axis=0))
+    labels = "".join(f" {key}={value}" for key, value in selector.items())
+    servers = f"the other active servers{' with' if labels else ''}{labels}"
+    detail = (
+        f"{servers} lack capacity for {missing}"
+        if missing
+        else f"none of {servers} has room for all of tenant {name}"
+    )
+    return (
+        f"{len(unplaced)} tenant(s) with {needed[FILES]:,.0f} files fit on no server: {detail}; "
+        "add or uncordon a server, or raise a file budget or tenant limit"
+    )

@@ -1,0 +1,172 @@
+"""The planner's inputs and outputs: server totals, tenant inventories and planned moves.
+
+Every quantity is a vector over four resources, indexed by LOAD, FILES, BYTES and TENANTS.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+Floats = NDArray[np.float64]
+Indexes = NDArray[np.intp]
+Mask = NDArray[np.bool_]
+Labels = Mapping[str, str]
+
+LOAD, FILES, BYTES, TENANTS = range(4)
+RESOURCE_COUNT = 4
+RESOURCE_UNITS = ("requests/s", "files", "bytes", "tenants")
+
+# A server mean below these values is noise: one more request or row must not look like imbalance.
+MINIMUM_SCALE = np.array([20.0, 100.0, float(1 << 30), 1.0])
+
+# The cost of a move, in units of the time to create, sync and delete one file.
+_COST_PER_BYTE = 1 / 32_768
+_COST_PER_MOVE = 200.0
+MOVE_COST_WEIGHTS = np.array([0.0, 1.0, _COST_PER_BYTE, _COST_PER_MOVE])
+
+
+@dataclass(frozen=True, slots=True)
+class Server:
+    """One server's limits and totals. Only a server with `is_active` may receive tenants."""
+
+    name: str
+    file_budget: int
+    max_tenants: int
+    byte_budget: int | None = None
+    load_weight: float = 1.0
+    max_inbound_moves: int = 8
+    max_outbound_moves: int = 16
+    labels: Labels = field(default_factory=dict)
+    is_active: bool = True
+    request_rate: float = 0.0
+    file_count: int = 0
+    size_bytes: int = 0
+    tenant_count: int = 0
+
+
+class PlannedMove(NamedTuple):
+    tenant: str
+    source: str
+    target: str
+    request_rate: float
+    file_count: int
+    size_bytes: int
+
+    @property
+    def cost(self) -> float:
+        return _COST_PER_MOVE + self.file_count + self.size_bytes * _COST_PER_BYTE
+
+    @property
+    def demand(self) -> tuple[float, int, int, int]:
+        return (self.request_rate, self.file_count, self.size_bytes, 1)
+
+
+@dataclass(frozen=True, slots=True)
+class Inventory:
+    """The tenants of one server that are not already moving. `demand` has one row per name."""
+
+    names: Sequence[str]
+    demand: Floats
+
+    @classmethod
+    def from_columns(
+        cls,
+        names: Sequence[str],
+        request_rates: ArrayLike,
+        file_counts: ArrayLike,
+        sizes_bytes: ArrayLike,
+    ) -> "Inventory":
+        columns = [request_rates, file_counts, sizes_bytes, np.ones(len(names))]
+        return cls(names, np.column_stack(columns))
+
+
+@dataclass(frozen=True, slots=True)
+class Constraints:
+    """Per-tenant restrictions, by tenant name.
+
+    A `pinned` tenant never moves. A tenant in `selectors` moves only to servers with those
+    labels. A tenant in `cooling_down` is moved by drains but not for balance.
+    """
+
+    pinned: frozenset[str] = frozenset()
+    selectors: Mapping[str, Labels] = field(default_factory=dict)
+    cooling_down: frozenset[str] = frozenset()
+
+
+def matches_selector(labels: Labels, selector: Labels) -> bool:
+    return all(labels.get(key) == value for key, value in selector.items())
+
+
+class Fleet:
+    """The servers of one region as arrays, with rows in name order so that ties break by name."""
+
+    def __init__(self, servers: Iterable[Server]) -> None:
+        self.servers = sorted(servers, key=lambda server: server.name)
+        self.names = [server.name for server in self.servers]
+        self.indexes = {name: index for index, name in enumerate(self.names)}
+        self.is_active: Mask = np.array([server.is_active for server in self.servers], dtype=bool)
+        self.usage = _build_matrix(
+            (server.request_rate, server.file_count, server.size_bytes, server.tenant_count)
+            for server in self.servers
+        )
+        self.capacity = _build_matrix(
+            (np.inf, server.file_budget, server.byte_budget or np.inf, server.max_tenants)
+            for server in self.servers
+        )
+        self._weights = np.maximum(self.capacity, 1e-9)
+        self._weights[:, LOAD] = [server.load_weight for server in self.servers]
+        if np.isinf(self._weights[:, BYTES]).any():
+            self._weights[:, BYTES] = self._weights[:, FILES]
+
+    def compute_shares(self) -> Floats:
+        """Return each active server's fraction of each resource in a perfectly even fleet."""
+        weights = self._weights * self.is_active[:, None]
+        return np.asarray(weights / np.maximum(weights.sum(axis=0), 1e-9))
+
+    def compute_scale(self) -> Floats:
+        """Return the mean usage per active server, which makes the resources comparable."""
+        mean_usage = self.usage.sum(axis=0) / max(int(self.is_active.sum()), 1)
+        return np.asarray(np.maximum(mean_usage, MINIMUM_SCALE))
+
+    def build_mask(self, names: Iterable[str]) -> Mask:
+        """Return a mask of `names`, ignoring servers that have left the fleet."""
+        mask = np.zeros(len(self.names), dtype=bool)
+        mask[[self.indexes[name] for name in names if name in self.indexes]] = True
+        return mask
+
+    def match_selector(self, selector: Labels) -> Mask:
+        return np.array([matches_selector(server.labels, selector) for server in self.servers])
+
+    def apply_moves(self, moves: Sequence[PlannedMove]) -> None:
+        """Change `usage` to what it will be when `moves` have finished."""
+        demand = _build_matrix(move.demand for move in moves)
+        np.subtract.at(self.usage, [self.indexes[move.source] for move in moves], demand)
+        np.add.at(self.usage, [self.indexes[move.target] for move in moves], demand)
+
+    def build_move(
+        self, tenant: str, source: int, target: int, demand: Sequence[float]
+    ) -> PlannedMove:
+        return PlannedMove(
+            tenant,
+            self.names[source],
+            self.names[target],
+            demand[LOAD],
+            int(demand[FILES]),
+            int(demand[BYTES]),
+        )
+
+
+def describe_resources(amounts: Floats) -> str:
+    """Format the positive entries of a resource vector, such as "5,000 files and 2 tenants"."""
+    return " and ".join(
+        f"{amounts[resource]:,.0f} {RESOURCE_UNITS[resource]}"
+        for resource in (FILES, BYTES, TENANTS)
+        if amounts[resource] > 0
+    )
+
+
+def _build_matrix(rows: Iterable[Sequence[float]]) -> Floats:
+    return np.array(list(rows), dtype=np.float64).reshape(-1, RESOURCE_COUNT)

@@ -1,0 +1,92 @@
+"""The choice of a server for a tenant that needs one: a new tenant, or one on a draining server."""
+
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from tenantshift.planner.fleet import FILES, LOAD, RESOURCE_COUNT, Fleet, Floats, Mask
+
+# Load and files define balance. Bytes and tenant count decide between otherwise equal servers.
+_RESOURCE_WEIGHTS = np.array([1.0, 1.0, 0.02, 0.02])
+
+# Tenants grow, so a server is filled beyond this fraction of a limit only if no other has room.
+_HEADROOM_THRESHOLD = 0.98
+# A preferred server loses its preference at this multiple of its even share of load or files.
+_PREFERENCE_THRESHOLD = 1.5
+
+# Each tier outweighs any difference in balance.
+_NOT_PREFERRED_PENALTY = 1e6
+
+
+class Placer:
+    """Assigns tenants one at a time, each to the server where it adds the least imbalance.
+
+    Imbalance is the weighted sum of usage squared over even share. Its increase for demand `d`
+    is linear in `(d, d * d, 1)`, so one matrix-vector product scores every server.
+    """
+
+    def __init__(
+        self,
+        fleet: Fleet,
+        eligible: Mask,
+        preferred: Mask | None = None,
+        usage: Floats | None = None,
+    ) -> None:
+        """Start from `usage`, by default the fleet's, which is not modified."""
+        self.usage = (fleet.usage if usage is None else usage).copy()
+        self.eligible = eligible
+        self._capacity = fleet.capacity
+        self._soft_capacity = fleet.capacity * _HEADROOM_THRESHOLD
+        scale = fleet.compute_scale()
+        even_usage = fleet.compute_shares() * scale * fleet.is_active.sum()
+        self._preference_limit = even_usage * _PREFERENCE_THRESHOLD
+        curvature = _RESOURCE_WEIGHTS / (np.maximum(even_usage, 1e-9) * scale)
+        self._slope = 2 * curvature
+        penalty = np.full(len(fleet.names), _NOT_PREFERRED_PENALTY)
+        if preferred is not None:
+            is_below_limit = (self.usage < self._preference_limit)[:, [LOAD, FILES]].all(axis=1)
+            penalty[preferred & is_below_limit] = 0.0
+        penalty[~eligible] = np.inf
+        self._coefficients = np.asfortranarray(np.hstack([self._slope * self.usage, curvature]))
+        self._penalty = penalty
+
+    def place_tenant(self, demand: Floats, allowed: Mask | None = None) -> int | None:
+        """Add `demand` to the best eligible server in `allowed`; return None if none has room."""
+        scores = self._coefficients @ np.concatenate((demand, demand * demand))
+        scores += self._penalty
+        if allowed is not None:
+            scores[~allowed] = np.inf
+        index = self._select_server(scores, demand)
+        if index is not None:
+            self.add_usage(index, demand)
+        return index
+
+    def add_usage(self, index: int, demand: Floats) -> None:
+        usage = self.usage[index]
+        usage += demand
+        self._coefficients[index, :RESOURCE_COUNT] = self._slope[index] * usage
+        limit = self._preference_limit[index]
+        if usage[FILES] >= limit[FILES] or usage[LOAD] >= limit[LOAD]:
+            self._penalty[index] = max(self._penalty[index], _NOT_PREFERRED_PENALTY)
+
+    def _select_server(self, scores: Floats, demand: Floats) -> int | None:
+        index = int(scores.argmin())
+        if scores[index] == np.inf:
+            return None
+        if all((self.usage[index] + demand <= self._soft_capacity[index]).tolist()):
+            return index
+        for capacity in (self._soft_capacity, self._capacity):
+            fitting_scores = np.where((self.usage + demand <= capacity).all(axis=1), scores, np.inf)
+            index = int(fitting_scores.argmin())
+            if fitting_scores[index] < np.inf:
+                return index
+        return None
+
+
+def place_new_tenants(fleet: Fleet, sizes: Iterable[tuple[int, int]]) -> Sequence[str | None]:
+    """Choose a server for each `(file_count, size_bytes)`; None means that no server has room."""
+    if not fleet.is_active.any():
+        return [None for _ in sizes]
+    placer = Placer(fleet, fleet.is_active)
+    indexes = (placer.place_tenant(np.array([0.0, *size, 1.0])) for size in sizes)
+    return [None if index is None else fleet.names[index] for index in indexes]
