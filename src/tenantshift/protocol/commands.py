@@ -222,3 +222,10 @@ class AdoptCatalog(ServerRequest[Inventory], frozen=True):
 
     previous_identity: str | None
     catalog: CatalogVersion
+
+
+class ReviveCopy(Command[CopyStatus], frozen=True):
+    """`server declare-lost`: make a retired or prepared copy active at the higher `epoch`."""
+
+    copy: CopyId
+    epoch: int

@@ -1,5 +1,7 @@
 """Calls to whichever member of a server is its primary."""
 
+import asyncio
+
 from tenantshift.protocol.errors import (
     NotPrimaryError,
     OutcomeUnknownError,
@@ -22,7 +24,7 @@ class ServerClient:
     ) -> ReplyT:
         """Try each member until one does not definitely refuse. Each try has `timeout_seconds`.
 
-        After `OutcomeUnknownError` the next call starts with the following member, because a
+        After a timeout or cancellation the next call starts with the following member, because a
         paused primary never replies.
         """
         version = (endpoint.incarnation, endpoint.generation)
@@ -37,7 +39,7 @@ class ServerClient:
                 reply = await self._network.call(address, request, timeout_seconds)
             except (NotPrimaryError, UnreachableError) as error:
                 failures.append(str(error))
-            except OutcomeUnknownError:
+            except (OutcomeUnknownError, asyncio.CancelledError):
                 self._preferred[endpoint.name] = (version, addresses[(index + 1) % len(addresses)])
                 raise
             else:

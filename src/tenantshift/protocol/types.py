@@ -67,6 +67,12 @@ class Footprint(Struct, frozen=True, array_like=True, gc=False):
     def __sub__(self, other: "Footprint") -> "Footprint":
         return Footprint(self.file_count - other.file_count, self.size_bytes - other.size_bytes)
 
+    def __or__(self, other: "Footprint") -> "Footprint":
+        """Return the least footprint that covers both."""
+        return Footprint(
+            max(self.file_count, other.file_count), max(self.size_bytes, other.size_bytes)
+        )
+
 
 class ServerLimits(Struct, frozen=True):
     file_budget: int = 25_000_000
@@ -91,6 +97,14 @@ class ServerEndpoint(Struct, frozen=True):
     generation: int
     addresses: tuple[str, ...]  # RPC addresses of the members, the last known primary first
     driver: DriverName = DriverName.STANDIN
+
+
+class Redirect(Struct, frozen=True, tag=True):
+    """A source's answer for a tenant that it has handed off. `token` activates the new copy."""
+
+    target: ServerEndpoint
+    epoch: int
+    token: bytes
 
 
 class TenantUsage(Struct, frozen=True, array_like=True, gc=False):

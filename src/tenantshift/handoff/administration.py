@@ -1,0 +1,105 @@
+"""Commands about a whole server: limits, sealing, conversion, usage and inventory."""
+
+from collections.abc import Awaitable, Callable
+
+from tenantshift.handoff import records
+from tenantshift.handoff.primary import Primary
+from tenantshift.protocol.commands import (
+    AdoptCatalog,
+    GetInventory,
+    GetUsageReport,
+    Inventory,
+    ListTenantUsage,
+    RunConversion,
+    SetLimits,
+    SetSealed,
+)
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.types import CopyRole, TenantUsage, UsageReport
+
+RunHook = Callable[[str, str, int], Awaitable[None]]
+"""Takes the hook's name, the server and its incarnation. Raises `RefusedError` on failure."""
+
+
+class Administration:
+    def __init__(self, primary: Primary, run_hook: RunHook) -> None:
+        self._primary = primary
+        self._driver = primary.driver
+        self._run_hook = run_hook
+
+    async def set_limits(self, command: SetLimits) -> UsageReport:
+        record = records.LimitsSet(
+            command.limits, command.catalog.revision, catalog=command.catalog
+        )
+        if record.revision >= self._primary.state.limits_revision:
+            with self._driver.ledger.hold_limits(self._driver.get_usage(), command.limits):
+                await self._primary.commit(record)
+        return self._primary.build_report()
+
+    async def set_sealed(self, command: SetSealed) -> UsageReport:
+        if command.sealed:
+            await self._refuse_unmanaged_databases()
+        await self._primary.commit(
+            records.SealSet(command.sealed, command.catalog.revision, catalog=command.catalog)
+        )
+        return self._primary.build_report()
+
+    async def _refuse_unmanaged_databases(self) -> None:
+        if names := await self._driver.list_unmanaged_databases():
+            raise RefusedError(
+                f"the server holds {len(names)} unmanaged databases that a rebuild would erase: "
+                f"{', '.join(names[:5])}. Adopt or remove them."
+            )
+
+    async def run_conversion(self, command: RunConversion) -> bool:
+        primary = self._primary
+        if not primary.state.conversion_started:
+            await self._refuse_unmanaged_databases()
+        await primary.commit(
+            records.ConversionStarted(command.catalog.revision, catalog=command.catalog)
+        )
+        if not primary.state.conversion_finished:
+            primary.jobs.start("convert", lambda: self._convert_server(command))
+            await primary.jobs.wait(command.wait_seconds, "convert")
+        return primary.state.conversion_finished
+
+    async def _convert_server(self, command: RunConversion) -> None:
+        if command.hook is not None:
+            await self._run_hook(command.hook, command.server, command.incarnation)
+        await self._primary.commit(records.ConversionFinished())
+
+    async def get_usage_report(self, request: GetUsageReport) -> UsageReport:
+        return self._primary.build_report()
+
+    async def list_tenant_usage(self, request: ListTenantUsage) -> list[TenantUsage]:
+        state = self._primary.state
+        return [
+            self._driver.get_tenant_usage(copy)
+            for copy in (state.copies if request.copies is None else request.copies)
+            if state.get_role(copy) is CopyRole.ACTIVE
+        ]
+
+    async def adopt_catalog(self, request: AdoptCatalog) -> Inventory:
+        await self._primary.commit(
+            records.CatalogAdopted(request.previous_identity, request.catalog)
+        )
+        return await self._build_inventory(scan_disks=False)
+
+    async def get_inventory(self, request: GetInventory) -> Inventory:
+        await self._driver.confirm_primary()
+        return await self._build_inventory(request.scan_disks)
+
+    async def _build_inventory(self, scan_disks: bool) -> Inventory:
+        disks = await self._driver.scan_disks() if scan_disks else []
+        state = self._primary.state
+        return Inventory(
+            catalog=state.catalog,
+            limits=state.limits,
+            report=self._primary.build_report(),
+            copies=list(state.copies.values()),
+            exports=[export.move for export in state.exports.values()],
+            epoch_floors=dict(state.epoch_floors),
+            sealed=state.sealed,
+            conversion_started=state.conversion_started,
+            disks=disks,
+        )

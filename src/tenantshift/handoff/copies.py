@@ -1,0 +1,70 @@
+"""Creating, reviving and deleting the copies on a server."""
+
+import functools
+
+from tenantshift.handoff import records
+from tenantshift.handoff.jobs import retry_transient_errors
+from tenantshift.handoff.primary import Primary
+from tenantshift.protocol.commands import (
+    CopyEntry,
+    CopyStatus,
+    CreateTenant,
+    DeleteTenant,
+    DropRetiredCopy,
+    ReviveCopy,
+)
+from tenantshift.protocol.types import CopyId, CopyRole, TenantSpec
+
+
+class CopyLifecycle:
+    def __init__(self, primary: Primary) -> None:
+        self._primary = primary
+
+    def resume_deletions(self) -> None:
+        for copy in self._primary.state.copies:
+            self._start_deletion(copy)
+
+    async def create_tenant(self, command: CreateTenant) -> CopyStatus:
+        spec, primary = command.spec, self._primary
+        record = records.CreationStarted(spec, catalog=command.catalog)
+        await primary.commit_reservation(record, spec.footprint)
+        if primary.state.get_role(spec.copy) is CopyRole.CREATING:
+            primary.jobs.start(("create", spec.copy), lambda: self._create_copy(spec))
+            await primary.jobs.wait(command.wait_seconds, ("create", spec.copy))
+        return primary.get_copy_status(spec.copy)
+
+    async def _create_copy(self, spec: TenantSpec) -> None:
+        await self._primary.driver.create_copy(spec)
+        await self._primary.commit_activation(records.CreationFinished(spec.copy), spec.copy)
+
+    async def revive_copy(self, command: ReviveCopy) -> CopyStatus:
+        revived = CopyId(command.copy.tenant, command.epoch)
+        record = records.CopyRevived(command.copy, revived, catalog=command.catalog)
+        await self._primary.commit(record)
+        return self._primary.get_copy_status(revived)
+
+    async def delete_tenant(self, command: DeleteTenant) -> CopyStatus:
+        record = records.TenantDeleted(command.copy, command.keep_data, catalog=command.catalog)
+        await self._primary.commit(record)
+        return await self.wait_for_deletion(command.copy, command.wait_seconds)
+
+    async def drop_retired_copy(self, command: DropRetiredCopy) -> CopyStatus:
+        await self._primary.commit(
+            records.RetiredCopyDropped(command.copy, catalog=command.catalog)
+        )
+        return await self.wait_for_deletion(command.copy, command.wait_seconds)
+
+    async def wait_for_deletion(self, copy: CopyId, wait_seconds: float) -> CopyStatus:
+        self._start_deletion(copy)
+        await self._primary.jobs.wait(wait_seconds, ("delete", copy))
+        return self._primary.get_copy_status(copy)
+
+    def _start_deletion(self, copy: CopyId) -> None:
+        entry = self._primary.state.copies.get(copy)
+        if entry and entry.role is CopyRole.DELETING:
+            self._primary.jobs.start(("delete", copy), functools.partial(self._delete_copy, entry))
+
+    async def _delete_copy(self, entry: CopyEntry) -> None:
+        await self._primary.jobs.cancel(("create", entry.copy))
+        await retry_transient_errors(lambda: self._primary.driver.delete_copy(entry))
+        await self._primary.commit(records.DeletionFinished(entry.copy))

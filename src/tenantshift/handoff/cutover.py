@@ -1,0 +1,142 @@
+"""One export on the source: copy, freeze, prepare, commit the handoff, deliver the token."""
+
+import asyncio
+import contextlib
+
+import structlog
+
+from tenantshift.handoff.jobs import retry_transient_errors
+from tenantshift.handoff.primary import Primary
+from tenantshift.handoff.records import HandoffCommitted
+from tenantshift.handoff.tokens import compute_token, hash_token
+from tenantshift.protocol.commands import ActivateImport, FreezePoint, PrepareImport
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, RefusedError, UnavailableError
+from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.server_client import ServerClient
+from tenantshift.protocol.types import MoveSpec
+
+MAX_FREEZE_ATTEMPTS = 5
+FREEZE_TIMEOUT_FRACTION = 0.9
+"""The part of `max_write_pause` after which a freeze ends. The rest is for the queued writes."""
+UNFROZEN_TO_FROZEN_RATIO = 4
+"""After a failed freeze the tenant runs this many times as long, which keeps 80% of its goodput."""
+TOKEN_TIMEOUT_SECONDS = 1.0
+
+logger = structlog.get_logger()
+
+
+def check_prepared_lsn(point: FreezePoint, prepared_lsn: int) -> None:
+    """Only a reply to the current freeze allows the handoff."""
+    if prepared_lsn != point.lsn:
+        raise UnavailableError(f"the target prepared lsn={prepared_lsn}, expected lsn={point.lsn}")
+
+
+class Cutover:
+    def __init__(self, primary: Primary, client: ServerClient, move: MoveSpec) -> None:
+        self._primary = primary
+        self._driver = primary.driver
+        self._client = client
+        self._get_time = asyncio.get_running_loop().time
+        self._is_token_delivered = False
+        self.move = move
+        self.copied_bytes = 0
+        self.last_error = ""
+        self.write_pause_ms: float | None = None
+
+    def compute_token(self) -> bytes:
+        return compute_token(self._primary.state.server_key, self.move.target_copy)
+
+    async def hand_off(self) -> None:
+        """Return once the handoff has committed. `RefusedError` means that the move must abort."""
+        await self.unfreeze()  # A PostgreSQL freeze outlives the primary that began it.
+        for _ in range(MAX_FREEZE_ATTEMPTS):
+            await self._catch_up()
+            frozen_at = self._get_time()
+            if await self._freeze_and_prepare():
+                # No timeout: once this write has started, only its outcome may end the freeze.
+                await self._primary.commit(HandoffCommitted(self.move))
+                with contextlib.suppress(*TRANSIENT_ERRORS):
+                    await self.send_token()
+                self.write_pause_ms = (self._get_time() - frozen_at) * 1000
+                return
+            await self.unfreeze()
+            await asyncio.sleep((self._get_time() - frozen_at) * UNFROZEN_TO_FROZEN_RATIO)
+        raise RefusedError(f"{MAX_FREEZE_ATTEMPTS} cutover attempts failed: {self.last_error}")
+
+    async def unfreeze(self) -> None:
+        await retry_transient_errors(lambda: self._driver.unfreeze(self.move), self._record_error)
+
+    async def _catch_up(self) -> None:
+        timeout_seconds = self.move.progress_timeout_seconds
+        progressed_at = self._get_time()
+
+        def report_progress(byte_count: int) -> None:
+            nonlocal progressed_at
+            self.copied_bytes += byte_count
+            progressed_at = self._get_time()
+
+        copying = asyncio.ensure_future(
+            retry_transient_errors(
+                lambda: self._driver.copy_until_caught_up(self.move, report_progress),
+                self._record_error,
+            )
+        )
+        try:
+            while not copying.done():
+                remaining_seconds = progressed_at + timeout_seconds - self._get_time()
+                if remaining_seconds <= 0:
+                    cause = f": {self.last_error}" if self.last_error else ""
+                    raise RefusedError(
+                        f"the copy made no progress for {timeout_seconds:g} s{cause}"
+                    )
+                await asyncio.wait([copying], timeout=remaining_seconds)
+            copying.result()
+        finally:
+            if copying.cancel():
+                await asyncio.wait([copying])
+
+    async def _freeze_and_prepare(self) -> bool:
+        move = self.move
+        timeout_seconds = move.max_write_pause_ms / 1000 * FREEZE_TIMEOUT_FRACTION
+        reach_failpoint("server.before_freeze")
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                point = await self._driver.freeze(move)
+                reach_failpoint("server.after_freeze")
+                request = PrepareImport(
+                    move.target_copy,
+                    point,
+                    hash_token(self.compute_token()),
+                    server=move.target.name,
+                    incarnation=move.target.incarnation,
+                )
+                prepared_lsn = await self._client.call(move.target, request, timeout_seconds)
+            check_prepared_lsn(point, prepared_lsn)
+        except TimeoutError:
+            self._record_error(f"not prepared within max_write_pause_ms={move.max_write_pause_ms}")
+        except TRANSIENT_ERRORS as error:
+            self._record_error(error)
+        else:
+            return True
+        return False
+
+    async def send_token(self) -> None:
+        """Activate the target, unless it has already answered."""
+        if self._is_token_delivered:
+            return
+        target = self.move.target
+        request = ActivateImport(
+            self.move.target_copy,
+            self.compute_token(),
+            server=target.name,
+            incarnation=target.incarnation,
+        )
+        # A refusal means that the target's copy has already moved on or been deleted.
+        with contextlib.suppress(RefusedError):
+            await self._client.call(target, request, TOKEN_TIMEOUT_SECONDS)
+        self._is_token_delivered = True
+
+    def _record_error(self, error: Exception | str) -> None:
+        if str(error) != self.last_error:
+            self.last_error = str(error)
+            logger.info("export_retrying", move_id=self.move.move_id, error=self.last_error)

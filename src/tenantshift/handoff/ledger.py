@@ -1,0 +1,102 @@
+"""A server's local ledger: applies records, and enforces the budgets before a file is created."""
+
+import contextlib
+import math
+from collections.abc import Iterator
+
+from tenantshift.handoff.records import Record
+from tenantshift.handoff.state import LedgerState
+from tenantshift.handoff.tokens import compute_token
+from tenantshift.protocol.errors import BudgetExceededError, CatalogMismatchError, UnavailableError
+from tenantshift.protocol.types import CatalogVersion, CopyId, Footprint, Redirect, ServerLimits
+
+
+def _check_budgets(required: Footprint, limits: ServerLimits) -> None:
+    if required.file_count > limits.file_budget:
+        raise BudgetExceededError(
+            f"{required.file_count} used and reserved files would exceed "
+            f"file_budget={limits.file_budget}"
+        )
+    if limits.byte_budget is not None and required.size_bytes > limits.byte_budget:
+        raise BudgetExceededError(
+            f"{required.size_bytes} used and reserved bytes would exceed "
+            f"byte_budget={limits.byte_budget}"
+        )
+
+
+class LocalLedger:
+    def __init__(self, state: LedgerState | None = None) -> None:
+        self.state = state or LedgerState()
+        """Committed state only. A driver replaces it when it loads a checkpoint or catches up."""
+        self._held = Footprint()
+        self._pending_limits: list[ServerLimits] = []
+
+    def check_catalog(self, catalog: CatalogVersion) -> None:
+        followed = self.state.catalog
+        if followed and followed.identity != catalog.identity:
+            raise CatalogMismatchError(
+                f"the server follows catalog {followed.identity}, not {catalog.identity}"
+            )
+
+    def check_record(self, record: Record) -> None:
+        """Raise `RefusedError` if `apply_record` would. Changes nothing."""
+        if record.catalog:
+            self.check_catalog(record.catalog)
+        record.check(self.state)
+
+    def apply_record(self, record: Record) -> None:
+        """Apply a record in log order, or raise `RefusedError` and change nothing."""
+        self.check_record(record)
+        record.apply(self.state)
+        followed = self.state.catalog
+        if record.catalog and (not followed or followed.revision < record.catalog.revision):
+            self.state.catalog = record.catalog
+
+    def find_redirect(self, tenant: str, request_epoch: int) -> Redirect | None:
+        """Return where a request for a copy that is not active here should go, if known."""
+        handoff = self.state.handoffs.get(tenant)
+        if handoff is None or handoff.epoch <= request_epoch:
+            return None
+        token = compute_token(self.state.server_key, CopyId(tenant, handoff.epoch))
+        return Redirect(handoff.target, handoff.epoch, token)
+
+    def get_reserved(self) -> Footprint:
+        """Return the committed reservations plus those that are being committed."""
+        return self.state.reserved + self._held
+
+    def check_capacity(self, usage: Footprint) -> None:
+        """Raise `BudgetExceededError` unless `usage` fits beside the reservations.
+
+        `usage` is `Driver.get_usage()` plus whatever the caller is about to create.
+        """
+        if self.state.limits is None:
+            raise UnavailableError("the server has not received its limits yet")
+        for limits in (self.state.limits, *self._pending_limits):
+            _check_budgets(usage + self.get_reserved(), limits)
+
+    @contextlib.contextmanager
+    def hold_capacity(self, usage: Footprint, requested: Footprint) -> Iterator[None]:
+        """Count `requested` as reserved while the record that reserves it is being committed."""
+        self.check_capacity(usage + requested)
+        self._held += requested
+        try:
+            yield
+        finally:
+            self._held -= requested
+
+    @contextlib.contextmanager
+    def hold_limits(self, usage: Footprint, limits: ServerLimits) -> Iterator[None]:
+        """Enforce `limits` too during their commit. Refuse to lower one below its use."""
+        current, required = self.state.limits, usage + self.get_reserved()
+        if current is not None:
+            lowers_files = limits.file_budget < current.file_budget
+            lowers_bytes = (limits.byte_budget or math.inf) < (current.byte_budget or math.inf)
+            lowered = Footprint(
+                required.file_count * lowers_files, required.size_bytes * lowers_bytes
+            )
+            _check_budgets(lowered, limits)
+        self._pending_limits.append(limits)
+        try:
+            yield
+        finally:
+            self._pending_limits.remove(limits)

@@ -1,0 +1,98 @@
+"""What the parts of the protocol share while a member is the primary in one generation."""
+
+import asyncio
+import collections
+import contextlib
+import functools
+import itertools
+import re
+
+from tenantshift.handoff.driver import Driver
+from tenantshift.handoff.jobs import Jobs
+from tenantshift.handoff.records import AlreadyAppliedError, Record
+from tenantshift.handoff.state import LedgerState
+from tenantshift.protocol.commands import CopyStatus
+from tenantshift.protocol.errors import NotPrimaryError, RefusedError
+from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.types import CopyId, Footprint, UsageReport
+
+REPORTED_ACTIVATION_COUNT = 32
+
+
+@functools.cache
+def get_failpoint_names(record_type: type) -> tuple[str, str]:
+    """Return the failpoints around a commit, such as `server.before_handoff_committed`."""
+    suffix = re.sub("(?=[A-Z])", "_", record_type.__name__).lower()
+    return f"server.before{suffix}", f"server.after{suffix}"
+
+
+class Primary:
+    def __init__(self, driver: Driver, incarnation: int, generation: int) -> None:
+        self.driver = driver
+        self.incarnation = incarnation
+        self.generation = generation
+        self.jobs = Jobs()
+        self.is_closed = False
+        self._report_sequence = itertools.count(1)
+        self._activations: collections.deque[CopyId] = collections.deque(
+            maxlen=REPORTED_ACTIVATION_COUNT
+        )
+
+    @property
+    def state(self) -> LedgerState:
+        """Committed state. It is old if another member has been promoted meanwhile."""
+        return self.driver.ledger.state
+
+    def close(self) -> None:
+        self.is_closed = True
+        self.jobs.close()
+
+    def is_applied(self, record: Record) -> bool:
+        """Only `AlreadyAppliedError` is final on old state. Other refusals come from the log."""
+        try:
+            self.driver.ledger.check_record(record)
+        except RefusedError as error:
+            return isinstance(error, AlreadyAppliedError)
+        return False
+
+    async def commit(self, record: Record) -> None:
+        """The one path of every durable decision. Repeating a record is not an error."""
+        if self.is_closed:
+            raise NotPrimaryError(f"generation={self.generation} has ended")
+        if self.is_applied(record):
+            return
+        before, after = get_failpoint_names(type(record))
+        reach_failpoint(before)
+        with contextlib.suppress(AlreadyAppliedError):
+            await self.driver.commit(record)
+        reach_failpoint(after)
+
+    async def commit_reservation(self, record: Record, requested: Footprint) -> None:
+        """Commit a record that reserves `requested`, if that fits the budgets."""
+        if not self.is_applied(record):
+            # Let finished commits release their holds, which would otherwise count twice.
+            await asyncio.sleep(0)
+            with self.driver.ledger.hold_capacity(self.driver.get_usage(), requested):
+                await self.commit(record)
+
+    async def commit_activation(self, record: Record, copy: CopyId) -> None:
+        """Commit a record that turns the reservation of `copy` into usage."""
+        await self.commit(record)
+        if copy not in self._activations:
+            self._activations.append(copy)
+
+    def build_report(self) -> UsageReport:
+        usage = self.driver.get_usage()
+        return UsageReport(
+            incarnation=self.incarnation,
+            generation=self.generation,
+            sequence=next(self._report_sequence),
+            file_count=usage.file_count,
+            size_bytes=usage.size_bytes,
+            tenant_count=len(self.state.copies) - self.state.reserved_copy_count,
+            request_rate=self.driver.get_request_rate(),
+            activated=tuple(self._activations),
+        )
+
+    def get_copy_status(self, copy: CopyId) -> CopyStatus:
+        return CopyStatus(self.state.get_role(copy), self.build_report())

@@ -1,0 +1,393 @@
+"""Every durable decision of a server, with the rule that guards it.
+
+`check` and `apply` are deterministic and run where the record is ordered into the server's log,
+on every member. Two racing decisions, such as an abort and a handoff, are therefore settled by
+log order alone: the later one is refused and changes nothing.
+
+Class names and fields are a stored format.
+"""
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from tenantshift.handoff.state import Export, Handoff, LedgerState
+from tenantshift.handoff.tokens import hash_token
+from tenantshift.protocol.commands import CopyEntry
+from tenantshift.protocol.errors import (
+    BudgetExceededError,
+    CatalogMismatchError,
+    MoveLimitError,
+    RefusedError,
+    StaleEpochError,
+)
+from tenantshift.protocol.types import (
+    CatalogVersion,
+    CopyId,
+    CopyRole,
+    Footprint,
+    MoveSpec,
+    ServerLimits,
+    TenantSpec,
+)
+
+IMPORT_ROLES = (CopyRole.IMPORTING, CopyRole.PREPARED)
+
+
+class AlreadyAppliedError(RefusedError):
+    """The record repeats an earlier one. Once raised for a record, it is raised forever."""
+
+
+class BaseRecord(Struct, frozen=True, kw_only=True, tag=True, omit_defaults=True):
+    catalog: CatalogVersion | None = None  # of the command that caused the record, if any
+
+    def check(self, state: LedgerState) -> None:
+        """Raise `RefusedError` if the record must not be applied to `state`."""
+
+    def apply(self, state: LedgerState) -> None:
+        raise NotImplementedError
+
+
+def _require_role(state: LedgerState, copy: CopyId, *roles: CopyRole) -> CopyEntry:
+    role = state.get_role(copy)
+    if role not in roles:
+        raise StaleEpochError(f"copy {copy} is {role or 'absent'}, expected {' or '.join(roles)}")
+    return state.copies[copy]
+
+
+def _require_unfenced(state: LedgerState, copy: CopyId) -> None:
+    if state.is_fenced(copy):
+        floor = state.epoch_floors[copy.tenant]
+        raise StaleEpochError(f"copy {copy} is not above epoch_floor={floor}")
+
+
+def _require_limits(state: LedgerState) -> ServerLimits:
+    if state.limits is None:
+        raise MoveLimitError("the server has not received its limits yet")
+    return state.limits
+
+
+def _check_new_copy(state: LedgerState, copy: CopyId) -> None:
+    if copy in state.copies:
+        raise AlreadyAppliedError(f"copy {copy} exists")
+    _require_unfenced(state, copy)
+    if state.sealed:
+        raise RefusedError(f"the server is sealed and cannot accept copy {copy}")
+    max_tenants = _require_limits(state).max_tenants
+    if len(state.copies) >= max_tenants:
+        raise BudgetExceededError(f"copy {copy} would exceed max_tenants={max_tenants}")
+
+
+class KeyGenerated(BaseRecord, frozen=True):
+    server_key: bytes
+
+    def check(self, state: LedgerState) -> None:
+        if state.server_key:
+            raise AlreadyAppliedError("the server has a key")
+
+    def apply(self, state: LedgerState) -> None:
+        state.server_key = self.server_key
+
+
+class CatalogAdopted(BaseRecord, frozen=True):
+    previous_identity: str | None
+    adopted: CatalogVersion
+
+    def check(self, state: LedgerState) -> None:
+        accepted = (self.previous_identity, self.adopted.identity)
+        if state.catalog and state.catalog.identity not in accepted:
+            raise CatalogMismatchError(
+                f"the server follows catalog {state.catalog.identity}, not {self.previous_identity}"
+            )
+
+    def apply(self, state: LedgerState) -> None:
+        if not state.catalog or state.catalog.identity != self.adopted.identity:
+            state.catalog = self.adopted
+            state.limits_revision = state.seal_revision = 0
+
+
+class LimitsSet(BaseRecord, frozen=True):
+    limits: ServerLimits
+    revision: int
+
+    def apply(self, state: LedgerState) -> None:
+        if self.revision >= state.limits_revision:
+            state.limits, state.limits_revision = self.limits, self.revision
+
+
+class CreationStarted(BaseRecord, frozen=True):
+    spec: TenantSpec
+
+    def check(self, state: LedgerState) -> None:
+        _check_new_copy(state, self.spec.copy)
+
+    def apply(self, state: LedgerState) -> None:
+        state.put_copy(CopyEntry(self.spec.copy, CopyRole.CREATING, self.spec.footprint))
+
+
+class CreationFinished(BaseRecord, frozen=True):
+    copy: CopyId
+
+    def check(self, state: LedgerState) -> None:
+        _require_role(state, self.copy, CopyRole.CREATING)
+
+    def apply(self, state: LedgerState) -> None:
+        state.put_copy(CopyEntry(self.copy, CopyRole.ACTIVE))
+
+
+class ImportStarted(BaseRecord, frozen=True):
+    move: MoveSpec
+
+    def check(self, state: LedgerState) -> None:
+        _check_new_copy(state, self.move.target_copy)
+        limit = _require_limits(state).max_inbound_moves
+        if state.inbound_move_count >= limit:
+            raise MoveLimitError(f"move {self.move.move_id} would exceed max_inbound_moves={limit}")
+
+    def apply(self, state: LedgerState) -> None:
+        move = self.move
+        state.put_copy(CopyEntry(move.target_copy, CopyRole.IMPORTING, move.footprint, move))
+
+
+class ReservationExtended(BaseRecord, frozen=True):
+    copy: CopyId
+    reservation: Footprint  # the new total
+
+    def check(self, state: LedgerState) -> None:
+        _require_role(state, self.copy, CopyRole.CREATING, *IMPORT_ROLES)
+
+    def apply(self, state: LedgerState) -> None:
+        entry = state.copies[self.copy]
+        assert entry.reservation is not None
+        state.put_copy(replace(entry, reservation=entry.reservation | self.reservation))
+
+
+class ImportPrepared(BaseRecord, frozen=True):
+    """The import equals the source's copy at `lsn`. It advances again if the source unfreezes."""
+
+    copy: CopyId
+    lsn: int
+    token_hash: bytes
+
+    def check(self, state: LedgerState) -> None:
+        _require_role(state, self.copy, *IMPORT_ROLES)
+
+    def apply(self, state: LedgerState) -> None:
+        entry = state.copies[self.copy]
+        state.put_copy(replace(entry, role=CopyRole.PREPARED, token_hash=self.token_hash))
+
+
+class ImportActivated(BaseRecord, frozen=True):
+    copy: CopyId
+    token: bytes
+
+    def check(self, state: LedgerState) -> None:
+        if state.get_role(self.copy) in (CopyRole.ACTIVE, CopyRole.RETIRED):
+            raise AlreadyAppliedError(f"copy {self.copy} was activated")
+        entry = _require_role(state, self.copy, CopyRole.PREPARED)
+        if hash_token(self.token) != entry.token_hash:
+            raise StaleEpochError(f"the handoff token is not valid for copy {self.copy}")
+
+    def apply(self, state: LedgerState) -> None:
+        state.put_copy(CopyEntry(self.copy, CopyRole.ACTIVE))
+
+
+class ExportStarted(BaseRecord, frozen=True):
+    move: MoveSpec
+
+    def check(self, state: LedgerState) -> None:
+        move = self.move
+        if state.find_export(move) or state.is_fenced(move.target_copy):
+            raise AlreadyAppliedError(f"move {move.move_id} has started or ended")
+        _require_role(state, move.source_copy, CopyRole.ACTIVE)
+        if move.tenant in state.exports:
+            raise MoveLimitError(f"tenant {move.tenant} has another open export")
+        limit = _require_limits(state).max_outbound_moves
+        if len(state.exports) >= limit:
+            raise MoveLimitError(f"move {move.move_id} would exceed max_outbound_moves={limit}")
+
+    def apply(self, state: LedgerState) -> None:
+        state.exports[self.move.tenant] = Export(self.move)
+
+
+class HandoffCommitted(BaseRecord, frozen=True):
+    """The commit point of a move."""
+
+    move: MoveSpec
+
+    def check(self, state: LedgerState) -> None:
+        export = state.find_export(self.move)
+        if export is None or export.abort_reason is not None:
+            raise StaleEpochError(f"move {self.move.move_id} is not running")
+        _require_role(state, self.move.source_copy, CopyRole.ACTIVE)
+
+    def apply(self, state: LedgerState) -> None:
+        move = self.move
+        del state.exports[move.tenant]
+        state.put_copy(CopyEntry(move.source_copy, CopyRole.RETIRED, move=move))
+        state.handoffs[move.tenant] = Handoff(move.epoch, move.target)
+        state.raise_epoch_floor(move.target_copy)
+
+
+class ExportAborted(BaseRecord, frozen=True):
+    move: MoveSpec
+    reason: str
+
+    def check(self, state: LedgerState) -> None:
+        export = state.find_export(self.move)
+        is_running = export is not None and export.abort_reason is None
+        if state.is_fenced(self.move.target_copy) and not is_running:
+            raise AlreadyAppliedError(f"move {self.move.move_id} was handed off or aborted")
+
+    def apply(self, state: LedgerState) -> None:
+        state.raise_epoch_floor(self.move.target_copy)
+        if export := state.find_export(self.move):
+            export.abort_reason = self.reason
+
+
+class ExportClosed(BaseRecord, frozen=True):
+    """The driver has released everything that an aborted export used."""
+
+    move: MoveSpec
+
+    def check(self, state: LedgerState) -> None:
+        if not state.find_export(self.move):
+            raise AlreadyAppliedError(f"move {self.move.move_id} was closed")
+
+    def apply(self, state: LedgerState) -> None:
+        del state.exports[self.move.tenant]
+
+
+class DeletionStarted(BaseRecord, frozen=True):
+    """Base of the records after which a copy is unusable. The copy need not exist."""
+
+    copy: CopyId
+    keep_data: bool = False
+
+    def get_deletable_roles(self) -> tuple[CopyRole, ...]:
+        raise NotImplementedError
+
+    def check(self, state: LedgerState) -> None:
+        role = state.get_role(self.copy)
+        if role is CopyRole.DELETING or (role is None and state.is_fenced(self.copy)):
+            raise AlreadyAppliedError(f"the deletion of copy {self.copy} has started")
+        if role is not None:
+            _require_role(state, self.copy, *self.get_deletable_roles())
+
+    def apply(self, state: LedgerState) -> None:
+        state.raise_epoch_floor(self.copy)
+        if entry := state.copies.get(self.copy):
+            state.put_copy(replace(entry, role=CopyRole.DELETING, keep_data=self.keep_data))
+
+
+class ImportDiscarded(DeletionStarted, frozen=True):
+    source_aborted: bool = False
+
+    def get_deletable_roles(self) -> tuple[CopyRole, ...]:
+        """The source may have committed the handoff of a prepared import."""
+        return IMPORT_ROLES if self.source_aborted else (CopyRole.IMPORTING,)
+
+
+class RetiredCopyDropped(DeletionStarted, frozen=True):
+    def get_deletable_roles(self) -> tuple[CopyRole, ...]:
+        return (CopyRole.RETIRED,)
+
+
+class TenantDeleted(DeletionStarted, frozen=True):
+    def get_deletable_roles(self) -> tuple[CopyRole, ...]:
+        return (CopyRole.CREATING, CopyRole.ACTIVE)
+
+
+class DeletionFinished(BaseRecord, frozen=True):
+    copy: CopyId
+
+    def check(self, state: LedgerState) -> None:
+        _require_role(state, self.copy, CopyRole.DELETING)
+
+    def apply(self, state: LedgerState) -> None:
+        state.remove_copy(self.copy)
+
+
+class CopyRevived(BaseRecord, frozen=True):
+    """The data of `copy` becomes the active copy `revived`, because its peer was declared lost."""
+
+    copy: CopyId
+    revived: CopyId
+
+    def check(self, state: LedgerState) -> None:
+        if self.revived in state.copies:
+            raise AlreadyAppliedError(f"copy {self.revived} exists")
+        _require_unfenced(state, self.revived)
+        _require_role(state, self.copy, CopyRole.RETIRED, CopyRole.PREPARED)
+
+    def apply(self, state: LedgerState) -> None:
+        state.remove_copy(self.copy)
+        state.raise_epoch_floor(self.copy)
+        state.handoffs.pop(self.copy.tenant, None)
+        state.put_copy(CopyEntry(self.revived, CopyRole.ACTIVE))
+
+
+def _check_seal_revision(state: LedgerState, revision: int) -> None:
+    if revision < state.seal_revision:
+        raise RefusedError(f"revision={revision} is older than seal_revision={state.seal_revision}")
+
+
+class SealSet(BaseRecord, frozen=True):
+    sealed: bool
+    revision: int
+
+    def check(self, state: LedgerState) -> None:
+        _check_seal_revision(state, self.revision)
+        if self.sealed and state.copies:
+            raise RefusedError(
+                f"cannot seal a server that holds {len(state.copies)} tenant copies, "
+                f"such as {next(iter(state.copies))}"
+            )
+        if not self.sealed and state.conversion_started:
+            raise RefusedError("cannot unseal a server whose conversion has started")
+
+    def apply(self, state: LedgerState) -> None:
+        state.sealed, state.seal_revision = self.sealed, self.revision
+
+
+class ConversionStarted(BaseRecord, frozen=True):
+    revision: int
+
+    def check(self, state: LedgerState) -> None:
+        if state.conversion_started:
+            raise AlreadyAppliedError("the conversion has started")
+        _check_seal_revision(state, self.revision)
+        if not state.sealed:
+            raise RefusedError("cannot convert a server that is not sealed")
+
+    def apply(self, state: LedgerState) -> None:
+        state.conversion_started = True
+
+
+class ConversionFinished(BaseRecord, frozen=True):
+    def apply(self, state: LedgerState) -> None:
+        state.conversion_finished = True
+
+
+Record = (
+    KeyGenerated
+    | CatalogAdopted
+    | LimitsSet
+    | CreationStarted
+    | CreationFinished
+    | ImportStarted
+    | ReservationExtended
+    | ImportPrepared
+    | ImportActivated
+    | ImportDiscarded
+    | ExportStarted
+    | HandoffCommitted
+    | ExportAborted
+    | ExportClosed
+    | RetiredCopyDropped
+    | TenantDeleted
+    | DeletionFinished
+    | CopyRevived
+    | SealSet
+    | ConversionStarted
+    | ConversionFinished
+)

@@ -1,0 +1,122 @@
+"""The entry point of every command to a server, for both drivers."""
+
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from tenantshift.handoff.administration import Administration, RunHook
+from tenantshift.handoff.copies import CopyLifecycle
+from tenantshift.handoff.driver import Driver
+from tenantshift.handoff.primary import Primary
+from tenantshift.handoff.source import Source
+from tenantshift.handoff.target import Target
+from tenantshift.protocol import commands
+from tenantshift.protocol.environment import Environment
+from tenantshift.protocol.errors import NotPrimaryError, OutcomeUnknownError, StaleIncarnationError
+from tenantshift.protocol.network import Dispatcher
+from tenantshift.protocol.types import CatalogVersion, CopyId, Footprint, ServerLimits, UsageReport
+
+
+class _Handlers:
+    def __init__(self, primary: Primary, environment: Environment, run_hook: RunHook) -> None:
+        self.primary = primary
+        self.copies = CopyLifecycle(primary)
+        self.source = Source(primary, environment)
+        self.target = Target(primary, self.copies)
+        self.administration = Administration(primary, run_hook)
+
+
+_ROUTES: dict[type, Callable[[_Handlers], Callable[[Any], Awaitable[Any]]]] = {
+    commands.CreateTenant: lambda handlers: handlers.copies.create_tenant,
+    commands.DeleteTenant: lambda handlers: handlers.copies.delete_tenant,
+    commands.DropRetiredCopy: lambda handlers: handlers.copies.drop_retired_copy,
+    commands.ReviveCopy: lambda handlers: handlers.copies.revive_copy,
+    commands.RunExport: lambda handlers: handlers.source.run_export,
+    commands.AbortExport: lambda handlers: handlers.source.abort_export,
+    commands.StartImport: lambda handlers: handlers.target.start_import,
+    commands.PrepareImport: lambda handlers: handlers.target.prepare_import,
+    commands.ActivateImport: lambda handlers: handlers.target.activate_import,
+    commands.DiscardImport: lambda handlers: handlers.target.discard_import,
+    commands.SetLimits: lambda handlers: handlers.administration.set_limits,
+    commands.SetSealed: lambda handlers: handlers.administration.set_sealed,
+    commands.RunConversion: lambda handlers: handlers.administration.run_conversion,
+    commands.GetUsageReport: lambda handlers: handlers.administration.get_usage_report,
+    commands.ListTenantUsage: lambda handlers: handlers.administration.list_tenant_usage,
+    commands.GetInventory: lambda handlers: handlers.administration.get_inventory,
+    commands.AdoptCatalog: lambda handlers: handlers.administration.adopt_catalog,
+}
+
+
+class ServerService:
+    """One per member. Unless the member is the primary, every call raises `NotPrimaryError`."""
+
+    def __init__(self, server: str, environment: Environment, run_hook: RunHook) -> None:
+        self._server = server
+        self._environment = environment
+        self._run_hook = run_hook
+        self._handlers: _Handlers | None = None
+
+    def register_handlers(self, dispatcher: Dispatcher) -> None:
+        for request_type in _ROUTES:
+            dispatcher.register(request_type, self.handle_request)
+
+    def start_primary(self, driver: Driver, incarnation: int, generation: int) -> None:
+        """Serve commands and resume open work. `driver.ledger` must hold all committed records."""
+        self.stop_primary()
+        primary = Primary(driver, incarnation, generation)
+        self._handlers = _Handlers(primary, self._environment, self._run_hook)
+        self._handlers.source.resume_exports()
+        self._handlers.copies.resume_deletions()
+
+    def stop_primary(self) -> None:
+        """Cancel all work. Call this before the driver's state changes as a standby."""
+        if self._handlers:
+            self._handlers.primary.close()
+            self._handlers = None
+
+    def _get_handlers(self) -> _Handlers:
+        if self._handlers is None:
+            raise NotPrimaryError(f"this member is not the primary of server {self._server}")
+        return self._handlers
+
+    def check_request(self, request: commands.ServerRequest[Any]) -> None:
+        """Raise unless `request` is for this primary. Drivers call it for their own requests."""
+        primary = self._get_handlers().primary
+        if request.server == self._server and request.incarnation > primary.incarnation:
+            raise NotPrimaryError(f"this member has not reached incarnation={request.incarnation}")
+        if (request.server, request.incarnation) != (self._server, primary.incarnation):
+            raise StaleIncarnationError(
+                f"request for server={request.server} incarnation={request.incarnation} reached "
+                f"server={self._server} incarnation={primary.incarnation}"
+            )
+        if isinstance(request, commands.Command):
+            primary.driver.ledger.check_catalog(request.catalog)
+
+    async def handle_request(self, request: commands.ServerRequest[Any]) -> Any:
+        self.check_request(request)
+        handlers = self._get_handlers()
+        reply = await _ROUTES[type(request)](handlers)(request)
+        if handlers.primary.is_closed:  # The reply may reflect a ledger that is being replaced.
+            raise OutcomeUnknownError(f"the primary of server {self._server} stepped down")
+        return reply
+
+    def build_report(self) -> UsageReport | None:
+        """Return the report for a heartbeat, or None on a standby."""
+        return self._handlers.primary.build_report() if self._handlers else None
+
+    async def apply_assignment(self, limits: ServerLimits, catalog: CatalogVersion) -> None:
+        """Persist the limits and catalog version of a heartbeat reply, if they are new."""
+        primary = self._get_handlers().primary
+        if primary.state.limits is None or catalog.revision > primary.state.limits_revision:
+            await self.handle_request(
+                commands.SetLimits(
+                    limits, catalog=catalog, server=self._server, incarnation=primary.incarnation
+                )
+            )
+
+    async def activate_copy(self, copy: CopyId, token: bytes) -> None:
+        """Activate a prepared import with the token that a row request carried."""
+        await self._get_handlers().target.activate_copy(copy, token)
+
+    async def extend_reservation(self, copy: CopyId, required: Footprint) -> None:
+        """Durably raise the reservation of an import to `required`, or `BudgetExceededError`."""
+        await self._get_handlers().target.extend_reservation(copy, required)

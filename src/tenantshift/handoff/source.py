@@ -1,0 +1,121 @@
+"""The source's commands: start, resume, abort and report exports."""
+
+import structlog
+
+from tenantshift.handoff.cutover import Cutover
+from tenantshift.handoff.jobs import retry_transient_errors
+from tenantshift.handoff.primary import Primary
+from tenantshift.handoff.records import ExportAborted, ExportClosed, ExportStarted, KeyGenerated
+from tenantshift.handoff.tokens import SERVER_KEY_BYTES
+from tenantshift.protocol.commands import AbortExport, ExportState, ExportStatus, RunExport
+from tenantshift.protocol.environment import Environment
+from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.server_client import ServerClient
+from tenantshift.protocol.types import CatalogVersion, CopyId, CopyRole, MoveSpec
+
+RETAINED_CUTOVER_COUNT = 1024
+"""Finished cutovers are kept so that a later command can report their pause or abort reason."""
+
+logger = structlog.get_logger()
+
+
+class Source:
+    def __init__(self, primary: Primary, environment: Environment) -> None:
+        self._primary = primary
+        self._random = environment.random
+        self._client = ServerClient(environment.network)
+        self._cutovers: dict[CopyId, Cutover] = {}
+
+    def resume_exports(self) -> None:
+        """Continue the previous primary's work, so that no cutover needs the control plane."""
+        state = self._primary.state
+        for export in state.exports.values():
+            self._start_jobs(export.move)
+        for entry in state.copies.values():
+            if entry.role is CopyRole.RETIRED and entry.move:
+                self._start_jobs(entry.move)
+
+    async def run_export(self, command: RunExport) -> ExportStatus:
+        move, primary = command.move, self._primary
+        if not primary.state.server_key:
+            await primary.commit(KeyGenerated(self._random.randbytes(SERVER_KEY_BYTES)))
+        earlier = primary.state.exports.get(move.tenant)
+        if earlier and earlier.move.epoch < move.epoch:
+            await self._abort(earlier.move, f"superseded by move {move.move_id}", command.catalog)
+            await self._wait_for_status(earlier.move, command.wait_seconds)
+        await primary.commit(ExportStarted(move, catalog=command.catalog))
+        return await self._wait_for_status(move, command.wait_seconds)
+
+    async def abort_export(self, command: AbortExport) -> ExportStatus:
+        await self._abort(command.move, command.reason, command.catalog)
+        return await self._wait_for_status(command.move, command.wait_seconds)
+
+    async def _abort(self, move: MoveSpec, reason: str, catalog: CatalogVersion | None) -> None:
+        await self._primary.commit(ExportAborted(move, reason, catalog=catalog))
+        self._start_jobs(move)
+
+    def _get_cutover(self, move: MoveSpec) -> Cutover:
+        cutover = self._cutovers.pop(move.target_copy, None)
+        self._cutovers[move.target_copy] = cutover or Cutover(self._primary, self._client, move)
+        if len(self._cutovers) > RETAINED_CUTOVER_COUNT:
+            del self._cutovers[next(iter(self._cutovers))]
+        return self._cutovers[move.target_copy]
+
+    def _start_jobs(self, move: MoveSpec) -> None:
+        """Start whichever job the committed state of `move` calls for."""
+        state, jobs = self._primary.state, self._primary.jobs
+        export, cutover = state.find_export(move), self._get_cutover(move)
+        if export and (reason := export.abort_reason) is not None:
+            jobs.start(("roll_back", move.target_copy), lambda: self._roll_back(cutover, reason))
+        elif export or state.get_role(move.source_copy) is CopyRole.RETIRED:
+            jobs.start(("export", move.target_copy), lambda: self._export(cutover))
+
+    async def _export(self, cutover: Cutover) -> None:
+        move = cutover.move
+        if self._primary.state.find_export(move):
+            try:
+                await cutover.hand_off()
+            except Exception as error:
+                if not isinstance(error, TenantshiftError):
+                    logger.exception("export_failed", move_id=move.move_id)
+                await self._abort(move, str(error) or repr(error), None)
+        if self._primary.state.is_handed_off(move):
+            self._primary.jobs.start(("finish", move.target_copy), lambda: self._finish(cutover))
+
+    async def _finish(self, cutover: Cutover) -> None:
+        move, primary = cutover.move, self._primary
+
+        async def send_token_while_retired() -> None:
+            if primary.state.get_role(move.source_copy) is CopyRole.RETIRED:
+                await cutover.send_token()
+
+        await retry_transient_errors(lambda: primary.driver.close_export(move))
+        await retry_transient_errors(send_token_while_retired)
+
+    async def _roll_back(self, cutover: Cutover, reason: str) -> None:
+        move, primary = cutover.move, self._primary
+        logger.info("export_aborted", move_id=move.move_id, reason=reason)
+        await primary.jobs.cancel(("export", move.target_copy))
+        await cutover.unfreeze()
+        await retry_transient_errors(lambda: primary.driver.close_export(move))
+        cutover.last_error = reason
+        await primary.commit(ExportClosed(move))
+
+    async def _wait_for_status(self, move: MoveSpec, wait_seconds: float) -> ExportStatus:
+        cutover, jobs = self._get_cutover(move), self._primary.jobs
+        cutover.move = move  # The command has the target's latest addresses.
+        self._start_jobs(move)
+        await jobs.wait(wait_seconds, ("export", move.target_copy), ("roll_back", move.target_copy))
+        if self._primary.state.is_handed_off(move):
+            return ExportStatus(
+                ExportState.HANDED_OFF,
+                token=cutover.compute_token(),
+                copied_bytes=cutover.copied_bytes,
+                write_pause_ms=cutover.write_pause_ms,
+            )
+        is_open = self._primary.state.find_export(move) is not None
+        return ExportStatus(
+            ExportState.RUNNING if is_open else ExportState.ABORTED,
+            reason=cutover.last_error,
+            copied_bytes=cutover.copied_bytes,
+        )

@@ -1,0 +1,82 @@
+"""The durable state of the move protocol on one server. Only `records` changes it."""
+
+from msgspec import Struct
+
+from tenantshift.protocol.commands import CopyEntry
+from tenantshift.protocol.types import (
+    CatalogVersion,
+    CopyId,
+    CopyRole,
+    Footprint,
+    MoveSpec,
+    ServerEndpoint,
+    ServerLimits,
+)
+
+
+class Export(Struct):
+    """An outbound move. It holds a slot until it is handed off, or aborted and closed."""
+
+    move: MoveSpec
+    abort_reason: str | None = None
+
+
+class Handoff(Struct, frozen=True, array_like=True):
+    """A tenant's latest committed handoff. It outlives the copy, and is the basis of redirects."""
+
+    epoch: int
+    target: ServerEndpoint
+
+
+class LedgerState(Struct):
+    """Drivers store this with `msgspec.msgpack`, under their own format version."""
+
+    catalog: CatalogVersion | None = None
+    server_key: bytes = b""
+    limits: ServerLimits | None = None  # None until the catalog has sent them
+    limits_revision: int = 0
+    copies: dict[CopyId, CopyEntry] = {}
+    exports: dict[str, Export] = {}  # by tenant
+    handoffs: dict[str, Handoff] = {}  # by tenant
+    epoch_floors: dict[str, int] = {}  # by tenant; nothing starts at or below the floor
+    sealed: bool = False
+    seal_revision: int = 0
+    conversion_started: bool = False
+    conversion_finished: bool = False
+    reserved: Footprint = Footprint()  # total over `copies`
+    reserved_copy_count: int = 0  # total over `copies`
+    inbound_move_count: int = 0  # total over `copies`
+
+    def get_role(self, copy: CopyId) -> CopyRole | None:
+        entry = self.copies.get(copy)
+        return entry.role if entry else None
+
+    def find_export(self, move: MoveSpec) -> Export | None:
+        export = self.exports.get(move.tenant)
+        return export if export and export.move.epoch == move.epoch else None
+
+    def is_handed_off(self, move: MoveSpec) -> bool:
+        handoff = self.handoffs.get(move.tenant)
+        return handoff is not None and handoff.epoch == move.epoch
+
+    def is_fenced(self, copy: CopyId) -> bool:
+        return copy.epoch <= self.epoch_floors.get(copy.tenant, 0)
+
+    def raise_epoch_floor(self, copy: CopyId) -> None:
+        if not self.is_fenced(copy):
+            self.epoch_floors[copy.tenant] = copy.epoch
+
+    def put_copy(self, entry: CopyEntry) -> None:
+        self.remove_copy(entry.copy)
+        self.copies[entry.copy] = entry
+        if entry.reservation is not None:
+            self.reserved += entry.reservation
+            self.reserved_copy_count += 1
+            self.inbound_move_count += entry.move is not None
+
+    def remove_copy(self, copy: CopyId) -> None:
+        entry = self.copies.pop(copy, None)
+        if entry and entry.reservation is not None:
+            self.reserved -= entry.reservation
+            self.reserved_copy_count -= 1
+            self.inbound_move_count -= entry.move is not None

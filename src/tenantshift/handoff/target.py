@@ -1,0 +1,59 @@
+"""The target's commands: reserve, prepare, activate and discard imports."""
+
+import contextlib
+
+from tenantshift.handoff import records
+from tenantshift.handoff.copies import CopyLifecycle
+from tenantshift.handoff.primary import Primary
+from tenantshift.protocol.commands import (
+    ActivateImport,
+    CopyStatus,
+    DiscardImport,
+    PrepareImport,
+    StartImport,
+)
+from tenantshift.protocol.errors import StaleEpochError
+from tenantshift.protocol.types import CopyId, Footprint
+
+
+class Target:
+    def __init__(self, primary: Primary, copies: CopyLifecycle) -> None:
+        self._primary = primary
+        self._copies = copies
+
+    async def start_import(self, command: StartImport) -> CopyStatus:
+        record = records.ImportStarted(command.move, catalog=command.catalog)
+        await self._primary.commit_reservation(record, command.move.footprint)
+        return self._primary.get_copy_status(command.move.target_copy)
+
+    async def extend_reservation(self, copy: CopyId, required: Footprint) -> None:
+        entry = self._primary.state.copies.get(copy)
+        if entry is None or entry.reservation is None:
+            raise StaleEpochError(f"copy {copy} has no reservation")
+        increase = (required | entry.reservation) - entry.reservation
+        if increase != Footprint():
+            record = records.ReservationExtended(copy, required)
+            await self._primary.commit_reservation(record, increase)
+
+    async def prepare_import(self, request: PrepareImport) -> int:
+        copy, point, primary = request.copy, request.point, self._primary
+        record = records.ImportPrepared(copy, point.lsn, request.token_hash)
+        primary.driver.ledger.check_record(record)
+        await primary.driver.verify_import(copy, point)
+        await primary.commit(record)
+        return record.lsn
+
+    async def activate_copy(self, copy: CopyId, token: bytes) -> None:
+        await self._primary.commit_activation(records.ImportActivated(copy, token), copy)
+
+    async def activate_import(self, request: ActivateImport) -> CopyStatus:
+        await self.activate_copy(request.copy, request.token)
+        return self._primary.get_copy_status(request.copy)
+
+    async def discard_import(self, command: DiscardImport) -> CopyStatus:
+        record = records.ImportDiscarded(
+            command.copy, source_aborted=command.source_aborted, catalog=command.catalog
+        )
+        with contextlib.suppress(StaleEpochError):  # The reply's role says why the copy was kept.
+            await self._primary.commit(record)
+        return await self._copies.wait_for_deletion(command.copy, command.wait_seconds)
