@@ -99,7 +99,9 @@ class _RequestParser:
         path = self._url.partition(b"?")[0]
         keep_alive = self._parser.should_keep_alive() and self._parser.get_http_version() == "1.1"
         method = self._parser.get_method()
-        self.requests.append(HttpRequest(method, path, self._headers, bytes(self._body), keep_alive))
+        self.requests.append(
+            HttpRequest(method, path, self._headers, bytes(self._body), keep_alive)
+        )
         self._reset_message()
 
     def _reset_message(self) -> None:

@@ -4,7 +4,14 @@ import asyncio
 import bisect
 from collections.abc import AsyncGenerator, Mapping
 
-from tenantshift.catalog.store import ABSENT_VERSION, Change, ChangeBatch, ConflictError, RevisionCompactedError, Transaction
+from tenantshift.catalog.store import (
+    ABSENT_VERSION,
+    Change,
+    ChangeBatch,
+    ConflictError,
+    RevisionCompactedError,
+    Transaction,
+)
 
 DEFAULT_RETAINED_CHANGE_COUNT = 50_000
 _MAX_BATCH_BYTES = 1024 * 1024

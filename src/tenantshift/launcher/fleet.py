@@ -1,0 +1,180 @@
+"""The contents of a fleet file. docs/configuration.md is generated from these types."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from tenantshift.protocol.admin import Count, Labels, Name, PositiveCount
+from tenantshift.protocol.types import DriverName, ServerLimits
+
+DEFAULT_REGION = "default"
+_DEFAULT_LIMITS = ServerLimits()
+
+Seconds = Annotated[float, Meta(gt=0, le=10**9)]
+HostAddress = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,252}$(?!\n)")]
+
+
+def describe_key(description: str) -> Meta:
+    return Meta(description=description)
+
+
+class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A TOML table."""
+
+
+class RoutingConfig(Section, frozen=True, kw_only=True):
+    """How app servers learn routes."""
+
+    feed: Annotated[
+        bool, describe_key("`false`: app servers only refresh periodically and obey redirects.")
+    ] = True
+    refresh_interval_s: Annotated[Seconds, describe_key("Time between route refreshes.")] = 120
+
+
+class RebalancerConfig(Section, frozen=True, kw_only=True):
+    """Continuous rebalancing."""
+
+    enabled: Annotated[bool, describe_key("`false`: tenants move only on request.")] = True
+    dead_band: Annotated[
+        float,
+        Meta(ge=0, le=10),
+        describe_key("Fraction by which a server may exceed the mean before tenants move."),
+    ] = 0.2
+    sustain_s: Annotated[
+        float, Meta(ge=0, le=10**9), describe_key("How long an imbalance must last.")
+    ] = 30
+    cooldown_s: Annotated[
+        float, Meta(ge=0, le=10**9), describe_key("Minimum time between moves of one tenant.")
+    ] = 600
+    daily_move_allowance: Annotated[
+        Count, describe_key("Maximum rebalancing moves per region and day.")
+    ] = 1000
+
+
+class MovesConfig(Section, frozen=True, kw_only=True):
+    """Limits of each move."""
+
+    max_write_pause_ms: Annotated[
+        Annotated[int, Meta(ge=1, le=180_000)] | None,
+        describe_key("The source unfreezes after this. Default: 1000, or 5000 on PostgreSQL."),
+    ] = None
+
+
+class WebhookConfig(Section, frozen=True, kw_only=True):
+    """Notifications about operations."""
+
+    url: Annotated[
+        Annotated[str, Meta(pattern=r"^https?://\S+$")] | None,
+        describe_key("Receives a POST when an operation finishes, is blocked or is paused."),
+    ] = None
+
+
+class NetworkConfig(Section, frozen=True, kw_only=True):
+    """Settings for a fleet with `[[hosts]]`."""
+
+    base_port: Annotated[
+        int,
+        Meta(ge=1024, le=65_000),
+        describe_key("Each host uses ports from this one upward."),
+    ] = 7100
+    listen_host: Annotated[
+        HostAddress | None, describe_key("Interface to bind. Default: the host's `address`.")
+    ] = None
+    tls: Annotated[bool, describe_key("`false` sends tokens and tenant data unencrypted.")] = True
+
+
+class HostConfig(Section, frozen=True, kw_only=True):
+    """One machine. Without any, the whole fleet runs on the loopback interface."""
+
+    name: Annotated[HostAddress, describe_key("The value of `up --host` on this machine.")]
+    address: Annotated[
+        HostAddress | None, describe_key("DNS name or IPv4 address. Default: `name`.")
+    ] = None
+    region: Annotated[
+        Name, describe_key("Region of this host's catalog member, orchestrators and app servers.")
+    ] = DEFAULT_REGION
+    catalog: Annotated[
+        bool, describe_key("Runs a catalog member. A region needs 1 for SQLite, or 3 for etcd.")
+    ] = False
+    orchestrator_count: Annotated[
+        int, Meta(ge=0, le=10), describe_key("Orchestrators on this host.")
+    ] = 0
+    app_server_count: Annotated[
+        int, Meta(ge=0, le=20), describe_key("App servers on this host.")
+    ] = 0
+
+
+class ServerDefaults(Section, frozen=True, kw_only=True):
+    """Defaults for every server. Each key is also valid in `[[servers]]`."""
+
+    driver: Annotated[DriverName, describe_key("The kind of database.")] = DriverName.STANDIN
+    region: Annotated[Name, describe_key("A tenant never leaves its region.")] = DEFAULT_REGION
+    replica_count: Annotated[
+        int, Meta(ge=1, le=9), describe_key("Members: one primary and its standbys.")
+    ] = 3
+    file_budget: Annotated[
+        PositiveCount, describe_key("Maximum inodes under each member's data directory.")
+    ] = _DEFAULT_LIMITS.file_budget
+    byte_budget: Annotated[
+        PositiveCount | None, describe_key("Maximum bytes of tenant data. Default: unlimited.")
+    ] = None
+    max_tenants: Annotated[Count, describe_key("Maximum tenants.")] = _DEFAULT_LIMITS.max_tenants
+    max_inbound_moves: Annotated[
+        Count, describe_key("Maximum concurrent moves onto the server.")
+    ] = _DEFAULT_LIMITS.max_inbound_moves
+    max_outbound_moves: Annotated[
+        Count, describe_key("Maximum concurrent moves off the server.")
+    ] = _DEFAULT_LIMITS.max_outbound_moves
+    labels: Annotated[
+        Labels, describe_key("Matched by selectors. A server's labels extend the defaults.")
+    ] = {}
+
+
+class ServerConfig(ServerDefaults, frozen=True, kw_only=True):
+    """One database server. Also takes each key of `[server_defaults]`."""
+
+    name: Annotated[Name, describe_key("Unique in the fleet.")]
+    hosts: Annotated[
+        tuple[str, ...], describe_key("With `[[hosts]]`: a different host for each member.")
+    ] = ()
+
+
+class Fleet(Section, frozen=True, kw_only=True):
+    """Keys before the first table."""
+
+    catalog: Annotated[
+        Literal["sqlite", "etcd"], describe_key("One SQLite process or 3 etcd members per region.")
+    ] = "sqlite"
+    orchestrator_count: Annotated[
+        int, Meta(ge=1, le=64), describe_key("Per region, in a fleet without `[[hosts]]`.")
+    ] = 2
+    app_server_count: Annotated[
+        int, Meta(ge=0, le=1000), describe_key("Per region, in a fleet without `[[hosts]]`.")
+    ] = 2
+    hook_timeout_s: Annotated[Seconds, describe_key("A hook fails after this time.")] = 3600
+    hooks: Annotated[
+        dict[Name, Annotated[tuple[str, ...], Meta(min_length=1)]],
+        describe_key("The argv of each hook, by name. Paths are relative to the fleet file."),
+    ] = {}
+    routing: RoutingConfig = RoutingConfig()
+    rebalancer: RebalancerConfig = RebalancerConfig()
+    moves: MovesConfig = MovesConfig()
+    webhook: WebhookConfig = WebhookConfig()
+    network: NetworkConfig = NetworkConfig()
+    hosts: tuple[HostConfig, ...] = ()
+    server_defaults: ServerDefaults = ServerDefaults()
+    servers: tuple[ServerConfig, ...]
+
+    @property
+    def uses_tls(self) -> bool:
+        return bool(self.hosts) and self.network.tls
+
+    def list_regions(self) -> list[str]:
+        """Return the regions in the order of their first use."""
+        regions = [server.region for server in self.servers]
+        regions += [
+            host.region
+            for host in self.hosts
+            if host.catalog or host.orchestrator_count or host.app_server_count
+        ]
+        return list(dict.fromkeys(regions)) or [self.server_defaults.region]

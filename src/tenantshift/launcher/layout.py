@@ -1,0 +1,150 @@
+"""Gives each process of a fleet its name, host, ports and directories."""
+
+import itertools
+import sys
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from tenantshift.launcher.fleet import Fleet, HostConfig, ServerConfig
+from tenantshift.launcher.fleet_file import CATALOG_MEMBER_COUNTS
+from tenantshift.launcher.ports import LOOPBACK_ADDRESS, allocate_loopback_port
+from tenantshift.launcher.state import FormatVersion, Role, StateDirectory
+from tenantshift.runtime.settings import ProcessSettings, build_flags
+
+# Each role has its own ports above `base_port`, so adding a process of one role to a host does
+# not change the ports that other hosts compute for another role.
+PORT_OFFSETS = {
+    Role.CATALOG: 0,
+    Role.ORCHESTRATOR: 10,
+    Role.APP_SERVER: 30,
+    Role.PGBOUNCER: 70,
+    Role.DB_SERVER: 100,
+}
+
+
+class Deployment(msgspec.Struct, kw_only=True):
+    """What `up` stores, so that later commands compute the same processes."""
+
+    format_version: FormatVersion = 1
+    fleet: Fleet
+    host: str | None  # None: the fleet has no hosts
+    working_directory: str
+    added_servers: list[str] = []  # created by `server add`, so absent from the fleet file
+    ports: dict[str, dict[str, int]] = {}  # by host address, then by PROCESS/PORT_NAME
+
+
+class ProcessIdentity(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    role: Role
+    region: str
+    host: str | None
+    server: str | None = None
+
+
+class ProcessSpec(msgspec.Struct, frozen=True):
+    """A process that runs as `python -m MODULE` with the flags of `settings`."""
+
+    identity: ProcessIdentity
+    module: str
+    settings: ProcessSettings
+
+    def build_argv(self) -> list[str]:
+        # -P keeps the fleet file's directory, which is the working directory, out of sys.path.
+        return [sys.executable, "-P", "-m", self.module, *build_flags(self.settings)]
+
+
+class Layout:
+    """Records each port that it allocates in `deployment.ports`."""
+
+    def __init__(self, deployment: Deployment, state: StateDirectory) -> None:
+        self.fleet = deployment.fleet
+        self.state = state
+        self._ports = deployment.ports
+        self._host_addresses = {host.name: host.address or host.name for host in self.fleet.hosts}
+        self._hosts_by_region: dict[str, list[HostConfig]] = defaultdict(list)
+        for host in self.fleet.hosts:
+            self._hosts_by_region[host.region].append(host)
+        self._orchestrator_addresses = {
+            region: tuple(
+                self.get_address(identity, "rpc")
+                for identity in self.list_processes(Role.ORCHESTRATOR, region)
+            )
+            for region in self.fleet.list_regions()
+        }
+
+    def list_processes(self, role: Role, region: str) -> list[ProcessIdentity]:
+        """Return a region's catalog members, orchestrators or app servers."""
+        prefix = role.removesuffix("_server")
+        groups: list[tuple[str, str | None, int]]
+        if self.fleet.hosts:
+            groups = [
+                (f"{prefix}-{host.name}", host.name, _get_process_count(host, role))
+                for host in self._hosts_by_region[region]
+            ]
+        else:
+            groups = [(f"{prefix}-{region}", None, _get_process_count(self.fleet, role))]
+        return [
+            ProcessIdentity(name=f"{group}-{index}", role=role, region=region, host=host)
+            for group, host, count in groups
+            for index in range(count)
+        ]
+
+    def list_members(self, server: ServerConfig) -> list[ProcessIdentity]:
+        return [
+            ProcessIdentity(
+                name=f"{server.name}-{index}",
+                role=Role.DB_SERVER,
+                region=server.region,
+                host=server.hosts[index] if server.hosts else None,
+                server=server.name,
+            )
+            for index in range(server.replica_count)
+        ]
+
+    def get_address(self, process: ProcessIdentity, port_name: str) -> str:
+        """Return `HOST:PORT` for one of the process's ports, allocating the port on first use."""
+        host = self._host_addresses[process.host] if process.host else LOOPBACK_ADDRESS
+        ports = self._ports.setdefault(host, {})
+        key = f"{process.name}/{port_name}"
+        if key not in ports:
+            ports[key] = self._allocate_port(process, set(ports.values()))
+        return f"{host}:{ports[key]}"
+
+    def _allocate_port(self, process: ProcessIdentity, used_ports: set[int]) -> int:
+        if process.host is None:
+            return allocate_loopback_port()
+        first_port = self.fleet.network.base_port + PORT_OFFSETS[process.role]
+        return next(port for port in itertools.count(first_port) if port not in used_ports)
+
+    def get_url(self, process: ProcessIdentity) -> str:
+        scheme = "https" if self.fleet.uses_tls else "http"
+        return f"{scheme}://{self.get_address(process, 'http')}"
+
+    def get_orchestrator_addresses(self, region: str) -> tuple[str, ...]:
+        """Return the RPC addresses of the region's orchestrators."""
+        return self._orchestrator_addresses[region]
+
+    def get_data_directory(self, process: ProcessIdentity) -> Path:
+        return self.state.data_directory / process.name
+
+    def get_common_settings(self, process: ProcessIdentity) -> dict[str, Any]:
+        """Return the keyword arguments for the fields of `ProcessSettings`."""
+        return {
+            "name": process.name,
+            "region": process.region,
+            "rpc_address": self.get_address(process, "rpc"),
+            "http_address": self.get_address(process, "http"),
+            "listen_host": self.fleet.network.listen_host if process.host else None,
+            "credentials_file": str(self.state.credentials_file),
+            "tls_directory": str(self.state.tls_directory) if self.fleet.uses_tls else None,
+            "allow_plaintext": not self.fleet.network.tls,
+        }
+
+
+def _get_process_count(scope: Fleet | HostConfig, role: Role) -> int:
+    if role == Role.CATALOG:
+        return CATALOG_MEMBER_COUNTS[scope.catalog] if isinstance(scope, Fleet) else scope.catalog
+    return scope.orchestrator_count if role == Role.ORCHESTRATOR else scope.app_server_count

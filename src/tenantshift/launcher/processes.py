@@ -1,0 +1,96 @@
+"""Finds, starts and stops the operating-system processes of a cluster."""
+
+import contextlib
+import signal
+import subprocess
+import time
+from collections.abc import Iterable
+from pathlib import Path
+
+import psutil
+
+from tenantshift.launcher.state import ProcessRecord, StateDirectory
+from tenantshift.protocol.errors import RefusedError
+
+POLL_INTERVAL_SECONDS = 0.02
+TERMINATE_TIMEOUT_SECONDS = 15
+KILL_TIMEOUT_SECONDS = 60
+_NAME_FLAG = "--name="
+
+
+def find_processes(state: StateDirectory) -> dict[str, psutil.Process]:
+    """Return the cluster's running processes by name.
+
+    A process is recognized by its flags, not by a stored PID: somebody else may have restarted
+    it, and a PID can be reused.
+    """
+    cluster_flag = f"--credentials-file={state.credentials_file}"
+    matches = {
+        process.pid: process
+        for process in psutil.process_iter(["cmdline", "ppid"])
+        if cluster_flag in (process.info["cmdline"] or ())
+    }
+    return {
+        argument.removeprefix(_NAME_FLAG): process
+        for process in matches.values()
+        if process.info["ppid"] not in matches  # A forked worker has its parent's flags.
+        for argument in process.info["cmdline"]
+        if argument.startswith(_NAME_FLAG)
+    }
+
+
+def start_process(record: ProcessRecord, working_directory: Path) -> psutil.Process:
+    """Start a detached process that inherits the environment and appends to its log file."""
+    Path(record.data_dir).mkdir(parents=True, exist_ok=True)
+    Path(record.log_file).parent.mkdir(exist_ok=True)
+    with open(record.log_file, "ab") as log_file:
+        return psutil.Popen(
+            record.argv,
+            cwd=working_directory,
+            stdin=subprocess.DEVNULL,
+            stdout=log_file,
+            stderr=log_file,
+            start_new_session=True,
+        )
+
+
+def is_process_running(process: psutil.Process) -> bool:
+    """A zombie leader whose other threads are still exiting holds its ports and locks."""
+    try:
+        return process.is_running() and (
+            process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
+        )
+    except psutil.NoSuchProcess:
+        return False
+
+
+def stop_processes(processes: Iterable[psutil.Process]) -> None:
+    """Terminate `processes`, paused ones included, then kill whatever remains of their trees."""
+    parents = list(processes)
+    tree = list(parents)
+    for parent in parents:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            tree += parent.children(recursive=True)
+    _send_signal(parents, signal.SIGTERM)
+    _send_signal(tree, signal.SIGCONT)
+    _wait_for_exit(parents, TERMINATE_TIMEOUT_SECONDS)
+    _send_signal(tree, signal.SIGKILL)
+    if running := _wait_for_exit(tree, KILL_TIMEOUT_SECONDS):
+        pids = ", ".join(str(process.pid) for process in running)
+        raise RefusedError(f"processes {pids} did not exit after SIGKILL: check their disks")
+
+
+def _send_signal(processes: list[psutil.Process], signal_number: signal.Signals) -> None:
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(signal_number)
+
+
+def _wait_for_exit(processes: list[psutil.Process], timeout_seconds: float) -> list[psutil.Process]:
+    """Return the processes that still run after `timeout_seconds`."""
+    deadline = time.monotonic() + timeout_seconds
+    while (processes := list(filter(is_process_running, processes))) and (
+        time.monotonic() < deadline
+    ):
+        time.sleep(POLL_INTERVAL_SECONDS)
+    return processes

@@ -1,0 +1,106 @@
+"""Creates, distributes and rotates a fleet's tokens and certificates.
+
+A fleet with hosts has one *secrets directory*, which holds the authority, the credentials and a
+subdirectory for each host. `up` copies a host's subdirectory into its state directory.
+"""
+
+import secrets
+from enum import StrEnum
+from pathlib import Path
+
+import msgspec
+
+from tenantshift.launcher.certificates import CertificateAuthority
+from tenantshift.launcher.fleet import Fleet
+from tenantshift.launcher.state import StateDirectory, write_json_file, write_private_file
+from tenantshift.protocol.errors import InvalidRequestError
+from tenantshift.runtime.credentials import Credentials, read_credentials
+from tenantshift.runtime.tls import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME
+
+CREDENTIALS_FILE_NAME = "credentials.json"
+HOSTS_DIRECTORY_NAME = "hosts"
+
+
+class TokenKind(StrEnum):
+    ADMIN = "admin"
+    READ_ONLY = "read-only"
+    DATA = "data"
+    CLUSTER = "cluster"
+
+
+class RotationStep(StrEnum):
+    """Every process must have read the result of one step before the next step starts."""
+
+    ADD = "add"  # Servers also accept a new token.
+    ACTIVATE = "activate"  # Clients send the new token.
+    REVOKE = "revoke"  # Servers accept only the token that clients send.
+
+
+def generate_token() -> str:
+    return secrets.token_hex(24)
+
+
+def _create_credentials(path: Path) -> None:
+    if not path.exists():
+        credentials = Credentials(
+            cluster_tokens=(generate_token(),),
+            admin_tokens=(generate_token(),),
+            read_only_tokens=(generate_token(),),
+            data_tokens=(generate_token(),),
+        )
+        write_json_file(path, credentials)
+
+
+def create_local_secrets(fleet: Fleet, state: StateDirectory) -> None:
+    """Create what is missing for a fleet on loopback, where only etcd uses TLS."""
+    _create_credentials(state.credentials_file)
+    if fleet.catalog == "etcd" and not (state.tls_directory / CERTIFICATE_FILE_NAME).exists():
+        CertificateAuthority(state.tls_directory).issue_certificate([], state.tls_directory)
+
+
+def issue_host_secrets(fleet: Fleet, secrets_directory: Path, *, renew: bool) -> list[str]:
+    """Create the subdirectory of each new host, or of all with `renew`. Return their names."""
+    _create_credentials(secrets_directory / CREDENTIALS_FILE_NAME)
+    credentials = (secrets_directory / CREDENTIALS_FILE_NAME).read_bytes()
+    authority = CertificateAuthority(secrets_directory)
+    issued_hosts = []
+    for host in fleet.hosts:
+        host_directory = secrets_directory / HOSTS_DIRECTORY_NAME / host.name
+        if renew or not (host_directory / CREDENTIALS_FILE_NAME).exists():
+            authority.issue_certificate([host.address or host.name], host_directory)
+            write_private_file(host_directory / CREDENTIALS_FILE_NAME, credentials)
+            issued_hosts.append(host.name)
+    return issued_hosts
+
+
+def install_host_secrets(secrets_directory: Path, host: str, state: StateDirectory) -> None:
+    host_directory = secrets_directory / HOSTS_DIRECTORY_NAME / host
+    if not host_directory.is_dir():
+        raise InvalidRequestError(
+            f"{host_directory} does not exist: run `tenantshift certificates FLEET.toml` once, and "
+            "copy that directory to this host, or give its location with --secrets-dir"
+        )
+    credentials = read_credentials(host_directory / CREDENTIALS_FILE_NAME)
+    write_json_file(state.credentials_file, credentials)
+    for name in (CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME):
+        write_private_file(state.tls_directory / name, (host_directory / name).read_bytes())
+
+
+def apply_rotation_step(directory: Path, kind: TokenKind, step: RotationStep) -> None:
+    """Change the credentials in a state directory or a secrets directory.
+
+    The newest token stays last until `REVOKE`, so repeating `ACTIVATE` changes nothing.
+    """
+    path = directory / CREDENTIALS_FILE_NAME
+    credentials = read_credentials(path)
+    field_name = f"{kind.replace('-', '_')}_tokens"
+    tokens: tuple[str, ...] = getattr(credentials, field_name)
+    if step == RotationStep.ADD:
+        tokens = (*tokens, generate_token())
+    elif step == RotationStep.REVOKE:
+        tokens = tokens[:1]
+    elif tokens[0] != tokens[-1]:
+        tokens = (tokens[-1], *tokens)
+    credentials = msgspec.structs.replace(credentials, **{field_name: tokens})
+    for copy_path in (path, *directory.glob(f"{HOSTS_DIRECTORY_NAME}/*/{CREDENTIALS_FILE_NAME}")):
+        write_json_file(copy_path, credentials)

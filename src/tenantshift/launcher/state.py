@@ -1,0 +1,116 @@
+"""The state directory of a cluster, and its `cluster.json`."""
+
+import contextlib
+import fcntl
+import os
+import tempfile
+from collections.abc import Iterator
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated, TypeVar
+
+import msgspec
+
+from tenantshift.protocol.errors import InvalidRequestError
+
+T = TypeVar("T")
+FormatVersion = Annotated[int, msgspec.Meta(le=1)]
+
+
+class Role(StrEnum):
+    CATALOG = "catalog"
+    ORCHESTRATOR = "orchestrator"
+    DB_SERVER = "db_server"
+    APP_SERVER = "app_server"
+    PGBOUNCER = "pgbouncer"
+
+
+class ProcessEndpoint(msgspec.Struct, kw_only=True):
+    name: str
+    role: Role
+    server: str | None
+    region: str
+    host: str | None
+    url: str
+
+
+class ProcessRecord(ProcessEndpoint, kw_only=True):
+    """A process on this host. `pid` is as of the last `up`."""
+
+    pid: int | None = None
+    data_dir: str
+    log_file: str
+    argv: list[str]
+
+
+class ClusterFile(msgspec.Struct, kw_only=True):
+    format_version: FormatVersion = 1
+    admin_token: str
+    read_only_token: str
+    data_token: str
+    postgres_password: str | msgspec.UnsetType = msgspec.UNSET
+    ca_file: str | None
+    processes: list[ProcessRecord]
+    remote_processes: list[ProcessEndpoint]
+
+    def get_region_urls(self) -> dict[str, list[str]]:
+        """Return the orchestrators' URLs by region."""
+        urls: dict[str, list[str]] = {}
+        for process in (*self.processes, *self.remote_processes):
+            if process.role == Role.ORCHESTRATOR:
+                urls.setdefault(process.region, []).append(process.url)
+        return urls
+
+
+def write_private_file(path: Path, contents: bytes) -> None:
+    """Replace `path` atomically and durably, with mode 0600."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=".", delete=False) as file:
+        file.write(contents)
+        file.flush()
+        os.fsync(file.fileno())
+    os.replace(file.name, path)
+    directory_descriptor = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(directory_descriptor)
+    finally:
+        os.close(directory_descriptor)
+
+
+def write_json_file(path: Path, value: object) -> None:
+    write_private_file(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n")
+
+
+def read_json_file(path: Path, value_type: type[T]) -> T:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=value_type)
+    except msgspec.DecodeError as error:
+        raise InvalidRequestError(f"{path} is corrupt or from a newer version: {error}") from None
+
+
+class StateDirectory:
+    def __init__(self, path: Path) -> None:
+        self.path = path.resolve()
+        self.cluster_file = self.path / "cluster.json"
+        self.deployment_file = self.path / "deployment.json"
+        self.credentials_file = self.path / "credentials.json"
+        self.tls_directory = self.path / "tls"
+        self.data_directory = self.path / "data"
+        self.log_directory = self.path / "logs"
+        self.removed_directory = self.path / "removed"
+
+    def read_cluster_file(self) -> ClusterFile:
+        if not self.cluster_file.exists():
+            raise InvalidRequestError(
+                f"no cluster in {self.path}: run `tenantshift up FLEET.toml`, "
+                "or select a cluster with --state-dir or --api-url"
+            )
+        return read_json_file(self.cluster_file, ClusterFile)
+
+    @contextlib.contextmanager
+    def acquire_lock(self) -> Iterator[None]:
+        """Exclude other commands that start or stop this cluster's processes."""
+        self.path.mkdir(parents=True, exist_ok=True)
+        with (self.path / "lock").open("w") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            yield
