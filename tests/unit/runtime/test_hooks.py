@@ -1,0 +1,26 @@
+import pytest
+
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.runtime.hooks import HookRunner
+
+
+async def test_hook_receives_server_and_incarnation(tmp_path):
+    output_path = tmp_path / "output"
+    script = 'echo "$TENANTSHIFT_SERVER $TENANTSHIFT_INCARNATION" > "$0"'
+    runner = HookRunner({"convert": ["sh", "-c", script, str(output_path)]}, 60)
+    await runner.run_hook("convert", "db-0", 4)
+    assert output_path.read_text() == "db-0 4\n"
+
+
+@pytest.mark.parametrize(
+    ("commands", "timeout_seconds", "expected"),
+    [
+        ({}, 60, "not configured"),
+        ({"convert": ["/nonexistent"]}, 60, "could not start '/nonexistent'"),
+        ({"convert": ["sh", "-c", "echo no image; exit 3"]}, 60, "status 3: no image"),
+        ({"convert": ["sleep", "600"]}, 0.05, "timed out"),
+    ],
+)
+async def test_failure_names_its_cause(commands, timeout_seconds, expected):
+    with pytest.raises(RefusedError, match=expected):
+        await HookRunner(commands, timeout_seconds).run_hook("convert", "db-0", 1)
