@@ -1,0 +1,1 @@
+"""Pure functions from a history to the violations of each promise."""

@@ -1,0 +1,78 @@
+"""Checks that every move ends, that its tenant is then live, and the bound on write outages."""
+
+import math
+from collections.abc import Iterator
+
+from tenantshift.verification.checks.violation import Promise, Violation, group_by
+from tenantshift.verification.history import History, Method, Operation, Origin
+
+MAX_WRITE_OUTAGE_SECONDS = 180.0
+# A live tenant on a full server refuses new tables. That is not an outage.
+_BUDGET_ERROR = "507 file_budget_exceeded"
+
+
+def find_longest_outages(history: History) -> list[tuple[float, Operation]]:
+    """Returns each tenant's longest write outage in seconds, with the write that began it.
+
+    An outage lasts from the time at which a write was due until that write, or one that was due
+    later, is answered without an error. An outage that never ends lasts until its last failure.
+    """
+    writes = (
+        operation
+        for operation in history.operations
+        if operation.method is Method.PUT
+        and operation.origin in (Origin.LOAD, Origin.PAUSE_PROBE)
+        and operation.error != _BUDGET_ERROR
+    )
+    return [
+        max(_measure_outages(tenant_writes), key=lambda outage: outage[0])
+        for tenant_writes in group_by(writes, lambda write: write.tenant).values()
+    ]
+
+
+def _measure_outages(writes: list[Operation]) -> Iterator[tuple[float, Operation]]:
+    answered_at, last_completed_at = math.inf, -math.inf
+    for write in sorted(writes, key=lambda write: (write.due_at, write.sent_at), reverse=True):
+        last_completed_at = max(last_completed_at, write.completed_at)
+        if not write.is_error:
+            answered_at = min(answered_at, write.completed_at)
+        yield min(answered_at, last_completed_at) - write.due_at, write
+
+
+def check_outages(history: History) -> Iterator[Violation]:
+    for duration_seconds, write in find_longest_outages(history):
+        if duration_seconds > MAX_WRITE_OUTAGE_SECONDS:
+            message = f"tenant={write.tenant} accepted no write for {duration_seconds:.0f} s"
+            yield Violation(Promise.TERMINATION, message, (write,))
+
+
+def check_final_availability(history: History) -> Iterator[Violation]:
+    last_attempts = {
+        (operation.tenant, operation.table, operation.key): operation
+        for operation in history.operations
+        if operation.origin is Origin.FINAL_CHECK
+    }
+    for operation in last_attempts.values():
+        if not operation.is_error:
+            continue
+        if operation.method is Method.GET:
+            yield Violation(Promise.DURABILITY, "a written row is unreadable", (operation,))
+        elif operation.error != _BUDGET_ERROR:
+            yield Violation(Promise.TERMINATION, "a tenant is live nowhere", (operation,))
+
+
+def check_moves(history: History) -> Iterator[Violation]:
+    """Compares the phase in which each move ended with the copies that answered clients."""
+    answered = [operation for operation in history.operations if operation.server is not None]
+    answers_by_copy = {(item.tenant, item.epoch): item for item in answered}
+    final_answers = {item.tenant: item for item in answered if item.origin is Origin.FINAL_CHECK}
+    for move in history.moves:
+        answer = answers_by_copy.get((move.tenant, move.epoch))
+        final_answer = final_answers.get(move.tenant)
+        if not move.is_finished:
+            yield Violation(Promise.TERMINATION, f"{move} did not finish")
+        elif answer and (move.phase == "rolled_back" or answer.server != move.target):
+            yield Violation(Promise.TERMINATION, f"an answer contradicts {move}", (answer,))
+        elif move.phase == "succeeded" and final_answer and final_answer.epoch < move.epoch:
+            message = f"the source is live after {move}"
+            yield Violation(Promise.TERMINATION, message, (final_answer,))

@@ -1,0 +1,162 @@
+"""Sends data API requests and records each one in the history."""
+
+import asyncio
+import hashlib
+import itertools
+import time
+from collections.abc import Mapping
+from urllib.parse import quote
+
+import msgspec
+
+from tenantshift.verification.endpoints import Endpoints
+from tenantshift.verification.history import HistoryWriter, Method, Operation, Outcome
+from tenantshift.verification.http_client import (
+    HttpClient,
+    NoResponseError,
+    RequestNotSentError,
+    Response,
+)
+
+MIN_RETRY_DELAY_SECONDS = 0.005
+MAX_RETRY_DELAY_SECONDS = 0.1
+_PADDING_BYTES = 200
+
+_ERROR_OUTCOMES = {
+    (409, "stale_epoch"): Outcome.REFUSED,
+    (412, "precondition_failed"): Outcome.PRECONDITION_FAILED,
+    (503, "unavailable"): Outcome.REFUSED,
+    (504, "outcome_unknown"): Outcome.UNKNOWN,
+    (507, "file_budget_exceeded"): Outcome.REFUSED,
+}
+
+
+class _ErrorBody(msgspec.Struct):
+    code: str
+
+
+def format_row_path(tenant: str, table: str, key: str) -> str:
+    return f"/v1/tenants/{tenant}/tables/{table}/rows/{quote(key, safe='')}"
+
+
+def encode_value(value: str) -> bytes:
+    """The padding is a function of `value`, so a reader detects any corrupted byte."""
+    identifier = value.encode()
+    return identifier + b":" + hashlib.shake_128(identifier).digest(_PADDING_BYTES)
+
+
+def decode_value(body: bytes) -> str:
+    value = body.partition(b":")[0].decode(errors="replace")
+    return value if encode_value(value) == body else f"corrupt body {body[:32].hex()}"
+
+
+def apply_response(operation: Operation, response: Response) -> None:
+    """Sets the result fields of `operation`."""
+    if response.status in (200, 204):
+        operation.outcome = Outcome.SUCCEEDED
+        operation.server = response.headers["tenant-server"]
+        operation.epoch = int(response.headers["tenant-epoch"])
+        operation.lsn = int(response.headers["tenant-lsn"])
+        if operation.method is Method.GET:
+            operation.value = decode_value(response.body)
+        return
+    try:
+        code = msgspec.json.decode(response.body, type=_ErrorBody).code
+    except msgspec.DecodeError:
+        code = repr(response.body[:200])
+    if (response.status, code) == (404, "row_not_found") and operation.method is not Method.PUT:
+        # A DELETE that finds no row only observes that the row is absent.
+        operation.method, operation.outcome = Method.GET, Outcome.SUCCEEDED
+        return
+    operation.outcome = _ERROR_OUTCOMES.get((response.status, code), Outcome.INVALID)
+    operation.error = f"{response.status} {code}"
+
+
+class AppServerPool:
+    """Balances requests round-robin, and skips app servers that refuse connections."""
+
+    def __init__(self, endpoints: Endpoints) -> None:
+        tls_context = endpoints.create_tls_context()
+        self._clients = [
+            HttpClient(url, endpoints.data_token, tls_context) for url in endpoints.app_server_urls
+        ]
+        self._request_counter = itertools.count()
+
+    async def send_request(
+        self,
+        method: str,
+        path: str,
+        headers: Mapping[str, str],
+        body: bytes,
+        timeout_seconds: float,
+    ) -> Response:
+        first_index = next(self._request_counter) % len(self._clients)
+        *preferred_clients, last_client = self._clients[first_index:] + self._clients[:first_index]
+        for client in preferred_clients:
+            try:
+                return await client.send_request(method, path, headers, body, timeout_seconds)
+            except RequestNotSentError:
+                continue
+        return await last_client.send_request(method, path, headers, body, timeout_seconds)
+
+    def close(self) -> None:
+        for client in self._clients:
+            client.close()
+
+
+class DataClient:
+    """`name` must be unique in the history, because it prefixes the values that are written."""
+
+    def __init__(
+        self, name: str, endpoints: Endpoints, writer: HistoryWriter, timeout_seconds: float
+    ) -> None:
+        self._values = (f"{name}-{index}" for index in itertools.count())
+        self._app_servers = AppServerPool(endpoints)
+        self._writer = writer
+        self._timeout_seconds = timeout_seconds
+
+    async def execute_operation(
+        self,
+        operation: Operation,
+        headers: Mapping[str, str] | None = None,
+        destination: HttpClient | None = None,
+    ) -> str | None:
+        """Completes and records `operation`, and returns the response's ETag, if any.
+
+        `destination` defaults to the next app server.
+        """
+        body, etag = b"", None
+        if operation.method is Method.PUT:
+            operation.value = next(self._values)
+            body = encode_value(operation.value)
+        path = format_row_path(operation.tenant, operation.table, operation.key)
+        operation.sent_at = time.monotonic()
+        try:
+            response = await (destination or self._app_servers).send_request(
+                operation.method, path, headers or {}, body, self._timeout_seconds
+            )
+        except RequestNotSentError as error:
+            operation.outcome, operation.error = Outcome.REFUSED, f"not sent: {error}"
+        except NoResponseError as error:
+            operation.outcome, operation.error = Outcome.UNKNOWN, f"no response: {error}"
+        else:
+            apply_response(operation, response)
+            etag = response.headers.get("etag")
+        operation.completed_at = time.monotonic()
+        self._writer.append(operation)
+        return etag
+
+    async def retry_operation(self, failed: Operation) -> Operation:
+        """Repeats `failed` once, unconditionally, after a delay that grows with its age."""
+        delay_seconds = (time.monotonic() - failed.due_at) / 10
+        await asyncio.sleep(
+            min(max(delay_seconds, MIN_RETRY_DELAY_SECONDS), MAX_RETRY_DELAY_SECONDS)
+        )
+        retry = Operation(
+            failed.origin, failed.method, failed.tenant, failed.table, failed.key, failed.due_at
+        )
+        await self.execute_operation(retry)
+        return retry
+
+    def close(self) -> None:
+        self._app_servers.close()

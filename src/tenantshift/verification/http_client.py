@@ -1,0 +1,128 @@
+"""A keep-alive HTTP/1.1 client that sends each request at most once.
+
+General-purpose clients resend PUT and DELETE after a connection reset, which would apply one
+recorded write twice. They also do not report whether a failed request left this process.
+"""
+
+import asyncio
+import ssl
+from collections.abc import Mapping
+from typing import cast
+from urllib.parse import urlsplit
+
+import httptools
+import msgspec
+
+MAX_CONNECTIONS_PER_URL = 512
+
+
+class RequestNotSentError(Exception):
+    """No byte of the request was sent, so it had no effect."""
+
+
+class NoResponseError(Exception):
+    """The request was sent, and the connection failed or timed out before the response."""
+
+
+class Response(msgspec.Struct, gc=False):
+    """Header names are in lower case."""
+
+    status: int
+    headers: dict[str, str]
+    body: bytes
+
+
+class _Connection(asyncio.Protocol):
+    """Carries one request at a time. The `on_*` methods are callbacks of the parser."""
+
+    transport: asyncio.Transport
+    _response: asyncio.Future[Response] | None = None
+
+    def __init__(self) -> None:
+        self._parser = httptools.HttpResponseParser(self)
+        self._headers: dict[str, str] = {}
+        self._body_chunks: list[bytes] = []
+
+    def send_request(self, request: bytes) -> asyncio.Future[Response]:
+        self._headers, self._body_chunks = {}, []
+        self._response = asyncio.get_running_loop().create_future()
+        self.transport.write(request)
+        return self._response
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if self._response is not None and not self._response.done():
+            self._response.set_exception(ConnectionResetError(f"connection lost: {exc}"))
+
+    def data_received(self, data: bytes) -> None:
+        self._parser.feed_data(data)
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        self._headers[name.decode().lower()] = value.decode()
+
+    def on_body(self, chunk: bytes) -> None:
+        self._body_chunks.append(chunk)
+
+    def on_message_complete(self) -> None:
+        if self._response is not None and not self._response.done():
+            body = b"".join(self._body_chunks)
+            self._response.set_result(Response(self._parser.get_status_code(), self._headers, body))
+
+
+class HttpClient:
+    """A connection pool for one base URL."""
+
+    def __init__(self, url: str, token: str, tls_context: ssl.SSLContext | None) -> None:
+        self._url = urlsplit(url)
+        self._tls_context = tls_context if self._url.scheme == "https" else None
+        self._common_headers = f"Host: {self._url.netloc}\r\nAuthorization: Bearer {token}\r\n"
+        self._idle_connections: list[_Connection] = []
+        self._connection_slots = asyncio.Semaphore(MAX_CONNECTIONS_PER_URL)
+
+    async def send_request(
+        self,
+        method: str,
+        path: str,
+        headers: Mapping[str, str],
+        body: bytes,
+        timeout_seconds: float,
+    ) -> Response:
+        """Raises `RequestNotSentError` or `NoResponseError` if there is no response."""
+        extra_headers = "".join([f"{name}: {value}\r\n" for name, value in headers.items()])
+        head = (
+            f"{method} {path} HTTP/1.1\r\n{self._common_headers}{extra_headers}"
+            f"Content-Length: {len(body)}\r\n\r\n"
+        )
+        connection = None
+        try:
+            async with asyncio.timeout(timeout_seconds), self._connection_slots:
+                connection = await self._acquire_connection()
+                response = await connection.send_request(head.encode() + body)
+        except OSError as error:
+            if connection is None:
+                raise RequestNotSentError(type(error).__name__) from error
+            connection.transport.abort()
+            raise NoResponseError(type(error).__name__) from error
+        if response.headers.get("connection") == "close":
+            connection.transport.abort()
+        else:
+            self._idle_connections.append(connection)
+        return response
+
+    def close(self) -> None:
+        while self._idle_connections:
+            self._idle_connections.pop().transport.abort()
+
+    async def _acquire_connection(self) -> _Connection:
+        while self._idle_connections:
+            connection = self._idle_connections.pop()
+            if not connection.transport.is_closing():
+                return connection
+        _, connection = await asyncio.get_running_loop().create_connection(
+            _Connection, self._url.hostname or "", self._url.port or 0, ssl=self._tls_context
+        )
+        if connection.transport.is_closing():
+            raise ConnectionResetError(f"{self._url.netloc} closed a new connection")
+        return connection

@@ -1,0 +1,29 @@
+"""The parameters of the generated traffic."""
+
+import msgspec
+
+
+class Workload(msgspec.Struct, frozen=True, kw_only=True):
+    """Open-loop Poisson traffic, Zipf-distributed over `tenants` (hottest first) and keys.
+
+    `conditional_fraction` and `delete_fraction` are fractions of the writes. The traffic creates
+    up to `table_count` files in each tenant. The pause probe writes every 5 ms to each of
+    `probed_tenants` throughout, and to at most `max_probed_moves` of `tenants` while they move.
+    """
+
+    tenants: list[str]
+    requests_per_second: float
+    write_fraction: float = 0.3
+    conditional_fraction: float = 0.1
+    delete_fraction: float = 0.02
+    zipf_exponent: float = 1.0
+    key_count: int = 1000
+    table_count: int = 4
+    probed_tenants: list[str] = []
+    max_probed_moves: int = 16
+    request_timeout_seconds: float = 60.0
+    seed: int = 0
+
+
+def format_table_name(table_index: int) -> str:
+    return f"load-{table_index}"

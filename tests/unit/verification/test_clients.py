@@ -1,0 +1,73 @@
+import asyncio
+import contextlib
+
+import pytest
+
+from tenantshift.verification.data_client import apply_response, decode_value, encode_value
+from tenantshift.verification.history import Header, History, HistoryWriter, Outcome, read_records
+from tenantshift.verification.http_client import (
+    HttpClient,
+    NoResponseError,
+    RequestNotSentError,
+    Response,
+)
+from tenantshift.verification.sampling import count_coexisting_inodes
+from tests.unit.verification.builders import create_write
+
+
+async def test_request_is_not_resent_after_a_reset_of_a_reused_connection():
+    requests = []
+
+    async def answer_only_first_request(reader, writer):
+        requests.append(await reader.readuntil(b"body"))
+        writer.write(b"HTTP/1.1 204 No Content\r\n\r\n")
+        requests.append(await reader.readuntil(b"body"))
+        writer.close()
+
+    async with await asyncio.start_server(answer_only_first_request, "127.0.0.1", 0) as server:
+        client = HttpClient(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", "token", None)
+        assert (await client.send_request("PUT", "/", {}, b"body", 60)).status == 204
+        with pytest.raises(NoResponseError):
+            await client.send_request("PUT", "/", {}, b"body", 60)
+        with pytest.raises(RequestNotSentError):
+            await client.send_request("PUT", "/", {}, b"body", 0)
+    assert len(requests) == 2
+
+
+@pytest.mark.parametrize(
+    ("status", "body", "expected_outcome"),
+    [
+        (503, b'{"code": "unavailable"}', Outcome.REFUSED),
+        (504, b'{"code": "outcome_unknown"}', Outcome.UNKNOWN),
+        (404, b'{"code": "tenant_not_found"}', Outcome.INVALID),
+        (404, b'{"code": "row_not_found"}', Outcome.INVALID),
+        (500, b"Internal Server Error", Outcome.INVALID),
+    ],
+)
+def test_error_response_to_a_write_determines_its_outcome(status, body, expected_outcome):
+    write = create_write("a", 0, 1)
+    apply_response(write, Response(status, {}, body))
+    assert write.outcome is expected_outcome
+
+
+def test_truncated_body_does_not_decode_to_its_value():
+    assert decode_value(encode_value("load0-7")) == "load0-7"
+    assert decode_value(encode_value("load0-7")[:-1]) != "load0-7"
+
+
+def test_history_file_preserves_operations(tmp_path):
+    write = create_write("a", 0.5, 1.5, outcome=Outcome.UNKNOWN)
+    with contextlib.closing(HistoryWriter(tmp_path, "load")) as writer:
+        writer.append(write)
+    assert History(read_records(tmp_path)).operations == [write]
+
+
+def test_history_of_another_format_version_is_refused():
+    with pytest.raises(ValueError, match="format_version=99"):
+        History([Header(99)])
+
+
+def test_inode_count_includes_directories(tmp_path):
+    (tmp_path / "tenants/acme.1").mkdir(parents=True)
+    (tmp_path / "tenants/acme.1/items").touch()
+    assert count_coexisting_inodes(str(tmp_path)) == 3
