@@ -36,6 +36,8 @@ class ReplicaConfiguration(Struct, frozen=True, array_like=True):
     generation: int = 0
     version: int = 0
     primary: str | None = None  # None until the first promotion
+    primary_log_end: LogPosition = EMPTY_LOG_POSITION
+    """As of the promotion request. A primary that has since lost these entries must decline."""
 
     @property
     def order(self) -> tuple[int, int]:
@@ -72,6 +74,7 @@ class MemberReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
     committed: LogPosition = EMPTY_LOG_POSITION
     usage: UsageReport | None = None  # only while serving
     problem: str | None = None  # a condition that needs an operator
+    is_damaged: bool = False  # `problem` is that committed data is unreadable, with no other copy
 
 
 class Heartbeat(Request[AssignmentReply], frozen=True, kw_only=True):

@@ -91,5 +91,11 @@ class StateMachine(Protocol):
         restart. Entries after `position` are applied while incomplete copies are repaired.
         """
 
+    def notify_caught_up(self) -> None:
+        """This member has applied all that was committed before its start or its last snapshot.
+
+        Until then its files may be newer than the applied state. `start_serving` implies this.
+        """
+
     def is_complete(self) -> bool:
         """Return whether this disk holds verified files for every live or prepared copy."""

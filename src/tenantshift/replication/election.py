@@ -1,0 +1,131 @@
+"""Decides when a member asks to become the primary. No safety rule depends on this module."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+
+import structlog
+
+from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.membership import LogPosition, QuarantinedError, RequestPromotion
+from tenantshift.replication import rules
+from tenantshift.replication.group import ReplicaGroup
+from tenantshift.replication.messages import ProbeMember, ProbeReply
+from tenantshift.replication.standby import Standby
+
+SILENCE_SECONDS = 0.5
+"""A standby that has heard nothing for this long probes the primary."""
+
+PROBE_TIMEOUT_SECONDS = 1.0
+RETRY_SECONDS = 0.1
+MAX_RETRY_SECONDS = 1.0
+DEFERENCE_SECONDS = 1.5
+"""How long a member waits for a better candidate, which may be cut off from the orchestrators."""
+
+logger = structlog.get_logger()
+
+
+class Election:
+    """A member runs for primary only if a second member also finds no working primary.
+
+    So a member that was itself paused or isolated never deposes a healthy primary.
+    """
+
+    def __init__(
+        self, group: ReplicaGroup, standby: Standby, describe_member: Callable[[], ProbeReply]
+    ) -> None:
+        self.suspects: list[str] = []  # did not answer the last probe
+        self.quarantine_reason: str | None = None
+        self._group = group
+        self._standby = standby
+        self._describe_member = describe_member
+        self._deferring_since: float | None = None
+        self._retry_seconds = RETRY_SECONDS
+
+    async def check_primary(self) -> float:
+        """Request a promotion if one is due. Return the seconds until the next check."""
+        loop, standby = asyncio.get_running_loop(), self._standby
+        contact_time = standby.last_contact_time
+        if loop.time() < contact_time + SILENCE_SECONDS:
+            self._deferring_since, self._retry_seconds = None, RETRY_SECONDS
+            self.quarantine_reason = None
+            return max(contact_time + SILENCE_SECONDS - loop.time(), 0.01)
+        generation = self._group.configuration.generation
+        replies = await self._probe_peers()
+        has_news = (standby.last_contact_time, self._group.configuration.generation) != (
+            contact_time,
+            generation,
+        )
+        if has_news or any(reply.has_primary for reply in replies.values()):
+            self._deferring_since = None
+        elif self._can_lead(replies) and self._is_next_candidate(replies, loop.time()):
+            await self._request_promotion()
+        self._retry_seconds = min(self._retry_seconds * 1.1, MAX_RETRY_SECONDS)
+        return self._retry_seconds
+
+    async def _probe_peers(self) -> dict[str, ProbeReply]:
+        """Probe the primary first, so that the others' replies are fresh if it times out."""
+        names, primary = self._group.get_peer_names(), self._group.configuration.primary
+        replies = await self._probe_members([name for name in names if name == primary])
+        if not any(reply.has_primary for reply in replies.values()):
+            replies |= await self._probe_members([name for name in names if name != primary])
+            self.suspects = [name for name in names if name not in replies]
+        return replies
+
+    async def _probe_members(self, names: Sequence[str]) -> dict[str, ProbeReply]:
+        replies = await asyncio.gather(*map(self._probe_member, names))
+        return {name: reply for name, reply in zip(names, replies, strict=True) if reply}
+
+    async def _probe_member(self, name: str) -> ProbeReply | None:
+        request = ProbeMember(self._group.build_envelope(name))
+        try:
+            reply = await self._group.call_member(name, request, PROBE_TIMEOUT_SECONDS)
+        except TenantshiftError:
+            return None
+        self._group.observe_configuration(reply.configuration)
+        return reply
+
+    def _can_lead(self, replies: dict[str, ProbeReply]) -> bool:
+        group = self._group
+        in_sync = group.configuration.in_sync
+        if group.own.name not in in_sync or (len(group.members) > 1 and not replies):
+            return False
+        if not rules.needs_log_comparison(self._standby.is_caught_up, len(group.members)):
+            return True
+        own_end = self._describe_member().end
+        peer_ends = [reply.end for name, reply in replies.items() if name in in_sync]
+        return bool(peer_ends) and all(rules.is_log_current(own_end, end) for end in peer_ends)
+
+    def _is_next_candidate(self, replies: dict[str, ProbeReply], now: float) -> bool:
+        candidates = replies | {self._group.own.name: self._describe_member()}
+
+        def get_rank(name: str) -> tuple[bool, LogPosition]:
+            return candidates[name].is_complete, candidates[name].end
+
+        names = [name for name in self._group.configuration.in_sync if name in candidates]
+        if self._deferring_since is None:
+            self._deferring_since = now
+        is_best = max(names, key=get_rank) == self._group.own.name
+        return is_best or now - self._deferring_since >= DEFERENCE_SECONDS
+
+    async def _request_promotion(self) -> None:
+        group = self._group
+        request = RequestPromotion(
+            server=group.server,
+            incarnation=group.incarnation,
+            expected=group.configuration,
+            member=group.own.name,
+            log_end=self._describe_member().end,
+        )
+        try:
+            reach_failpoint("replication.before_promotion")
+            await group.call_orchestrator(request)
+            reach_failpoint("replication.after_promotion")
+        except QuarantinedError as error:
+            if self.quarantine_reason is None:
+                logger.error("promotion_refused", reason=str(error))
+            self.quarantine_reason = str(error)
+        except TenantshiftError as error:
+            logger.warning("promotion_failed", error=str(error))
+        else:
+            self.quarantine_reason = self._deferring_since = None

@@ -1,0 +1,53 @@
+"""What a member knows about its server, and how it reaches the other members."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+
+from tenantshift.protocol.errors import StaleIncarnationError, UnreachableError
+from tenantshift.protocol.membership import AssignmentReply, ReplicaConfiguration
+from tenantshift.protocol.network import Network, ReplyT, Request
+from tenantshift.replication.interfaces import Peer
+from tenantshift.replication.messages import Envelope
+
+
+@dataclass(kw_only=True)
+class ReplicaGroup:
+    """The members of one incarnation of a server, as seen by `own`."""
+
+    own: Peer
+    server: str
+    incarnation: int
+    members: tuple[str, ...]
+    configuration: ReplicaConfiguration  # the newest that this member has seen
+    network: Network
+    call_orchestrator: Callable[[Request[AssignmentReply]], Awaitable[AssignmentReply]]
+    on_configuration: Callable[[], None]
+    addresses: dict[str, str] = field(default_factory=dict)
+
+    def get_peer_names(self) -> list[str]:
+        return [name for name in self.members if name != self.own.name]
+
+    def observe_configuration(self, configuration: ReplicaConfiguration) -> None:
+        if configuration.order > self.configuration.order:
+            self.configuration = configuration
+            self.on_configuration()
+
+    def build_envelope(self, recipient: str) -> Envelope:
+        return Envelope(self.own, recipient, self.incarnation)
+
+    def accept_envelope(self, envelope: Envelope) -> None:
+        """Refuse a request that is meant for another member, and learn the sender's address."""
+        if envelope.recipient != self.own.name or envelope.incarnation != self.incarnation:
+            raise StaleIncarnationError(
+                f"this is member={self.own.name} in incarnation={self.incarnation}, not "
+                f"member={envelope.recipient} in incarnation={envelope.incarnation}"
+            )
+        self.addresses[envelope.sender.name] = envelope.sender.rpc_address
+
+    def call_member(
+        self, name: str, request: Request[ReplyT], timeout_seconds: float
+    ) -> asyncio.Future[ReplyT]:
+        if name not in self.addresses:
+            raise UnreachableError(f"member {name} has not registered")
+        return self.network.call(self.addresses[name], request, timeout_seconds)

@@ -1,0 +1,119 @@
+"""The primary's side of changes to the in-sync set."""
+
+from collections.abc import Callable, Sequence
+
+import structlog
+
+from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.membership import MIN_IN_SYNC_COUNT, ProposeInSync
+from tenantshift.replication import rules
+from tenantshift.replication.group import ReplicaGroup
+from tenantshift.replication.local_log import LocalLog
+from tenantshift.replication.standby_link import StandbyLink
+from tenantshift.replication.wakeup import Wakeup
+
+logger = structlog.get_logger()
+
+
+class InSyncTracker:
+    """Decides which standbys a commit waits for, and keeps the catalog in step.
+
+    A standby joins in two steps. First commits start to wait for it. It is proposed once it has
+    applied all that was appended before, and holds the files that those records refer to.
+    """
+
+    def __init__(
+        self,
+        group: ReplicaGroup,
+        log: LocalLog,
+        links: Sequence[StandbyLink],
+        on_change: Callable[[], None],
+    ) -> None:
+        self._group = group
+        self._log = log
+        self._links = links
+        self._on_change = on_change
+        self._configuration = group.configuration
+        self._proposals: list[tuple[str, ...]] = []  # sent for the version of `_configuration`
+        self._join_indexes: dict[str, int] = {}
+        self._wakeup = Wakeup()
+        self.required_links = self._select_required_links()
+
+    def observe_configuration(self) -> None:
+        """Adopt a newer configuration of the same generation, which voids all proposals."""
+        self._configuration = self._group.configuration
+        self._proposals.clear()
+        for name in self._configuration.in_sync:
+            self._join_indexes.pop(name, None)
+        logger.info("in_sync_changed", in_sync=self._configuration.in_sync)
+        self._update_required_links()
+
+    def review_links(self, last_queued_index: int) -> None:
+        """React to the standbys' health. Call it after each tick."""
+        for link in self._links:
+            if link.get_failures():
+                self._join_indexes.pop(link.name, None)
+            elif link not in self.required_links and link.is_healthy():
+                self._join_indexes.setdefault(link.name, last_queued_index)
+        self._update_required_links()
+        if self._choose_in_sync() is not None:
+            self._wakeup.notify()
+
+    def is_blocked(self) -> bool:
+        return any(link.is_blocking() for link in self.required_links)
+
+    async def run(self) -> None:
+        while True:
+            await self._wakeup.wait()
+            in_sync = self._choose_in_sync()
+            if in_sync is not None:
+                await self._propose_in_sync(in_sync)
+
+    def _choose_in_sync(self) -> tuple[str, ...] | None:
+        """Return the set to propose, or None if no proposal is needed or possible."""
+        names = [
+            self._group.own.name,
+            *(link.name for link in self._links if self._is_in_sync(link)),
+        ]
+        in_sync = tuple(name for name in self._group.members if name in names)
+        is_settled = in_sync == self._configuration.in_sync and not self._proposals
+        return None if is_settled or len(in_sync) < MIN_IN_SYNC_COUNT else in_sync
+
+    def _is_in_sync(self, link: StandbyLink) -> bool:
+        if link.name not in self._join_indexes:
+            return link in self.required_links and not link.get_failures()
+        if self.is_blocked():  # Nothing more is applied until this standby replaces a failed one.
+            return link.acknowledged_index == self._log.end.index
+        state, join_index = link.state, self._join_indexes[link.name]
+        return state is not None and state.is_complete and state.applied.index >= join_index
+
+    async def _propose_in_sync(self, in_sync: tuple[str, ...]) -> None:
+        group = self._group
+        request = ProposeInSync(
+            server=group.server,
+            incarnation=group.incarnation,
+            expected=self._configuration,
+            in_sync=in_sync,
+        )
+        if in_sync not in self._proposals:
+            failures = {link.name: [f.name for f in link.get_failures()] for link in self._links}
+            logger.info("proposing_in_sync", in_sync=in_sync, failures=failures)
+            self._proposals.append(in_sync)
+            self._update_required_links()
+        try:
+            reach_failpoint("replication.before_in_sync_change")
+            await group.call_orchestrator(request)
+            reach_failpoint("replication.after_in_sync_change")
+        except TenantshiftError as error:
+            logger.warning("in_sync_proposal_failed", in_sync=in_sync, error=str(error))
+
+    def _select_required_links(self) -> list[StandbyLink]:
+        required = rules.get_required_members(
+            self._configuration.in_sync, self._proposals, self._join_indexes
+        )
+        return [link for link in self._links if link.name in required]
+
+    def _update_required_links(self) -> None:
+        self.required_links = self._select_required_links()
+        self._on_change()

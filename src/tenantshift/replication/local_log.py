@@ -1,0 +1,152 @@
+"""One member's copy of the log: writes entries to the WAL and applies the committed ones."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+
+import structlog
+
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.membership import LogPosition
+from tenantshift.replication.interfaces import StateMachine
+from tenantshift.replication.wakeup import Wakeup
+from tenantshift.replication.wal import WriteAheadLog
+from tenantshift.replication.wal_format import Frame, LogEntry
+
+CHECKPOINT_RETRY_SECONDS = 1.0
+
+logger = structlog.get_logger()
+
+
+class LocalLog:
+    """Keeps `base <= applied <= durable <= end`. The entries after `base` are in memory."""
+
+    def __init__(
+        self, wal: WriteAheadLog, state_machine: StateMachine, recovered: Sequence[LogEntry]
+    ) -> None:
+        self.base = self.applied = self.end = state_machine.get_checkpoint_position()
+        self.retained_bytes = 0
+        self.max_batch_bytes = wal.size_bytes // 8
+        self.on_durable: Callable[[], None] = lambda: None
+        self._wal = wal
+        self._state_machine = state_machine
+        self._entries: dict[int, LogEntry] = {}
+        self._commit_index = 0
+        self._writer_wakeup = Wakeup()
+        self._checkpoint_wakeup = Wakeup()
+        self._checkpoint_lock = asyncio.Lock()
+        for entry in recovered:
+            self.append_entry(entry)
+        self.durable = self.end
+        # A primary creates an entry with records only after all earlier entries have committed.
+        self.commit_through(max((e.position.index - 1 for e in recovered if e.records), default=0))
+
+    async def run(self) -> None:
+        """Write entries and checkpoints until cancelled. A failed WAL write propagates."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._write_entries())
+            tasks.create_task(self._write_checkpoints())
+
+    def get_position(self, index: int) -> LogPosition:
+        return self.base if index == self.base.index else self._entries[index].position
+
+    def contains(self, position: LogPosition) -> bool:
+        """Return whether the log includes `position`, which must be from a primary's log."""
+        if position.index < self.base.index:
+            return position.generation <= self.base.generation
+        return position.index <= self.end.index and self.get_position(position.index) == position
+
+    def read_frame(self, previous: LogPosition) -> Frame:
+        """Return the entries after `previous`: at least one, and more up to `max_batch_bytes`."""
+        entries: list[LogEntry] = []
+        size_bytes = 0
+        for index in range(previous.index + 1, self.end.index + 1):
+            size_bytes += self._entries[index].get_size()
+            if entries and size_bytes > self.max_batch_bytes:
+                break
+            entries.append(self._entries[index])
+        return Frame(previous, entries)
+
+    def require_uncommitted(self, position: LogPosition) -> None:
+        """Refuse to overwrite committed entries, of which this may be the last copy."""
+        if position.index <= self.applied.index:
+            raise RefusedError(
+                f"entry {position} conflicts with the committed position {self.applied}: "
+                "more than one member of this server has lost data"
+            )
+
+    def append_entry(self, entry: LogEntry) -> None:
+        """Add `entry`, replacing any entries from its index on."""
+        self.require_uncommitted(entry.position)
+        for index in range(entry.position.index, self.end.index + 1):
+            self.retained_bytes -= self._entries.pop(index).get_size()
+            self.durable = min(self.durable, self.get_position(entry.position.index - 1))
+        self._entries[entry.position.index] = entry
+        self.retained_bytes += entry.get_size()
+        self.end = entry.position
+        self._writer_wakeup.notify()
+
+    def commit_through(self, index: int) -> None:
+        """Apply the entries up to `index`, each as soon as it is durable here."""
+        self._commit_index = max(self._commit_index, index)
+        while self.applied.index < min(self._commit_index, self.durable.index):
+            entry = self._entries[self.applied.index + 1]
+            self.applied = entry.position
+            self._state_machine.apply_entry(entry.position, entry.records)
+        if self._is_checkpoint_due():
+            self._checkpoint_wakeup.notify()
+
+    def discard_through(self, index: int, min_retained_bytes: int = 0) -> None:
+        """Free the memory of applied entries up to `index`."""
+        index = min(index, self.applied.index)
+        while self.base.index < index and self.retained_bytes > min_retained_bytes:
+            entry = self._entries.pop(self.base.index + 1)
+            self.retained_bytes -= entry.get_size()
+            self.base = entry.position
+
+    async def install_snapshot(self, position: LogPosition, snapshot: bytes) -> None:
+        """Replace the state and the log. The caller appends and commits nothing meanwhile."""
+        self._commit_index = self.applied.index
+        async with self._checkpoint_lock:
+            reach_failpoint("replication.before_install_snapshot")
+            await self._state_machine.install_snapshot(position, snapshot)
+            reach_failpoint("replication.after_install_snapshot")
+        self.base = self.applied = self.durable = self.end = position
+        self._entries.clear()
+        self.retained_bytes = 0
+
+    async def _write_entries(self) -> None:
+        while True:
+            await self._writer_wakeup.wait()
+            while self.durable != self.end:
+                frame = self.read_frame(self.durable)
+                self._wal.release_space(self._state_machine.get_checkpoint_position())
+                reach_failpoint("wal.before_write")
+                if not await self._wal.write_frame(frame):
+                    break
+                reach_failpoint("wal.after_write")
+                written = frame.entries[-1].position
+                if written.index > self.durable.index and self.contains(written):
+                    self.durable = written
+                    self.commit_through(self._commit_index)
+                    self.on_durable()
+
+    def _is_checkpoint_due(self) -> bool:
+        return (
+            self._wal.used_bytes > self._wal.size_bytes // 4
+            and self.applied != self._state_machine.get_checkpoint_position()
+        )
+
+    async def _write_checkpoints(self) -> None:
+        while True:
+            await self._checkpoint_wakeup.wait()
+            self._wal.release_space(self._state_machine.get_checkpoint_position())
+            try:
+                if self._is_checkpoint_due():
+                    async with self._checkpoint_lock:
+                        await self._state_machine.write_checkpoint()
+            except OSError as error:
+                logger.error("checkpoint_failed", error=str(error))
+                await asyncio.sleep(CHECKPOINT_RETRY_SECONDS)
+                self._checkpoint_wakeup.notify()
+            self._writer_wakeup.notify()

@@ -1,0 +1,86 @@
+"""Requests between the members of one server."""
+
+from msgspec import Struct
+
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.membership import LogPosition, ReplicaConfiguration
+from tenantshift.protocol.network import Request
+from tenantshift.replication.interfaces import Peer
+from tenantshift.replication.wal_format import Frame
+
+
+class LogMismatchError(RefusedError):
+    """The standby's log lacks the entry that precedes the ones sent."""
+
+    code = "log_mismatch"
+
+
+class Envelope(Struct, frozen=True, array_like=True, gc=False):
+    """Addresses are reused, so every request names the member that it is meant for."""
+
+    sender: Peer
+    recipient: str
+    incarnation: int
+
+
+class PrimaryState(Struct, frozen=True, array_like=True, gc=False):
+    envelope: Envelope
+    generation: int
+    recipient_boot_id: int  # proves that the request was sent after the recipient's last start
+    end: LogPosition
+    committed: LogPosition
+    is_stalled: bool  # the primary cannot commit, and a standby should replace it
+
+
+class StandbyState(Struct, frozen=True, array_like=True, gc=False):
+    boot_id: int
+    generation: int
+    durable: LogPosition
+    applied: LogPosition
+    is_caught_up: bool  # since it started, its log has equalled a primary's
+    is_ready: bool  # since then, it has also held the files of every copy
+    is_complete: bool  # it holds the files of every copy now
+
+
+class AppendEntries(Request[StandbyState], frozen=True, array_like=True):
+    """The reply follows once the entries are durable."""
+
+    primary: PrimaryState
+    frame: Frame
+
+
+class ConfirmGeneration(Request[StandbyState], frozen=True, array_like=True):
+    """Confirms reads, and shows both sides that the other is alive. Never waits for the disk."""
+
+    primary: PrimaryState
+
+
+class InstallSnapshot(Request[StandbyState], frozen=True):
+    """One chunk of a snapshot. The reply to the last one follows the installation."""
+
+    primary: PrimaryState
+    position: LogPosition
+    snapshot_id: int
+    offset: int
+    chunk: bytes
+    is_last: bool
+
+
+class FenceMember(Request[LogPosition], frozen=True):
+    """Reject the generations below `generation`, and reply with the end of the log."""
+
+    envelope: Envelope
+    generation: int
+
+
+class ProbeReply(Struct, frozen=True):
+    configuration: ReplicaConfiguration
+    has_primary: bool  # it is a working primary, or has just heard from one
+    is_complete: bool  # it is ready, and holds the files of every copy
+    end: LogPosition
+
+
+class ProbeMember(Request[ProbeReply], frozen=True):
+    """Sent by a member that hears no primary. It changes no role."""
+
+    envelope: Envelope

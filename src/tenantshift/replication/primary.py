@@ -1,0 +1,223 @@
+"""The primary of one generation: group commit and read confirmation."""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable, Collection, Iterable
+from dataclasses import dataclass, field
+
+import structlog
+
+from tenantshift.protocol.errors import (
+    InvalidRequestError,
+    NotPrimaryError,
+    OutcomeUnknownError,
+    TenantshiftError,
+    UnavailableError,
+)
+from tenantshift.protocol.membership import LogPosition
+from tenantshift.replication import rules
+from tenantshift.replication.group import ReplicaGroup
+from tenantshift.replication.in_sync import InSyncTracker
+from tenantshift.replication.interfaces import StateMachine
+from tenantshift.replication.local_log import LocalLog
+from tenantshift.replication.messages import StandbyState
+from tenantshift.replication.standby_link import TICK_SECONDS, StandbyLink
+from tenantshift.replication.wal_format import RECORD_OVERHEAD_BYTES, LogEntry
+
+MAX_QUEUED_BATCHES = 32
+RETAINED_BATCHES = 4
+"""Bounds the memory that lets a standby return from a short absence without a snapshot."""
+
+CATCH_UP_RETAINED_BATCHES = 32
+REFUSAL_TICKS = 3
+"""A primary that could not commit for this long refuses requests, instead of queueing them."""
+
+STALL_TICKS = 8
+"""A primary that could not commit for this long asks its standbys to replace it."""
+
+logger = structlog.get_logger()
+
+
+@dataclass(slots=True)
+class _Batch:
+    """The records of one future entry, and their callers."""
+
+    records: list[bytes] = field(default_factory=list)
+    futures: list[asyncio.Future[None]] = field(default_factory=list)
+    size_bytes: int = 0
+
+
+def _fail_futures(futures: Iterable[asyncio.Future[None]], error: TenantshiftError) -> None:
+    for future in futures:
+        if not future.done():
+            future.set_exception(type(error)(*error.args))
+
+
+class Primary:
+    """Commits one entry at a time. Records that arrive meanwhile form the next entry.
+
+    So a log never ends with more than one uncommitted entry that has records.
+    """
+
+    def __init__(
+        self,
+        group: ReplicaGroup,
+        log: LocalLog,
+        state_machine: StateMachine,
+        on_serving: Callable[[], None],
+        on_newer_generation: Callable[[int], None],
+    ) -> None:
+        self.generation_record = LogPosition(group.configuration.generation, log.end.index + 1)
+        self.is_serving = False
+        self.read_count = 0
+        self._name = group.own.name
+        self._log = log
+        self._state_machine = state_machine
+        self._on_serving = on_serving
+        self._on_newer_generation = on_newer_generation
+        self._loop = asyncio.get_running_loop()
+        self._links = [
+            StandbyLink(name, self, group, log, state_machine) for name in group.get_peer_names()
+        ]
+        self.in_sync = InSyncTracker(group, log, self._links, self.observe_progress)
+        self._queued: deque[_Batch] = deque()
+        self._in_flight: _Batch | None = None
+        self._reads: deque[asyncio.Future[None]] = deque()  # the last of `read_count` reads
+        self._blocked_ticks = 0
+        self._slow_disk_ticks = 0
+        self._tasks: list[asyncio.Task[None]] = []
+
+    async def run(self, suspects: Collection[str]) -> None:
+        """Lead until `stop`. `suspects` are the members that the election found unresponsive."""
+        self._log.append_entry(LogEntry(self.generation_record, []))
+        async with asyncio.TaskGroup() as tasks:
+            self._tasks.append(tasks.create_task(self.in_sync.run()))
+            if self._links:
+                self._tasks.append(tasks.create_task(self._monitor_links()))
+            for link in self._links:
+                if link.name in suspects:
+                    link.presume_failed()
+                self._tasks.append(tasks.create_task(link.send_confirmations()))
+                self._tasks.append(tasks.create_task(link.send_entries()))
+
+    def stop(self) -> None:
+        """End the generation at once: nothing is sent, appended or confirmed afterwards."""
+        for task in self._tasks:
+            task.cancel()
+        if self.is_serving:
+            self.is_serving = False
+            self._state_machine.stop_serving()
+        error = OutcomeUnknownError(f"{self._name} stopped being the primary during the commit")
+        for batch in filter(None, (self._in_flight, *self._queued)):
+            _fail_futures(batch.futures, error)
+        self._queued.clear()
+        self._fail_reads()
+
+    def append_record(self, record: bytes) -> asyncio.Future[None]:
+        if not self.is_serving or self._blocked_ticks >= REFUSAL_TICKS:
+            raise self._build_refusal()
+        queued, size_bytes = self._queued, len(record) + RECORD_OVERHEAD_BYTES
+        if not queued or queued[-1].size_bytes + size_bytes > self._log.max_batch_bytes:
+            self._open_batch(len(record))
+        batch, future = queued[-1], self._loop.create_future()
+        batch.records.append(record)
+        batch.futures.append(future)
+        batch.size_bytes += size_bytes
+        return future
+
+    async def confirm_read(self) -> None:
+        if not self.is_serving or self._blocked_ticks >= REFUSAL_TICKS:
+            raise self._build_refusal()
+        if self._links:
+            self.read_count += 1
+            future = self._loop.create_future()
+            self._reads.append(future)
+            for link in self.in_sync.required_links:
+                link.confirmation_wakeup.notify()
+            await future
+
+    def is_stalled(self) -> bool:
+        return max(self._blocked_ticks, self._slow_disk_ticks) >= STALL_TICKS
+
+    def observe_standby(self, state: StandbyState) -> None:
+        if state.generation > self.generation_record.generation:
+            self._on_newer_generation(state.generation)
+        else:
+            self.observe_progress()
+
+    def observe_progress(self) -> None:
+        """Complete the commit and the reads that no longer wait for any member."""
+        log, links = self._log, self.in_sync.required_links
+        if self._blocked_ticks and not self.in_sync.is_blocked():
+            self._blocked_ticks = 0
+        if log.applied != log.end:
+            indexes = [log.durable.index, *(link.acknowledged_index for link in links)]
+            log.commit_through(rules.get_commit_index(indexes, self.generation_record.index))
+            if log.applied == log.end:
+                self._finish_entry()
+        if self._reads:
+            counts = [link.confirmed_read_count for link in links]
+            confirmed_count = rules.get_confirmed_read_count(self.read_count, counts)
+            while len(self._reads) > self.read_count - confirmed_count:
+                future = self._reads.popleft()
+                if not future.done():
+                    future.set_result(None)
+
+    def _open_batch(self, record_bytes: int) -> None:
+        if record_bytes > self._log.max_batch_bytes:
+            raise InvalidRequestError(
+                f"a log record of {record_bytes} bytes exceeds limit={self._log.max_batch_bytes}"
+            )
+        if len(self._queued) >= MAX_QUEUED_BATCHES:
+            raise UnavailableError(f"the commit queue of {self._name} is full")
+        self._queued.append(_Batch())
+        if self._in_flight is None:
+            self._loop.call_soon(self._start_entry)
+
+    def _start_entry(self) -> None:
+        if self._in_flight is None and self._queued:
+            self._in_flight = self._queued.popleft()
+            position = LogPosition(self.generation_record.generation, self._log.end.index + 1)
+            for link in self._links:
+                link.entries_wakeup.notify()
+            self._log.append_entry(LogEntry(position, self._in_flight.records))
+
+    def _finish_entry(self) -> None:
+        if self._in_flight is None:
+            self.is_serving = True
+            logger.info("serving", position=str(self.generation_record))
+            self._state_machine.start_serving(self.generation_record.generation)
+            self._on_serving()
+        else:
+            for future in self._in_flight.futures:
+                if not future.done():
+                    future.set_result(None)
+            self._in_flight = None
+        self._start_entry()
+        matched_indexes = [link.matched_index for link in self._links]
+        self._log.discard_through(min(matched_indexes, default=self._log.end.index))
+
+    async def _monitor_links(self) -> None:
+        log, due_index = self._log, 0
+        while True:
+            self.in_sync.review_links(log.end.index + len(self._queued))
+            await asyncio.sleep(TICK_SECONDS)
+            for link in self._links:
+                link.count_tick()
+            self._blocked_ticks = self._blocked_ticks + 1 if self.in_sync.is_blocked() else 0
+            self._slow_disk_ticks = (
+                self._slow_disk_ticks + 1 if log.durable.index < due_index else 0
+            )
+            due_index = max(link.acknowledged_index for link in self._links)
+            if self._blocked_ticks >= REFUSAL_TICKS:
+                self._fail_reads()
+            is_catching_up = any(link.is_catching_up() for link in self._links)
+            batch_count = CATCH_UP_RETAINED_BATCHES if is_catching_up else RETAINED_BATCHES
+            log.discard_through(log.end.index, batch_count * log.max_batch_bytes)
+
+    def _fail_reads(self) -> None:
+        _fail_futures(self._reads, self._build_refusal())
+        self._reads.clear()
+
+    def _build_refusal(self) -> NotPrimaryError:
+        return NotPrimaryError(f"{self._name} cannot confirm with its standbys that it is primary")

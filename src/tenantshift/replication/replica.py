@@ -1,0 +1,213 @@
+"""One member's part in the replicated log, through all its changes of role."""
+
+import asyncio
+import contextlib
+
+import structlog
+
+from tenantshift.protocol.environment import Environment
+from tenantshift.protocol.errors import NotPrimaryError, TenantshiftError, UnavailableError
+from tenantshift.protocol.membership import (
+    AssignmentReply,
+    MemberReport,
+    ReadAssignment,
+    ReplicaConfiguration,
+    ServerAssignment,
+)
+from tenantshift.protocol.network import Dispatcher
+from tenantshift.replication import messages, rules
+from tenantshift.replication.control_plane import ControlPlaneClient
+from tenantshift.replication.election import PROBE_TIMEOUT_SECONDS, SILENCE_SECONDS, Election
+from tenantshift.replication.group import ReplicaGroup
+from tenantshift.replication.interfaces import Peer, StateMachine
+from tenantshift.replication.local_log import LocalLog
+from tenantshift.replication.primary import Primary
+from tenantshift.replication.standby import Standby
+from tenantshift.replication.wakeup import Wakeup
+
+CATALOG_RETRY_SECONDS = 0.25
+RECENT_CONTACT_SECONDS = 0.8 * SILENCE_SECONDS
+"""Shorter than the silence that starts a probe, so two standbys of a dead primary agree at once."""
+
+logger = structlog.get_logger()
+
+
+class Replica:
+    """Implements `ReplicatedLog`. The state machine refers to the log, so `attach` follows."""
+
+    def __init__(
+        self,
+        own: Peer,
+        assignment: ServerAssignment,
+        environment: Environment,
+        control_plane: ControlPlaneClient,
+    ) -> None:
+        self.group = ReplicaGroup(
+            own=own,
+            server=assignment.server,
+            incarnation=assignment.incarnation,
+            members=assignment.members,
+            configuration=assignment.configuration,
+            network=environment.network,
+            call_orchestrator=control_plane.call,
+            on_configuration=self._observe_configuration,
+        )
+        self._boot_id = environment.random.randrange(1, 1 << 63)
+        self._report_change = control_plane.report_change
+        self._primary: Primary | None = None
+        self._wakeup = Wakeup()
+
+    def attach(self, log: LocalLog, state_machine: StateMachine, dispatcher: Dispatcher) -> None:
+        self._log = log
+        self._state_machine = state_machine
+        self._standby = Standby(self.group, log, state_machine, self._boot_id, self._step_down)
+        self._election = Election(self.group, self._standby, self._describe_member)
+        log.on_durable = lambda: (self._primary or self._standby).observe_progress()
+        dispatcher.register(messages.AppendEntries, self._standby.append_entries)
+        dispatcher.register(messages.ConfirmGeneration, self._standby.confirm_generation)
+        dispatcher.register(messages.InstallSnapshot, self._standby.install_snapshot)
+        dispatcher.register(messages.FenceMember, self._standby.fence_member)
+        dispatcher.register(messages.ProbeMember, self._answer_probe)
+
+    async def run(self) -> None:
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._log.run())
+                tasks.create_task(self._run_roles())
+        finally:
+            self._standby.stop()
+
+    def append_record(self, record: bytes) -> asyncio.Future[None]:
+        return self._require_primary().append_record(record)
+
+    async def confirm_read(self) -> None:
+        await self._require_primary().confirm_read()
+
+    def get_required_peers(self) -> list[Peer]:
+        links = self._primary.in_sync.required_links if self._primary else []
+        return [Peer(link.name, self.group.addresses.get(link.name, "")) for link in links]
+
+    def get_primary(self) -> Peer | None:
+        return self._standby.primary
+
+    def observe_assignment(self, reply: AssignmentReply) -> None:
+        if reply.assignment.incarnation == self.group.incarnation:
+            self.group.addresses.update(reply.member_addresses)
+            self.group.observe_configuration(reply.assignment.configuration)
+
+    def build_report(self) -> MemberReport:
+        return MemberReport(
+            is_serving=self._primary is not None and self._primary.is_serving,
+            is_ready=self._standby.is_ready,
+            committed=self._log.applied,
+            problem=self._election.quarantine_reason,
+        )
+
+    def _require_primary(self) -> Primary:
+        if self._primary is None:
+            raise NotPrimaryError(f"{self.group.own.name} is not the primary of its server")
+        return self._primary
+
+    async def _run_roles(self) -> None:
+        await self._read_generation()
+        while True:
+            configuration = self.group.configuration
+            if self._is_promoted(configuration):
+                await self._lead_generation(configuration)
+            else:
+                await self._wakeup.wait(await self._election.check_primary())
+
+    async def _read_generation(self) -> None:
+        group = self.group
+        disk_generation = max(group.configuration.generation, self._log.end.generation)
+        while True:
+            with contextlib.suppress(TenantshiftError):  # The heartbeats log the cause.
+                reply = await group.call_orchestrator(ReadAssignment(group.server))
+                if reply.assignment.incarnation == group.incarnation:
+                    break
+            await asyncio.sleep(CATALOG_RETRY_SECONDS)
+        catalog_generation = reply.assignment.configuration.generation
+        generation = rules.get_restart_generation(catalog_generation, disk_generation)
+        self._standby.raise_generation(generation)
+
+    def _is_promoted(self, configuration: ReplicaConfiguration) -> bool:
+        return (
+            configuration.primary == self.group.own.name
+            and configuration.generation > (self._standby.generation or 0)
+            and self._log.end >= configuration.primary_log_end
+            and self._standby.installation is None
+        )
+
+    async def _lead_generation(self, configuration: ReplicaConfiguration) -> None:
+        standby, generation = self._standby, configuration.generation
+        standby.raise_generation(generation)
+        needs_comparison = rules.needs_log_comparison(standby.is_caught_up, len(self.group.members))
+        if needs_comparison and not await self._compare_logs(configuration):
+            logger.info("promotion_declined", generation=generation, log_end=str(self._log.end))
+            return
+        if standby.generation != generation or self.group.configuration.generation != generation:
+            return
+        logger.info("promoted", generation=generation, unresponsive=self._election.suspects)
+        standby.is_caught_up = True
+        self._primary = Primary(
+            self.group, self._log, self._state_machine, self._mark_ready, standby.raise_generation
+        )
+        try:
+            await self._primary.run(self._election.suspects)
+        finally:
+            self._step_down()
+
+    async def _compare_logs(self, configuration: ReplicaConfiguration) -> bool:
+        """Fence another in-sync member, and return whether this log is at least as new as its log.
+
+        If it is not, this member declines the promotion, and the other one wins the next election.
+        That has the effect of adopting the greater log, without a transfer.
+        """
+        group = self.group
+        names = [name for name in configuration.in_sync if name != group.own.name]
+        for name in sorted(names, key=self._election.suspects.__contains__):
+            request = messages.FenceMember(group.build_envelope(name), configuration.generation)
+            with contextlib.suppress(TenantshiftError):
+                peer_end = await group.call_member(name, request, PROBE_TIMEOUT_SECONDS)
+                return rules.is_log_current(self._log.end, peer_end)
+        return False
+
+    def _mark_ready(self) -> None:
+        self._standby.is_ready = True
+        self._report_change()
+
+    def _step_down(self) -> None:
+        primary, self._primary = self._primary, None
+        if primary is not None:
+            logger.info("stepped_down", generation=primary.generation_record.generation)
+            primary.stop()
+            self._report_change()
+
+    def _observe_configuration(self) -> None:
+        primary = self._primary
+        if primary and primary.generation_record.generation == self.group.configuration.generation:
+            primary.in_sync.observe_configuration()
+        else:
+            self._step_down()
+        self._wakeup.notify()
+
+    async def _answer_probe(self, request: messages.ProbeMember) -> messages.ProbeReply:
+        self.group.accept_envelope(request.envelope)
+        if self._standby.generation is None:
+            raise UnavailableError("this member has not read its generation from the catalog")
+        if request.envelope.sender.name in self._election.suspects:
+            self._election.suspects.remove(request.envelope.sender.name)
+            self._wakeup.notify()
+        return self._describe_member()
+
+    def _describe_member(self) -> messages.ProbeReply:
+        silence_seconds = asyncio.get_running_loop().time() - self._standby.last_contact_time
+        primary = self._primary
+        return messages.ProbeReply(
+            configuration=self.group.configuration,
+            has_primary=not primary.is_stalled()
+            if primary
+            else silence_seconds < RECENT_CONTACT_SECONDS,
+            is_complete=self._standby.is_ready and self._state_machine.is_complete(),
+            end=self._log.end,
+        )

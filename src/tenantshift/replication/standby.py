@@ -1,0 +1,177 @@
+"""The passive side of a member: it follows the primary of the highest generation."""
+
+import asyncio
+import math
+from collections.abc import Callable
+
+import structlog
+
+from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.membership import LogPosition
+from tenantshift.replication import rules
+from tenantshift.replication.group import ReplicaGroup
+from tenantshift.replication.interfaces import Peer, StateMachine
+from tenantshift.replication.local_log import LocalLog
+from tenantshift.replication.messages import (
+    AppendEntries,
+    ConfirmGeneration,
+    Envelope,
+    FenceMember,
+    InstallSnapshot,
+    LogMismatchError,
+    PrimaryState,
+    StandbyState,
+)
+
+logger = structlog.get_logger()
+
+
+class Standby:
+    """`on_fenced` is called whenever the generation rises, before anything else changes."""
+
+    def __init__(
+        self,
+        group: ReplicaGroup,
+        log: LocalLog,
+        state_machine: StateMachine,
+        boot_id: int,
+        on_fenced: Callable[[], None],
+    ) -> None:
+        self.generation: int | None = None  # None: not read from the catalog yet, or stopped
+        self.primary: Peer | None = None
+        self.is_caught_up = False
+        self.is_ready = False
+        self.last_contact_time = -math.inf
+        self.installation: asyncio.Task[None] | None = None
+        self._group = group
+        self._log = log
+        self._state_machine = state_machine
+        self._boot_id = boot_id
+        self._on_fenced = on_fenced
+        self._catch_up_target: LogPosition | None = None
+        self._has_applied_target = False
+        self._progress = asyncio.Event()
+        self._snapshot_key = (0, 0)
+        self._snapshot = bytearray()
+
+    def raise_generation(self, generation: int) -> None:
+        if self.generation is None or generation > self.generation:
+            self._on_fenced()
+            self.generation = generation
+            self.primary = self._catch_up_target = None
+            self.observe_progress()
+
+    def stop(self) -> None:
+        """Refuse all further requests."""
+        self.generation = None
+        self._progress.set()
+        if self.installation is not None:
+            self.installation.cancel()
+
+    def observe_progress(self) -> None:
+        """Advance the catch-up state after the log has grown, and wake waiting replies."""
+        self._progress.set()
+        self._progress.clear()
+        target, log = self._catch_up_target, self._log
+        log.discard_through(log.applied.index)
+        if self.is_ready or target is None or not log.contains(target):
+            return
+        self.is_caught_up |= log.durable.index >= target.index
+        if log.applied.index >= target.index:
+            if not self._has_applied_target:
+                self._has_applied_target = True
+                self._state_machine.notify_caught_up()
+            self.is_ready = self._state_machine.is_complete()
+
+    async def append_entries(self, request: AppendEntries) -> StandbyState:
+        log, frame, primary = self._log, request.frame, request.primary
+        if self._follow_primary(primary):
+            self._require_no_installation()
+            if not log.contains(frame.previous):
+                raise LogMismatchError(f"the log ends at {log.end} and lacks {frame.previous}")
+            for entry in frame.entries:
+                if not log.contains(entry.position):
+                    log.append_entry(entry)
+            last_index = frame.previous.index + len(frame.entries)
+            log.commit_through(min(last_index, primary.committed.index))
+            while log.durable.index < last_index and self.generation == primary.generation:
+                await self._progress.wait()
+        return self._build_state(primary.envelope)
+
+    async def confirm_generation(self, request: ConfirmGeneration) -> StandbyState:
+        self._follow_primary(request.primary)
+        return self._build_state(request.primary.envelope)
+
+    async def install_snapshot(self, request: InstallSnapshot) -> StandbyState:
+        if self._follow_primary(request.primary) and not self._log.contains(request.position):
+            self._require_no_installation()
+            key = (request.primary.generation, request.snapshot_id)
+            if request.offset == 0 and key > self._snapshot_key:
+                self._snapshot_key, self._snapshot = key, bytearray()
+            if (key, request.offset) != (self._snapshot_key, len(self._snapshot)):
+                raise UnavailableError(f"snapshot chunk at offset={request.offset} is out of order")
+            self._snapshot += request.chunk
+            if request.is_last:
+                await self._install_received_snapshot(request.position)
+        return self._build_state(request.primary.envelope)
+
+    async def fence_member(self, request: FenceMember) -> LogPosition:
+        generation = self._get_generation(request.envelope)
+        if generation > request.generation:
+            raise UnavailableError(f"generation={request.generation} is older than {generation}")
+        self.raise_generation(rules.get_fenced_generation(generation, request.generation))
+        self.last_contact_time = asyncio.get_running_loop().time()
+        return self._log.end
+
+    async def _install_received_snapshot(self, position: LogPosition) -> None:
+        snapshot, self._snapshot = bytes(self._snapshot), bytearray()
+        self._log.require_uncommitted(position)
+        logger.info("installing_snapshot", position=str(position), log_end=str(self._log.end))
+        self.is_caught_up = self.is_ready = self._has_applied_target = False
+        self._catch_up_target = None
+        self.installation = asyncio.create_task(self._log.install_snapshot(position, snapshot))
+        try:
+            await self.installation
+        except OSError as error:
+            raise UnavailableError(f"cannot store the snapshot: {error}") from None
+        finally:
+            self.installation = None
+
+    def _require_no_installation(self) -> None:
+        if self.installation is not None:
+            raise UnavailableError("a snapshot is being installed")
+
+    def _get_generation(self, envelope: Envelope) -> int:
+        self._group.accept_envelope(envelope)
+        if self.generation is None:
+            raise UnavailableError("this member has not read its generation from the catalog")
+        return self.generation
+
+    def _follow_primary(self, primary: PrimaryState) -> bool:
+        """Return whether the request is current. Otherwise the reply tells the sender why not."""
+        if primary.generation < self._get_generation(primary.envelope):
+            return False
+        self.raise_generation(primary.generation)
+        self.primary = primary.envelope.sender
+        can_take_over = self.is_ready and self._log.durable == primary.end
+        if not (primary.is_stalled and can_take_over):
+            self.last_contact_time = asyncio.get_running_loop().time()
+        if primary.recipient_boot_id != self._boot_id:
+            return False
+        if self.installation is None:
+            self._catch_up_target = self._catch_up_target or primary.end
+            if self._log.contains(primary.committed):
+                self._log.commit_through(primary.committed.index)
+            self.observe_progress()
+        return True
+
+    def _build_state(self, envelope: Envelope) -> StandbyState:
+        return StandbyState(
+            self._boot_id,
+            self._get_generation(envelope),
+            self._log.durable,
+            self._log.applied,
+            self.is_caught_up,
+            self.is_ready,
+            self.is_ready and self._state_machine.is_complete(),
+        )

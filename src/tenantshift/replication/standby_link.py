@@ -1,0 +1,213 @@
+"""The primary's connection to one standby: sends it the log, and judges its health."""
+
+import asyncio
+from collections import Counter
+from enum import Enum, auto
+from typing import Protocol
+
+from tenantshift.protocol.errors import TenantshiftError, UnreachableError
+from tenantshift.protocol.membership import LogPosition
+from tenantshift.protocol.network import Request
+from tenantshift.replication.group import ReplicaGroup
+from tenantshift.replication.interfaces import StateMachine
+from tenantshift.replication.local_log import LocalLog
+from tenantshift.replication.messages import (
+    AppendEntries,
+    ConfirmGeneration,
+    InstallSnapshot,
+    LogMismatchError,
+    PrimaryState,
+    StandbyState,
+)
+from tenantshift.replication.wakeup import Wakeup
+
+TICK_SECONDS = 0.25
+"""Failures are timed in ticks of the observer, so that its own pauses do not count."""
+
+REQUEST_TIMEOUT_SECONDS = 1.0
+RETRY_SECONDS = 0.05
+MIN_BYTES_PER_SECOND = 1 << 19
+SNAPSHOT_TIMEOUT_SECONDS = 15.0
+
+
+class Symptom(Enum):
+    UNREACHABLE = auto()  # connections are refused
+    SILENT = auto()
+    LAGGING = auto()  # it lacks an entry that has been on the primary's disk for a tick
+    NOT_READY = auto()
+    INCOMPLETE = auto()
+
+
+FAILURE_TICKS = {
+    Symptom.UNREACHABLE: 1,
+    Symptom.SILENT: 5,
+    Symptom.LAGGING: 8,
+    Symptom.NOT_READY: 3,
+    Symptom.INCOMPLETE: 8,
+}
+"""The number of consecutive ticks after which a symptom is a failure."""
+
+
+class LinkOwner(Protocol):
+    """The primary, as a link sees it."""
+
+    generation_record: LogPosition
+    read_count: int
+    is_serving: bool
+
+    def is_stalled(self) -> bool: ...
+
+    def observe_standby(self, state: StandbyState) -> None: ...
+
+
+class StandbyLink:
+    """Keeps at most one `AppendEntries` and one `ConfirmGeneration` in flight."""
+
+    def __init__(
+        self,
+        name: str,
+        owner: LinkOwner,
+        group: ReplicaGroup,
+        log: LocalLog,
+        state_machine: StateMachine,
+    ) -> None:
+        self.name = name
+        self.state: StandbyState | None = None
+        self.matched_index = 0  # the standby's disk has the primary's log up to here
+        self.acknowledged_index = 0  # the part of that which counts towards commits
+        self.confirmed_read_count = 0
+        self.entries_wakeup = Wakeup()
+        self.confirmation_wakeup = Wakeup()
+        self._owner = owner
+        self._group = group
+        self._log = log
+        self._state_machine = state_machine
+        self._envelope = group.build_envelope(name)
+        self._snapshot_count = 0
+        self._symptom_ticks: Counter[Symptom] = Counter()
+        self._has_replied = False
+        self._is_unreachable = False
+        self._due_index = 0
+
+    def presume_failed(self) -> None:
+        """Treat the standby as failed until it replies."""
+        self._symptom_ticks[Symptom.SILENT] = FAILURE_TICKS[Symptom.SILENT]
+
+    def count_tick(self) -> None:
+        self._symptom_ticks = Counter(
+            {symptom: self._symptom_ticks[symptom] + 1 for symptom in self._find_symptoms()}
+        )
+        self._has_replied = False
+        self._due_index = self._log.durable.index
+        self.confirmation_wakeup.notify()
+
+    def get_failures(self) -> list[Symptom]:
+        ticks = self._symptom_ticks
+        return [symptom for symptom in ticks if ticks[symptom] >= FAILURE_TICKS[symptom]]
+
+    def is_blocking(self) -> bool:
+        """Return whether a commit that waits for this standby would not finish."""
+        return any(failure is not Symptom.INCOMPLETE for failure in self.get_failures())
+
+    def is_catching_up(self) -> bool:
+        ticks = self._symptom_ticks
+        return Symptom.LAGGING in ticks and Symptom.SILENT not in self.get_failures()
+
+    def is_healthy(self) -> bool:
+        return not self._symptom_ticks and self.acknowledged_index > 0
+
+    def _find_symptoms(self) -> list[Symptom]:
+        state, is_serving = self.state, self._owner.is_serving
+        is_ready = state is None or (state.is_ready if is_serving else state.is_caught_up)
+        findings = {
+            Symptom.UNREACHABLE: self._is_unreachable,
+            Symptom.SILENT: not self._has_replied,
+            Symptom.LAGGING: self.acknowledged_index < self._due_index,
+            Symptom.NOT_READY: not is_ready,
+            Symptom.INCOMPLETE: is_serving and state is not None and not state.is_complete,
+        }
+        return [symptom for symptom, is_present in findings.items() if is_present]
+
+    async def send_confirmations(self) -> None:
+        """Confirm the generation at every tick, and whenever a read waits."""
+        while True:
+            read_count, primary = self._owner.read_count, self._build_primary_state()
+            try:
+                await self._call(ConfirmGeneration(primary), primary, REQUEST_TIMEOUT_SECONDS)
+            except TenantshiftError as error:
+                self._is_unreachable = isinstance(error, UnreachableError)
+            if self.confirmed_read_count < read_count:
+                await asyncio.sleep(RETRY_SECONDS)
+            await self.confirmation_wakeup.wait()
+
+    async def send_entries(self) -> None:
+        """Keep the standby's log equal to the primary's."""
+        while True:
+            await self.entries_wakeup.wait()
+            if self.state is None or self._is_unreachable or self.state.durable == self._log.end:
+                continue
+            try:
+                await self._send_next_entries(self.state)
+            except TenantshiftError:
+                await asyncio.sleep(RETRY_SECONDS)
+
+    async def _send_next_entries(self, state: StandbyState) -> None:
+        log = self._log
+        # The standby's entries after `applied` may be from a primary that never committed them.
+        common = state.durable if log.contains(state.durable) else state.applied
+        previous_index = min(max(common.index, log.base.index), log.end.index)
+        frame, primary = (
+            log.read_frame(log.get_position(previous_index)),
+            self._build_primary_state(),
+        )
+        transfer_seconds = sum(entry.get_size() for entry in frame.entries) / MIN_BYTES_PER_SECOND
+        try:
+            request = AppendEntries(primary, frame)
+            await self._call(request, primary, REQUEST_TIMEOUT_SECONDS + transfer_seconds)
+        except LogMismatchError:
+            await self._send_snapshot()
+
+    async def _send_snapshot(self) -> None:
+        position, snapshot = self._log.applied, self._state_machine.encode_snapshot()
+        self._snapshot_count += 1
+        chunk_bytes = self._log.max_batch_bytes // 4
+        for offset in range(0, len(snapshot), chunk_bytes):
+            primary, end_offset = self._build_primary_state(), offset + chunk_bytes
+            chunk, is_last = snapshot[offset:end_offset], end_offset >= len(snapshot)
+            request = InstallSnapshot(
+                primary, position, self._snapshot_count, offset, chunk, is_last
+            )
+            await self._call(request, primary, SNAPSHOT_TIMEOUT_SECONDS)
+
+    def _build_primary_state(self) -> PrimaryState:
+        return PrimaryState(
+            self._envelope,
+            self._owner.generation_record.generation,
+            0 if self.state is None else self.state.boot_id,
+            self._log.end,
+            self._log.applied,
+            self._owner.is_stalled(),
+        )
+
+    async def _call(
+        self, request: Request[StandbyState], primary: PrimaryState, timeout_seconds: float
+    ) -> None:
+        """Send `request`. Its reply confirms the reads that began before it."""
+        read_count = self._owner.read_count
+        self.state = state = await self._group.call_member(self.name, request, timeout_seconds)
+        self._has_replied, self._is_unreachable = True, False
+        if state.generation == primary.generation:
+            self._record_progress(state)
+            if state.is_caught_up and state.applied.index >= primary.committed.index:
+                self.confirmed_read_count = max(self.confirmed_read_count, read_count)
+        self._owner.observe_standby(state)
+
+    def _record_progress(self, state: StandbyState) -> None:
+        self.matched_index = state.durable.index if self._log.contains(state.durable) else 0
+        generation_record = self._owner.generation_record
+        if state.is_caught_up and state.durable.generation == generation_record.generation:
+            # A standby repairs its files only after the generation record has committed.
+            index = state.durable.index if state.is_ready else generation_record.index
+            self.acknowledged_index = max(self.acknowledged_index, index)
+        if state.durable != self._log.end:
+            self.entries_wakeup.notify()
