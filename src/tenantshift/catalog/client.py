@@ -1,0 +1,92 @@
+"""Typed access to one boot of a region's catalog."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+
+from tenantshift.catalog.committer import Committer, ResultT
+from tenantshift.catalog.mirror import Mirror
+from tenantshift.catalog.record_cache import RecordCache
+from tenantshift.catalog.store import MAX_READ_KEYS, StoreError, StoreSession
+from tenantshift.catalog.tables import AnyKey, Key, RecordT, Table
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.protocol.environment import Environment
+from tenantshift.protocol.errors import UnavailableError
+
+
+@contextlib.contextmanager
+def translate_read_errors() -> Iterator[None]:
+    try:
+        yield
+    except StoreError as error:
+        raise UnavailableError(f"the catalog is unavailable: {error}") from error
+
+
+class Catalog:
+    """Reads are linearizable. Every method raises `UnavailableError` if the store is down."""
+
+    def __init__(self, session: StoreSession, environment: Environment, process_name: str) -> None:
+        self.session = session
+        self.mirror = Mirror(session)
+        cache = RecordCache(session, self.mirror)
+        self.committer = Committer(session, cache, environment, process_name)
+
+    async def run(self) -> None:
+        """Serve transactions and update the mirror, after `mirror.load()`, until a restart."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.mirror.run())
+            tasks.create_task(self.committer.run())
+
+    async def transact(
+        self, keys: Sequence[AnyKey], function: Callable[[RecordTransaction], ResultT]
+    ) -> ResultT:
+        """Apply `function` to the records of `keys`, serializably and at most once.
+
+        `function` runs again after a conflict, so it must have no other side effect. If it raises,
+        nothing is written and the caller gets the exception. It may read, and write, up to
+        `MAX_KEYS_PER_TRANSACTION` keys. A lost reply is resolved here; `OutcomeUnknownError` is
+        raised only if the store then stays down for `TRANSACTION_TIMEOUT_SECONDS`.
+        """
+        return await self.committer.transact(keys, function)
+
+    async def read_record(self, key: Key[RecordT]) -> RecordT | None:
+        with translate_read_errors():
+            entry = await self.session.read_key(key.path)
+        return None if entry is None else key.table.decode(entry.value)
+
+    async def read_records(self, table: Table[RecordT], names: Sequence[str]) -> dict[str, RecordT]:
+        """Read the records of any number of `names`, omitting absent ones."""
+        records = {}
+        for start in range(0, len(names), MAX_READ_KEYS):
+            paths = [table.prefix + name for name in names[start : start + MAX_READ_KEYS]]
+            with translate_read_errors():
+                snapshot = await self.session.read_keys(paths)
+            for entry in snapshot.entries:
+                records[table.get_name(entry.key)] = table.decode(entry.value)
+        return records
+
+    async def read_page(
+        self,
+        table: Table[RecordT],
+        *,
+        name_prefix: str = "",
+        after_name: str | None = None,
+        limit: int = MAX_READ_KEYS,
+    ) -> dict[str, RecordT]:
+        """Read up to `limit` records in name order. Only the last page has fewer."""
+        after_key = None if after_name is None else table.prefix + after_name
+        with translate_read_errors():
+            snapshot = await self.session.read_page(
+                table.prefix + name_prefix, after_key=after_key, limit=limit
+            )
+        return {table.get_name(entry.key): table.decode(entry.value) for entry in snapshot.entries}
+
+    async def scan_pages(
+        self, table: Table[RecordT], name_prefix: str = ""
+    ) -> AsyncIterator[dict[str, RecordT]]:
+        after_name = None
+        while page := await self.read_page(table, name_prefix=name_prefix, after_name=after_name):
+            yield page
+            if len(page) < MAX_READ_KEYS:
+                return
+            after_name = next(reversed(page))

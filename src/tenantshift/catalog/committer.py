@@ -1,0 +1,239 @@
+"""Runs transaction functions exactly once, merging those that contend for a key.
+
+A function waits only while another commit of this process holds one of its keys. Functions that
+wait for the same key then run in order on one cached snapshot, and commit as one store
+transaction. So a ledger costs one round trip per batch rather than per move, and a conflict with
+another orchestrator repeats only the work that shares a key. See journal/admission.md.
+"""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from typing import Any, TypeVar
+
+from tenantshift.catalog.keys import COMMIT_MARKERS
+from tenantshift.catalog.record_cache import RecordCache, Records
+from tenantshift.catalog.store import (
+    CommitOutcomeUnknownError,
+    ConflictError,
+    StoreSession,
+    StoreUnavailableError,
+    Transaction,
+    TransactionTooLargeError,
+)
+from tenantshift.catalog.tables import AnyKey, Key
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.protocol.environment import Environment
+from tenantshift.protocol.errors import InvalidRequestError, OutcomeUnknownError, UnavailableError
+
+MAX_KEYS_PER_TRANSACTION = 127  # etcd's default limit is 128, and the commit marker takes one
+MAX_CONCURRENT_COMMITS = 32
+TRANSACTION_TIMEOUT_SECONDS = 10.0
+RETRY_DELAY_SECONDS = 0.1
+
+ResultT = TypeVar("ResultT")
+
+
+@dataclass(eq=False, slots=True)
+class _Submission:
+    keys: Sequence[AnyKey]
+    function: Callable[[RecordTransaction], Any]
+    future: asyncio.Future[Any]
+    result: Any = None
+    error: Exception | None = None
+    may_have_committed: bool = False
+
+    def complete(self) -> None:
+        if self.future.done():
+            return
+        if self.error is None:
+            self.future.set_result(self.result)
+        else:
+            self.future.set_exception(self.error)
+
+    def abandon(self, cause: str) -> None:
+        error_type = OutcomeUnknownError if self.may_have_committed else UnavailableError
+        if not self.future.done():
+            self.future.set_exception(error_type(cause))
+
+
+@dataclass(eq=False, slots=True)
+class _Batch:
+    submissions: list[_Submission] = field(default_factory=list)
+    keys: dict[AnyKey, None] = field(default_factory=dict)
+
+
+class Committer:
+    def __init__(
+        self, session: StoreSession, cache: RecordCache, environment: Environment, process_name: str
+    ) -> None:
+        self._session = session
+        self._cache = cache
+        self._environment = environment
+        self._waiting: list[_Submission] = []
+        self._unfinished: dict[_Submission, None] = {}
+        self._locked_keys: set[AnyKey] = set()
+        self._free_markers = [
+            COMMIT_MARKERS[f"{process_name}/{index}"] for index in range(MAX_CONCURRENT_COMMITS)
+        ]
+        self._next_marker_value = environment.random.getrandbits(62)
+        self._can_dispatch = asyncio.Event()
+        self._is_closed = False
+        self.commit_count = 0
+        self.conflict_count = 0
+
+    async def transact(
+        self, keys: Sequence[AnyKey], function: Callable[[RecordTransaction], ResultT]
+    ) -> ResultT:
+        assert len(keys) <= MAX_KEYS_PER_TRANSACTION, f"key_count={len(keys)} is too large"
+        if self._is_closed:
+            raise UnavailableError("the catalog session has ended")
+        loop = asyncio.get_running_loop()
+        future: asyncio.Future[ResultT] = loop.create_future()
+        submission = _Submission(keys, function, future)
+        self._waiting.append(submission)
+        self._unfinished[submission] = None
+        self._can_dispatch.set()
+        timer = loop.call_later(
+            TRANSACTION_TIMEOUT_SECONDS, submission.abandon, "the catalog did not answer in time"
+        )
+        try:
+            return await future
+        finally:
+            timer.cancel()
+            del self._unfinished[submission]
+
+    async def run(self) -> None:
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                while await self._can_dispatch.wait():
+                    self._can_dispatch.clear()
+                    for batch in self._form_batches():
+                        self._locked_keys.update(batch.keys)
+                        tasks.create_task(self._run_batch(batch, self._free_markers.pop()))
+        finally:
+            self._is_closed = True
+            for submission in self._unfinished:
+                submission.abandon("the catalog session has ended")
+
+    def _form_batches(self) -> list[_Batch]:
+        """Take the submissions that can start. None overtakes an earlier one that shares a key."""
+        batches: list[_Batch] = []
+        blocked_keys = set(self._locked_keys)
+        candidates, self._waiting = self._waiting, []
+        for submission in candidates:
+            if submission.future.done():
+                continue
+            keys = [key for key in submission.keys if not key.table.is_rarely_written]
+            related = [batch for batch in batches if not batch.keys.keys().isdisjoint(keys)]
+            key_count = len(submission.keys) + sum(len(batch.keys) for batch in related)
+            has_marker = related or len(batches) < len(self._free_markers)
+            fits = has_marker and key_count <= MAX_KEYS_PER_TRANSACTION
+            if not (fits and blocked_keys.isdisjoint(keys)):
+                blocked_keys.update(keys)
+                self._waiting.append(submission)
+                continue
+            if not related:
+                related = [_Batch()]
+                batches += related
+            for other in related[1:]:
+                related[0].submissions += other.submissions
+                related[0].keys |= other.keys
+                batches.remove(other)
+            related[0].submissions.append(submission)
+            related[0].keys |= dict.fromkeys(submission.keys)
+        return batches
+
+    async def _run_batch(self, batch: _Batch, marker: Key[int]) -> None:
+        try:
+            await self._commit_batch(batch, marker)
+        except TransactionTooLargeError as error:
+            for submission in batch.submissions:
+                submission.error = InvalidRequestError(str(error))
+        for submission in batch.submissions:
+            submission.complete()
+        self._locked_keys.difference_update(batch.keys)
+        self._free_markers.append(marker)
+        self._can_dispatch.set()
+
+    async def _commit_batch(self, batch: _Batch, marker: Key[int]) -> None:
+        keys = [*batch.keys, marker]
+        cached_records = self._cache.find_records(keys)
+        while not all(submission.future.done() for submission in batch.submissions):
+            try:
+                records = cached_records or await self._cache.read_records(keys)
+                if writes := self._run_functions(batch, records):
+                    await self._commit_writes(batch, records, writes, marker)
+                    return
+                # Without a commit nothing validates cached records, so a refusal needs a read.
+                if cached_records is None:
+                    return
+            except ConflictError:
+                self.conflict_count += 1
+            except StoreUnavailableError:
+                await asyncio.sleep(RETRY_DELAY_SECONDS)
+            cached_records = None
+            for submission in batch.submissions:
+                submission.may_have_committed = False
+
+    def _run_functions(self, batch: _Batch, records: Records) -> dict[AnyKey, Any]:
+        """Return the merged writes. Requeue the submissions whose writes do not fit."""
+        current = {key: versioned.record for key, versioned in records.items()}
+        wall_time = self._environment.get_wall_time()
+        writes: dict[AnyKey, Any] = {}
+        for index, submission in enumerate(batch.submissions):
+            if submission.future.done():
+                continue
+            declared = {key: current[key] for key in submission.keys}
+            transaction = RecordTransaction(declared, self._session.boot_id, wall_time)
+            try:
+                submission.result, submission.error = submission.function(transaction), None
+            except Exception as error:
+                submission.error = error
+                continue
+            if writes and len(writes) + len(transaction.writes) > MAX_KEYS_PER_TRANSACTION:
+                self._waiting[:0] = batch.submissions[index:]
+                del batch.submissions[index:]
+                break
+            writes |= transaction.writes
+            current |= transaction.writes
+        return writes
+
+    async def _commit_writes(
+        self, batch: _Batch, records: Records, writes: dict[AnyKey, Any], marker: Key[int]
+    ) -> None:
+        self._next_marker_value += 1
+        writes[marker] = self._next_marker_value
+        transaction = Transaction(
+            {key.path: versioned.version for key, versioned in records.items()},
+            {
+                key.path: None if record is None else key.table.encode(record)
+                for key, record in writes.items()
+            },
+        )
+        for submission in batch.submissions:
+            submission.may_have_committed = True
+        try:
+            revision = await self._session.commit(transaction)
+        except CommitOutcomeUnknownError:
+            revision = await self._resolve_unknown_outcome(transaction, marker.path)
+        self.commit_count += 1
+        self._cache.apply_commit(writes, transaction.writes, revision)
+
+    async def _resolve_unknown_outcome(self, transaction: Transaction, marker_path: str) -> int:
+        """Return the revision at which `transaction` committed, or raise `ConflictError`.
+
+        It compares and writes its marker, so at most one of its attempts commits. After a
+        conflict none can commit any more, and the marker's value says whether one did.
+        """
+        while True:
+            try:
+                try:
+                    return await self._session.commit(transaction)
+                except ConflictError:
+                    entry = await self._session.read_key(marker_path)
+                    if entry is None or entry.value != transaction.writes[marker_path]:
+                        raise
+                    return entry.version
+            except (CommitOutcomeUnknownError, StoreUnavailableError):
+                await asyncio.sleep(RETRY_DELAY_SECONDS)
