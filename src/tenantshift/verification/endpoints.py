@@ -7,14 +7,15 @@ import msgspec
 
 
 class ProcessEntry(msgspec.Struct, frozen=True):
-    """One process. A process on another host has no `argv` and no `data_dir`."""
+    """One process. A process on another host has no `argv` and no paths."""
 
     name: str
     role: str
     region: str
-    url: str | None = None
+    url: str
     server: str | None = None
-    data_dir: str | None = None
+    data_dir: str = ""
+    log_file: str = ""
     argv: tuple[str, ...] = ()
 
 
@@ -52,7 +53,7 @@ def read_endpoints(state_directory: Path, region: str | None = None) -> Endpoint
     processes = [process for process in processes if process.region == region]
 
     def get_urls(role: str) -> list[str]:
-        return [process.url for process in processes if process.role == role and process.url]
+        return [process.url for process in processes if process.role == role]
 
     return Endpoints(
         admin_token=cluster.admin_token,

@@ -70,7 +70,7 @@ class LimitSampler:
             records += self._sample_reports()
         for member in self._members:
             report = self._reports.get(member.server or "")
-            if member.data_dir and report and report.driver == "standin":
+            if report and report.driver == "standin":
                 records += self._sample_copies(report.name, member.data_dir)
                 records += self._sample_inodes(report.name, member.name, member.data_dir)
         return records
