@@ -3,7 +3,6 @@
 import numpy as np
 
 from tenantshift.planner.fleet import (
-    MOVE_COST_WEIGHTS,
     RESOURCE_COUNT,
     Constraints,
     Fleet,
@@ -16,13 +15,17 @@ from tenantshift.planner.fleet import (
 )
 
 # Redirecting a tenant that already moves costs nothing; the value only avoids a division by zero.
-_REDIRECTION_COST = 10.0
+_REDIRECTION_COST = 0.05
 
 
 class Assignment:
     """Tenants are numbered across all loaded inventories. Only movable tenants are numbered."""
 
-    def __init__(self, fleet: Fleet, constraints: Constraints, max_tenant_count: int) -> None:
+    def __init__(
+        self, fleet: Fleet, constraints: Constraints, cost_weights: Floats, max_tenant_count: int
+    ) -> None:
+        """Moving a tenant costs `demand @ cost_weights`."""
+        self._cost_weights = cost_weights
         self._fleet = fleet
         self._selectors = constraints.selectors
         self._immovable = constraints.pinned | constraints.cooling_down
@@ -53,7 +56,7 @@ class Assignment:
     def compute_costs(self, tenants: Indexes) -> Floats:
         """Return what reassigning each of `tenants` adds to the plan's cost."""
         is_unmoved = self.locations[tenants] == self.origins[tenants]
-        return np.where(is_unmoved, self.demand[tenants] @ MOVE_COST_WEIGHTS, _REDIRECTION_COST)
+        return np.where(is_unmoved, self.demand[tenants] @ self._cost_weights, _REDIRECTION_COST)
 
     def check_constraints(self, tenants: Indexes, targets: Indexes, demand: Floats) -> Mask:
         """Return, per row, whether the target has room for `demand` and matches the selector."""
@@ -77,7 +80,7 @@ class Assignment:
         """Return the tenants that are not on their origin, most expensive first."""
         tenants = np.unique(np.array([tenant for tenant, _ in self.undo_log], dtype=np.intp))
         moved = tenants[self.locations[tenants] != self.origins[tenants]]
-        order = np.argsort(-(self.demand[moved] @ MOVE_COST_WEIGHTS), kind="stable")
+        order = np.argsort(-(self.demand[moved] @ self._cost_weights), kind="stable")
         return list(moved[order].tolist())
 
     def build_moves(self) -> list[PlannedMove]:

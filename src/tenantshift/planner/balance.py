@@ -8,13 +8,25 @@ import numpy as np
 
 from tenantshift.planner.assignment import Assignment
 from tenantshift.planner.bands import Bands, Tolerance
-from tenantshift.planner.fleet import FILES, LOAD, Constraints, Fleet, Floats, Mask, PlannedMove
+from tenantshift.planner.fleet import (
+    FILES,
+    LOAD,
+    MOVE_COST_WEIGHTS,
+    TENANTS,
+    Constraints,
+    Fleet,
+    Floats,
+    Mask,
+    PlannedMove,
+)
 from tenantshift.planner.search import BalanceSearch
 from tenantshift.planner.steps import Planning
 
 # Bounds one round to a few seconds. The caller plans again until a round returns no moves.
 _MAX_STEP_COUNT = 2_000
 _DONOR_COUNT = 32
+# What an average tenant's files, bytes and write pause each add to the cost of its move.
+_DISRUPTION_COSTS = np.array([0.0, 0.1, 1.0, 3.0])
 
 
 @dataclass(frozen=True, slots=True)
@@ -22,22 +34,25 @@ class BalancePolicy:
     """A server outside `trigger` is brought inside `goal`; the gap is the dead band.
 
     A plan that reduces the penalty against `trigger` by less than `min_gain` is discarded, so
-    that noise does not move tenants between servers that whole tenants cannot balance.
+    that noise does not move tenants between servers that whole tenants cannot balance. A plan that
+    `is_time_critical` minimizes copy time; any other minimizes write pauses and bytes.
     """
 
     trigger: Tolerance
     goal: Tolerance
     min_gain: float = 0.0
+    is_time_critical: bool = False
 
 
 REBALANCE_POLICY = BalancePolicy(
     trigger=Tolerance(above=(0.05, 0.1, 0.5, 0.5), below=(0.1, 0.1, inf, 0.5)),
-    goal=Tolerance(above=(0.04, 0.095, 0.4, 0.4), below=(0.08, 0.095, inf, 0.4)),
+    goal=Tolerance(above=(0.045, 0.095, 0.4, 0.4), below=(0.09, 0.095, inf, 0.4)),
 )
 # A refill is on the critical path of a rebuild, so it corrects only load and files, to 10%.
 REFILL_POLICY = BalancePolicy(
     trigger=Tolerance(above=(0.1, 0.1, inf, inf), below=(0.1, 0.1, inf, inf)),
     goal=Tolerance(above=(0.08, 0.095, inf, inf), below=(0.08, 0.095, inf, inf)),
+    is_time_critical=True,
 )
 
 
@@ -48,30 +63,37 @@ def plan_balance(
     targets: Collection[str] | None = None,
 ) -> Planning[list[PlannedMove]]:
     """Plan one round of moves between active servers, only onto `targets` if those are given."""
-    largest_demand = np.zeros_like(fleet.usage)
-    trigger = Bands(fleet, largest_demand, policy.trigger)
+    trigger = Bands(fleet, fleet.is_active, policy.trigger)
     if not _compute_penalties(fleet, trigger, fleet.usage).any():
         return []
     sources = _select_sources(fleet, trigger)
-    inventories = yield [fleet.names[index] for index in np.flatnonzero(sources)]
+    inventories = yield fleet.list_names(sources)
     tenant_count = sum(len(inventory.names) for inventory in inventories.values())
-    assignment = Assignment(fleet, constraints, tenant_count)
+    assignment = Assignment(fleet, constraints, _compute_cost_weights(fleet, policy), tenant_count)
     for name, inventory in inventories.items():
         assignment.add_inventory(fleet.indexes[name], inventory)
-        largest_demand[fleet.indexes[name]] = inventory.demand.max(axis=0, initial=0)
         yield ()
-    trigger = Bands(fleet, largest_demand, policy.trigger)
+    largest_demand = fleet.find_largest_demand(inventories)
+    trigger = Bands(fleet, fleet.is_active, policy.trigger, largest_demand)
     penalties = _compute_penalties(fleet, trigger, fleet.usage)
     search = BalanceSearch(
         assignment,
-        Bands(fleet, largest_demand, policy.goal),
+        Bands(fleet, fleet.is_active, policy.goal, largest_demand),
         sources=fleet.build_mask(inventories),
         targets=fleet.is_active & fleet.build_mask(fleet.names if targets is None else targets),
         max_step_count=_MAX_STEP_COUNT,
     )
     yield from search.correct_servers(penalties > 0)
+    yield from search.remove_unnecessary_moves()
     gain = penalties.sum() - _compute_penalties(fleet, trigger, assignment.usage).sum()
     return assignment.build_moves() if gain > policy.min_gain else []
+
+
+def _compute_cost_weights(fleet: Fleet, policy: BalancePolicy) -> Floats:
+    if policy.is_time_critical:
+        return MOVE_COST_WEIGHTS
+    total = np.maximum(fleet.usage.sum(axis=0), 1)
+    return np.asarray(_DISRUPTION_COSTS * total[TENANTS] / total)
 
 
 def _compute_penalties(fleet: Fleet, bands: Bands, usage: Floats) -> Floats:

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tenantshift.planner.fleet import FILES, MINIMUM_SCALE, Fleet, Floats, Indexes
+from tenantshift.planner.fleet import FILES, MINIMUM_SCALE, Fleet, Floats, Indexes, Mask
 
 # Overload harms tenants, so it outweighs the file imbalance that its correction causes.
 _EXCESS_WEIGHTS = np.array([8.0, 1.0, 0.1, 0.1])
@@ -13,34 +13,44 @@ _DEFICIT_WEIGHTS = np.array([1.0, 1.0, 0.1, 0.1])
 
 @dataclass(frozen=True, slots=True)
 class Tolerance:
-    """Allowed deviation from a server's even share, as a fraction, per resource."""
+    """Allowed deviation from a server's even share, as a fraction, per resource.
+
+    The fraction applies to `minimum_share` where that is greater than the even share.
+    """
 
     above: tuple[float, float, float, float]
     below: tuple[float, float, float, float]
+    minimum_share: tuple[float, float, float, float] = MINIMUM_SCALE
 
 
 class Bands:
     """Scores usage by its distance from the band. A server inside its band scores zero."""
 
-    def __init__(self, fleet: Fleet, largest_demand: Floats, tolerance: Tolerance) -> None:
-        """`largest_demand` has, per server and resource, the largest tenant's demand, or zero.
+    def __init__(
+        self,
+        fleet: Fleet,
+        members: Mask,
+        tolerance: Tolerance,
+        largest_demand: Floats | float = 0.0,
+    ) -> None:
+        """Compute the bands in which the servers in `members` share their total usage.
 
-        A tenant larger than a server's even share raises that server's upper bound, and lowers
-        the other servers' lower bounds, because no move can spread it.
+        `largest_demand` is that of each server's largest tenant, where known. A tenant larger than
+        the even share raises its server's upper bound, and lowers the other servers' lower bounds,
+        because no move can spread it.
         """
-        shares = fleet.compute_shares()
-        total = fleet.usage[fleet.is_active].sum(axis=0)
+        shares = fleet.compute_shares(members)
+        total = fleet.usage[members].sum(axis=0)
         self.even_usage = shares * total
         self.scale = fleet.compute_scale()
         above, below = np.array(tolerance.above), np.array(tolerance.below)
-        unit = np.maximum(self.even_usage, MINIMUM_SCALE)
-        self.upper = np.maximum(
-            self.even_usage + above * unit, largest_demand + above * np.maximum(largest_demand, 1)
-        )
+        unit = np.maximum(self.even_usage, tolerance.minimum_share)
+        ceiling = np.maximum(self.even_usage, largest_demand)
+        self.upper = ceiling + above * np.maximum(ceiling, unit)
         # In a nearly full fleet the band would otherwise reach past the file budget.
         midpoint = (self.even_usage[:, FILES] + fleet.capacity[:, FILES]) / 2
         self.upper[:, FILES] = np.minimum(self.upper[:, FILES], midpoint)
-        is_oversized = (largest_demand > self.even_usage) & fleet.is_active[:, None]
+        is_oversized = (largest_demand > self.even_usage) & members[:, None]
         divisible_total = total - (largest_demand * is_oversized).sum(axis=0)
         remaining_share = np.maximum((shares * ~is_oversized).sum(axis=0), 1e-9)
         attainable = shares * divisible_total / remaining_share

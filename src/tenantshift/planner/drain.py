@@ -1,12 +1,16 @@
 """Plans the moves that empty one server."""
 
-from collections.abc import Collection
 from dataclasses import dataclass
 
 import numpy as np
 
+from tenantshift.planner.assignment import Assignment
+from tenantshift.planner.balance import REFILL_POLICY
+from tenantshift.planner.bands import Bands
+from tenantshift.planner.campaign import Stage, Stages, list_servers
 from tenantshift.planner.fleet import (
     FILES,
+    MOVE_COST_WEIGHTS,
     Constraints,
     Fleet,
     Floats,
@@ -16,11 +20,15 @@ from tenantshift.planner.fleet import (
     describe_resources,
 )
 from tenantshift.planner.placement import Placer
+from tenantshift.planner.search import BalanceSearch
 from tenantshift.planner.steps import Planning
 
 _TENANTS_PER_STEP = 128
 _MAX_EVICTION_CANDIDATES = 8
 _MAX_LISTED_TENANTS = 5
+# With more tenants than this, placing them one at a time is already even.
+_MAX_REFINED_MOVE_COUNT = 500
+_MAX_REFINEMENT_STEP_COUNT = 100
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,11 +40,13 @@ class DrainPlan:
 
 
 def plan_drain(
-    fleet: Fleet, source: str, constraints: Constraints, avoided: Collection[str] = ()
+    fleet: Fleet, source: str, constraints: Constraints, stages: Stages
 ) -> Planning[DrainPlan]:
     """Place the tenants of `source`, largest first, on the other active servers.
 
-    Servers in `avoided` will be drained later, so they receive only what the others cannot take.
+    `stages` describes the running campaigns. Their pending servers will be drained later, so
+    they receive only what the others cannot take.
+
     If a tenant fits nowhere, the plan only evicts smaller tenants from a server that can then
     hold it. The caller plans again when those moves have finished.
     """
@@ -44,15 +54,17 @@ def plan_drain(
     if inventory is None:
         return DrainPlan([], f"server {source} is unreachable")
     eligible = fleet.is_active & ~fleet.build_mask([source])
-    preferred = ~fleet.build_mask(avoided) if avoided else None
+    preferred = eligible & ~fleet.build_mask(list_servers(stages, Stage.PENDING))
     # Hot tenants go first too, unless capacity is so tight that only the packing matters.
     for divisor in (fleet.compute_scale(), _compute_free_capacity(fleet, eligible).sum(axis=0) + 1):
-        placer = Placer(fleet, eligible, preferred)
+        placer = Placer(fleet, eligible, None if (preferred == eligible).all() else preferred)
         order = np.argsort(-(inventory.demand / divisor).max(axis=1), kind="stable").tolist()
         moves, unplaced = yield from _place_tenants(
             fleet, placer, source, inventory, order, constraints
         )
         if not unplaced:
+            if 0 < len(moves) <= _MAX_REFINED_MOVE_COUNT:
+                moves = yield from _refine_targets(fleet, moves, preferred, constraints, stages)
             pinned = [name for name in inventory.names if name in constraints.pinned]
             return DrainPlan(moves, _describe_pins(source, pinned) if pinned else None)
     name, demand = inventory.names[unplaced[0]], inventory.demand[unplaced[0]]
@@ -90,6 +102,29 @@ def _place_tenants(
         else:
             moves.append(fleet.build_move(name, source_index, target, demand.tolist()))
     return moves, unplaced
+
+
+def _refine_targets(
+    fleet: Fleet, moves: list[PlannedMove], targets: Mask, constraints: Constraints, stages: Stages
+) -> Planning[list[PlannedMove]]:
+    """Exchange targets between `moves`, which costs nothing, so that less balancing follows."""
+    returning = fleet.build_mask(list_servers(stages, Stage.DRAINING, Stage.CONVERTING))
+    members = fleet.is_active | returning
+    has_excess = (fleet.usage > Bands(fleet, members, REFILL_POLICY.goal).upper).any(axis=1)
+    inventories = yield fleet.list_names(targets & has_excess)
+    drained = Inventory([move.tenant for move in moves], np.array([move.demand for move in moves]))
+    selectors = Constraints(selectors=constraints.selectors)
+    assignment = Assignment(fleet, selectors, MOVE_COST_WEIGHTS, len(moves))
+    assignment.add_inventory(fleet.indexes[moves[0].source], drained)
+    largest_demand = fleet.find_largest_demand(inventories)
+    for tenant, move in enumerate(moves):
+        target = fleet.indexes[move.target]
+        assignment.assign_tenant(tenant, target)
+        largest_demand[target] = np.maximum(largest_demand[target], move.demand)
+    bands = Bands(fleet, members, REFILL_POLICY.goal, largest_demand)
+    search = BalanceSearch(assignment, bands, targets, targets, _MAX_REFINEMENT_STEP_COUNT)
+    yield from search.correct_servers(targets)
+    return assignment.build_moves()
 
 
 def _plan_evictions(

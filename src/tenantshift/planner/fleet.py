@@ -20,11 +20,11 @@ RESOURCE_COUNT = 4
 RESOURCE_UNITS = ("requests/s", "files", "bytes", "tenants")
 
 # A server mean below these values is noise: one more request or row must not look like imbalance.
-MINIMUM_SCALE = np.array([20.0, 100.0, float(1 << 30), 1.0])
+MINIMUM_SCALE = (20.0, 1.0, float(1 << 30), 1.0)
 
 # The cost of a move, in units of the time to create, sync and delete one file.
 _COST_PER_BYTE = 1 / 32_768
-_COST_PER_MOVE = 200.0
+_COST_PER_MOVE = 1_000.0
 MOVE_COST_WEIGHTS = np.array([0.0, 1.0, _COST_PER_BYTE, _COST_PER_MOVE])
 
 
@@ -121,9 +121,9 @@ class Fleet:
         if np.isinf(self._weights[:, BYTES]).any():
             self._weights[:, BYTES] = self._weights[:, FILES]
 
-    def compute_shares(self) -> Floats:
-        """Return each active server's fraction of each resource in a perfectly even fleet."""
-        weights = self._weights * self.is_active[:, None]
+    def compute_shares(self, members: Mask) -> Floats:
+        """Return each server's fraction of each resource when `members` share them evenly."""
+        weights = self._weights * members[:, None]
         return np.asarray(weights / np.maximum(weights.sum(axis=0), 1e-9))
 
     def compute_scale(self) -> Floats:
@@ -136,6 +136,16 @@ class Fleet:
         mask = np.zeros(len(self.names), dtype=bool)
         mask[[self.indexes[name] for name in names if name in self.indexes]] = True
         return mask
+
+    def list_names(self, mask: Mask) -> list[str]:
+        return [self.names[index] for index in np.flatnonzero(mask)]
+
+    def find_largest_demand(self, inventories: Mapping[str, Inventory]) -> Floats:
+        """Return the largest tenant's demand per server and resource; zero without an inventory."""
+        largest_demand = np.zeros_like(self.usage)
+        for name, inventory in inventories.items():
+            largest_demand[self.indexes[name]] = inventory.demand.T.copy().max(axis=1, initial=0)
+        return largest_demand
 
     def match_selector(self, selector: Labels) -> Mask:
         return np.array([matches_selector(server.labels, selector) for server in self.servers])

@@ -38,7 +38,7 @@ class Placer:
         self._capacity = fleet.capacity
         self._soft_capacity = fleet.capacity * _HEADROOM_THRESHOLD
         scale = fleet.compute_scale()
-        even_usage = fleet.compute_shares() * scale * fleet.is_active.sum()
+        even_usage = fleet.compute_shares(fleet.is_active) * scale * fleet.is_active.sum()
         self._preference_limit = even_usage * _PREFERENCE_THRESHOLD
         curvature = _RESOURCE_WEIGHTS / (np.maximum(even_usage, 1e-9) * scale)
         self._slope = 2 * curvature

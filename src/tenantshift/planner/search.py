@@ -49,7 +49,6 @@ class BalanceSearch:
             while self._compute_penalty(server) > accepted_penalties[server] + _MIN_EXCHANGE_GAIN:
                 if not (yield from self._try_exchanges(server)):
                     break
-        yield from self._remove_unnecessary_moves()
 
     def _compute_penalties(self) -> Floats:
         penalties = self._bands.compute_penalty(self._servers, self._assignment.usage)
@@ -168,7 +167,7 @@ class BalanceSearch:
             assignment.roll_back(log_length)
         return False
 
-    def _remove_unnecessary_moves(self) -> Planning[None]:
+    def remove_unnecessary_moves(self) -> Planning[None]:
         """Return to its origin each tenant whose move later ones have made unnecessary."""
         assignment = self._assignment
         for tenant in assignment.list_moved_tenants():

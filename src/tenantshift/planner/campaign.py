@@ -1,0 +1,79 @@
+"""The decisions of a rebuild campaign, shared by the orchestrator and the offline simulation.
+
+A converted server is not refilled by itself. It is the emptiest server that will not be drained
+again, so the next drain fills it. Only the servers converted last need moves of their own.
+"""
+
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+from enum import StrEnum
+
+import numpy as np
+
+from tenantshift.planner.fleet import FILES, MOVE_COST_WEIGHTS, Fleet, describe_resources
+
+
+class Stage(StrEnum):
+    """The progress of one server through a campaign, in order."""
+
+    PENDING = "pending"
+    DRAINING = "draining"
+    CONVERTING = "converting"
+    FILLING = "filling"
+    CHECKING = "checking"
+    DONE = "done"
+
+
+Stages = Mapping[str, Stage]
+
+
+@dataclass(frozen=True, slots=True)
+class DrainSelection:
+    """`blocked_reason` is set if only capacity keeps a campaign with no running drain waiting."""
+
+    servers: list[str]
+    blocked_reason: str | None = None
+
+
+def list_servers(stages: Stages, *selected: Stage) -> list[str]:
+    return [name for name, stage in stages.items() if stage in selected]
+
+
+def order_servers(fleet: Fleet, names: Collection[str]) -> list[str]:
+    """Order a campaign smallest first, because the tenants of its first servers move twice."""
+    costs = fleet.usage @ MOVE_COST_WEIGHTS
+    return sorted(names, key=lambda name: (costs[fleet.indexes[name]], name))
+
+
+def select_drains(
+    fleet: Fleet, stages: Stages, max_unavailable: int, max_started_count: int | None = None
+) -> DrainSelection:
+    """Select the pending servers whose drains start now.
+
+    The free capacity of the remaining active servers must cover each new drain and what the
+    running drains have not placed yet. `max_started_count` limits the servers past `PENDING`.
+    """
+    pending = list_servers(stages, Stage.PENDING)
+    unavailable_count = len(list_servers(stages, Stage.DRAINING, Stage.CONVERTING))
+    slot_count = max_unavailable - unavailable_count
+    if max_started_count is not None:
+        slot_count = min(slot_count, max_started_count - (len(stages) - len(pending)))
+    is_draining = fleet.build_mask(list_servers(stages, Stage.DRAINING))
+    free_capacity = np.maximum(fleet.capacity - fleet.usage, 0)
+    selected: list[str] = []
+    blocked_reason = None
+    for name in pending:
+        if len(selected) >= slot_count:
+            break
+        would_drain = is_draining | fleet.build_mask([name])
+        needed = fleet.usage[would_drain].sum(axis=0)
+        missing = needed - free_capacity[fleet.is_active & ~would_drain].sum(axis=0)
+        if (missing[FILES:] <= 0).all():
+            selected.append(name)
+            is_draining = would_drain
+        elif blocked_reason is None:
+            blocked_reason = (
+                f"cannot drain {name}: the other active servers lack capacity for "
+                f"{describe_resources(missing)}; add or uncordon a server, or raise a limit"
+            )
+    return DrainSelection(selected, None if selected or unavailable_count else blocked_reason)

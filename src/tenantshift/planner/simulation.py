@@ -1,0 +1,215 @@
+"""Runs operations against a model of a fleet in virtual time, with the real planner and scheduler.
+
+This serves dry runs and `tenantshift plan`. Only the duration of a move is modelled.
+"""
+
+import heapq
+import itertools
+from collections.abc import Callable, Collection, Sequence
+from dataclasses import dataclass, field, replace
+from math import inf
+
+from tenantshift.planner.balance import REFILL_POLICY, BalancePolicy, plan_balance
+from tenantshift.planner.campaign import Stage, Stages, list_servers, select_drains
+from tenantshift.planner.dispatch import MoveQueue, Priority, ServerSlots, dispatch_moves
+from tenantshift.planner.drain import plan_drain
+from tenantshift.planner.fleet import Constraints, Fleet, PlannedMove
+from tenantshift.planner.inventory_model import InventoryModel
+from tenantshift.planner.steps import Planning
+
+
+@dataclass(frozen=True, slots=True)
+class Timing:
+    """Measured rates. A move's rates apply to it alone; the others are shared between moves.
+
+    File rates include deleting the retired copy. `fleet_files_per_second` is finite only for
+    servers that share a disk.
+    """
+
+    move_overhead_seconds: float = 0.05
+    move_files_per_second: float = 5_000.0
+    move_bytes_per_second: float = 200e6
+    server_files_per_second: float = 15_000.0
+    fleet_files_per_second: float = inf
+    conversion_seconds: float = 2.0
+
+
+@dataclass(slots=True)
+class Outcome:
+    """`waiting_seconds` is, by limit, how long drains had moves queued behind that limit."""
+
+    move_count: int = 0
+    file_count: int = 0
+    size_bytes: int = 0
+    duration_seconds: float = 0.0
+    blocked_reason: str | None = None
+    waiting_seconds: dict[str, float] = field(default_factory=dict)
+
+
+class _Job(MoveQueue):
+    """The moves of one planning round. `source` is set for a drain."""
+
+    def __init__(self, source: str | None) -> None:
+        super().__init__(Priority.DRAIN)
+        self.source = source
+        self.running_count = 0
+
+
+class Simulation:
+    """Each `run_*` method modifies `fleet` and adds to `outcome`."""
+
+    def __init__(
+        self,
+        fleet: Fleet,
+        constraints: Constraints,
+        timing: Timing,
+        on_moves_planned: Callable[[list[PlannedMove]], None] = lambda _: None,
+    ) -> None:
+        self.outcome = Outcome()
+        self._fleet = fleet
+        self._constraints = constraints
+        self._timing = timing
+        self._on_moves_planned = on_moves_planned
+        self._model = InventoryModel()
+        self._slots = {
+            server.name: ServerSlots(
+                server.max_inbound_moves, server.max_inbound_moves, server.max_outbound_moves
+            )
+            for server in fleet.servers
+        }
+        self._jobs: list[_Job] = []
+        self._running: list[tuple[float, int, _Job, PlannedMove]] = []
+        self._sequence = itertools.count()
+        self._server_busy_until = dict.fromkeys(fleet.names, 0.0)
+        self._fleet_busy_until = 0.0
+
+    def run_drain(self, servers: Sequence[str]) -> Planning[None]:
+        self._fleet.is_active &= ~self._fleet.build_mask(servers)
+        for server in servers:
+            yield from self._continue_drain(server, stages={})
+        while self._jobs:
+            for server in (yield from self._run_moves(inf)):
+                yield from self._continue_drain(server, stages={})
+
+    def run_balance(
+        self, policy: BalancePolicy, targets: Collection[str] | None = None
+    ) -> Planning[None]:
+        self._fleet.is_active |= self._fleet.build_mask(targets or ())
+        constraints = self._constraints
+        while moves := (
+            yield from self._model.run(plan_balance(self._fleet, policy, constraints, targets))
+        ):
+            self._start_job(None, moves)
+            yield from self._run_moves(inf)
+            moved = {move.tenant for move in moves}
+            constraints = replace(constraints, cooling_down=constraints.cooling_down | moved)
+
+    def run_campaign(self, servers: Sequence[str], max_unavailable: int) -> Planning[None]:
+        stages = dict.fromkeys(servers, Stage.PENDING)
+        conversion_deadlines: dict[str, float] = {}
+        unplanned: list[str] = []
+        while True:
+            selection = select_drains(self._fleet, stages, max_unavailable)
+            stages |= dict.fromkeys(selection.servers, Stage.DRAINING)
+            self._fleet.is_active &= ~self._fleet.build_mask(selection.servers)
+            for server in unplanned + selection.servers:
+                if (yield from self._continue_drain(server, stages)):
+                    stages[server] = Stage.CONVERTING
+                    deadline = self.outcome.duration_seconds + self._timing.conversion_seconds
+                    conversion_deadlines[server] = deadline
+            if not (self._jobs or conversion_deadlines):
+                break
+            yield from self._run_moves(min(conversion_deadlines.values(), default=inf))
+            for server, deadline in list(conversion_deadlines.items()):
+                if deadline <= self.outcome.duration_seconds:
+                    del conversion_deadlines[server]
+                    stages[server] = Stage.DONE
+                    self._fleet.is_active[self._fleet.indexes[server]] = True
+            planned = {job.source for job in self._jobs}
+            unplanned = [
+                name for name in list_servers(stages, Stage.DRAINING) if name not in planned
+            ]
+        if list_servers(stages, Stage.PENDING, Stage.DRAINING):
+            self.outcome.blocked_reason = selection.blocked_reason or self.outcome.blocked_reason
+        else:
+            self.outcome.blocked_reason = None
+            yield from self.run_balance(REFILL_POLICY)
+
+    def _continue_drain(self, server: str, stages: Stages) -> Planning[bool]:
+        """Queue the next moves off `server`, and return whether it is empty instead."""
+        plan = yield from self._model.run(
+            plan_drain(self._fleet, server, self._constraints, stages)
+        )
+        if plan.moves:
+            self._start_job(server, plan.moves)
+        elif plan.blocked_reason:
+            self.outcome.blocked_reason = plan.blocked_reason
+        return not (plan.moves or plan.blocked_reason)
+
+    def _start_job(self, source: str | None, moves: list[PlannedMove]) -> None:
+        self._on_moves_planned(moves)
+        self._fleet.apply_moves(moves)
+        self._model.apply_moves(moves)
+        self.outcome.move_count += len(moves)
+        self.outcome.file_count += sum(move.file_count for move in moves)
+        self.outcome.size_bytes += sum(move.size_bytes for move in moves)
+        self._jobs.append(_Job(source))
+        self._jobs[-1].add_moves(moves, self.outcome.duration_seconds)
+
+    def _run_moves(self, deadline: float) -> Planning[list[str]]:
+        """Advance to `deadline` or to the end of a job. Return the job's source, if it has one."""
+        for step in itertools.count():
+            if step % 256 == 0:
+                yield ()
+            for job, move in dispatch_moves(self._jobs, self._slots, self.outcome.duration_seconds):
+                job.running_count += 1
+                entry = (self._compute_finish_time(move), next(self._sequence), job, move)
+                heapq.heappush(self._running, entry)
+            if not self._running or self._running[0][0] > deadline:
+                self._advance_clock(deadline)
+                break
+            if finished := self._finish_moves():
+                return [job.source for job in finished if job.source is not None]
+        return []
+
+    def _finish_moves(self) -> list[_Job]:
+        """Finish the moves that the next scheduling pass would find finished."""
+        self._advance_clock(self._running[0][0] + self._timing.move_overhead_seconds)
+        finished_jobs = []
+        while self._running and self._running[0][0] <= self.outcome.duration_seconds:
+            _, _, job, move = heapq.heappop(self._running)
+            self._slots[move.source].free_outbound_count += 1
+            self._slots[move.target].free_inbound_count += 1
+            job.running_count -= 1
+            if not (job.running_count or len(job)):
+                self._jobs.remove(job)
+                finished_jobs.append(job)
+        return finished_jobs
+
+    def _advance_clock(self, time: float) -> None:
+        elapsed = max(time - self.outcome.duration_seconds, 0.0)
+        self.outcome.duration_seconds += elapsed
+        limit = "max_unavailable"
+        if self._jobs and len(job := self._jobs[-1]):
+            is_source_full = job.source and not self._slots[job.source].free_outbound_count
+            limit = "max_outbound_moves" if is_source_full else "max_inbound_moves"
+        waiting_seconds = self.outcome.waiting_seconds
+        waiting_seconds[limit] = waiting_seconds.get(limit, 0.0) + elapsed
+
+    def _compute_finish_time(self, move: PlannedMove) -> float:
+        """Model each shared resource as a queue that serves moves in the order of their starts."""
+        now, timing, busy_until = (
+            self.outcome.duration_seconds,
+            self._timing,
+            self._server_busy_until,
+        )
+        server_seconds = move.file_count / timing.server_files_per_second
+        source_time = busy_until[move.source] = max(busy_until[move.source], now) + server_seconds
+        target_time = busy_until[move.target] = max(busy_until[move.target], now) + server_seconds
+        fleet_seconds = move.file_count / timing.fleet_files_per_second
+        self._fleet_busy_until = max(self._fleet_busy_until, now) + fleet_seconds
+        own_seconds = (
+            move.file_count / timing.move_files_per_second
+            + move.size_bytes / timing.move_bytes_per_second
+        )
+        return max(now + own_seconds, source_time, target_time, self._fleet_busy_until)

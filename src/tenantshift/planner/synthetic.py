@@ -1,0 +1,60 @@
+"""Generates heavy-tailed fleets for examples, tests and benchmarks."""
+
+import numpy as np
+
+from tenantshift.planner.fleet import BYTES, FILES, LOAD, Floats, Inventory, Server
+
+MEAN_FILE_COUNT = 5_000
+MEAN_SIZE_BYTES = 25_000_000
+MEAN_REQUEST_RATE = 10.0
+
+
+def generate_inventory(random: np.random.Generator, tenant_count: int) -> tuple[Floats, ...]:
+    """Return the columns `(request_rates, file_counts, sizes_bytes)` of log-normal tenants.
+
+    The three are correlated: a large tenant tends to be busy, which makes it expensive to move
+    load.
+    """
+    common = random.standard_normal(tenant_count)
+
+    def draw_column(mean: float, sigma: float) -> Floats:
+        normal = 0.7 * common + np.sqrt(1 - 0.7**2) * random.standard_normal(tenant_count)
+        return np.asarray(mean * np.exp(sigma * normal - sigma**2 / 2))
+
+    return (
+        np.round(draw_column(MEAN_REQUEST_RATE, 2.0), 3),
+        np.ceil(draw_column(MEAN_FILE_COUNT, 0.6)),
+        np.ceil(draw_column(MEAN_SIZE_BYTES, 1.5)),
+    )
+
+
+def generate_region(
+    seed: int, server_count: int, tenant_count: int, file_use: float = 0.7, name_prefix: str = ""
+) -> tuple[list[Server], dict[str, Inventory]]:
+    """Spread tenants at random over equal servers, at a mean `file_use` of their budgets.
+
+    A server whose random share exceeds that budget gets a budget that just holds it.
+    """
+    random = np.random.default_rng(seed)
+    names = [f"{name_prefix}tenant-{index}" for index in range(tenant_count)]
+    demand = Inventory.from_columns(names, *generate_inventory(random, tenant_count)).demand
+    file_budget = int(demand[:, FILES].sum() / server_count / file_use)
+    bounds = np.linspace(0, tenant_count, server_count + 1).astype(int)
+    servers, inventories = [], {}
+    for index in range(server_count):
+        name, rows = f"{name_prefix}db-{index}", slice(bounds[index], bounds[index + 1])
+        inventories[name] = Inventory(names[rows], demand[rows])
+        total = demand[rows].sum(axis=0)
+        servers.append(
+            Server(
+                name,
+                file_budget=max(file_budget, int(total[FILES])),
+                max_tenants=4_000,
+                labels={"platform": "old"},
+                request_rate=float(total[LOAD]),
+                file_count=int(total[FILES]),
+                size_bytes=int(total[BYTES]),
+                tenant_count=len(inventories[name].names),
+            )
+        )
+    return servers, inventories
