@@ -10,10 +10,20 @@ from typing import cast
 
 import httptools
 import msgspec
+import structlog
 
-MAX_BODY_BYTES = 1024 * 1024
+from tenantshift.protocol.data import MAX_VALUE_BYTES
+from tenantshift.protocol.errors import (
+    InvalidRequestError,
+    OutcomeUnknownError,
+    TenantshiftError,
+    UnavailableError,
+)
+
 MAX_HEADER_BYTES = 16 * 1024
 IDLE_TIMEOUT_SECONDS = 300.0
+JSON_HEADER_LINE = b"Content-Type: application/json\r\n"
+_ERROR_HEADER_LINES = {401: b"WWW-Authenticate: Bearer\r\n", 503: b"Retry-After: 1\r\n"}
 _STATUS_LINES = {
     status.value: f"HTTP/1.1 {status.value} {status.phrase}\r\n".encode() for status in HTTPStatus
 }
@@ -38,18 +48,19 @@ class HttpResponse(msgspec.Struct, gc=False):
 
 
 HttpHandler = Callable[[HttpRequest], Awaitable[HttpResponse]]
+"""A `TenantshiftError` that a handler raises becomes an error response."""
 
 
-def build_error_response(
-    status: int, code: str, message: str, *, retryable: bool = False, header_lines: bytes = b""
-) -> HttpResponse:
-    body = msgspec.json.encode({"code": code, "message": message, "retryable": retryable})
-    return HttpResponse(status, b"Content-Type: application/json\r\n" + header_lines, body)
+class _BodyTooLargeError(InvalidRequestError):
+    http_status = 413
 
 
-class _InvalidHttpError(Exception):
-    def __init__(self, status: int, message: str) -> None:
-        self.response = build_error_response(status, "invalid_request", message)
+def _build_error_response(error: TenantshiftError) -> HttpResponse:
+    code = UnavailableError.code if isinstance(error, UnavailableError) else error.code
+    body = msgspec.json.encode({"code": code, "message": str(error), "retryable": error.retryable})
+    header_lines = JSON_HEADER_LINE
+    header_lines += _ERROR_HEADER_LINES.get(error.http_status, b"")
+    return HttpResponse(error.http_status, header_lines, body)
 
 
 class _RequestParser:
@@ -58,6 +69,7 @@ class _RequestParser:
     def __init__(self) -> None:
         self.requests: deque[HttpRequest] = deque()
         self._parser = httptools.HttpRequestParser(self)
+        self._has_progressed = True
         self._reset_message()
 
     def feed_data(self, data: bytes) -> None:
@@ -66,9 +78,9 @@ class _RequestParser:
         except httptools.HttpParserUpgrade as upgrade:
             self._ignore_upgrade(data[upgrade.args[0] :])
         except httptools.HttpParserError as error:
-            if isinstance(error.__context__, _InvalidHttpError):
+            if isinstance(error.__context__, InvalidRequestError):
                 raise error.__context__ from None
-            raise _InvalidHttpError(400, f"malformed HTTP request: {error}") from error
+            raise InvalidRequestError(f"malformed HTTP request: {error}") from error
         # httptools buffers an unfinished header line without a limit and without a callback.
         if self._has_progressed:
             self._has_progressed = False
@@ -115,7 +127,7 @@ class _RequestParser:
     def _count_header_bytes(self, size_bytes: int) -> None:
         self._header_bytes += size_bytes
         if self._header_bytes > MAX_HEADER_BYTES:
-            raise _InvalidHttpError(400, f"the URL and headers exceed {MAX_HEADER_BYTES} bytes")
+            raise InvalidRequestError(f"the URL and headers exceed {MAX_HEADER_BYTES} bytes")
 
     def _ignore_upgrade(self, remaining_data: bytes) -> None:
         """Parse the last request again without its Upgrade header, because its body was skipped.
@@ -124,7 +136,7 @@ class _RequestParser:
         """
         request = self.requests.pop()
         if request.headers.pop(b"upgrade", None) is None:
-            raise _InvalidHttpError(400, "the method CONNECT is not supported")
+            raise InvalidRequestError("the method CONNECT is not supported")
         header_lines = b"".join(b"%b: %b\r\n" % header for header in request.headers.items())
         self._parser = httptools.HttpRequestParser(self)
         head = b"%b %b HTTP/1.1\r\n%b\r\n" % (request.method, request.path, header_lines)
@@ -132,8 +144,8 @@ class _RequestParser:
 
 
 def _check_body_size(size_bytes: int) -> None:
-    if size_bytes > MAX_BODY_BYTES:
-        raise _InvalidHttpError(413, f"the request body exceeds {MAX_BODY_BYTES} bytes")
+    if size_bytes > MAX_VALUE_BYTES:
+        raise _BodyTooLargeError(f"the request body exceeds {MAX_VALUE_BYTES} bytes")
 
 
 class _HttpConnection(asyncio.Protocol):
@@ -176,8 +188,8 @@ class _HttpConnection(asyncio.Protocol):
         self._is_idle = False
         try:
             self._parser.feed_data(data)
-        except _InvalidHttpError as error:
-            self._rejection = error.response
+        except InvalidRequestError as error:
+            self._rejection = _build_error_response(error)
         if self._task is None:
             self._task = asyncio.create_task(self._serve_requests())
         elif self._parser.requests:
@@ -194,9 +206,11 @@ class _HttpConnection(asyncio.Protocol):
             request = self._parser.requests.popleft()
             try:
                 response = await self._handler(request)
+            except TenantshiftError as error:
+                response = _build_error_response(error)
             except Exception:
-                self.transport.abort()
-                raise
+                structlog.get_logger().exception("http_handler_failed")
+                response = _build_error_response(OutcomeUnknownError("internal error; see the log"))
             await self._is_writable.wait()
             if self.transport.is_closing():
                 return

@@ -1,0 +1,79 @@
+"""Route lookups and the route feed, which any orchestrator of a region serves."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from tenantshift.protocol.network import Request
+from tenantshift.protocol.types import ServerEndpoint
+
+MAX_LOOKUP_TENANTS = 256
+MAX_POLL_WAIT_SECONDS = 30.0
+
+
+class Route(Struct, frozen=True, array_like=True, gc=False):
+    """Where a tenant is. In the feed, `server=None` says that copies up to `epoch` are deleted."""
+
+    tenant: str
+    server: str | None
+    epoch: int
+
+
+class RouteSet(Struct, frozen=True):
+    routes: list[Route]
+    endpoints: list[ServerEndpoint]  # of every server that `routes` names
+
+
+class LookupRoutes(Request[RouteSet], frozen=True):
+    """A linearizable read of the catalog. A tenant that the reply omits does not exist."""
+
+    allows_data_token = True
+
+    tenants: Annotated[list[str], Meta(max_length=MAX_LOOKUP_TENANTS)]
+
+
+class ListRoutes(Request[RouteSet], frozen=True):
+    """The next page of all routes, by tenant name. An empty page ends the list.
+
+    This is for proxies that need every route of a small region. Take a feed cursor first.
+    """
+
+    allows_data_token = True
+
+    after_tenant: str | None = None
+
+
+class FeedCursor(Struct, frozen=True):
+    """A catalog revision, valid at every orchestrator until the catalog restarts."""
+
+    boot_id: str
+    revision: int
+
+
+class RouteChanges(RouteSet, frozen=True):
+    """The changes up to `cursor`, oldest first. They may be older than a lookup: compare epochs."""
+
+    cursor: FeedCursor
+    is_reset: bool = False  # the changes between the request's cursor and this one are unknown
+    has_more: bool = False
+
+
+class PollRoutes(Request[RouteChanges], frozen=True):
+    """Wait for changes after `cursor`, and report that `subscriber` has applied all up to it."""
+
+    allows_data_token = True
+
+    subscriber: Annotated[str, Meta(max_length=128)]
+    cursor: FeedCursor | None  # None: reply at once, with a reset to the current position
+    wait_seconds: Annotated[float, Meta(ge=0, le=MAX_POLL_WAIT_SECONDS)]
+
+
+class SubscriberStatus(Struct, frozen=True):
+    name: str
+    applied_revision: int
+    lag_seconds: float  # the age of the oldest route change that it has not applied
+    last_seen_seconds_ago: float
+
+
+class ListSubscribers(Request[list[SubscriberStatus]], frozen=True):
+    """Between orchestrators: the subscribers that have polled the receiver."""
