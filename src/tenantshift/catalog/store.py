@@ -12,21 +12,23 @@ from typing import Protocol
 
 import msgspec
 
+from tenantshift.protocol.errors import OutcomeUnknownError, TenantshiftError, UnavailableError
+
 ABSENT_VERSION = 0
 MAX_TRANSACTION_KEYS = 1000
 MAX_TRANSACTION_BYTES = 1024 * 1024
 MAX_READ_KEYS = 1000
 
 
-class StoreError(Exception):
+class StoreError(TenantshiftError):
     """Base class of the store's errors."""
 
 
-class StoreUnavailableError(StoreError):
+class StoreUnavailableError(StoreError, UnavailableError):
     """The store did not answer. Nothing was changed, and the call can be repeated."""
 
 
-class CommitOutcomeUnknownError(StoreError):
+class CommitOutcomeUnknownError(StoreError, OutcomeUnknownError):
     """The transaction may have committed, or may still commit while its conditions hold.
 
     Repeating it with the same conditions is safe if it writes a key that it has a condition on.
@@ -37,17 +39,26 @@ class CommitOutcomeUnknownError(StoreError):
 class ConflictError(StoreError):
     """A key did not have its expected version, so the transaction changed nothing."""
 
+    code = "catalog_conflict"
+
 
 class CatalogRestartedError(StoreError):
     """The store has restarted and may have lost commits. Discard cached state and reconnect."""
+
+    code = "catalog_restarted"
+    http_status = 503
 
 
 class RevisionCompactedError(StoreError):
     """The changes after the requested revision are no longer kept. Read the keys again."""
 
+    code = "revision_compacted"
+
 
 class TransactionTooLargeError(StoreError):
     """The transaction exceeds `MAX_TRANSACTION_KEYS` or `MAX_TRANSACTION_BYTES`."""
+
+    code = "transaction_too_large"
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -1,0 +1,1 @@
+"""The etcd catalog store, and the supervisor of one etcd member."""

@@ -1,0 +1,15 @@
+"""The flags of `python -m tenantshift.catalog`."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta
+
+from tenantshift.runtime.settings import ProcessSettings
+
+CatalogKind = Literal["sqlite", "etcd"]
+
+
+class CatalogSettings(ProcessSettings, frozen=True, kw_only=True):
+    """The embedded catalog store of one region. Orchestrators connect to its RPC address."""
+
+    data_directory: Annotated[str, Meta(description="directory of the SQLite database")]
