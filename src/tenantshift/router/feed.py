@@ -1,0 +1,61 @@
+"""The subscriber's side of the route feed."""
+
+import asyncio
+from collections.abc import AsyncIterator
+
+import structlog
+
+from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.routing import FeedCursor, ListRoutes, PollRoutes, RouteChanges, RouteSet
+from tenantshift.router.orchestrators import OrchestratorClient
+
+POLL_WAIT_SECONDS = 3.0
+REPLY_TIMEOUT_SECONDS = 2.0
+RETRY_DELAY_SECONDS = 0.5
+
+logger = structlog.get_logger()
+
+
+async def follow_feed(
+    orchestrators: OrchestratorClient,
+    subscriber: str,
+    refresh_interval_seconds: float | None = None,
+) -> AsyncIterator[RouteChanges]:
+    """Yield route changes forever, as they happen or once per `refresh_interval_seconds`.
+
+    The first item is a reset. Asking for the next item reports the previous one as applied.
+    """
+    wait_seconds = POLL_WAIT_SECONDS if refresh_interval_seconds is None else 0.0
+    cursor: FeedCursor | None = None
+    while True:
+        request = PollRoutes(subscriber, cursor, wait_seconds)
+        changes = await _poll_until_answered(orchestrators, request)
+        if changes.cursor != cursor:
+            cursor = changes.cursor
+            yield changes
+        if refresh_interval_seconds is not None and not changes.has_more:
+            # The reply to this report is discarded, because the next refresh repeats it.
+            await _poll_until_answered(orchestrators, PollRoutes(subscriber, cursor, 0.0))
+            await asyncio.sleep(refresh_interval_seconds)
+
+
+async def list_routes(orchestrators: OrchestratorClient) -> AsyncIterator[RouteSet]:
+    """Yield every route of the region, page by page. Raises `UnavailableError`."""
+    request = ListRoutes()
+    while (page := await orchestrators.call(request, REPLY_TIMEOUT_SECONDS)).routes:
+        yield page
+        request = ListRoutes(after_tenant=page.routes[-1].tenant)
+
+
+async def _poll_until_answered(
+    orchestrators: OrchestratorClient, request: PollRoutes
+) -> RouteChanges:
+    has_failed = False
+    while True:
+        try:
+            return await orchestrators.call(request, request.wait_seconds + REPLY_TIMEOUT_SECONDS)
+        except TenantshiftError as error:
+            if not has_failed:
+                logger.warning("route_feed_interrupted", error=str(error))
+            has_failed = True
+            await asyncio.sleep(RETRY_DELAY_SECONDS)

@@ -1,0 +1,82 @@
+"""Batched route lookups."""
+
+import asyncio
+import itertools
+
+from tenantshift.protocol.errors import TenantNotFoundError, TenantshiftError, UnavailableError
+from tenantshift.protocol.routing import MAX_LOOKUP_TENANTS, LookupRoutes
+from tenantshift.router.orchestrators import OrchestratorClient
+from tenantshift.router.route_cache import RouteCache
+
+LOOKUP_TIMEOUT_SECONDS = 1.5
+
+
+class _Lookup:
+    def __init__(self) -> None:
+        self.finished = asyncio.Event()
+        self.is_found = False
+        self.failure: str | None = None
+
+
+class LookupBatcher:
+    """Keeps one request in flight, so that a cold cache cannot overload the orchestrators.
+
+    A caller never joins a request that has been sent: its reply could deny a tenant that was
+    created before the call.
+    """
+
+    def __init__(self, orchestrators: OrchestratorClient, cache: RouteCache) -> None:
+        self._orchestrators = orchestrators
+        self._cache = cache
+        self._queued: dict[str, _Lookup] = {}
+        self._has_queued = asyncio.Event()
+        self.tenants_in_flight: frozenset[str] = frozenset()
+        self.lookup_count = 0
+
+    def schedule_lookup(self, tenant: str) -> None:
+        """Refresh the tenant's route and its server's addresses in the background."""
+        if tenant not in self._queued:
+            self._queued[tenant] = _Lookup()
+            self._has_queued.set()
+
+    async def look_up_tenant(self, tenant: str, timeout_seconds: float) -> None:
+        """Cache the tenant's route. Raises `TenantNotFoundError` or `UnavailableError`."""
+        self.schedule_lookup(tenant)
+        lookup = self._queued[tenant]
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                await lookup.finished.wait()
+        except TimeoutError:
+            raise UnavailableError(f"the route lookup of tenant {tenant} timed out") from None
+        if lookup.failure is not None:
+            raise UnavailableError(f"the route lookup of tenant {tenant} failed: {lookup.failure}")
+        if not lookup.is_found:
+            raise TenantNotFoundError(f"tenant {tenant} does not exist in this region")
+
+    async def run(self) -> None:
+        while True:
+            await self._has_queued.wait()
+            while self._queued:
+                tenants = list(itertools.islice(self._queued, MAX_LOOKUP_TENANTS))
+                await self._send_batch({tenant: self._queued.pop(tenant) for tenant in tenants})
+            self._has_queued.clear()
+
+    async def _send_batch(self, batch: dict[str, _Lookup]) -> None:
+        request = LookupRoutes(list(batch))
+        self.tenants_in_flight = frozenset(batch)
+        self.lookup_count += len(batch)
+        try:
+            reply = await self._orchestrators.call(request, LOOKUP_TIMEOUT_SECONDS)
+        except TenantshiftError as error:
+            # Failing the queue too keeps it bounded while the control plane is down.
+            for lookup in (*batch.values(), *self._queued.values()):
+                lookup.failure = str(error)
+                lookup.finished.set()
+            self._queued.clear()
+        else:
+            self._cache.apply_lookup(request.tenants, reply)
+            for route in reply.routes:
+                batch[route.tenant].is_found = True
+            for lookup in batch.values():
+                lookup.finished.set()
+        self.tenants_in_flight = frozenset()

@@ -1,0 +1,80 @@
+"""Row reads and writes through a router."""
+
+import functools
+from collections.abc import Awaitable, Callable, Mapping
+
+from msgspec.structs import replace
+
+from tenantshift.protocol.data import Precondition, RowOperation, RowRequest, RowResult
+from tenantshift.protocol.errors import InvalidRequestError
+from tenantshift.protocol.types import DriverName, Redirect
+from tenantshift.router.route_cache import Destination
+from tenantshift.router.router import Router
+from tenantshift.router.server_link import ServerLink
+
+RowBackend = Callable[[RowRequest, Destination, float], Awaitable[RowResult | Redirect]]
+"""Tries a row request once on one kind of server, within the given number of seconds."""
+
+
+class RowClient:
+    """Each operation is linearizable, and ends within the router's default timeout.
+
+    After `OutcomeUnknownError` a write may or may not be applied. After any other
+    `TenantshiftError` it is not. `backends` adds drivers other than the stand-in.
+    """
+
+    def __init__(
+        self, router: Router, backends: Mapping[DriverName, RowBackend] | None = None
+    ) -> None:
+        self._router = router
+        self._links: dict[str, ServerLink] = {}
+        self._backends = {DriverName.STANDIN: self._call_standin_server, **(backends or {})}
+
+    async def get_row(self, tenant: str, table: str, key: bytes) -> RowResult:
+        return await self.execute(RowRequest(RowOperation.GET, tenant, table, key))
+
+    async def put_row(
+        self,
+        tenant: str,
+        table: str,
+        key: bytes,
+        value: bytes,
+        precondition: Precondition | None = None,
+    ) -> RowResult:
+        return await self.execute(
+            RowRequest(RowOperation.PUT, tenant, table, key, value, precondition)
+        )
+
+    async def delete_row(
+        self, tenant: str, table: str, key: bytes, precondition: Precondition | None = None
+    ) -> RowResult:
+        return await self.execute(
+            RowRequest(RowOperation.DELETE, tenant, table, key, precondition=precondition)
+        )
+
+    async def execute(self, request: RowRequest) -> RowResult:
+        """Run `request`, whose epoch and token are replaced by those of the current route."""
+        request.validate()
+        attempt = functools.partial(self._call_backend, request)
+        is_read = request.operation is RowOperation.GET
+        return await self._router.call(request.tenant, attempt, is_idempotent=is_read)
+
+    def _call_backend(
+        self, request: RowRequest, destination: Destination, timeout_seconds: float
+    ) -> Awaitable[RowResult | Redirect]:
+        driver = destination.endpoint.driver
+        backend = self._backends.get(driver)
+        if backend is None:
+            raise InvalidRequestError(f"this client has no backend for driver={driver}")
+        request = replace(request, epoch=destination.epoch, token=destination.token)
+        return backend(request, destination, timeout_seconds)
+
+    def _call_standin_server(
+        self, request: RowRequest, destination: Destination, timeout_seconds: float
+    ) -> Awaitable[RowResult | Redirect]:
+        endpoint = destination.endpoint
+        link = self._links.get(endpoint.name)
+        if link is None:
+            link = self._links[endpoint.name] = ServerLink(self._router.network, endpoint)
+        link.update_endpoint(endpoint)
+        return link.call(request, timeout_seconds)

@@ -1,0 +1,140 @@
+"""Finds the primary of one stand-in server, without the control plane.
+
+A write that is sent to a paused or isolated member has an unknown outcome, and cannot be retried.
+So a link sends requests only to a member that has recently answered as the primary, and holds
+them while an earlier request is stalled. See journal/router-failover.md.
+"""
+
+import asyncio
+import functools
+import math
+from typing import Any
+
+from tenantshift.protocol.data import ProbePrimary
+from tenantshift.protocol.errors import (
+    NotPrimaryError,
+    OutcomeUnknownError,
+    UnavailableError,
+    UnreachableError,
+)
+from tenantshift.protocol.network import Network, ReplyT, Request
+from tenantshift.protocol.types import ServerEndpoint
+
+CONFIRMATION_TTL_SECONDS = 0.5
+STALL_TIMEOUT_SECONDS = 0.1
+PROBE_INTERVAL_SECONDS = 0.05
+PROBE_TIMEOUT_SECONDS = 3.0
+
+
+class ServerLink:
+    def __init__(self, network: Network, endpoint: ServerEndpoint) -> None:
+        self._network = network
+        self._loop = asyncio.get_running_loop()
+        self._endpoint = endpoint
+        self._primary = endpoint.addresses[0] if endpoint.addresses else ""
+        self._primary_version = (0, 0)  # (incarnation, generation)
+        self._confirmed_until = -math.inf
+        self._confirmed = asyncio.Event()
+        self._is_suspected = False
+        self._next_probe_times: dict[str, float] = {}
+        self._probe_failures: dict[str, str] = {}
+        self._send_times: dict[asyncio.Future[Any], float] = {}
+        self._is_stall_check_scheduled = False
+
+    def update_endpoint(self, endpoint: ServerEndpoint) -> None:
+        if endpoint is not self._endpoint:
+            if endpoint.incarnation != self._endpoint.incarnation:
+                self._primary_version = (0, 0)
+            self._endpoint = endpoint
+            if (endpoint.incarnation, endpoint.generation) > self._primary_version:
+                self._suspect_primary()
+
+    async def call(self, request: Request[ReplyT], timeout_seconds: float) -> ReplyT:
+        """Send `request` to the primary at most once."""
+        deadline = self._loop.time() + timeout_seconds
+        if self._loop.time() > self._confirmed_until:
+            await self._confirm_primary()
+        now = self._loop.time()
+        future = self._network.call(self._primary, request, deadline - now)
+        self._send_times[future] = now
+        self._schedule_stall_check()
+        try:
+            reply = await future
+        except (NotPrimaryError, UnreachableError, OutcomeUnknownError):
+            self._suspect_primary()
+            raise
+        finally:
+            del self._send_times[future]
+        if not self._is_suspected:
+            self._confirmed_until = self._loop.time() + CONFIRMATION_TTL_SECONDS
+        return reply
+
+    async def _confirm_primary(self) -> None:
+        self._send_probes()
+        try:
+            async with asyncio.timeout(PROBE_INTERVAL_SECONDS):
+                await self._confirmed.wait()
+        except TimeoutError:
+            if self._loop.time() > self._confirmed_until:
+                self._suspect_primary()
+                raise UnavailableError(self._describe_failure()) from None
+
+    def _describe_failure(self) -> str:
+        causes = "; ".join(
+            self._probe_failures.get(address, f"no reply from {address}")
+            for address in self._endpoint.addresses
+        )
+        return f"server {self._endpoint.name} has no reachable primary: {causes or 'no members'}"
+
+    def _suspect_primary(self) -> None:
+        self._is_suspected = True
+        self._confirmed_until = -math.inf
+        self._send_probes()
+
+    def _send_probes(self) -> None:
+        """Probe the last known primary, and the other members too once it is suspected."""
+        now = self._loop.time()
+        for address in self._endpoint.addresses:
+            is_candidate = self._is_suspected or address == self._primary
+            if is_candidate and now >= self._next_probe_times.get(address, now):
+                self._next_probe_times[address] = math.inf
+                request = ProbePrimary(self._endpoint.name)
+                probe = self._network.call(address, request, PROBE_TIMEOUT_SECONDS)
+                probe.add_done_callback(functools.partial(self._finish_probe, address))
+
+    def _finish_probe(self, address: str, probe: asyncio.Future[tuple[int, int]]) -> None:
+        self._next_probe_times[address] = self._loop.time() + PROBE_INTERVAL_SECONDS / 2
+        if probe.cancelled():
+            return
+        if error := probe.exception():
+            self._probe_failures[address] = str(error)
+        elif probe.result() >= self._primary_version:
+            del self._next_probe_times[address]
+            self._probe_failures.clear()
+            self._accept_primary(address, probe.result())
+
+    def _accept_primary(self, address: str, version: tuple[int, int]) -> None:
+        if address != self._primary:
+            message = f"the primary of server {self._endpoint.name} was replaced before it replied"
+            for future in self._send_times:
+                if not future.done():
+                    future.set_exception(OutcomeUnknownError(message))
+        self._primary, self._primary_version = address, version
+        self._is_suspected = False
+        self._confirmed_until = self._loop.time() + CONFIRMATION_TTL_SECONDS
+        self._confirmed.set()
+        self._confirmed.clear()
+
+    def _schedule_stall_check(self) -> None:
+        if not self._is_stall_check_scheduled:
+            self._is_stall_check_scheduled = True
+            self._loop.call_later(STALL_TIMEOUT_SECONDS, self._check_for_stall)
+
+    def _check_for_stall(self) -> None:
+        """A frozen tenant stalls a request too. The probe then costs others one round trip."""
+        self._is_stall_check_scheduled = False
+        if self._send_times:
+            self._schedule_stall_check()
+            oldest_send_time = next(iter(self._send_times.values()))
+            if self._loop.time() >= oldest_send_time + STALL_TIMEOUT_SECONDS:
+                self._suspect_primary()
