@@ -2,10 +2,10 @@
 
 import contextlib
 import shutil
-import tempfile
-from pathlib import Path
 
 import pytest
+
+from tenantshift.verification.cluster import create_cluster_directory
 
 pytest.register_assert_rewrite("tests.support")
 
@@ -25,9 +25,7 @@ def open_cluster_factory(config):
             shutil.rmtree(cluster.directory)
 
     def create_cluster(server_count=3, *, start=True, **fleet_overrides):
-        # Not under tmp_path, whose mode 0700 excludes the user that PostgreSQL runs as.
-        directory = Path(tempfile.mkdtemp(prefix="tenantshift-test-"))
-        directory.chmod(0o755)
+        directory = create_cluster_directory("test")
         cluster = Cluster(directory, create_fleet(server_count, **fleet_overrides))
         running_clusters.append(cluster)
         cleanup.callback(remove_cluster, cluster)

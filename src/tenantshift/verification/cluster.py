@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 import sys
+import tempfile
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple, Self
@@ -28,6 +29,13 @@ class SeededTenant(NamedTuple):
 
 class CommandError(Exception):
     """A `tenantshift` command exited with a status other than 0."""
+
+
+def create_cluster_directory(purpose: str) -> Path:
+    """Creates a temporary directory that the user who runs PostgreSQL can also enter."""
+    directory = Path(tempfile.mkdtemp(prefix=f"tenantshift-{purpose}-"))
+    directory.chmod(0o755)
+    return directory
 
 
 def format_toml_value(value: object) -> str:

@@ -39,7 +39,7 @@ def check_seeded_rows(endpoints: Endpoints, tenants: Sequence[SeededTenant]) -> 
 async def _check_shard(
     endpoints: Endpoints, _shard_index: int, rows: Sequence[_SeededRow]
 ) -> list[Violation]:
-    violations = []
+    violations: list[Violation] = []
 
     async def check_row(row: _SeededRow) -> None:
         tenant, table, key, length = row

@@ -5,7 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 import psutil
@@ -77,6 +77,14 @@ class ClusterProcess:
     def resume(self) -> None:
         _send_signal(self.list_process_tree(), signal.SIGCONT)
 
+    @contextlib.contextmanager
+    def keep_paused(self) -> Iterator[None]:
+        try:
+            wait_until(self._pause_and_confirm, f"{self.name} has stopped")
+            yield
+        finally:
+            self.resume()
+
     def start(self, group_id: int | None = None) -> None:
         """Runs `argv` again unless the process is running. Does not wait until it is healthy."""
         if self.is_running():
@@ -110,12 +118,8 @@ class ClusterProcess:
         snapshot = self._working_directory / "snapshots" / self.name
         shutil.rmtree(snapshot, ignore_errors=True)
         snapshot.mkdir(parents=True)
-        self.pause()
-        try:
-            wait_until(self._is_paused, f"{self.name} has stopped")
+        with self.keep_paused():
             _copy_directory_contents(self.data_directory, snapshot)
-        finally:
-            self.resume()
         return snapshot
 
     def restore_disk(self, snapshot: Path) -> None:
@@ -123,8 +127,8 @@ class ClusterProcess:
         self.wipe_disk()
         _copy_directory_contents(snapshot, self.data_directory)
 
-    def _is_paused(self) -> bool:
-        self.pause()  # Reaches a child that was being forked during the previous signal.
+    def _pause_and_confirm(self) -> bool:
+        self.pause()  # Repeated, because a child can be forked during the previous signal.
         inactive_statuses = (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE)
         with contextlib.suppress(psutil.NoSuchProcess):
             return all(item.status() in inactive_statuses for item in self.list_process_tree())
@@ -139,4 +143,4 @@ def _send_signal(processes: list[psutil.Process], signal_number: signal.Signals)
 
 def _copy_directory_contents(source: Path, target: Path) -> None:
     """Unlike `shutil.copytree`, preserves owners, which PostgreSQL checks."""
-    subprocess.run(["cp", "--archive", "--sparse=always", f"{source}/.", target], check=True)
+    subprocess.run(["cp", "--archive", f"{source}/.", target], check=True)

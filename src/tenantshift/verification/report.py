@@ -11,7 +11,7 @@ from tenantshift.verification.checks.termination import (
     check_final_availability,
     check_moves,
     check_outages,
-    find_longest_outages,
+    measure_longest_outage,
 )
 from tenantshift.verification.checks.violation import Promise, Violation, group_by
 from tenantshift.verification.guards import (
@@ -112,7 +112,5 @@ def build_report(history: History) -> Report:
         worst_server_latency=max(
             measure_server_latencies(history), key=lambda item: item.p99_ratio, default=None
         ),
-        longest_write_outage_seconds=max(
-            (duration for duration, _ in find_longest_outages(history)), default=0.0
-        ),
+        longest_write_outage_seconds=measure_longest_outage(requests),
     )

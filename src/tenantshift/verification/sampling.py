@@ -21,7 +21,7 @@ from tenantshift.verification.history import (
 from tenantshift.verification.session import Session
 
 _COPY_NAME_PATTERN = re.compile(r"([a-z0-9_-]+)\.(\d+)")
-_MIN_INTERVAL_SECONDS = 0.05
+_STOP_CHECK_INTERVAL_SECONDS = 0.05
 _MAX_DUTY_CYCLE = 0.2
 _REPORT_TIMEOUT_SECONDS = 1.0
 
@@ -97,13 +97,14 @@ class LimitSampler:
 
 
 class SamplingLoop:
-    """Samples as often as `_MAX_DUTY_CYCLE` of one core allows."""
+    """Lengthens the sample interval in order to use at most `_MAX_DUTY_CYCLE` of one core."""
 
     def __init__(self, session: Session) -> None:
         self._session = session
 
     async def run(self) -> None:
         sampler = LimitSampler(self._session.settings.endpoints)
+        interval_seconds = self._session.settings.workload.sample_interval_seconds
         next_sample_at = 0.0
         while not self._session.is_stopping:
             if time.monotonic() >= next_sample_at:
@@ -112,5 +113,6 @@ class SamplingLoop:
                     self._session.writer.append(record)
                 self._session.writer.flush()
                 cpu_seconds = time.process_time() - initial_cpu_seconds
-                next_sample_at = time.monotonic() + cpu_seconds * (1 / _MAX_DUTY_CYCLE - 1)
-            await asyncio.sleep(_MIN_INTERVAL_SECONDS)
+                idle_seconds = cpu_seconds * (1 / _MAX_DUTY_CYCLE - 1)
+                next_sample_at = time.monotonic() + max(idle_seconds, interval_seconds)
+            await asyncio.sleep(_STOP_CHECK_INTERVAL_SECONDS)

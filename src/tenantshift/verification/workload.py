@@ -8,7 +8,7 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
 
     `conditional_fraction` and `delete_fraction` are fractions of the writes. The traffic creates
     up to `table_count` files in each tenant. The pause probe writes every 5 ms to each of
-    `probed_tenants` throughout, and to at most `max_probed_moves` of `tenants` while they move.
+    `probed_tenants` throughout, and to at most `max_probed_moves` of `tenants` around a cutover.
     """
 
     tenants: list[str]
@@ -22,6 +22,7 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     probed_tenants: list[str] = []
     max_probed_moves: int = 16
     request_timeout_seconds: float = 60.0
+    sample_interval_seconds: float = 0.1
     seed: int = 0
 
 

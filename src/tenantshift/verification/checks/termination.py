@@ -1,7 +1,7 @@
 """Checks that every move ends, that its tenant is then live, and the bound on write outages."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from tenantshift.verification.checks.violation import Promise, Violation, group_by
 from tenantshift.verification.history import History, Method, Operation, Origin
@@ -11,7 +11,7 @@ MAX_WRITE_OUTAGE_SECONDS = 180.0
 _BUDGET_ERROR = "507 file_budget_exceeded"
 
 
-def find_longest_outages(history: History) -> list[tuple[float, Operation]]:
+def find_longest_outages(operations: Iterable[Operation]) -> list[tuple[float, Operation]]:
     """Returns each tenant's longest write outage in seconds, with the write that began it.
 
     An outage lasts from the time at which a write was due until that write, or one that was due
@@ -19,7 +19,7 @@ def find_longest_outages(history: History) -> list[tuple[float, Operation]]:
     """
     writes = (
         operation
-        for operation in history.operations
+        for operation in operations
         if operation.method is Method.PUT
         and operation.origin in (Origin.LOAD, Origin.PAUSE_PROBE)
         and operation.error != _BUDGET_ERROR
@@ -28,6 +28,10 @@ def find_longest_outages(history: History) -> list[tuple[float, Operation]]:
         max(_measure_outages(tenant_writes), key=lambda outage: outage[0])
         for tenant_writes in group_by(writes, lambda write: write.tenant).values()
     ]
+
+
+def measure_longest_outage(operations: Iterable[Operation]) -> float:
+    return max((duration for duration, _ in find_longest_outages(operations)), default=0.0)
 
 
 def _measure_outages(writes: list[Operation]) -> Iterator[tuple[float, Operation]]:
@@ -40,7 +44,7 @@ def _measure_outages(writes: list[Operation]) -> Iterator[tuple[float, Operation
 
 
 def check_outages(history: History) -> Iterator[Violation]:
-    for duration_seconds, write in find_longest_outages(history):
+    for duration_seconds, write in find_longest_outages(history.operations):
         if duration_seconds > MAX_WRITE_OUTAGE_SECONDS:
             message = f"tenant={write.tenant} accepted no write for {duration_seconds:.0f} s"
             yield Violation(Promise.TERMINATION, message, (write,))

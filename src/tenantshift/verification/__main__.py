@@ -1,0 +1,133 @@
+"""`python -m tenantshift.verification`: the fault harness, the recorder and the checker."""
+
+import os
+import random
+import shutil
+import signal
+import threading
+from pathlib import Path
+from typing import Annotated, NoReturn
+
+import typer
+
+from tenantshift.verification.admin_client import AdminClient
+from tenantshift.verification.cluster import create_cluster_directory
+from tenantshift.verification.endpoints import read_endpoints
+from tenantshift.verification.faults.harness import FaultHarness, HarnessSettings
+from tenantshift.verification.faults.injector import Fault, Role
+from tenantshift.verification.history import History, read_records
+from tenantshift.verification.polling import retry_while_unavailable
+from tenantshift.verification.recording import Recording
+from tenantshift.verification.report import Report, build_report
+from tenantshift.verification.workload import Workload
+
+app = typer.Typer(add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False)
+
+Rate = Annotated[float, typer.Option(min=0)]
+Count = Annotated[int, typer.Option(min=1)]
+
+
+def exit_with_report(report: Report) -> NoReturn:
+    typer.echo(report.format_summary())
+    raise typer.Exit(1 if report.violations else 0)
+
+
+@app.command("faults")
+def inject_faults(
+    seed: int = 0,
+    driver: Annotated[str, typer.Option(help="standin or postgres")] = "standin",
+    catalog: Annotated[str, typer.Option(help="etcd or sqlite")] = "etcd",
+    fault: Annotated[list[Fault] | None, typer.Option(help="Repeatable. Default: all.")] = None,
+    role: Annotated[list[Role] | None, typer.Option(help="Repeatable. Default: all.")] = None,
+    round_count: Count = 1,
+    fault_seconds: Annotated[float, typer.Option(min=0, help="Time until the repair.")] = 7.0,
+    tenant_count: Annotated[int, typer.Option(min=8)] = 24,
+    file_count: Count = 300,
+    requests_per_second: Rate = 500,
+) -> None:
+    """Start a fleet, rebuild it under load while injecting faults, and check every promise."""
+    faults = fault or list(Fault)
+    privileged_faults = ", ".join(item for item in faults if item.requires_isolation)
+    if privileged_faults and (os.geteuid() != 0 or shutil.which("nft") is None):
+        raise typer.BadParameter(
+            f"{privileged_faults} require root and nftables: select others with --fault"
+        )
+    settings = HarnessSettings(
+        seed=seed,
+        driver=driver,
+        catalog=catalog,
+        faults=faults,
+        roles=role or list(Role),
+        round_count=round_count,
+        fault_seconds=fault_seconds,
+        tenant_count=tenant_count,
+        file_count=file_count,
+        requests_per_second=requests_per_second,
+    )
+    directory = create_cluster_directory("faults")
+    typer.echo(f"logs and history are in {directory}, which is kept if a check fails", err=True)
+    report, results = FaultHarness(
+        settings, directory, lambda line: typer.echo(line, err=True)
+    ).run()
+    typer.echo(f"{'fault':18} {'role':13} {'process':24} longest write outage")
+    for result in results:
+        outage_seconds = result.longest_write_outage_seconds
+        typer.echo(f"{result.fault:18} {result.role:13} {result.process:24} {outage_seconds:.2f} s")
+    if not report.violations:
+        shutil.rmtree(directory)
+    exit_with_report(report)
+
+
+@app.command("record")
+def record_history(
+    history_directory: Path,
+    state_dir: Annotated[Path, typer.Option(exists=True)] = Path(".tenantshift"),
+    region: str | None = None,
+    duration_seconds: Annotated[float, typer.Option(help="SIGTERM ends it earlier.")] = 60,
+    requests_per_second: Annotated[
+        float, typer.Option(min=0, help="0 only samples this host's disks.")
+    ] = 1000,
+    shard_index: Annotated[int, typer.Option(min=0)] = 0,
+    shard_count: Annotated[int, typer.Option(min=1, help="Hosts that share the tenants.")] = 1,
+    max_probed_moves: Annotated[int, typer.Option(min=0)] = 4,
+    request_timeout_seconds: float = 10,
+    seed: int = 0,
+) -> None:
+    """Write to the tenants of a running test fleet, record the history and check it."""
+    if history_directory.exists():
+        raise typer.BadParameter(f"{history_directory} exists: name a new directory")
+    if shard_index >= shard_count:
+        raise typer.BadParameter(f"{shard_index=} must be less than {shard_count=}")
+    endpoints = read_endpoints(state_dir, region)
+    names = []
+    if requests_per_second:
+        tenants = retry_while_unavailable(lambda: AdminClient(endpoints).list_items("/v1/tenants"))
+        names = [tenant["name"] for tenant in tenants[shard_index::shard_count]]
+        random.Random(seed).shuffle(names)
+    workload = Workload(
+        tenants=names,
+        requests_per_second=requests_per_second,
+        max_probed_moves=max_probed_moves,
+        request_timeout_seconds=request_timeout_seconds,
+        sample_interval_seconds=2.0,
+        seed=seed,
+    )
+    is_terminated = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: is_terminated.set())
+    with Recording(endpoints, workload, history_directory) as recording:
+        is_terminated.wait(duration_seconds)
+    exit_with_report(recording.verify())
+
+
+@app.command("check")
+def check_history(
+    history_directory: Annotated[Path, typer.Argument(exists=True, file_okay=False)],
+) -> None:
+    """Check a recorded history again."""
+    if not any(history_directory.glob("*.jsonl")):
+        raise typer.BadParameter(f"{history_directory} contains no history files (*.jsonl)")
+    exit_with_report(build_report(History(read_records(history_directory))))
+
+
+if __name__ == "__main__":
+    app(prog_name="python -m tenantshift.verification")

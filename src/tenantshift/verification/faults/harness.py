@@ -1,0 +1,199 @@
+"""Rebuilds a fleet repeatedly under skewed load while faults are injected one after another."""
+
+import contextlib
+import itertools
+import random
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from tenantshift.verification.checks.termination import measure_longest_outage
+from tenantshift.verification.checks.violation import Promise, Violation
+from tenantshift.verification.cluster import LocalCluster, SeededTenant
+from tenantshift.verification.contents import check_seeded_rows
+from tenantshift.verification.faults.injector import Fault, FaultInjector, Role, is_applicable
+from tenantshift.verification.faults.isolation import Isolation, enter_private_namespaces
+from tenantshift.verification.polling import retry_while_unavailable, wait_until
+from tenantshift.verification.recording import Recording
+from tenantshift.verification.report import Report
+from tenantshift.verification.workload import Workload
+
+SERVERS = ("db-0", "db-1", "db-2", "db-3")
+_SECONDS_BETWEEN_FAULTS = 1.5
+_REBUILD_TIMEOUT_SECONDS = 600
+# Like a load balancer, a client retries on another app server after this time.
+_REQUEST_TIMEOUT_SECONDS = 1.0
+
+
+class HarnessSettings(msgspec.Struct, frozen=True, kw_only=True):
+    """Each round injects each of `faults` into each of `roles` once, in random order."""
+
+    seed: int
+    driver: str
+    catalog: str
+    faults: list[Fault]
+    roles: list[Role]
+    round_count: int
+    fault_seconds: float
+    tenant_count: int
+    file_count: int
+    requests_per_second: float
+
+
+class FaultResult(msgspec.Struct):
+    fault: Fault
+    role: Role
+    process: str
+    injected_at: float
+    recovered_at: float
+    longest_write_outage_seconds: float = 0.0
+
+
+class _RollingRebuild:
+    """Keeps a rebuild of all servers running, and reports each one that needs an operator."""
+
+    def __init__(self, cluster: LocalCluster) -> None:
+        self._cluster = cluster
+        self._admin = cluster.create_admin_client()
+
+    def start_unless_running(self) -> None:
+        # Catalog recovery pauses moves, because the operator's intent may have been lost.
+        resume_moves = {"moves_paused": False}
+        retry_while_unavailable(
+            lambda: self._admin.send_request("PATCH", "/v1/region", resume_moves)
+        )
+        if not self._list_unsuccessful_operations():
+            self._cluster.run_json("rebuild", *SERVERS, "--detach")
+
+    def wait_for_completion(self) -> list[Violation]:
+        with contextlib.suppress(TimeoutError):
+            wait_until(
+                lambda: not self._list_unsuccessful_operations(),
+                "the rebuild has succeeded",
+                _REBUILD_TIMEOUT_SECONDS,
+            )
+        return [
+            Violation(Promise.TERMINATION, f"an operation did not succeed unattended: {operation}")
+            for operation in self._list_unsuccessful_operations()
+        ]
+
+    def _list_unsuccessful_operations(self) -> list[dict[str, Any]]:
+        operations = retry_while_unavailable(lambda: self._admin.list_items("/v1/operations"))
+        return [operation for operation in operations if operation["state"] != "succeeded"]
+
+
+class FaultHarness:
+    def __init__(
+        self, settings: HarnessSettings, directory: Path, print_progress: Callable[[str], None]
+    ) -> None:
+        self._settings = settings
+        self._print_progress = print_progress
+        self._random = random.Random(settings.seed)
+        fleet = {
+            "catalog": settings.catalog,
+            "server_defaults": {
+                "driver": settings.driver,
+                "max_inbound_moves": 2,
+                "max_outbound_moves": 3,
+            },
+            "servers": [{"name": name} for name in SERVERS],
+        }
+        self._cluster = LocalCluster(directory, fleet)
+        self._tenants = [
+            SeededTenant(f"tenant-{index}", server, settings.file_count, settings.file_count * 2000)
+            for index, server in zip(range(settings.tenant_count), itertools.cycle(SERVERS))
+        ]
+        self._violations: list[Violation] = []
+        self._cleanup = contextlib.ExitStack()
+
+    def run(self) -> tuple[Report, list[FaultResult]]:
+        requires_isolation = any(fault.requires_isolation for fault in self._settings.faults)
+        if requires_isolation:
+            enter_private_namespaces()
+        with self._cleanup, self._cluster as cluster:
+            injector = self._create_injector(requires_isolation)
+            cluster.seed_tenants(self._tenants)
+            self._set_file_budgets()
+            recording, results = self._record_faults(injector)
+            report = recording.verify()
+            self._violations += check_seeded_rows(cluster.get_endpoints(), self._tenants)
+            if (audit := cluster.run_command("audit")).returncode != 0:
+                message = f"audit failed: {audit.stdout}{audit.stderr}"
+                self._violations.append(Violation(Promise.TERMINATION, message))
+        report.violations.extend(self._violations + injector.violations)
+        for result in results:
+            result.longest_write_outage_seconds = measure_longest_outage(
+                operation
+                for operation in recording.history.operations
+                if result.injected_at <= operation.completed_at
+                and operation.due_at <= result.recovered_at
+            )
+        return report, results
+
+    def _create_injector(self, requires_isolation: bool) -> FaultInjector:
+        if not requires_isolation:
+            return FaultInjector(self._cluster, self._tenants, None, self._random)
+        processes = self._cluster.get_processes()
+        self._cluster.stop()
+        isolation = Isolation(processes)
+        self._cleanup.callback(isolation.unmount_filesystems)
+        injector = FaultInjector(self._cluster, self._tenants, isolation, self._random)
+        for process in processes:
+            injector.start_process(process)
+        self._cluster.start()
+        return injector
+
+    def _set_file_budgets(self) -> None:
+        """Leaves little more capacity than a drain needs, so that the budgets constrain moves."""
+        self._cluster.wait_until_in_sync()
+        file_count = max(server["file_count"] for server in self._cluster.get_servers().values())
+        file_budget = file_count * 8 // 5 + 20 * len(self._tenants)
+        for server in SERVERS:
+            self._cluster.run_json("server", "set", server, "--file-budget", file_budget)
+
+    def _record_faults(self, injector: FaultInjector) -> tuple[Recording, list[FaultResult]]:
+        settings, cluster = self._settings, self._cluster
+        workload = Workload(
+            tenants=[tenant.name for tenant in self._tenants],
+            requests_per_second=settings.requests_per_second,
+            max_probed_moves=2,
+            request_timeout_seconds=_REQUEST_TIMEOUT_SECONDS,
+            seed=settings.seed,
+        )
+        cases = [
+            (fault, role)
+            for fault, role in itertools.product(settings.faults, settings.roles)
+            if is_applicable(fault, role, settings.driver)
+        ] * settings.round_count
+        self._random.shuffle(cases)
+        rebuild, results = _RollingRebuild(cluster), []
+        with Recording(
+            cluster.get_endpoints(), workload, cluster.directory / "history"
+        ) as recording:
+            for fault, role in cases:
+                rebuild.start_unless_running()
+                self._print_progress(f"fault {len(results) + 1} of {len(cases)}: {fault} {role}")
+                results.append(self._run_fault(injector, fault, role))
+            rebuild.start_unless_running()
+            self._violations += rebuild.wait_for_completion()
+        return recording, results
+
+    def _run_fault(self, injector: FaultInjector, fault: Fault, role: Role) -> FaultResult:
+        process = injector.choose_process(role)
+        injector.prepare_fault(fault, process)
+        time.sleep(self._random.uniform(0.5, 1.5) * _SECONDS_BETWEEN_FAULTS)
+        self._cluster.wait_until_in_sync()
+        injected_at = time.monotonic()
+        with injector.inject_fault(fault, process):
+            time.sleep(self._settings.fault_seconds)
+        for other in self._cluster.get_processes():
+            if not other.is_running():
+                message = f"{other} exited during fault={fault} of {process}"
+                self._violations.append(Violation(Promise.TERMINATION, message))
+                injector.start_process(other)
+        self._cluster.start()  # Waits until every process is healthy.
+        self._cluster.wait_until_in_sync()
+        return FaultResult(fault, role, process.name, injected_at, time.monotonic())
