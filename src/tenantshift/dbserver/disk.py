@@ -29,9 +29,10 @@ class Disk(Protocol):
     def truncate_file(self, descriptor: int, size: int) -> None: ...
 
     def rename_file(self, path: str, new_path: str) -> None:
-        """Replace `new_path` atomically."""
+        """Rename a file or a directory. A file replaces `new_path` atomically."""
 
-    def remove_file(self, path: str) -> None: ...
+    async def remove_files(self, paths: Sequence[str]) -> None:
+        """Unlink files, which can wait for the device. A missing file is not an error."""
 
     def create_directory(self, path: str) -> None:
         """Create the directory unless it exists. Its parent must exist."""
@@ -64,6 +65,18 @@ def open_descriptor(disk: Disk, path: str, *, create: bool = False) -> Iterator[
 def read_file(disk: Disk, path: str) -> bytes:
     with open_descriptor(disk, path) as descriptor:
         return disk.read_at(descriptor, 0, disk.get_file_size(descriptor))
+
+
+def read_range(disk: Disk, path: str, offset: int, size: int) -> bytes:
+    """Return up to `size` bytes. A missing file reads as an empty one."""
+    try:
+        descriptor = disk.open_file(path)
+    except FileNotFoundError:
+        return b""
+    try:
+        return disk.read_at(descriptor, offset, size)
+    finally:
+        disk.close_file(descriptor)
 
 
 async def replace_file(

@@ -1,6 +1,7 @@
 """The `Disk` of a real Linux file system."""
 
 import asyncio
+import contextlib
 import ctypes
 import os
 import sys
@@ -51,8 +52,8 @@ class OsDisk:
     def rename_file(self, path: str, new_path: str) -> None:
         os.rename(path, new_path, src_dir_fd=self._root, dst_dir_fd=self._root)
 
-    def remove_file(self, path: str) -> None:
-        os.unlink(path, dir_fd=self._root)
+    async def remove_files(self, paths: Sequence[str]) -> None:
+        await _run_in_thread(self._remove_files, paths)
 
     def create_directory(self, path: str) -> None:
         if not os.access(path, os.F_OK, dir_fd=self._root):
@@ -80,6 +81,11 @@ class OsDisk:
 
     async def write_back(self, descriptors: Sequence[int]) -> None:
         await _run_in_thread(_write_back, descriptors)
+
+    def _remove_files(self, paths: Sequence[str]) -> None:
+        for path in paths:
+            with contextlib.suppress(FileNotFoundError):
+                os.unlink(path, dir_fd=self._root)
 
     def _write_durably(self, descriptor: int, offset: int, data: bytes) -> None:
         self.write_at(descriptor, offset, data)

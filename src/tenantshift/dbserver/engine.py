@@ -1,0 +1,180 @@
+"""The storage engine of one member: the state machine that the replicated log drives."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Sequence
+
+from msgspec.structs import replace
+
+from tenantshift.dbserver.disk import Disk
+from tenantshift.dbserver.envelope import decode_envelope, encode_envelope
+from tenantshift.dbserver.jobs.context import JobContext, Pacer
+from tenantshift.dbserver.jobs.delete import delete_directory
+from tenantshift.dbserver.jobs.messages import ReadTables
+from tenantshift.dbserver.jobs.runner import JobExecutor, JobRunner
+from tenantshift.dbserver.serving.driver import MemberParts, StandinDriver
+from tenantshift.dbserver.serving.imports import ImportChanges, Importer, ImportFiles
+from tenantshift.dbserver.serving.members import InSyncMembers
+from tenantshift.dbserver.store.applier import RecordApplier
+from tenantshift.dbserver.store.checkpoints import CHECKPOINT_PATH, CheckpointFile
+from tenantshift.dbserver.store.files import FileManager
+from tenantshift.dbserver.store.log_records import Decision, FilesInstalled, decode_log_record
+from tenantshift.dbserver.store.maintenance import Flusher, Repairer
+from tenantshift.dbserver.store.peer_service import PeerService
+from tenantshift.dbserver.store.state import Snapshot, StorageLimits, Store
+from tenantshift.dbserver.store.table_cache import TableCache
+from tenantshift.dbserver.tables.manifest import (
+    TENANTS_DIRECTORY,
+    CopySummary,
+    get_copy_directory,
+    list_copy_directories,
+)
+from tenantshift.handoff.service import ServerService
+from tenantshift.protocol.data import RowRequest, RowResult
+from tenantshift.protocol.errors import NotPrimaryError
+from tenantshift.protocol.membership import LogPosition
+from tenantshift.protocol.network import Dispatcher, Network
+from tenantshift.protocol.server_client import ServerClient
+from tenantshift.protocol.types import Redirect
+from tenantshift.replication.interfaces import Peer, ReplicatedLog
+
+_INSTALLS_PER_CHECKPOINT = 256
+"""A restart reads the manifest of each copy that was installed after the last checkpoint."""
+
+
+async def initialize_store(disk: Disk) -> None:
+    """Leave a durable, empty store on `disk`, whatever store it held."""
+    disk.create_directory(TENANTS_DIRECTORY)
+    await disk.remove_files([CHECKPOINT_PATH])
+    await disk.sync_paths(["."])
+    for copy in list_copy_directories(disk):
+        await delete_directory(disk, Pacer(), get_copy_directory(copy))
+
+
+class StorageEngine:
+    """Implements `StateMachine` for one incarnation. Construction loads the checkpoint."""
+
+    def __init__(
+        self,
+        *,
+        server: str,
+        incarnation: int,
+        member: Peer,
+        disk: Disk,
+        log: ReplicatedLog,
+        network: Network,
+        service: ServerService,
+        limits: StorageLimits,
+        workers: JobExecutor | None,
+    ) -> None:
+        """Without `workers`, every job runs in this process."""
+        self.store = store = Store(limits)
+        self._incarnation = incarnation
+        self._runner = JobRunner(JobContext(disk, network), member.rpc_address)
+        self._files = FileManager(store, disk, self._runner, workers or self._runner)
+        self._applier = RecordApplier(store, self._files)
+        cache = TableCache(store, disk)
+        self._peer_service = PeerService(member.name, disk, store, self._files, cache)
+        members = InSyncMembers(log, network, self._peer_service)
+        self._parts = MemberParts(
+            server=server,
+            rpc_address=member.rpc_address,
+            store=store,
+            cache=cache,
+            log=log,
+            members=members,
+            importer=Importer(store, cache, log, members, service),
+            service=service,
+            client=ServerClient(network),
+        )
+        self._driver: StandinDriver | None = None
+        self._install_count = 0
+        self._checkpoint_needed = asyncio.Event()
+        self._checkpoint = CheckpointFile(disk)
+        if snapshot := self._checkpoint.load_snapshot():
+            store.restore_snapshot(snapshot)
+        self._applied = self._checkpoint.position
+        disk.create_directory(TENANTS_DIRECTORY)
+
+    def register_handlers(self, dispatcher: Dispatcher) -> None:
+        dispatcher.register(RowRequest, self.execute_row_request)
+        dispatcher.register(ImportFiles, self._parts.importer.import_files)
+        dispatcher.register(ImportChanges, self._parts.importer.import_changes)
+        dispatcher.register(ReadTables, self._runner.read_tables)
+        self._peer_service.register_handlers(dispatcher)
+
+    async def run(self) -> None:
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(Flusher(self.store, self._files).run())
+                tasks.create_task(Repairer(self.store, self._files, self._parts.log).run())
+                tasks.create_task(self._write_requested_checkpoints())
+        finally:
+            self.stop_serving()
+            await self._files.suspend()
+
+    def execute_row_request(self, request: RowRequest) -> Awaitable[RowResult | Redirect]:
+        if self._driver is None:
+            raise NotPrimaryError(f"this member is not the primary of server {self._parts.server}")
+        return self._driver.data_path.execute(request)
+
+    def get_checkpoint_position(self) -> LogPosition:
+        return self._checkpoint.position
+
+    def apply_entry(self, position: LogPosition, records: Sequence[bytes]) -> None:
+        for record in map(decode_log_record, records):
+            refusal = self._applier.apply_record(record)
+            if self._driver and isinstance(record, Decision):
+                self._driver.observe_decision(record, refusal)
+            elif isinstance(record, FilesInstalled):
+                self._install_count += 1
+                if self._install_count % _INSTALLS_PER_CHECKPOINT == 0:
+                    self._checkpoint_needed.set()
+        self._applied = position
+
+    async def write_checkpoint(self) -> None:
+        async with self._checkpoint.lock:
+            await self._checkpoint.write_snapshot(self._applied, self.store.build_snapshot())
+
+    async def _write_requested_checkpoints(self) -> None:
+        while True:
+            await self._checkpoint_needed.wait()
+            self._checkpoint_needed.clear()
+            with contextlib.suppress(OSError):  # The log retries the checkpoints that it needs.
+                await self.write_checkpoint()
+
+    def start_serving(self, generation: int) -> None:
+        self._files.resume()
+        self._files.is_primary = True
+        self._driver = StandinDriver(self._parts)
+        self._parts.service.start_primary(self._driver, self._incarnation, generation)
+
+    def stop_serving(self) -> None:
+        if self._driver:
+            self._parts.service.stop_primary()
+            self._driver.data_path.close()
+            self._driver = None
+            self._files.is_primary = False
+
+    def encode_snapshot(self) -> bytes:
+        return encode_envelope(self.store.build_snapshot())
+
+    async def install_snapshot(self, position: LogPosition, snapshot: bytes) -> None:
+        remote = decode_envelope(snapshot, Snapshot, f"the snapshot at position {position}")
+        await self._files.suspend()
+        own_files = {copy.id: copy.file_summary for copy in self.store.copies.values()}
+        copies = [
+            replace(copy, file_summary=own_files.get(copy.id, CopySummary()))
+            for copy in remote.copies
+        ]
+        local = replace(remote, copies=copies)
+        async with self._checkpoint.lock:
+            await self._checkpoint.write_snapshot(position, local)
+            self.store.restore_snapshot(local)
+            self._applied = position
+
+    def notify_caught_up(self) -> None:
+        self._files.resume()
+
+    def is_complete(self) -> bool:
+        return not (self.store.incomplete_copies or self._files.has_obsolete_copies())

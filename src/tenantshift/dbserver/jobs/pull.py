@@ -1,0 +1,209 @@
+"""The receiver's side of a transfer: fetch the tables in which two manifests differ.
+
+The same code makes the first copy of a move, resumes one, catches up a standby and replaces a
+corrupt file.
+"""
+
+import asyncio
+import zlib
+from collections import deque
+from collections.abc import Iterator
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from tenantshift.dbserver.batching import split_batches
+from tenantshift.dbserver.envelope import CorruptDataError, decode_envelope
+from tenantshift.dbserver.futures import discard_future
+from tenantshift.dbserver.jobs.compaction import compact_tables, needs_compaction
+from tenantshift.dbserver.jobs.context import JobContext
+from tenantshift.dbserver.jobs.messages import GetManifest, PullJob, ReadTables, TableRange
+from tenantshift.dbserver.jobs.send import MAX_READ_BYTES
+from tenantshift.dbserver.jobs.writer import TableWriter
+from tenantshift.dbserver.tables.index import TableIndex
+from tenantshift.dbserver.tables.manifest import (
+    COPY_OVERHEAD_FILE_COUNT,
+    CopySummary,
+    Manifest,
+    TableEntry,
+    read_manifest,
+)
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, UnavailableError
+from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.names import validate_name
+
+RESUME_POINT_INTERVAL_SECONDS = 10.0
+_CALL_TIMEOUT_SECONDS = 30.0
+_MAX_READS_IN_FLIGHT = 3
+_MIN_RANGE_COST_BYTES = 4096  # Bounds the number of files in one read.
+
+
+class _TableTransfer(Struct, gc=False):
+    """A table that is being received. `size` and `crc` cover its local bytes from `offset`."""
+
+    table: str
+    remote: TableEntry
+    offset: int
+    size: int = 0
+    crc: int = 0
+    live_rows_only: bool = False
+
+
+_Batch = list[tuple[_TableTransfer, TableRange]]
+
+
+async def pull_tables(context: JobContext, job: PullJob) -> CopySummary:
+    """Run `job`. After a failure, the next run skips the tables that this one committed."""
+    try:
+        manifest = read_manifest(context.disk, job.copy)
+    except CorruptDataError:
+        manifest = Manifest()
+    context.copied_bytes[job.copy] = sum(entry.live_size for entry in manifest.tables.values())
+    try:
+        with TableWriter(context, job.copy) as writer:
+            await _Pull(context, job, writer, manifest).run()
+    finally:
+        del context.copied_bytes[job.copy]
+    return manifest.summary
+
+
+class _Pull:
+    def __init__(
+        self, context: JobContext, job: PullJob, writer: TableWriter, manifest: Manifest
+    ) -> None:
+        self._context = context
+        self._job = job
+        self._writer = writer
+        self._manifest = manifest
+        self._get_time = asyncio.get_running_loop().time
+        self._committed_at = self._get_time()
+        self._missing_tables: dict[str, None] = {}
+
+    async def run(self) -> None:
+        remote, read_address = await self._fetch_manifest()
+        tables = self._find_outdated_tables(remote)
+        self._missing_tables = dict.fromkeys(tables)
+        try:
+            await self._receive_tables(remote, read_address, reuse_prefixes=True)
+            await self._receive_mismatched_tables()
+        except TRANSIENT_ERRORS:
+            await self._writer.commit_manifest(self._manifest)
+            raise
+        self._manifest.advance_summary(remote.summary)
+        await self._writer.commit_manifest(self._manifest)
+        await compact_tables(self._writer, self._manifest, list(filter(self._has_garbage, tables)))
+
+    async def _receive_mismatched_tables(self) -> None:
+        """Fetch whole tables again. The first mismatch normally means that a side compacted."""
+        for suspects_sender in (False, True):
+            if self._missing_tables:
+                suspects = tuple(self._missing_tables) if suspects_sender else ()
+                remote, read_address = await self._fetch_manifest(suspects)
+                await self._receive_tables(remote, read_address, reuse_prefixes=False)
+        if self._missing_tables:
+            raise CorruptDataError(
+                f"tables {list(self._missing_tables)[:3]} of {self._job.sender_copy} at "
+                f"{self._job.sender_address} do not match their checksums"
+            )
+
+    async def _fetch_manifest(self, suspects: tuple[str, ...] = ()) -> tuple[Manifest, str]:
+        job = self._job
+        min_lsn = max(job.min_lsn, self._manifest.summary.lsn)
+        request = GetManifest(job.sender_copy, min_lsn, suspects)
+        offer = await self._context.network.call(job.sender_address, request, _CALL_TIMEOUT_SECONDS)
+        description = f"the manifest of {job.sender_copy} from {job.sender_address}"
+        return decode_envelope(offer.manifest, Manifest, description), offer.read_address
+
+    def _find_outdated_tables(self, remote: Manifest) -> list[str]:
+        job, local_tables = self._job, self._manifest.tables
+        if len(remote.tables) + COPY_OVERHEAD_FILE_COUNT > job.footprint.file_count:
+            raise UnavailableError(
+                f"{job.sender_copy} has grown to {len(remote.tables)} tables, "
+                f"beyond the reserved file_count={job.footprint.file_count}"
+            )
+        corrupt_tables = frozenset(job.corrupt_tables)
+        return [
+            validate_name("table", table)
+            for table, entry in remote.tables.items()
+            if table not in local_tables
+            or local_tables[table].lsn < entry.lsn
+            or table in corrupt_tables
+        ]
+
+    def _has_garbage(self, table: str) -> bool:
+        entry = self._manifest.tables[table]
+        return entry.end > entry.live_size if self._job.live_rows_only else needs_compaction(entry)
+
+    def _plan_transfer(self, table: str, remote: TableEntry, reuse_prefix: bool) -> _TableTransfer:
+        """Extend the local records if they may be a prefix. Otherwise write anew after them."""
+        local = self._manifest.tables.get(table)
+        if local and reuse_prefix and local.size < remote.size and not self._job.corrupt_tables:
+            return _TableTransfer(table, remote, local.offset, local.size, local.crc)
+        can_filter = self._job.live_rows_only and remote.live_size < remote.size <= MAX_READ_BYTES
+        return _TableTransfer(table, remote, local.end if local else 0, live_rows_only=can_filter)
+
+    def _plan_ranges(
+        self, remote: Manifest, reuse_prefixes: bool
+    ) -> Iterator[tuple[_TableTransfer, TableRange]]:
+        for table in list(self._missing_tables):
+            entry = remote.tables[table]
+            transfer = self._plan_transfer(table, entry, reuse_prefixes)
+            start, end = entry.offset + transfer.size, entry.end
+            for offset in range(start, end, MAX_READ_BYTES) or [start]:
+                size = min(MAX_READ_BYTES, end - offset)
+                yield transfer, TableRange(table, offset, size, transfer.live_rows_only)
+
+    async def _receive_tables(
+        self, remote: Manifest, read_address: str, *, reuse_prefixes: bool
+    ) -> None:
+        """Fetch the missing tables. The sender reads ahead while this process writes."""
+        batches = split_batches(
+            self._plan_ranges(remote, reuse_prefixes),
+            lambda item: max(item[1].size, _MIN_RANGE_COST_BYTES),
+            MAX_READ_BYTES,
+        )
+        reads: deque[tuple[_Batch, asyncio.Future[list[bytes]]]] = deque()
+        try:
+            for batch in batches:
+                request = ReadTables(self._job.sender_copy, [item[1] for item in batch])
+                reply = self._context.network.call(read_address, request, _CALL_TIMEOUT_SECONDS)
+                reads.append((batch, reply))
+                if len(reads) == _MAX_READS_IN_FLIGHT:
+                    await self._store_batch(*reads.popleft())
+            while reads:
+                await self._store_batch(*reads.popleft())
+        finally:
+            for _, reply in reads:
+                discard_future(reply)
+
+    async def _store_batch(self, batch: _Batch, reply: asyncio.Future[list[bytes]]) -> None:
+        chunks = await reply
+        for (transfer, table_range), data in zip(batch, chunks, strict=True):
+            await self._writer.write_table(transfer.table, transfer.offset + transfer.size, data)
+            transfer.size += len(data)
+            transfer.crc = zlib.crc32(data, transfer.crc)
+            is_last_range = table_range.offset + table_range.size == transfer.remote.end
+            if is_last_range and _is_verified(transfer, data):
+                self._manifest.tables[transfer.table] = replace(
+                    transfer.remote, offset=transfer.offset, size=transfer.size, crc=transfer.crc
+                )
+                del self._missing_tables[transfer.table]
+        self._context.copied_bytes[self._job.copy] += sum(map(len, chunks))
+        reach_failpoint("storage.after_copy_batch")
+        if self._get_time() - self._committed_at >= RESUME_POINT_INTERVAL_SECONDS:
+            await self._writer.commit_manifest(self._manifest)
+            self._committed_at = self._get_time()
+
+
+def _is_verified(transfer: _TableTransfer, last_chunk: bytes) -> bool:
+    """Compare a received table with checksums that were computed when its rows were written."""
+    remote = transfer.remote
+    if not transfer.live_rows_only:
+        return transfer.size == remote.size and transfer.crc == remote.crc
+    index = TableIndex(transfer.table)
+    try:
+        index.add_bytes(last_chunk)
+        index.verify_contents(remote.live_size, remote.content_hash)
+    except CorruptDataError:
+        return False
+    return True

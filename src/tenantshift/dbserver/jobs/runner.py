@@ -1,0 +1,80 @@
+"""Runs jobs in the current process."""
+
+from typing import Protocol
+
+from tenantshift.dbserver.jobs.context import JobContext
+from tenantshift.dbserver.jobs.delete import delete_directory
+from tenantshift.dbserver.jobs.flush import flush_changes
+from tenantshift.dbserver.jobs.messages import (
+    DeleteJob,
+    FlushJob,
+    InspectJob,
+    Job,
+    PullJob,
+    ReadTables,
+    SeedJob,
+)
+from tenantshift.dbserver.jobs.pull import pull_tables
+from tenantshift.dbserver.jobs.seed import seed_tables
+from tenantshift.dbserver.jobs.send import read_tables
+from tenantshift.dbserver.tables.manifest import CopySummary, get_copy_directory, read_manifest
+from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.types import CopyId
+
+
+class JobExecutor(Protocol):
+    async def run_job(self, job: Job) -> CopySummary:
+        """Return the summary of the copy's durable manifest after `job`.
+
+        However the call ends, even by cancellation, the job no longer touches the disk.
+        """
+
+    async def get_read_address(self) -> str:
+        """Return the address of a process that serves `ReadTables`."""
+
+    def get_copied_bytes(self, copy: CopyId) -> int:
+        """Return how many bytes the running pull of `copy` has stored, or 0."""
+
+
+class JobRunner:
+    """The `JobExecutor` of the process that serves RPC at `address`."""
+
+    def __init__(self, context: JobContext, address: str) -> None:
+        self._context = context
+        self._address = address
+
+    async def run_job(self, job: Job) -> CopySummary:
+        try:
+            return await self._dispatch_job(job)
+        except OSError as error:
+            raise UnavailableError(f"{type(job).__name__} of {job.copy} failed: {error}") from error
+
+    async def _dispatch_job(self, job: Job) -> CopySummary:
+        context = self._context
+        match job:
+            case FlushJob():
+                return await flush_changes(context, job)
+            case PullJob():
+                return await pull_tables(context, job)
+            case SeedJob():
+                return await seed_tables(context, job)
+            case InspectJob():
+                return await self._inspect_files(job.copy)
+            case DeleteJob():
+                await delete_directory(context.disk, context.pacer, get_copy_directory(job.copy))
+                return CopySummary()
+
+    async def _inspect_files(self, copy: CopyId) -> CopySummary:
+        summary = read_manifest(self._context.disk, copy).summary
+        if summary.lsn > 0:  # A crash may have come between the manifest's rename and its sync.
+            await self._context.disk.sync_paths([get_copy_directory(copy)])
+        return summary
+
+    async def read_tables(self, request: ReadTables) -> list[bytes]:
+        return read_tables(self._context.disk, request)
+
+    async def get_read_address(self) -> str:
+        return self._address
+
+    def get_copied_bytes(self, copy: CopyId) -> int:
+        return self._context.copied_bytes.get(copy, 0)

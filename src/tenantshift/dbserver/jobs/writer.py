@@ -1,0 +1,71 @@
+"""Writes table files with bounded writeback, and commits them with a manifest."""
+
+from typing import Self
+
+from tenantshift.dbserver.disk import replace_file
+from tenantshift.dbserver.envelope import encode_envelope
+from tenantshift.dbserver.jobs.context import JobContext
+from tenantshift.dbserver.tables.manifest import (
+    MANIFEST_NAME,
+    TENANTS_DIRECTORY,
+    Manifest,
+    get_copy_directory,
+)
+from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.types import CopyId
+
+_BATCH_FILE_COUNT = 32
+_BATCH_BYTES = 1024 * 1024
+
+
+class TableWriter:
+    """A context manager for one job's writes to the directory of `copy`, which it creates."""
+
+    def __init__(self, context: JobContext, copy: CopyId) -> None:
+        self.disk = context.disk
+        self._pacer = context.pacer
+        self._directory = get_copy_directory(copy)
+        self._descriptors: list[int] = []
+        self._dirty_bytes = 0
+        self._unsynced_paths: dict[str, None] = {}
+
+    def __enter__(self) -> Self:
+        self.disk.create_directory(self._directory)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._close_files()
+
+    def get_path(self, name: str) -> str:
+        return f"{self._directory}/{name}"
+
+    async def write_table(self, table: str, offset: int, data: bytes) -> None:
+        """Write to a range that the durable manifest does not cover. Creates a missing file."""
+        path = self.get_path(table)
+        descriptor = self.disk.open_file(path, create=True)
+        self._descriptors.append(descriptor)
+        self._unsynced_paths[path] = None
+        self.disk.write_at(descriptor, offset, data)
+        self._dirty_bytes += len(data)
+        if len(self._descriptors) >= _BATCH_FILE_COUNT or self._dirty_bytes >= _BATCH_BYTES:
+            async with self._pacer.admit_batch():
+                await self.disk.write_back(self._descriptors)
+            self._close_files()
+
+    async def commit_manifest(self, manifest: Manifest) -> None:
+        """Make the writes so far durable, and then `manifest`."""
+        self._close_files()
+        reach_failpoint("storage.before_manifest")
+        await replace_file(
+            self.disk,
+            self.get_path(MANIFEST_NAME),
+            encode_envelope(manifest),
+            prerequisite_paths=[*self._unsynced_paths, self._directory, TENANTS_DIRECTORY],
+        )
+        reach_failpoint("storage.after_manifest")
+        self._unsynced_paths.clear()
+
+    def _close_files(self) -> None:
+        descriptors, self._descriptors, self._dirty_bytes = self._descriptors, [], 0
+        for descriptor in descriptors:
+            self.disk.close_file(descriptor)

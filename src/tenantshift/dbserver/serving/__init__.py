@@ -1,0 +1,1 @@
+"""What only the primary of a stand-in server does: serve rows, and drive moves."""

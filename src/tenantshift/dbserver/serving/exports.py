@@ -1,0 +1,116 @@
+"""The source's side of a move: rounds of files and changes, until the target has nearly all."""
+
+import asyncio
+import itertools
+
+from tenantshift.dbserver.jobs.messages import PullJob
+from tenantshift.dbserver.serving.gates import CopyGate
+from tenantshift.dbserver.serving.imports import (
+    ImportChanges,
+    ImportFiles,
+    build_freeze_point,
+    split_change_batches,
+)
+from tenantshift.dbserver.serving.members import POLL_TIMEOUT_SECONDS
+from tenantshift.dbserver.store.copy import TenantCopy
+from tenantshift.dbserver.tables.records import Change
+from tenantshift.handoff.driver import ProgressCallback
+from tenantshift.protocol.commands import FreezePoint
+from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.server_client import ServerClient
+from tenantshift.protocol.types import MoveSpec, Strategy
+
+_CALL_TIMEOUT_SECONDS = POLL_TIMEOUT_SECONDS + 1.0
+_UNTHROTTLED_ROUND_COUNT = 3
+_MAX_WRITE_INTERVAL_SECONDS = 0.5
+
+
+class Export:
+    """One copy's transfer. It holds no data of its own.
+
+    Changes are sent from the copy's memory. If they have been flushed first, the target fetches
+    the ends of the changed table files instead, so the source's memory stays bounded.
+    """
+
+    def __init__(
+        self, copy: TenantCopy, gate: CopyGate, client: ServerClient, own_address: str
+    ) -> None:
+        self._copy = copy
+        self._gate = gate
+        self._client = client
+        self._own_address = own_address
+        self._target_lsn = -1  # unknown
+        self._reported_bytes = 0
+
+    async def copy_until_caught_up(self, move: MoveSpec, report: ProgressCallback) -> None:
+        """Each round sends what was committed when it began. The lag must halve in each round."""
+        copy, get_time = self._copy, asyncio.get_running_loop().time
+        if self._target_lsn < 0:
+            await self._send_files(move, self._choose_first_lsn(move.strategy), report)
+        for round_index in itertools.count(1):
+            if self._is_nearly_caught_up():
+                return
+            started_at, first_lsn, last_lsn = get_time(), self._target_lsn, copy.summary.lsn
+            while self._target_lsn < last_lsn:
+                if self._target_lsn < copy.base_lsn:
+                    await self._send_files(move, copy.base_lsn, report)
+                else:
+                    await self._send_changes(move, report)
+            sent_count, lag = self._target_lsn - first_lsn, copy.summary.lsn - self._target_lsn
+            if round_index >= _UNTHROTTLED_ROUND_COUNT and 2 * lag > sent_count:
+                self._slow_writes((get_time() - started_at) / sent_count)
+
+    async def freeze(self) -> FreezePoint:
+        copy, gate = self._copy, self._gate
+        gate.freeze(holds_reads=False)
+        if gate.last_write:
+            await asyncio.shield(gate.last_write.committed)
+        if self._target_lsn < copy.base_lsn:
+            raise UnavailableError(f"the changes after lsn={self._target_lsn} have been flushed")
+        return build_freeze_point(copy.summary, list(copy.iterate_changes(self._target_lsn)))
+
+    def _choose_first_lsn(self, strategy: Strategy) -> int:
+        """A dump covers the changes in memory too, unless they are few enough for the cutover."""
+        copy = self._copy
+        has_many_changes = len(self._peek_batches(copy.base_lsn)) > 1
+        return copy.summary.lsn if strategy is Strategy.DUMP and has_many_changes else copy.base_lsn
+
+    def _is_nearly_caught_up(self) -> bool:
+        lsn = self._target_lsn
+        return lsn >= self._copy.base_lsn and len(self._peek_batches(lsn)) <= 1
+
+    def _peek_batches(self, after_lsn: int) -> list[list[Change]]:
+        batches = split_change_batches(self._copy.iterate_changes(after_lsn))
+        return list(itertools.islice(batches, 2))
+
+    def _slow_writes(self, seconds_per_sent_change: float) -> None:
+        interval_seconds = 2 * max(seconds_per_sent_change, self._gate.write_interval_seconds)
+        self._gate.write_interval_seconds = min(interval_seconds, _MAX_WRITE_INTERVAL_SECONDS)
+
+    async def _send_files(self, move: MoveSpec, min_lsn: int, report: ProgressCallback) -> None:
+        target = move.target
+        while self._target_lsn < min_lsn:
+            job = PullJob(
+                move.target_copy,
+                sender_address=self._own_address,
+                sender_copy=move.source_copy,
+                min_lsn=min_lsn,
+                footprint=self._copy.summary.footprint,
+                live_rows_only=move.strategy is Strategy.DUMP,
+            )
+            request = ImportFiles(job, server=target.name, incarnation=target.incarnation)
+            progress = await self._client.call(target, request, _CALL_TIMEOUT_SECONDS)
+            new_bytes = max(0, progress.copied_bytes - self._reported_bytes)
+            if new_bytes or progress.lsn > self._target_lsn:
+                report(new_bytes)
+            self._reported_bytes += new_bytes
+            self._target_lsn = progress.lsn
+
+    async def _send_changes(self, move: MoveSpec, report: ProgressCallback) -> None:
+        target = move.target
+        changes = next(split_change_batches(self._copy.iterate_changes(self._target_lsn)))
+        request = ImportChanges(
+            move.target_copy, changes, server=target.name, incarnation=target.incarnation
+        )
+        self._target_lsn = await self._client.call(target, request, _CALL_TIMEOUT_SECONDS)
+        report(sum(len(change.value or b"") for change in changes))

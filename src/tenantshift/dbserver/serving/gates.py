@@ -1,0 +1,92 @@
+"""The primary's volatile state for each copy: uncommitted writes, the freeze and the load."""
+
+import asyncio
+
+from msgspec import Struct
+
+from tenantshift.handoff.load import RateMeter
+from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.types import CopyId
+
+_MAX_THROTTLE_DELAY_SECONDS = 0.5
+_TOTAL_RATE_MAX_AGE_SECONDS = 0.25
+
+
+class UncommittedWrite(Struct, frozen=True):
+    """The version that a write in the log gives its row. A deletion has size and checksum 0."""
+
+    lsn: int
+    size: int
+    checksum: int
+    committed: asyncio.Future[None]
+
+
+class CopyGate:
+    def __init__(self, observed_since: float) -> None:
+        self.uncommitted_writes: dict[tuple[str, bytes], UncommittedWrite] = {}
+        self.uncommitted_tables: set[str] = set()
+        self.last_write: UncommittedWrite | None = None  # None once all writes have committed
+        self.unfrozen: asyncio.Event | None = None  # None unless writes are frozen
+        self.holds_reads = False
+        self.write_interval_seconds = 0.0  # Above 0 while the tenant outruns its export.
+        self.requests = RateMeter(observed_since)
+        self.writes = RateMeter(observed_since)
+        self._next_write_at = 0.0
+
+    def freeze(self, *, holds_reads: bool) -> None:
+        self.unfrozen = self.unfrozen or asyncio.Event()
+        self.holds_reads = holds_reads
+
+    def unfreeze(self) -> None:
+        if self.unfrozen:
+            self.unfrozen.set()
+        self.unfrozen, self.holds_reads, self.write_interval_seconds = None, False, 0.0
+
+    async def throttle_write(self) -> None:
+        now = asyncio.get_running_loop().time()
+        delay_seconds = max(0.0, self._next_write_at - now)
+        if delay_seconds > _MAX_THROTTLE_DELAY_SECONDS:
+            raise UnavailableError("the tenant writes faster than its move can copy")
+        self._next_write_at = now + delay_seconds + self.write_interval_seconds
+        await asyncio.sleep(delay_seconds)
+
+
+class Gates:
+    """The gates of one generation. An idle copy has none."""
+
+    def __init__(self) -> None:
+        self._get_time = asyncio.get_running_loop().time
+        self._started_at = self._get_time()
+        self._gates: dict[CopyId, CopyGate] = {}
+        self._total_rate = 0.0
+        self._total_rate_at = self._started_at
+
+    def get_gate(self, copy: CopyId) -> CopyGate:
+        gate = self._gates.get(copy)
+        if gate is None:
+            gate = self._gates[copy] = CopyGate(self._started_at)
+        return gate
+
+    def start_observing(self, copy: CopyId) -> None:
+        """Measure the load of a copy from now on, because it could not serve earlier."""
+        self._gates.setdefault(copy, CopyGate(self._get_time()))
+
+    def remove_gate(self, copy: CopyId) -> None:
+        if gate := self._gates.pop(copy, None):
+            gate.unfreeze()
+
+    def remove_all_gates(self) -> None:
+        for copy in list(self._gates):
+            self.remove_gate(copy)
+
+    def compute_rates(self, copy: CopyId) -> tuple[float, float]:
+        """Return the requests and the writes per second."""
+        gate, now = self._gates.get(copy), self._get_time()
+        return (gate.requests.compute_rate(now), gate.writes.compute_rate(now)) if gate else (0, 0)
+
+    def compute_total_rate(self) -> float:
+        now = self._get_time()
+        if now - self._total_rate_at > _TOTAL_RATE_MAX_AGE_SECONDS:
+            self._total_rate = sum(gate.requests.compute_rate(now) for gate in self._gates.values())
+            self._total_rate_at = now
+        return self._total_rate

@@ -1,0 +1,76 @@
+"""File work that every in-sync member must finish before the primary goes on."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from tenantshift.dbserver.jobs.messages import PullJob, SeedJob
+from tenantshift.dbserver.store.log_records import FilesInstalled, encode_log_record
+from tenantshift.dbserver.store.peer_service import (
+    POLL_SECONDS,
+    PeerService,
+    ScanDisk,
+    StoreFiles,
+    WaitForDeletion,
+)
+from tenantshift.protocol.commands import DiskScan
+from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.network import Network, Request
+from tenantshift.protocol.types import CopyId
+from tenantshift.replication.interfaces import ReplicatedLog
+
+POLL_TIMEOUT_SECONDS = POLL_SECONDS + 2.0
+_SCAN_TIMEOUT_SECONDS = 300.0
+
+ReplyT = TypeVar("ReplyT")
+
+
+class InSyncMembers:
+    def __init__(self, log: ReplicatedLog, network: Network, local: PeerService) -> None:
+        self._log = log
+        self._network = network
+        self._local = local
+
+    async def store_files(self, job: PullJob | SeedJob) -> int:
+        """Run `job` on every member for a while, and return the bytes that the slowest has.
+
+        Once all have finished, the copy's committed summary advances to the files.
+        """
+        request = StoreFiles(job)
+        replies = await self._call_members(request, lambda: self._local.store_files(request))
+        summaries = [reply.summary for reply in replies if reply.summary]
+        if len(summaries) == len(replies):
+            oldest = min(summaries, key=lambda summary: summary.lsn)
+            await self._log.append_record(encode_log_record(FilesInstalled(job.copy, oldest)))
+        return min(reply.copied_bytes for reply in replies)
+
+    async def wait_for_deletion(self, copy: CopyId) -> None:
+        request = WaitForDeletion(copy)
+        replies = [False]
+        while not all(replies):
+            replies = await self._call_members(
+                request, lambda: self._local.wait_for_deletion(request)
+            )
+
+    async def scan_disks(self) -> list[DiskScan]:
+        request = ScanDisk()
+        return await self._call_members(
+            request, lambda: self._local.scan_disk(request), _SCAN_TIMEOUT_SECONDS
+        )
+
+    async def _call_members(
+        self,
+        request: Request[ReplyT],
+        call_locally: Callable[[], Awaitable[ReplyT]],
+        timeout_seconds: float = POLL_TIMEOUT_SECONDS,
+    ) -> list[ReplyT]:
+        """Return a reply from each member that a commit waits for at the moment of return."""
+        peers = self._log.get_required_peers()
+        await self._log.confirm_read()  # The peers have now applied what this member has.
+        replies = await asyncio.gather(
+            call_locally(),
+            *(self._network.call(peer.rpc_address, request, timeout_seconds) for peer in peers),
+        )
+        if any(peer not in peers for peer in self._log.get_required_peers()):
+            raise UnavailableError(f"a member joined during {type(request).__name__}")
+        return replies

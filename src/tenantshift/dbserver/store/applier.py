@@ -1,0 +1,79 @@
+"""The effect of each committed record on the store. It is the same on every member."""
+
+from collections.abc import Sequence
+
+from tenantshift.dbserver.store.copy import StoredCopy
+from tenantshift.dbserver.store.files import FileManager
+from tenantshift.dbserver.store.log_records import (
+    ChangesImported,
+    Decision,
+    FilesInstalled,
+    LogRecord,
+    RowWritten,
+)
+from tenantshift.dbserver.store.state import Store
+from tenantshift.dbserver.tables.records import Change
+from tenantshift.handoff import records
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.types import CopyId, CopyRole
+
+
+class RecordApplier:
+    """Applying a record reads no file, so a member follows the log even while it lacks files."""
+
+    def __init__(self, store: Store, files: FileManager) -> None:
+        self._store = store
+        self._files = files
+
+    def apply_record(self, record: LogRecord) -> RefusedError | None:
+        """Return the reason if the ledger refuses a decision."""
+        get_role = self._store.ledger.state.get_role
+        match record:
+            case RowWritten() if get_role(record.copy) is CopyRole.ACTIVE:
+                self._apply_changes(record.copy, (record.change,))
+            case ChangesImported() if get_role(record.copy) in records.IMPORT_ROLES:
+                self._apply_changes(record.copy, record.changes)
+            case FilesInstalled() if record.copy in self._store.copies:
+                self._store.advance_base(self._store.copies[record.copy], record.summary)
+            case Decision():
+                try:
+                    self._store.ledger.apply_record(record.record)
+                except RefusedError as error:
+                    return error
+                self._follow_ledger(record.record)
+        return None
+
+    def _apply_changes(self, copy_id: CopyId, changes: Sequence[Change]) -> None:
+        self._store.apply_changes(self._store.copies[copy_id], changes)
+        for change in changes:
+            if change.creates_table:
+                self._files.create_placeholder(copy_id, change.table)
+
+    def _follow_ledger(self, record: records.Record) -> None:
+        store = self._store
+        match record:
+            case records.CreationStarted():
+                self._add_empty_copy(record.spec.copy)
+            case records.ImportStarted():
+                self._add_empty_copy(record.move.target_copy)
+            case records.CreationFinished() | records.ImportActivated():
+                store.count_usage(store.copies[record.copy])
+            case records.DeletionStarted() if record.copy in store.copies:
+                footprint = store.remove_copy(record.copy).summary.footprint
+                self._files.release_directory(record.copy, footprint)
+            case records.DeletionFinished():
+                store.release_usage(record.copy)
+            case records.CopyRevived():
+                self._revive_copy(record.copy, record.revived)
+
+    def _add_empty_copy(self, copy_id: CopyId) -> None:
+        self._store.add_copy(StoredCopy(copy_id))
+        self._files.create_placeholder(copy_id, table=None)
+
+    def _revive_copy(self, copy_id: CopyId, revived: CopyId) -> None:
+        store = self._store
+        copy = store.remove_copy(copy_id)
+        store.release_usage(copy_id)
+        store.add_copy(StoredCopy(revived, copy.summary, copy.changes, revived_from=copy_id))
+        store.count_usage(store.copies[revived])
+        self._files.release_directory(copy_id, successor=revived)

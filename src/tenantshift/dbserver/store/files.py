@@ -1,0 +1,214 @@
+"""Runs the jobs that change a member's tenant directories, one at a time for each copy."""
+
+import asyncio
+import contextlib
+import functools
+from typing import NamedTuple
+
+import structlog
+
+from tenantshift.dbserver.batching import split_batches
+from tenantshift.dbserver.disk import Disk
+from tenantshift.dbserver.envelope import CorruptDataError
+from tenantshift.dbserver.futures import cancel_tasks
+from tenantshift.dbserver.jobs.messages import (
+    DeleteJob,
+    FlushJob,
+    InspectJob,
+    Job,
+    PullJob,
+    SeedJob,
+)
+from tenantshift.dbserver.jobs.runner import JobExecutor
+from tenantshift.dbserver.store.copy import TenantCopy, estimate_change_bytes
+from tenantshift.dbserver.store.state import Store
+from tenantshift.dbserver.tables.manifest import (
+    MANIFEST_NAME,
+    get_copy_directory,
+    list_copy_directories,
+)
+from tenantshift.handoff.jobs import retry_transient_errors
+from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.types import CopyId, Footprint
+
+# A job of at most this size costs less than starting a worker process.
+_MAX_INLINE_FOOTPRINT = Footprint(file_count=32, size_bytes=256 * 1024)
+_MAX_FLUSH_BYTES = 4 * 1024 * 1024
+
+logger = structlog.get_logger()
+
+
+class _RunningJob(NamedTuple):
+    job: Job
+    task: asyncio.Task[None]
+
+
+class FileManager:
+    """Does nothing before `resume`, because the disk may be ahead of a log that is being replayed.
+
+    The ledger bounds the files of the primary. A standby that has lagged may still hold files
+    that the ledger has released, so it finishes its deletions before it creates a file.
+    """
+
+    def __init__(self, store: Store, disk: Disk, inline: JobExecutor, workers: JobExecutor) -> None:
+        self._store = store
+        self._disk = disk
+        self._inline = inline
+        self._workers = workers
+        self._jobs: dict[CopyId, _RunningJob] = {}
+        self._releases: dict[CopyId, asyncio.Task[None]] = {}
+        self._blocking_releases: dict[CopyId, asyncio.Task[None]] = {}
+        self._obsolete_copies: list[CopyId] = []
+        self.is_resumed = False
+        self.is_primary = False
+
+    def resume(self) -> None:
+        """Start working, and release the directories that belong to no copy."""
+        if self.is_resumed:
+            return
+        self.is_resumed = True
+        found = dict.fromkeys(list_copy_directories(self._disk))
+        self._obsolete_copies = [copy for copy in found if copy not in self._store.copies]
+        successors = {copy.revived_from: copy.id for copy in self._store.copies.values()}
+        for copy in self._obsolete_copies:
+            self.release_directory(copy, successor=successors.get(copy))
+        for copy in self._store.copies:
+            if copy not in found:
+                self.create_placeholder(copy, table=None)
+        self._store.repair_needed.set()
+
+    async def suspend(self) -> None:
+        """Stop all work on the disk."""
+        self.is_resumed = False
+        await cancel_tasks(*(job.task for job in self._jobs.values()), *self._releases.values())
+
+    def has_obsolete_copies(self) -> bool:
+        self._obsolete_copies = [copy for copy in self._obsolete_copies if copy in self._releases]
+        return bool(self._obsolete_copies)
+
+    def select_executor(self, footprint: Footprint | None) -> JobExecutor:
+        """`footprint` is the size of the work, or None if that is unknown."""
+        is_small = footprint and footprint | _MAX_INLINE_FOOTPRINT == _MAX_INLINE_FOOTPRINT
+        return self._inline if is_small else self._workers
+
+    def get_copied_bytes(self, copy: CopyId) -> int:
+        return self._inline.get_copied_bytes(copy) or self._workers.get_copied_bytes(copy)
+
+    def get_running_job(self, copy: CopyId) -> Job | None:
+        return self._jobs[copy].job if copy in self._jobs else None
+
+    async def cancel_job(self, copy: CopyId) -> None:
+        if copy in self._jobs:
+            await cancel_tasks(self._jobs[copy].task)
+
+    async def join_job(self, job: Job, wait_seconds: float | None = None) -> None:
+        """Start `job` unless its copy has a running job, then wait for whichever runs.
+
+        The job outlives the call. Check the copy afterwards, and call again if necessary.
+        """
+        self._require_resumed()
+        if job.copy not in self._jobs:
+            task = asyncio.create_task(self._run_job(job))
+            task.add_done_callback(functools.partial(self._finish_job, job))
+            self._jobs[job.copy] = _RunningJob(job, task)
+        task = self._jobs[job.copy].task
+        await asyncio.wait([task], timeout=wait_seconds)
+        if task.done() and not task.cancelled():
+            task.result()
+
+    async def flush_changes(self, copy: TenantCopy) -> None:
+        """Write the oldest changes of `copy`, which has some, to its files. See `join_job`."""
+        changes = next(split_batches(copy.changes, estimate_change_bytes, _MAX_FLUSH_BYTES))
+        await self.join_job(FlushJob(copy.id, changes))
+
+    async def _run_job(self, job: Job) -> None:
+        if self._blocking_releases and not _only_appends(job):
+            await asyncio.wait(list(self._blocking_releases.values()))
+        copy = self._store.get_copy(job.copy)
+        try:
+            summary = await self.select_executor(_estimate_work(job, copy)).run_job(job)
+        except CorruptDataError:
+            if not isinstance(job, PullJob):  # There the sender is at fault.
+                self._store.mark_corrupt(copy, MANIFEST_NAME)
+            raise
+        if job.copy in self._store.copies:
+            repaired_files = job.corrupt_tables if isinstance(job, PullJob) else ()
+            self._store.record_files(copy, summary, repaired_files)
+
+    def _finish_job(self, job: Job, task: asyncio.Task[None]) -> None:
+        del self._jobs[job.copy]
+        if not task.cancelled() and (error := task.exception()):
+            _log_failure(job, error)
+
+    def create_placeholder(self, copy: CopyId, table: str | None) -> None:
+        """Create the copy's directory and an empty table file now, if that is safe.
+
+        Nothing depends on them: the first flush creates what is missing, and syncs it.
+        """
+        if self.is_resumed and not self._blocking_releases:
+            directory = get_copy_directory(copy)
+            with contextlib.suppress(OSError):
+                self._disk.create_directory(directory)
+                if table is not None:
+                    self._disk.close_file(self._disk.open_file(f"{directory}/{table}", create=True))
+
+    def release_directory(
+        self, copy: CopyId, footprint: Footprint | None = None, successor: CopyId | None = None
+    ) -> None:
+        """Delete the directory of a copy that has left the store, or rename it to `successor`."""
+        if not self.is_resumed or copy in self._releases:
+            return
+        task = asyncio.create_task(self._release_directory(copy, footprint, successor))
+        task.add_done_callback(lambda _: self._finish_release(copy))
+        self._releases[copy] = task
+        if successor or not self.is_primary:
+            self._blocking_releases[copy] = task
+
+    async def _release_directory(
+        self, copy: CopyId, footprint: Footprint | None, successor: CopyId | None
+    ) -> None:
+        await self.cancel_job(copy)
+        if successor:
+            with contextlib.suppress(FileNotFoundError):
+                self._disk.rename_file(get_copy_directory(copy), get_copy_directory(successor))
+        job = DeleteJob(copy)  # After a rename it only syncs the parent directory.
+        await retry_transient_errors(
+            lambda: self.select_executor(footprint).run_job(job),
+            functools.partial(_log_failure, job),
+        )
+
+    def _finish_release(self, copy: CopyId) -> None:
+        del self._releases[copy]
+        self._blocking_releases.pop(copy, None)
+
+    async def wait_for_deletion(self, copy: CopyId, wait_seconds: float) -> bool:
+        """Return whether the directory of `copy` is durably gone."""
+        if copy in self._releases:
+            await asyncio.wait([self._releases[copy]], timeout=wait_seconds)
+        self._require_resumed()
+        if copy in self._store.copies:
+            raise UnavailableError(f"this member has not applied the deletion of {copy}")
+        return copy not in self._releases
+
+    def _require_resumed(self) -> None:
+        if not self.is_resumed:
+            raise UnavailableError("this member has not caught up with the log")
+
+
+def _only_appends(job: Job) -> bool:
+    return isinstance(job, FlushJob) and not any(change.creates_table for change in job.changes)
+
+
+def _estimate_work(job: Job, copy: TenantCopy) -> Footprint:
+    match job:
+        case PullJob():
+            return job.footprint
+        case SeedJob():
+            return Footprint(job.table_count, job.size_bytes)
+        case InspectJob():
+            return Footprint()
+    return copy.summary.footprint + Footprint(size_bytes=copy.change_bytes)
+
+
+def _log_failure(job: Job, error: BaseException) -> None:
+    logger.warning("file_job_failed", job=type(job).__name__, copy=str(job.copy), error=repr(error))

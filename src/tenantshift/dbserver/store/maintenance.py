@@ -1,0 +1,124 @@
+"""The background tasks of every member: flushing changes, and repairing incomplete copies."""
+
+import asyncio
+import contextlib
+import heapq
+import itertools
+from collections.abc import Iterator, Sequence
+
+from tenantshift.dbserver.jobs.messages import InspectJob, PullJob
+from tenantshift.dbserver.store.copy import TenantCopy
+from tenantshift.dbserver.store.files import FileManager
+from tenantshift.dbserver.store.state import Store
+from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.types import CopyId, CopyRole
+from tenantshift.replication.interfaces import Peer, ReplicatedLog
+
+_CONCURRENT_JOB_COUNT = 4
+_RETRY_DELAY_SECONDS = 0.5
+
+
+class Flusher:
+    """Bounds the changes in memory. They are durable without it, in the WAL or a checkpoint."""
+
+    def __init__(self, store: Store, files: FileManager) -> None:
+        self._store = store
+        self._files = files
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._flush_periodically())
+            tasks.create_task(self._flush_above_threshold())
+
+    async def _flush_periodically(self) -> None:
+        while True:
+            await asyncio.sleep(self._store.limits.flush_interval_seconds)
+            for copy in list(self._store.copies.values()):
+                if not self._is_leaving(copy):
+                    await self._flush_copy(copy)
+
+    async def _flush_above_threshold(self) -> None:
+        while True:
+            await self._store.flush_needed.wait()
+            candidates = filter(self._can_flush, self._store.copies.values())
+            largest = heapq.nlargest(_CONCURRENT_JOB_COUNT, candidates, self._get_priority)
+            if not any(await asyncio.gather(*map(self._flush_copy, largest))):
+                await asyncio.sleep(_RETRY_DELAY_SECONDS)
+
+    def _is_leaving(self, copy: TenantCopy) -> bool:
+        state = self._store.ledger.state
+        return copy.id.tenant in state.exports or state.get_role(copy.id) is CopyRole.RETIRED
+
+    def _get_priority(self, copy: TenantCopy) -> int:
+        """Flushing an export's changes costs the move another round of file transfer."""
+        return copy.change_bytes // (8 if self._is_leaving(copy) else 1)
+
+    def _can_flush(self, copy: TenantCopy) -> bool:
+        return (
+            bool(copy.changes)
+            and copy.has_manifest()
+            and self._store.copies.get(copy.id) is copy
+            and not self._files.get_running_job(copy.id)
+        )
+
+    async def _flush_copy(self, copy: TenantCopy) -> bool:
+        """Return whether a job succeeded. The file manager logs a failure."""
+        if self._can_flush(copy):
+            with contextlib.suppress(TenantshiftError):
+                await self._files.flush_changes(copy)
+                return True
+        return False
+
+
+class Repairer:
+    """Fetches missing and corrupt files from the other members, a few copies at a time."""
+
+    def __init__(self, store: Store, files: FileManager, log: ReplicatedLog) -> None:
+        self._store = store
+        self._files = files
+        self._log = log
+
+    async def run(self) -> None:
+        store = self._store
+        for round_index in itertools.count():
+            await store.repair_needed.wait()
+            store.repair_needed.clear()
+            if not self._files.is_resumed:
+                continue
+            queue = iter(list(store.incomplete_copies))
+            await asyncio.gather(
+                *(self._repair_copies(queue, round_index) for _ in range(_CONCURRENT_JOB_COUNT))
+            )
+            if store.incomplete_copies:
+                await asyncio.sleep(_RETRY_DELAY_SECONDS)
+                store.repair_needed.set()
+
+    async def _repair_copies(self, queue: Iterator[CopyId], round_index: int) -> None:
+        incomplete_copies = self._store.incomplete_copies
+        for copy_id in queue:
+            with contextlib.suppress(TenantshiftError):
+                copy = incomplete_copies.get(copy_id)
+                if copy and not copy.corrupt_files and not self._files.get_running_job(copy_id):
+                    await self._files.join_job(InspectJob(copy_id))
+                if (copy := incomplete_copies.get(copy_id)) and (peers := self._list_peers()):
+                    await self._pull_files(copy, peers[round_index % len(peers)])
+
+    def _list_peers(self) -> Sequence[Peer]:
+        primary = self._log.get_primary()
+        return [primary] if primary else self._log.get_required_peers()
+
+    async def _pull_files(self, copy: TenantCopy, peer: Peer) -> None:
+        job = PullJob(
+            copy.id,
+            sender_address=peer.rpc_address,
+            sender_copy=copy.id,
+            min_lsn=copy.base_lsn,
+            footprint=copy.summary.footprint,
+            corrupt_tables=copy.corrupt_files,
+        )
+        await self._files.join_job(job, _RETRY_DELAY_SECONDS)
+        while self._files.get_running_job(copy.id) is job:
+            if peer in self._list_peers():
+                await self._files.join_job(job, _RETRY_DELAY_SECONDS)
+            else:
+                await self._files.cancel_job(copy.id)

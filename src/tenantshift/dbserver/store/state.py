@@ -1,0 +1,147 @@
+"""The applied state of one member, with the totals and indexes that are derived from it."""
+
+import asyncio
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from tenantshift.dbserver.store.copy import StoredCopy, TenantCopy
+from tenantshift.dbserver.tables.manifest import CopySummary
+from tenantshift.dbserver.tables.records import Change
+from tenantshift.handoff.ledger import LocalLedger
+from tenantshift.handoff.state import LedgerState
+from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.types import CopyId, Footprint
+
+SERVER_FOOTPRINT = Footprint(file_count=8)
+"""The WAL, the checkpoint, the identity, their replacements and the tenants' directory."""
+
+
+class StorageLimits(Struct, frozen=True):
+    """The memory bounds of a member. A simulation lowers them to reach every path."""
+
+    flush_threshold_bytes: int = 16 * 1024 * 1024  # Writes wait at twice this.
+    flush_interval_seconds: float = 300.0
+    cached_table_entry_count: int = 250_000
+    cached_row_count: int = 250_000
+
+
+class Snapshot(Struct, frozen=True):
+    """Everything except the table files."""
+
+    ledger: LedgerState
+    copies: list[StoredCopy]
+    usage: dict[CopyId, Footprint]
+
+
+class Store:
+    """In memory only. Its events tell the background tasks when the files need attention."""
+
+    def __init__(self, limits: StorageLimits) -> None:
+        self.limits = limits
+        self.ledger = LocalLedger()
+        self.copies: dict[CopyId, TenantCopy] = {}  # all that are not being deleted
+        self.incomplete_copies: dict[CopyId, TenantCopy] = {}
+        self.change_bytes = 0
+        self.total_usage = SERVER_FOOTPRINT
+        self.repair_needed = asyncio.Event()
+        self.flush_needed = asyncio.Event()  # set while `change_bytes` is above the threshold
+        self.memory_available = asyncio.Event()  # set while more changes may be accepted
+        self.memory_available.set()
+        self._usage: dict[CopyId, Footprint] = {}  # from activation until the files are gone
+
+    def build_snapshot(self) -> Snapshot:
+        """The snapshot shares mutable state with the store, so encode it at once."""
+        copies = [copy.build_stored_copy() for copy in self.copies.values()]
+        return Snapshot(self.ledger.state, copies, self._usage)
+
+    def restore_snapshot(self, snapshot: Snapshot) -> None:
+        for copy_id in list(self.copies):
+            self.remove_copy(copy_id)
+        self.ledger.state = snapshot.ledger
+        self._usage = snapshot.usage
+        self.total_usage = sum(snapshot.usage.values(), SERVER_FOOTPRINT)
+        for stored in snapshot.copies:
+            self.add_copy(stored)
+
+    def get_copy(self, copy_id: CopyId) -> TenantCopy:
+        if copy_id not in self.copies:
+            raise UnavailableError(f"this member has no copy {copy_id}")
+        return self.copies[copy_id]
+
+    def add_copy(self, stored: StoredCopy) -> None:
+        copy = self.copies[stored.id] = TenantCopy(stored)
+        self._add_change_bytes(copy.change_bytes)
+        self._update_completeness(copy)
+
+    def remove_copy(self, copy_id: CopyId) -> TenantCopy:
+        copy = self.copies.pop(copy_id)
+        self.incomplete_copies.pop(copy_id, None)
+        self._add_change_bytes(-copy.change_bytes)
+        return copy
+
+    def count_usage(self, copy: TenantCopy) -> None:
+        footprint = copy.summary.footprint
+        self.total_usage += footprint - self._usage.get(copy.id, Footprint())
+        self._usage[copy.id] = footprint
+
+    def release_usage(self, copy_id: CopyId) -> None:
+        self.total_usage -= self._usage.pop(copy_id, Footprint())
+
+    def apply_changes(self, copy: TenantCopy, changes: Iterable[Change]) -> None:
+        """Apply the changes that continue the copy. A transfer may repeat earlier ones."""
+        previous_bytes = copy.change_bytes
+        for change in changes:
+            if change.lsn == copy.summary.lsn + 1:
+                copy.add_change(change)
+        self._add_change_bytes(copy.change_bytes - previous_bytes)
+        if copy.id in self._usage:
+            self.count_usage(copy)
+
+    def advance_base(self, copy: TenantCopy, summary: CopySummary) -> None:
+        """Skip ahead to `summary`, whose data bypassed the log."""
+        if summary.lsn > copy.summary.lsn:
+            self._release_changes(copy, summary.lsn)
+            copy.summary = summary
+            self._update_completeness(copy)
+
+    def record_files(
+        self, copy: TenantCopy, summary: CopySummary, repaired_files: tuple[str, ...]
+    ) -> None:
+        """Note that this member's durable manifest has `summary`."""
+        copy.file_summary = summary
+        copy.corrupt_files = tuple(
+            name for name in copy.corrupt_files if name not in repaired_files
+        )
+        self._release_changes(copy, summary.lsn)
+        self._update_completeness(copy)
+
+    def mark_corrupt(self, copy: TenantCopy, file_name: str) -> None:
+        if self.copies.get(copy.id) is copy and file_name not in copy.corrupt_files:
+            copy.corrupt_files += (file_name,)
+            self._update_completeness(copy)
+
+    def _release_changes(self, copy: TenantCopy, last_lsn: int) -> None:
+        previous_bytes = copy.change_bytes
+        copy.release_changes(last_lsn)
+        self._add_change_bytes(copy.change_bytes - previous_bytes)
+
+    def _add_change_bytes(self, byte_count: int) -> None:
+        self.change_bytes += byte_count
+        threshold = self.limits.flush_threshold_bytes
+        _assign_event(self.flush_needed, self.change_bytes > threshold)
+        _assign_event(self.memory_available, self.change_bytes <= 2 * threshold)
+
+    def _update_completeness(self, copy: TenantCopy) -> None:
+        if copy.is_complete():
+            self.incomplete_copies.pop(copy.id, None)
+        else:
+            self.incomplete_copies[copy.id] = copy
+            self.repair_needed.set()
+
+
+def _assign_event(event: asyncio.Event, is_set: bool) -> None:
+    if is_set:
+        event.set()
+    else:
+        event.clear()

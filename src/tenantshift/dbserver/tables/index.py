@@ -1,0 +1,84 @@
+"""The parser of table files, which verifies them and locates their live rows."""
+
+import asyncio
+import zlib
+
+from msgspec import Struct
+from xxhash import xxh3_64_intdigest
+
+from tenantshift.dbserver.disk import Disk, read_range
+from tenantshift.dbserver.envelope import CorruptDataError
+from tenantshift.dbserver.tables.manifest import TableEntry
+from tenantshift.dbserver.tables.records import (
+    CHECKSUM_SIZE,
+    RECORD_HEADER,
+    RECORD_VERSION,
+    hash_table_name,
+)
+from tenantshift.protocol.data import MAX_VALUE_BYTES
+
+_SCAN_CHUNK_BYTES = 64 * 1024
+
+
+class RowLocation(Struct, frozen=True, gc=False):
+    offset: int  # of the record, relative to the table entry's offset
+    size: int
+    lsn: int
+    checksum: int
+
+
+class TableIndex:
+    """The live rows among the first `size` bytes of a table's records."""
+
+    def __init__(self, table: str) -> None:
+        self.table = table
+        self.rows: dict[bytes, RowLocation] = {}  # in file order
+        self.size = 0
+        self.crc = 0
+        self.content_hash = self._seed = hash_table_name(table)
+        self._partial_record = b""
+
+    def add_bytes(self, chunk: bytes) -> None:
+        """Parse the table's next bytes. After `CorruptDataError` the index is unusable."""
+        base_offset = self.size - len(self._partial_record)
+        data = memoryview(self._partial_record + chunk)
+        self.size += len(chunk)
+        self.crc = zlib.crc32(chunk, self.crc)
+        start = 0
+        while (key_start := start + RECORD_HEADER.size) <= len(data):
+            checksum, version, is_tombstone, key_size, value_size, lsn = RECORD_HEADER.unpack_from(
+                data, start
+            )
+            if version != RECORD_VERSION or value_size > MAX_VALUE_BYTES:
+                raise self._build_error(f"invalid record header at offset {base_offset + start}")
+            end = key_start + key_size + value_size
+            if end > len(data):
+                break
+            if xxh3_64_intdigest(data[start + CHECKSUM_SIZE : end], self._seed) != checksum:
+                raise self._build_error(f"checksum mismatch at offset {base_offset + start}")
+            key = bytes(data[key_start : key_start + key_size])
+            if replaced := self.rows.pop(key, None):
+                self.content_hash ^= replaced.checksum
+            if not is_tombstone:
+                self.rows[key] = RowLocation(base_offset + start, end - start, lsn, checksum)
+                self.content_hash ^= checksum
+            start = end
+        self._partial_record = bytes(data[start:])
+
+    def verify_contents(self, expected_size: int, expected_hash: int) -> None:
+        if self._partial_record or (self.size, self.content_hash) != (expected_size, expected_hash):
+            raise self._build_error("the records do not match the manifest")
+
+    async def scan_file(self, disk: Disk, path: str, entry: TableEntry) -> None:
+        """Extend the index to the end of `entry`, and let other tasks run between chunks."""
+        offsets = range(entry.offset + self.size, entry.end, _SCAN_CHUNK_BYTES)
+        for offset in offsets:
+            if offset != offsets.start:
+                await asyncio.sleep(0)
+            self.add_bytes(read_range(disk, path, offset, min(offsets.step, entry.end - offset)))
+        self.verify_contents(entry.size, entry.content_hash)
+        if self.crc != entry.crc:
+            raise self._build_error("the file does not match the manifest")
+
+    def _build_error(self, problem: str) -> CorruptDataError:
+        return CorruptDataError(f"table {self.table} is corrupt: {problem}")

@@ -1,0 +1,49 @@
+"""Row records, of which a table file is a sequence, and the changes that produce them."""
+
+import struct
+
+from msgspec import Struct
+from xxhash import xxh3_64_intdigest
+
+RECORD_VERSION = 1
+CHECKSUM_SIZE = 8
+# checksum, format version, is_tombstone, key size, value size, LSN
+RECORD_HEADER = struct.Struct("<QB?HIQ")
+_CHECKED_HEADER = struct.Struct("<B?HIQ")
+
+
+class Change(Struct, frozen=True, array_like=True, gc=False):
+    """One write. The primary computes the deltas, so applying a change never reads a file."""
+
+    lsn: int
+    table: str
+    key: bytes
+    value: bytes | None  # None deletes the row
+    creates_table: bool
+    hash_delta: int  # XORed into the table's content hash and the copy's digest
+    size_delta: int  # added to the size of the live records
+
+
+def hash_table_name(table: str) -> int:
+    """Return the seed of the table's record checksums, and its content hash when it is empty."""
+    return xxh3_64_intdigest(table.encode())
+
+
+def encode_record(table: str, key: bytes, value: bytes | None, lsn: int) -> bytes:
+    body = value or b""
+    header = _CHECKED_HEADER.pack(RECORD_VERSION, value is None, len(key), len(body), lsn)
+    checked = header + key + body
+    checksum = xxh3_64_intdigest(checked, hash_table_name(table))
+    return checksum.to_bytes(CHECKSUM_SIZE, "little") + checked
+
+
+def get_record_checksum(record: bytes) -> int:
+    return int.from_bytes(record[:CHECKSUM_SIZE], "little")
+
+
+def extract_value(table: str, record: bytes, expected_checksum: int) -> bytes | None:
+    """Return the value in `record`, or None if it is not the expected record."""
+    if xxh3_64_intdigest(record[CHECKSUM_SIZE:], hash_table_name(table)) != expected_checksum:
+        return None
+    key_size: int = RECORD_HEADER.unpack_from(record)[3]
+    return record[RECORD_HEADER.size + key_size :]

@@ -1,0 +1,1 @@
+"""The processes that run jobs off the event loop that serves tenants."""

@@ -1,0 +1,78 @@
+"""A worker process. It runs jobs for its member, and serves table files to other members."""
+
+import asyncio
+import os
+import sys
+from pathlib import Path
+
+from tenantshift.dbserver.futures import cancel_tasks
+from tenantshift.dbserver.jobs.context import JobContext
+from tenantshift.dbserver.jobs.messages import ReadTables
+from tenantshift.dbserver.jobs.runner import JobRunner
+from tenantshift.dbserver.os_disk import OsDisk
+from tenantshift.dbserver.tables.manifest import CopySummary
+from tenantshift.dbserver.workers.messages import (
+    IDLE_TIMEOUT_SECONDS,
+    CancelJob,
+    PollWorker,
+    RunJob,
+    WorkerSettings,
+)
+from tenantshift.protocol.network import Dispatcher
+from tenantshift.protocol.types import CopyId
+from tenantshift.runtime.process import ProcessContext, run_process
+
+
+class Worker:
+    def __init__(self, context: JobContext, address: str) -> None:
+        self._context = context
+        self._runner = JobRunner(context, address)
+        self._jobs: dict[CopyId, asyncio.Task[CopySummary]] = {}
+        self._get_time = asyncio.get_running_loop().time
+        self._active_at = self._get_time()
+
+    def register_handlers(self, dispatcher: Dispatcher) -> None:
+        dispatcher.register(RunJob, self._start_job)
+        dispatcher.register(CancelJob, self._cancel_job)
+        dispatcher.register(PollWorker, self._report_progress)
+        dispatcher.register(ReadTables, self._read_tables)
+
+    async def wait_until_idle(self) -> None:
+        while self._jobs or self._get_time() - self._active_at < IDLE_TIMEOUT_SECONDS:
+            await asyncio.sleep(IDLE_TIMEOUT_SECONDS / 10)
+
+    def _start_job(self, request: RunJob) -> asyncio.Task[CopySummary]:
+        copy = request.job.copy
+        task = self._jobs[copy] = asyncio.create_task(self._runner.run_job(request.job))
+        task.add_done_callback(lambda _: self._finish_job(copy))
+        return task
+
+    def _finish_job(self, copy: CopyId) -> None:
+        del self._jobs[copy]
+        self._active_at = self._get_time()
+
+    async def _cancel_job(self, request: CancelJob) -> None:
+        if task := self._jobs.get(request.copy):
+            await cancel_tasks(task)
+
+    async def _report_progress(self, request: PollWorker) -> dict[CopyId, int]:
+        return self._context.copied_bytes
+
+    async def _read_tables(self, request: ReadTables) -> list[bytes]:
+        self._active_at = self._get_time()
+        return await self._runner.read_tables(request)
+
+
+async def serve(settings: WorkerSettings, context: ProcessContext) -> None:
+    # Standard input becomes readable when the member dies, however it dies.
+    asyncio.get_running_loop().add_reader(sys.stdin.fileno(), os._exit, 0)
+    disk = OsDisk(Path(settings.data_directory))
+    worker = Worker(JobContext(disk, context.environment.network), settings.rpc_address)
+    dispatcher = Dispatcher()
+    worker.register_handlers(dispatcher)
+    print(await context.serve_rpc(dispatcher), flush=True)
+    await worker.wait_until_idle()
+
+
+if __name__ == "__main__":
+    run_process(WorkerSettings, serve)

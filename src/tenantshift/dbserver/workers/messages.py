@@ -1,0 +1,30 @@
+"""What a member tells its worker processes."""
+
+from tenantshift.dbserver.jobs.messages import Job
+from tenantshift.dbserver.tables.manifest import CopySummary
+from tenantshift.protocol.network import Request
+from tenantshift.protocol.types import CopyId
+from tenantshift.runtime.settings import ProcessSettings
+
+IDLE_TIMEOUT_SECONDS = 60.0
+"""A worker exits once it has had no job and no read for this long."""
+
+
+class WorkerSettings(ProcessSettings, frozen=True, kw_only=True):
+    """A worker process. Its member starts it, and reads its RPC port from standard output."""
+
+    data_directory: str
+
+
+class RunJob(Request[CopySummary], frozen=True):
+    job: Job
+
+
+class CancelJob(Request[None], frozen=True):
+    """Replies once no job runs on `copy`."""
+
+    copy: CopyId
+
+
+class PollWorker(Request[dict[CopyId, int]], frozen=True):
+    """The reply has the bytes that each running pull has stored."""
