@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from functools import partial
+from typing import TypeVar
 
-from tenantshift.catalog.committer import Committer, ResultT
+from tenantshift.catalog.committer import MAX_KEYS_PER_TRANSACTION, Committer, ResultT
 from tenantshift.catalog.mirror import Mirror
 from tenantshift.catalog.record_cache import RecordCache
 from tenantshift.catalog.store import MAX_READ_KEYS, StoreError, StoreSession
@@ -12,6 +14,12 @@ from tenantshift.catalog.tables import AnyKey, Key, RecordT, Table
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import UnavailableError
+
+ItemT = TypeVar("ItemT")
+
+
+def split_batches(items: Sequence[ItemT], batch_size: int) -> list[Sequence[ItemT]]:
+    return [items[start : start + batch_size] for start in range(0, len(items), batch_size)]
 
 
 @contextlib.contextmanager
@@ -29,13 +37,13 @@ class Catalog:
         self.session = session
         self.mirror = Mirror(session)
         cache = RecordCache(session, self.mirror)
-        self.committer = Committer(session, cache, environment, process_name)
+        self._committer = Committer(session, cache, environment, process_name)
 
     async def run(self) -> None:
         """Serve transactions and update the mirror, after `mirror.load()`, until a restart."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.mirror.run())
-            tasks.create_task(self.committer.run())
+            tasks.create_task(self._committer.run())
 
     async def transact(
         self, keys: Sequence[AnyKey], function: Callable[[RecordTransaction], ResultT]
@@ -47,7 +55,12 @@ class Catalog:
         `MAX_KEYS_PER_TRANSACTION` keys. A lost reply is resolved here; `OutcomeUnknownError` is
         raised only if the store then stays down for `TRANSACTION_TIMEOUT_SECONDS`.
         """
-        return await self.committer.transact(keys, function)
+        return await self._committer.transact(keys, function)
+
+    async def delete_records(self, keys: Sequence[AnyKey]) -> None:
+        """Delete any number of `keys`, unconditionally and not atomically."""
+        for batch in split_batches(keys, MAX_KEYS_PER_TRANSACTION):
+            await self.transact([], partial(RecordTransaction.delete_all, keys=batch))
 
     async def read_record(self, key: Key[RecordT]) -> RecordT | None:
         with translate_read_errors():
@@ -57,8 +70,8 @@ class Catalog:
     async def read_records(self, table: Table[RecordT], names: Sequence[str]) -> dict[str, RecordT]:
         """Read the records of any number of `names`, omitting absent ones."""
         records = {}
-        for start in range(0, len(names), MAX_READ_KEYS):
-            paths = [table.prefix + name for name in names[start : start + MAX_READ_KEYS]]
+        for batch in split_batches(names, MAX_READ_KEYS):
+            paths = [table.prefix + name for name in batch]
             with translate_read_errors():
                 snapshot = await self.session.read_keys(paths)
             for entry in snapshot.entries:
@@ -82,11 +95,19 @@ class Catalog:
         return {table.get_name(entry.key): table.decode(entry.value) for entry in snapshot.entries}
 
     async def scan_pages(
-        self, table: Table[RecordT], name_prefix: str = ""
+        self, table: Table[RecordT], name_prefix: str = "", page_size: int = MAX_READ_KEYS
     ) -> AsyncIterator[dict[str, RecordT]]:
-        after_name = None
-        while page := await self.read_page(table, name_prefix=name_prefix, after_name=after_name):
+        read_page = partial(self.read_page, table, name_prefix=name_prefix, limit=page_size)
+        page = await read_page()
+        yield page
+        while len(page) == page_size:
+            page = await read_page(after_name=next(reversed(page)))
             yield page
-            if len(page) < MAX_READ_KEYS:
-                return
-            after_name = next(reversed(page))
+
+    async def read_table(self, table: Table[RecordT], name_prefix: str = "") -> dict[str, RecordT]:
+        """Read all records whose name has `name_prefix`, by the rest of their name."""
+        return {
+            name.removeprefix(name_prefix): record
+            async for page in self.scan_pages(table, name_prefix)
+            for name, record in page.items()
+        }

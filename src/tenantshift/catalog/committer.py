@@ -11,6 +11,8 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
+from prometheus_client import Counter
+
 from tenantshift.catalog.keys import COMMIT_MARKERS
 from tenantshift.catalog.record_cache import RecordCache, Records
 from tenantshift.catalog.store import (
@@ -30,6 +32,9 @@ MAX_KEYS_PER_TRANSACTION = 127  # etcd's default limit is 128, and the commit ma
 MAX_CONCURRENT_COMMITS = 32
 TRANSACTION_TIMEOUT_SECONDS = 10.0
 RETRY_DELAY_SECONDS = 0.1
+
+COMMITS = Counter("tenantshift_catalog_commits", "Committed catalog transactions.")
+CONFLICTS = Counter("tenantshift_catalog_conflicts", "Transactions repeated after a conflict.")
 
 ResultT = TypeVar("ResultT")
 
@@ -79,8 +84,6 @@ class Committer:
         self._next_marker_value = environment.random.getrandbits(62)
         self._can_dispatch = asyncio.Event()
         self._is_closed = False
-        self.commit_count = 0
-        self.conflict_count = 0
 
     async def transact(
         self, keys: Sequence[AnyKey], function: Callable[[RecordTransaction], ResultT]
@@ -169,7 +172,7 @@ class Committer:
                 if cached_records is None:
                     return
             except ConflictError:
-                self.conflict_count += 1
+                CONFLICTS.inc()
             except StoreUnavailableError:
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
             cached_records = None
@@ -217,7 +220,7 @@ class Committer:
             revision = await self._session.commit(transaction)
         except CommitOutcomeUnknownError:
             revision = await self._resolve_unknown_outcome(transaction, marker.path)
-        self.commit_count += 1
+        COMMITS.inc()
         self._cache.apply_commit(writes, transaction.writes, revision)
 
     async def _resolve_unknown_outcome(self, transaction: Transaction, marker_path: str) -> int:

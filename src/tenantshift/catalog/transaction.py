@@ -1,6 +1,6 @@
 """The records that one transaction function reads and writes."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 from tenantshift.catalog.tables import AnyKey, Key, RecordT
@@ -26,3 +26,6 @@ class RecordTransaction:
 
     def delete(self, key: AnyKey) -> None:
         self.writes[key] = None
+
+    def delete_all(self, keys: Iterable[AnyKey]) -> None:
+        self.writes |= dict.fromkeys(keys)

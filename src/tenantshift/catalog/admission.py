@@ -1,0 +1,303 @@
+"""Admission control: the transaction functions that reserve capacity and open a workflow."""
+
+from collections.abc import Mapping, Sequence
+from enum import StrEnum
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from tenantshift.catalog.keys import CREATIONS, DELETIONS, OPEN_MOVES, PLACEMENTS, REGION
+from tenantshift.catalog.placements import (
+    build_unknown_tenant_error,
+    read_placement,
+    write_placement,
+)
+from tenantshift.catalog.records import (
+    CreationRecord,
+    DeletionRecord,
+    Ledger,
+    MoveEvent,
+    MoveRecord,
+    Placement,
+    Reservation,
+    ServerRecord,
+)
+from tenantshift.catalog.servers import (
+    ServerRecords,
+    check_not_recovering,
+    get_server_keys,
+    read_server,
+    write_ledger,
+)
+from tenantshift.catalog.tables import AnyKey
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.types import (
+    CopyId,
+    Footprint,
+    MovePhase,
+    ServerState,
+    Strategy,
+    TenantSpec,
+)
+
+EMPTY_COPY_FILE_COUNT = 3  # a server extends the reservation if its driver needs more
+MAX_DUMP_SIZE_BYTES = 64 * 1024 * 1024
+MAX_DUMP_WRITE_RATE = 100.0
+
+
+class Constraint(StrEnum):
+    """What prevented an admission."""
+
+    INBOUND_MOVES = "max_inbound_moves"
+    OUTBOUND_MOVES = "max_outbound_moves"
+    FILE_BUDGET = "file_budget"
+    BYTE_BUDGET = "byte_budget"
+    TENANT_COUNT = "max_tenants"
+    TARGET_STATE = "target_state"
+    SOURCE_STATE = "source_state"
+    DRIVER = "driver"
+    SELECTOR = "selector"
+    PINNED = "pinned"
+    OPEN_WORKFLOW = "open_workflow"
+    PLACEMENT_CHANGED = "placement_changed"
+    MOVES_PAUSED = "moves_paused"
+
+
+class AdmissionError(RefusedError):
+    def __init__(self, constraint: Constraint, message: str) -> None:
+        super().__init__(message)
+        self.constraint = constraint
+
+
+class MoveRequest(Struct, frozen=True, kw_only=True):
+    """`footprint` and `write_rate` are the source's latest `TenantUsage`."""
+
+    tenant: str
+    source: str
+    target: str
+    footprint: Footprint
+    write_rate: float = 0.0
+    strategy: Strategy = Strategy.AUTO
+    operation_id: str | None = None
+
+
+class CreationRequest(Struct, frozen=True, kw_only=True):
+    tenant: str
+    server: str | None = None  # None: the planner chooses
+    seed_file_count: int = 0
+    seed_size_bytes: int = 0
+    pinned: bool = False
+    selector: dict[str, str] = {}
+    adopted_database: str | None = None
+
+    @property
+    def footprint(self) -> Footprint:
+        return Footprint(self.seed_file_count + EMPTY_COPY_FILE_COUNT, self.seed_size_bytes)
+
+
+def get_move_keys(move: MoveRequest | MoveRecord) -> list[AnyKey]:
+    return [*get_server_keys(move.source, move.target), PLACEMENTS[move.tenant]]
+
+
+def admit_move(transaction: RecordTransaction, move_id: str, request: MoveRequest) -> MoveRecord:
+    """Reserve both servers, issue the next epoch and open the move, or raise `AdmissionError`."""
+    if reason := check_not_recovering(transaction.get(REGION)).moves_paused_reason:
+        raise AdmissionError(Constraint.MOVES_PAUSED, f"the region's moves are paused: {reason}")
+    placement = _read_idle_placement(transaction, request.tenant, request.source)
+    source = read_server(transaction, request.source)
+    target = read_server(transaction, request.target)
+    _check_movable(request.tenant, placement, source.server, target.server)
+    move = MoveRecord(
+        id=move_id,
+        tenant=request.tenant,
+        source=request.source,
+        source_incarnation=source.server.incarnation,
+        source_epoch=placement.epoch,
+        target=request.target,
+        target_incarnation=target.server.incarnation,
+        epoch=placement.last_epoch + 1,
+        strategy=choose_strategy(request),
+        footprint=request.footprint,
+        phase=MovePhase.COPYING,
+        events=(MoveEvent(transaction.wall_time, MovePhase.COPYING),),
+        operation_id=request.operation_id,
+    )
+    reservation = Reservation(move_id, is_move=True, footprint=request.footprint)
+    write_ledger(transaction, move.target, reserve_copy(target, move.target_copy, reservation))
+    write_ledger(transaction, move.source, _reserve_outbound_slot(source, move_id))
+    opened = replace(placement, last_epoch=move.epoch, workflow_id=move_id)
+    write_placement(transaction, move.tenant, opened)
+    transaction.put(OPEN_MOVES[move_id], move)
+    return move
+
+
+def choose_strategy(request: MoveRequest) -> Strategy:
+    if request.strategy is not Strategy.AUTO:
+        return request.strategy
+    is_small = request.footprint.size_bytes <= MAX_DUMP_SIZE_BYTES
+    is_quiet = request.write_rate <= MAX_DUMP_WRITE_RATE
+    return Strategy.DUMP if is_small and is_quiet else Strategy.STREAM
+
+
+def admit_creations(
+    transaction: RecordTransaction,
+    creation_id: str,
+    server_name: str,
+    requests: Sequence[CreationRequest],
+) -> dict[str, AdmissionError]:
+    """Open one creation for the `requests` that fit. Return the refusals of the others."""
+    server, ledger = read_server(transaction, server_name)
+    specs, refusals = [], {}
+    for request in requests:
+        previous = read_placement(transaction, request.tenant)
+        copy = CopyId(request.tenant, previous.last_epoch + 1)
+        reservation = Reservation(creation_id, is_move=False, footprint=request.footprint)
+        try:
+            _check_idle(request.tenant, previous, expected_server=None)
+            _check_selector(request.tenant, request.selector, server)
+            ledger = reserve_copy(ServerRecords(server, ledger), copy, reservation)
+        except AdmissionError as error:
+            refusals[request.tenant] = error
+            continue
+        placement = Placement(
+            epoch=previous.epoch,
+            last_epoch=copy.epoch,
+            workflow_id=creation_id,
+            pinned=request.pinned,
+            selector=request.selector,
+        )
+        write_placement(transaction, request.tenant, placement)
+        specs.append(_build_tenant_spec(request, copy))
+    if specs:
+        write_ledger(transaction, server_name, ledger)
+        creation = CreationRecord(
+            id=creation_id, server=server_name, incarnation=server.incarnation, specs=tuple(specs)
+        )
+        transaction.put(CREATIONS[creation_id], creation)
+    return refusals
+
+
+def admit_deletion(
+    transaction: RecordTransaction, deletion_id: str, tenant: str, server: str, keep_data: bool
+) -> None:
+    placement = _read_idle_placement(transaction, tenant, server)
+    record, ledger = read_server(transaction, server)
+    write_ledger(transaction, server, ledger)
+    write_placement(transaction, tenant, replace(placement, workflow_id=deletion_id))
+    copy = CopyId(tenant, placement.epoch)
+    deletion = DeletionRecord(
+        id=deletion_id,
+        server=server,
+        incarnation=record.incarnation,
+        copy=copy,
+        keep_data=keep_data,
+    )
+    transaction.put(DELETIONS[deletion_id], deletion)
+
+
+def reserve_copy(target: ServerRecords, copy: CopyId, reservation: Reservation) -> Ledger:
+    """Return the target's ledger with `reservation`. Budgets are checked before move slots."""
+    server, ledger = target
+    _check_accepts_tenants(server)
+    limits, requested = server.limits, reservation.footprint or Footprint()
+    used = ledger.usage + ledger.reserved
+    tenant_count = ledger.tenant_count + ledger.reserved_tenant_count
+    slot_limit = limits.max_inbound_moves if reservation.is_move else None
+    for constraint, limit, used_amount, requested_amount in (
+        (Constraint.FILE_BUDGET, limits.file_budget, used.file_count, requested.file_count),
+        (Constraint.BYTE_BUDGET, limits.byte_budget, used.size_bytes, requested.size_bytes),
+        (Constraint.TENANT_COUNT, limits.max_tenants, tenant_count, 1),
+        (Constraint.INBOUND_MOVES, slot_limit, ledger.inbound_move_count, 1),
+    ):
+        if limit is not None and used_amount + requested_amount > limit:
+            raise AdmissionError(
+                constraint,
+                f"tenant {copy.tenant} does not fit on server {server.name}: {constraint} is "
+                f"{limit}, {used_amount} used or reserved, {requested_amount} more needed",
+            )
+    return replace(ledger, reservations=ledger.reservations | {str(copy): reservation})
+
+
+def _check_accepts_tenants(server: ServerRecord) -> None:
+    if server.visible_state is not ServerState.ACTIVE:
+        condition = f"is {server.visible_state}"
+    elif server.needs_unseal:
+        condition = "is still sealed"
+    elif server.confirmed_boot_id is None:
+        condition = "has not started yet"
+    else:
+        return
+    raise AdmissionError(
+        Constraint.TARGET_STATE, f"server {server.name} {condition} and accepts no tenants"
+    )
+
+
+def _reserve_outbound_slot(source: ServerRecords, move_id: str) -> Ledger:
+    server, ledger = source
+    if ledger.outbound_move_count >= server.limits.max_outbound_moves:
+        raise AdmissionError(
+            Constraint.OUTBOUND_MOVES,
+            f"server {server.name} is at max_outbound_moves={server.limits.max_outbound_moves}",
+        )
+    return replace(ledger, outbound_move_ids=(*ledger.outbound_move_ids, move_id))
+
+
+def _read_idle_placement(transaction: RecordTransaction, tenant: str, server: str) -> Placement:
+    placement = read_placement(transaction, tenant)
+    if placement.server is None:
+        raise build_unknown_tenant_error(tenant)
+    _check_idle(tenant, placement, server)
+    return placement
+
+
+def _check_idle(tenant: str, placement: Placement, expected_server: str | None) -> None:
+    if placement.workflow_id is not None:
+        raise AdmissionError(
+            Constraint.OPEN_WORKFLOW, f"tenant {tenant} is busy with {placement.workflow_id}"
+        )
+    if placement.server != expected_server:
+        raise AdmissionError(
+            Constraint.PLACEMENT_CHANGED, f"tenant {tenant} is on server {placement.server}"
+        )
+
+
+def _check_movable(
+    tenant: str, placement: Placement, source: ServerRecord, target: ServerRecord
+) -> None:
+    if source.name == target.name:
+        raise AdmissionError(
+            Constraint.PLACEMENT_CHANGED, f"tenant {tenant} is already on server {target.name}"
+        )
+    if placement.pinned:
+        raise AdmissionError(
+            Constraint.PINNED, f"tenant {tenant} is pinned to server {source.name}; unpin it first"
+        )
+    if source.visible_state is ServerState.QUARANTINED:
+        raise AdmissionError(Constraint.SOURCE_STATE, f"server {source.name} is quarantined")
+    if source.driver is not target.driver:
+        raise AdmissionError(
+            Constraint.DRIVER,
+            f"server {source.name} has driver={source.driver}, "
+            f"but server {target.name} has driver={target.driver}",
+        )
+    _check_selector(tenant, placement.selector, target)
+
+
+def _check_selector(tenant: str, selector: Mapping[str, str], server: ServerRecord) -> None:
+    for label, value in selector.items():
+        if server.labels.get(label) != value:
+            raise AdmissionError(
+                Constraint.SELECTOR,
+                f"tenant {tenant} requires the label {label}={value}, which {server.name} lacks",
+            )
+
+
+def _build_tenant_spec(request: CreationRequest, copy: CopyId) -> TenantSpec:
+    return TenantSpec(
+        copy=copy,
+        footprint=request.footprint,
+        seed_file_count=request.seed_file_count,
+        seed_size_bytes=request.seed_size_bytes,
+        adopted_database=request.adopted_database,
+    )

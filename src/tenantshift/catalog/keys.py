@@ -1,0 +1,50 @@
+"""The key layout of a region's catalog.
+
+Only `fleet/` is held in memory. `placement/` is read by key and watched, but never scanned on a
+hot path, because an etcd range read costs time for every key that remains in the range.
+"""
+
+from random import Random
+
+from tenantshift.catalog.records import (
+    CreationRecord,
+    DeletionRecord,
+    LeaseRecord,
+    Ledger,
+    MoveRecord,
+    MoveTotals,
+    Placement,
+    RegionRecord,
+    ServerRecord,
+    TenantEntry,
+)
+from tenantshift.catalog.tables import Table
+
+REGION = Table("fleet/region/", RegionRecord, is_rarely_written=True)["state"]
+SERVERS = Table("fleet/server/", ServerRecord)
+REMOVED_SERVERS = Table("fleet/removed-server/", ServerRecord)
+LEDGERS = Table("fleet/ledger/", Ledger)
+OPEN_MOVES = Table("fleet/move/", MoveRecord)
+MOVE_TOTALS = Table("fleet/move-totals/", MoveTotals)  # OPERATION_ID/SOURCE
+CREATIONS = Table("fleet/creation/", CreationRecord)
+DELETIONS = Table("fleet/deletion/", DeletionRecord)
+LEASES = Table("fleet/lease/", LeaseRecord)
+
+PLACEMENTS = Table("placement/", Placement)
+TENANT_INDEX = Table("tenant/", TenantEntry)  # SERVER/TENANT
+FINISHED_MOVES = Table("history/move/", MoveRecord)  # see `get_history_name`
+COMMIT_MARKERS = Table("commit/", int)  # ORCHESTRATOR/INDEX
+
+_HEX_DIGITS = "0123456789abcdef"
+_HEX_COMPLEMENT = str.maketrans(_HEX_DIGITS, _HEX_DIGITS[::-1])
+
+
+def generate_id(kind: str, wall_time: float, random: Random) -> str:
+    """Return a unique ID. IDs of one `kind` sort by time."""
+    return f"{kind}-{max(0, int(wall_time * 1000)):011x}{random.getrandbits(40):010x}"
+
+
+def get_history_name(record_id: str) -> str:
+    """Return a name that sorts newest first, because stores read ranges in ascending order."""
+    kind, _, digits = record_id.partition("-")
+    return f"{kind}-{digits.translate(_HEX_COMPLEMENT)}"

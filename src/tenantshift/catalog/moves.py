@@ -1,0 +1,178 @@
+"""The transaction functions that advance an admitted move.
+
+    copying -> handed_off -> published -> succeeded
+       `-> aborted -> rolled_back
+
+Each records a fact that a server has committed. Repeating one, or applying it after another
+orchestrator has advanced the move, changes nothing.
+"""
+
+from msgspec.structs import replace
+
+from tenantshift.catalog.admission import get_move_keys
+from tenantshift.catalog.keys import (
+    FINISHED_MOVES,
+    LEDGERS,
+    MOVE_TOTALS,
+    OPEN_MOVES,
+    REGION,
+    get_history_name,
+)
+from tenantshift.catalog.placements import read_placement, write_placement
+from tenantshift.catalog.records import Ledger, MoveEvent, MoveRecord, MoveTotals, Placement
+from tenantshift.catalog.servers import (
+    apply_report,
+    check_not_recovering,
+    read_server,
+    release_reservations,
+    write_ledger,
+)
+from tenantshift.catalog.tables import AnyKey, Key
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.protocol.types import MovePhase, UsageReport
+
+_PREVIOUS_PHASES = {
+    MovePhase.HANDED_OFF: MovePhase.COPYING,
+    MovePhase.PUBLISHED: MovePhase.HANDED_OFF,
+    MovePhase.SUCCEEDED: MovePhase.PUBLISHED,
+    MovePhase.ABORTED: MovePhase.COPYING,
+    MovePhase.ROLLED_BACK: MovePhase.ABORTED,
+}
+
+
+def get_transition_keys(move: MoveRecord) -> list[AnyKey]:
+    """Return the keys that any method of `MoveTransitions` may read."""
+    totals = [_get_totals_key(move)] if move.operation_id else []
+    return [OPEN_MOVES[move.id], *get_move_keys(move), *totals]
+
+
+def is_latest_move(move: MoveRecord, placement: Placement) -> bool:
+    """Whether no other workflow has been admitted for the tenant since `move`."""
+    is_idle = placement.workflow_id is None and placement.server is not None
+    return placement.workflow_id == move.id or (is_idle and placement.epoch == move.epoch)
+
+
+def _get_totals_key(move: MoveRecord) -> Key[MoveTotals]:
+    return MOVE_TOTALS[f"{move.operation_id}/{move.source}"]
+
+
+class MoveTransitions:
+    """Changes one open move within a transaction. `move` is always its latest record."""
+
+    def __init__(self, transaction: RecordTransaction, move: MoveRecord) -> None:
+        check_not_recovering(transaction.get(REGION))
+        self._transaction = transaction
+        self.move = move
+
+    def request_abort(self, reason: str) -> None:
+        if self.move.phase is MovePhase.COPYING and self.move.abort_reason is None:
+            self._save(replace(self.move, abort_reason=reason), "abort_requested", reason)
+
+    def record_handoff(self, token: bytes, write_pause_ms: float | None) -> None:
+        """The source committed its handoff. `token` may be empty if the target is active."""
+        move = replace(self.move, token=token, write_pause_ms=write_pause_ms, abort_reason=None)
+        self._enter_phase(move, MovePhase.HANDED_OFF)
+
+    def publish_route(self, target_report: UsageReport) -> None:
+        """The target committed its activation."""
+        if self._enter_phase(replace(self.move, token=b""), MovePhase.PUBLISHED):
+            self._close_placement(self.move.target, self.move.epoch)
+            self.release_target(target_report)
+
+    def record_abort(self, reason: str) -> None:
+        """Either server proved that the handoff can never commit."""
+        reason = self.move.abort_reason or reason
+        if self._enter_phase(replace(self.move, abort_reason=reason), MovePhase.ABORTED, reason):
+            self._close_placement(self.move.source, self.move.source_epoch)
+
+    def release_target(self, report: UsageReport | None) -> None:
+        """The import is active or gone. `report` is None if the target's incarnation is gone."""
+        if self._is_decided() and self._holds_target():
+            copies = [self.move.target_copy]
+            release_reservations(self._transaction, self.move.target, copies, report)
+        self.finish_if_released()
+
+    def release_source(self, report: UsageReport | None) -> None:
+        """The export was aborted, or the retired copy is gone. `report` is as for the target."""
+        if self._is_decided() and self._holds_source():
+            ledger = apply_report(read_server(self._transaction, self.move.source), report)
+            remaining = tuple(other for other in ledger.outbound_move_ids if other != self.move.id)
+            ledger = replace(ledger, outbound_move_ids=remaining)
+            write_ledger(self._transaction, self.move.source, ledger)
+        self.finish_if_released()
+
+    def begin_revival(self) -> None:
+        """Issue an epoch for the copy that survives a server which was declared lost."""
+        move = self.move
+        placement = read_placement(self._transaction, move.tenant)
+        if is_latest_move(move, placement) and move.phase is not MovePhase.ABORTED:
+            epoch = placement.last_epoch + 1
+            reopened = replace(placement, last_epoch=epoch, workflow_id=move.id)
+            write_placement(self._transaction, move.tenant, reopened)
+            self._save(replace(move, revival_epoch=epoch), "revival_started", f"epoch={epoch}")
+
+    def record_revival(self, survivor: str, report: UsageReport | None) -> None:
+        """Route the tenant to its revived copy. This may reverse a handoff."""
+        move, epoch = replace(self.move, token=b""), self.move.revival_epoch
+        if epoch is None or read_placement(self._transaction, move.tenant).workflow_id != move.id:
+            return
+        self._close_placement(survivor, epoch)
+        detail = f"a server was declared lost; the copy on {survivor} has epoch={epoch}"
+        if survivor == move.target:
+            self._save(replace(move, phase=MovePhase.PUBLISHED), MovePhase.PUBLISHED, detail)
+            self.release_target(report)
+        else:
+            aborted = replace(move, phase=MovePhase.ABORTED, abort_reason=detail)
+            self._save(aborted, MovePhase.ABORTED, detail)
+            self.release_source(report)
+
+    def _is_decided(self) -> bool:
+        return self.move.phase in (MovePhase.PUBLISHED, MovePhase.ABORTED)
+
+    def _holds_target(self) -> bool:
+        return str(self.move.target_copy) in self._read_ledger(self.move.target).reservations
+
+    def _holds_source(self) -> bool:
+        return self.move.id in self._read_ledger(self.move.source).outbound_move_ids
+
+    def _read_ledger(self, server: str) -> Ledger:
+        return self._transaction.get(LEDGERS[server]) or Ledger()
+
+    def _close_placement(self, server: str, epoch: int) -> None:
+        placement = read_placement(self._transaction, self.move.tenant)
+        assert placement.workflow_id == self.move.id, f"{self.move.id} does not own {placement}"
+        if server != placement.server:
+            placement = replace(placement, moved_at=self._transaction.wall_time)
+        placement = replace(placement, server=server, epoch=epoch, workflow_id=None)
+        write_placement(self._transaction, self.move.tenant, placement)
+
+    def finish_if_released(self) -> None:
+        if not self._is_decided() or self._holds_source() or self._holds_target():
+            return
+        succeeded = self.move.phase is MovePhase.PUBLISHED
+        self._enter_phase(self.move, MovePhase.SUCCEEDED if succeeded else MovePhase.ROLLED_BACK)
+        self._transaction.delete(OPEN_MOVES[self.move.id])
+        self._transaction.put(FINISHED_MOVES[get_history_name(self.move.id)], self.move)
+        if self.move.operation_id:
+            key = _get_totals_key(self.move)
+            totals = self._transaction.get(key) or MoveTotals()
+            self._transaction.put(key, _add_to_totals(totals, self.move))
+
+    def _enter_phase(self, move: MoveRecord, phase: MovePhase, detail: str = "") -> bool:
+        is_allowed = move.phase is _PREVIOUS_PHASES[phase]
+        if is_allowed:
+            self._save(replace(move, phase=phase), phase, detail)
+        return is_allowed
+
+    def _save(self, move: MoveRecord, event_name: str, detail: str) -> None:
+        event = MoveEvent(self._transaction.wall_time, event_name, detail)
+        self.move = replace(move, events=(*move.events, event))
+        self._transaction.put(OPEN_MOVES[move.id], self.move)
+
+
+def _add_to_totals(totals: MoveTotals, move: MoveRecord) -> MoveTotals:
+    if move.phase is MovePhase.SUCCEEDED:
+        moved = totals.moved + move.footprint
+        return replace(totals, succeeded_count=totals.succeeded_count + 1, moved=moved)
+    count = totals.rolled_back_count + 1
+    return replace(totals, rolled_back_count=count, last_abort_reason=move.abort_reason)

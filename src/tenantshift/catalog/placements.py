@@ -1,0 +1,69 @@
+"""Transaction functions that keep a placement, the tenant index and the ledgers consistent."""
+
+from msgspec.structs import replace
+
+from tenantshift.catalog.keys import LEDGERS, PLACEMENTS, TENANT_INDEX
+from tenantshift.catalog.records import Placement, TenantEntry
+from tenantshift.catalog.tables import Key
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.protocol.errors import TenantNotFoundError
+
+MAX_PLACEMENTS_PER_TRANSACTION = 40  # each writes up to three keys
+
+_UNUSED_PLACEMENT = Placement()
+
+
+def build_unknown_tenant_error(tenant: str) -> TenantNotFoundError:
+    return TenantNotFoundError(
+        f"tenant {tenant} does not exist; `tenantshift tenant list` lists the tenants"
+    )
+
+
+def get_index_key(server: str, tenant: str) -> Key[TenantEntry]:
+    return TENANT_INDEX[f"{server}/{tenant}"]
+
+
+def read_placement(transaction: RecordTransaction, tenant: str) -> Placement:
+    return transaction.get(PLACEMENTS[tenant]) or _UNUSED_PLACEMENT
+
+
+def write_placement(transaction: RecordTransaction, tenant: str, placement: Placement) -> None:
+    """If the server changes, the ledgers of the previous and the new one must be declared."""
+    previous_server = read_placement(transaction, tenant).server
+    write_indexed_placement(transaction, tenant, placement)
+    if previous_server != placement.server:
+        _add_placement_count(transaction, previous_server, -1)
+        _add_placement_count(transaction, placement.server, 1)
+
+
+def write_indexed_placement(
+    transaction: RecordTransaction, tenant: str, placement: Placement
+) -> None:
+    """Write the placement and its index entry. The caller maintains `Ledger.placement_count`."""
+    previous = read_placement(transaction, tenant)
+    transaction.put(PLACEMENTS[tenant], placement)
+    has_moved = previous.server != placement.server
+    if previous.server is not None and has_moved:
+        transaction.delete(get_index_key(previous.server, tenant))
+    entry = build_index_entry(placement)
+    if placement.server is not None and (has_moved or entry != build_index_entry(previous)):
+        transaction.put(get_index_key(placement.server, tenant), entry)
+
+
+def build_tombstone(placement: Placement) -> Placement:
+    return Placement(epoch=placement.epoch, last_epoch=placement.last_epoch)
+
+
+def build_index_entry(placement: Placement) -> TenantEntry:
+    return TenantEntry(
+        epoch=placement.epoch,
+        pinned=placement.pinned,
+        selector=placement.selector,
+        moved_at=placement.moved_at,
+    )
+
+
+def _add_placement_count(transaction: RecordTransaction, server: str | None, change: int) -> None:
+    if server is not None and (ledger := transaction.get(LEDGERS[server])):
+        count = ledger.placement_count + change
+        transaction.put(LEDGERS[server], replace(ledger, placement_count=count))

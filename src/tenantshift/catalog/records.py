@@ -1,0 +1,199 @@
+"""The records of a region's catalog. `keys.py` says where each is stored. Times are Unix times."""
+
+from msgspec import Struct
+
+from tenantshift.protocol.membership import EMPTY_LOG_POSITION, LogPosition, ReplicaConfiguration
+from tenantshift.protocol.types import (
+    CopyId,
+    DriverName,
+    Footprint,
+    MovePhase,
+    ServerLimits,
+    ServerState,
+    Strategy,
+    TenantSpec,
+)
+
+
+class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Records are shared between readers, so never modify a dictionary inside one."""
+
+
+class RegionRecord(Record, frozen=True, kw_only=True):
+    identity: str  # replaced by each recovery, which fences the commands sent before it
+    recovery_reason: str | None = None  # set while the catalog is rebuilt from the servers
+    recovery_attempt_id: str | None = None  # only this attempt may write; new evidence clears it
+    moves_paused_reason: str | None = None
+
+
+class ServerRecord(Record, frozen=True, kw_only=True):
+    name: str
+    driver: DriverName
+    members: tuple[str, ...]
+    configuration: ReplicaConfiguration
+    limits: ServerLimits
+    labels: dict[str, str] = {}
+    incarnation: int = 1
+    erasable_incarnation: int = 0
+    state: ServerState = ServerState.ACTIVE  # never QUARANTINED; see `visible_state`
+    state_reason: str | None = None
+    operation_id: str | None = None  # the operation that is draining or rebuilding the server
+    member_addresses: dict[str, str] = {}  # RPC addresses; heartbeats may have newer ones
+
+    pending_limits: ServerLimits | None = None  # replace `limits` once the server accepts them
+    needs_unseal: bool = False
+    quarantine_reason: str | None = None
+    is_lost: bool = False  # declared lost; the record is removed once its tenants are resolved
+
+    version: int = 0  # `Ledger.version` of the last decision that changed this record
+    confirmed_boot_id: str | None = None
+    """The boot of the store in which the server confirmed its records. None until it first runs."""
+
+    @property
+    def visible_state(self) -> ServerState:
+        return ServerState.QUARANTINED if self.quarantine_reason or self.is_lost else self.state
+
+
+class Reservation(Struct, frozen=True, array_like=True, gc=False):
+    """Capacity held for a copy that is being imported or created."""
+
+    workflow_id: str
+    is_move: bool
+    footprint: Footprint | None  # None once the ledger's usage includes the copy
+
+
+class Ledger(Record, frozen=True, kw_only=True):
+    """A server's last reported usage and its reservations."""
+
+    version: int = 0
+    """Counts the decisions about this server. Commands carry it, so the server can prove that a
+    restarted catalog has lost one."""
+    usage: Footprint = Footprint()
+    tenant_count: int = 0
+    report_order: tuple[int, int, int] = (0, 0, 0)
+    committed_position: LogPosition = EMPTY_LOG_POSITION
+    placement_count: int = 0
+    reservations: dict[str, Reservation] = {}  # by `str(CopyId)`
+    outbound_move_ids: tuple[str, ...] = ()
+
+    @property
+    def reserved(self) -> Footprint:
+        return sum((r.footprint for r in self.reservations.values() if r.footprint), Footprint())
+
+    @property
+    def reserved_tenant_count(self) -> int:
+        return sum(r.footprint is not None for r in self.reservations.values())
+
+    @property
+    def inbound_move_count(self) -> int:
+        return sum(r.is_move for r in self.reservations.values())
+
+    @property
+    def outbound_move_count(self) -> int:
+        return len(self.outbound_move_ids)
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self.placement_count or self.reservations or self.outbound_move_ids)
+
+
+class Placement(Record, frozen=True, kw_only=True, gc=False):
+    """A tenant's route. It outlives the tenant, so that an epoch is never issued twice."""
+
+    server: str | None = None  # None: being created, or deleted
+    epoch: int = 0
+    last_epoch: int = 0
+    workflow_id: str | None = None  # the open move, creation or deletion
+    pinned: bool = False
+    selector: dict[str, str] = {}  # labels that the tenant's server must have
+    moved_at: float | None = None
+    creation_error: tuple[str, str] | None = None  # code and message
+
+
+class TenantEntry(Record, frozen=True, kw_only=True, gc=False):
+    """A placement as stored in the index of tenants by server."""
+
+    epoch: int
+    pinned: bool = False
+    selector: dict[str, str] = {}
+    moved_at: float | None = None
+
+
+class MoveEvent(Struct, frozen=True, array_like=True, gc=False):
+    time: float
+    name: str
+    detail: str = ""
+
+
+class MoveRecord(Record, frozen=True, kw_only=True):
+    id: str
+    tenant: str
+    source: str
+    source_incarnation: int
+    source_epoch: int
+    target: str
+    target_incarnation: int
+    epoch: int
+    strategy: Strategy
+    footprint: Footprint
+    phase: MovePhase
+    events: tuple[MoveEvent, ...]
+    operation_id: str | None = None
+    abort_reason: str | None = None  # in `copying`: an abort was requested, and may be too late
+    token: bytes = b""  # only in `handed_off`
+    write_pause_ms: float | None = None
+    revival_epoch: int | None = None  # issued to the surviving copy if a server was declared lost
+
+    @property
+    def source_copy(self) -> CopyId:
+        return CopyId(self.tenant, self.source_epoch)
+
+    @property
+    def target_copy(self) -> CopyId:
+        return CopyId(self.tenant, self.epoch)
+
+    @property
+    def is_finished(self) -> bool:
+        return self.phase in (MovePhase.SUCCEEDED, MovePhase.ROLLED_BACK)
+
+    @property
+    def started_at(self) -> float:
+        return self.events[0].time
+
+    @property
+    def finished_at(self) -> float | None:
+        return self.events[-1].time if self.is_finished else None
+
+
+class MoveTotals(Record, frozen=True, kw_only=True):
+    """The finished moves of one operation from one source."""
+
+    succeeded_count: int = 0
+    rolled_back_count: int = 0
+    moved: Footprint = Footprint()
+    last_abort_reason: str | None = None
+
+
+class CreationRecord(Record, frozen=True, kw_only=True):
+    """Creates a batch of tenants on one server."""
+
+    id: str
+    server: str
+    incarnation: int
+    specs: tuple[TenantSpec, ...]
+    is_compensating: bool = False  # the server refused `specs`, and their remains are deleted
+
+
+class DeletionRecord(Record, frozen=True, kw_only=True):
+    id: str
+    server: str
+    incarnation: int
+    copy: CopyId
+    keep_data: bool = False
+
+
+class LeaseRecord(Record, frozen=True, kw_only=True):
+    """An orchestrator is considered alive while this record keeps changing."""
+
+    renewal_count: int
+    unreachable_servers: tuple[str, ...] = ()

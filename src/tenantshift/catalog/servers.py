@@ -1,0 +1,141 @@
+"""Transaction functions over a server's record and ledger."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from tenantshift.catalog.keys import LEDGERS, REGION, SERVERS
+from tenantshift.catalog.records import Ledger, RegionRecord, ServerRecord
+from tenantshift.catalog.tables import AnyKey
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.protocol.errors import NotFoundError, RefusedError, UnavailableError
+from tenantshift.protocol.membership import ReplicaConfiguration
+from tenantshift.protocol.types import CopyId, Footprint, ServerState, UsageReport
+
+_POSSIBLY_SEALED_STATES = (ServerState.DRAINING, ServerState.DRAINED)
+_UNSEALED_STATES = (ServerState.ACTIVE, ServerState.CORDONED)
+
+
+class ServerRecords(NamedTuple):
+    server: ServerRecord
+    ledger: Ledger
+
+
+def get_server_keys(*names: str) -> list[AnyKey]:
+    """Return the keys that `read_server` needs."""
+    return [REGION, *(table[name] for name in names for table in (SERVERS, LEDGERS))]
+
+
+def build_unknown_server_error(name: str) -> NotFoundError:
+    return NotFoundError(f"server {name} does not exist; `tenantshift servers` lists the servers")
+
+
+def check_not_recovering(region: RegionRecord | None) -> RegionRecord:
+    assert region is not None, "each catalog session starts by creating the region record"
+    if region.recovery_reason is not None:
+        raise UnavailableError(f"the catalog is being rebuilt: {region.recovery_reason}")
+    return region
+
+
+def check_confirmed(server: ServerRecord, boot_id: str) -> None:
+    if server.confirmed_boot_id not in (None, boot_id) and not server.is_lost:
+        raise UnavailableError(
+            f"server {server.name} has not confirmed its records since the catalog restarted; "
+            f"start it, or run `tenantshift server declare-lost {server.name}`"
+        )
+
+
+def read_server(transaction: RecordTransaction, name: str) -> ServerRecords:
+    """Return records that may be changed. Raises `UnavailableError` while they may be old."""
+    check_not_recovering(transaction.get(REGION))
+    server, ledger = transaction.get(SERVERS[name]), transaction.get(LEDGERS[name])
+    if server is None or ledger is None:
+        raise build_unknown_server_error(name)
+    check_confirmed(server, transaction.boot_id)
+    return ServerRecords(server, ledger)
+
+
+def write_ledger(transaction: RecordTransaction, name: str, ledger: Ledger) -> None:
+    """Record a decision about the reservations of server `name`."""
+    transaction.put(LEDGERS[name], replace(ledger, version=ledger.version + 1))
+
+
+def write_server(transaction: RecordTransaction, server: ServerRecord) -> ServerRecord:
+    """Record a decision about `server`, and return the record with its new version."""
+    ledger = transaction.get(LEDGERS[server.name]) or Ledger(version=server.version)
+    write_ledger(transaction, server.name, ledger)
+    server = replace(server, version=ledger.version + 1)
+    transaction.put(SERVERS[server.name], server)
+    return server
+
+
+def set_server_state(
+    transaction: RecordTransaction,
+    name: str,
+    state: ServerState,
+    *,
+    reason: str | None = None,
+    operation_id: str | None = None,
+) -> ServerRecord:
+    """Change the state. A server that leaves a drain is unsealed before it receives tenants."""
+    server = read_server(transaction, name).server
+    may_be_sealed = server.needs_unseal or server.state in _POSSIBLY_SEALED_STATES
+    changed = replace(
+        server,
+        state=state,
+        state_reason=reason,
+        operation_id=operation_id,
+        needs_unseal=may_be_sealed and state in _UNSEALED_STATES,
+    )
+    return server if changed == server else write_server(transaction, changed)
+
+
+def start_next_incarnation(transaction: RecordTransaction, name: str) -> ServerRecord:
+    """End a converted server's incarnation, which lets its members erase their disks."""
+    server, ledger = read_server(transaction, name)
+    if not ledger.is_empty:
+        raise RefusedError(f"server {name} still has tenants or unresolved moves")
+    transaction.put(LEDGERS[name], Ledger(version=ledger.version))
+    successor = replace(
+        server,
+        incarnation=server.incarnation + 1,
+        erasable_incarnation=server.incarnation,
+        configuration=ReplicaConfiguration(server.members),
+        needs_unseal=False,
+    )
+    return write_server(transaction, successor)
+
+
+def apply_report(records: ServerRecords, report: UsageReport | None) -> Ledger:
+    """Take the usage from a newer `report`, and stop reserving the copies that it includes."""
+    server, ledger = records
+    if (
+        not report
+        or report.incarnation != server.incarnation
+        or report.order <= ledger.report_order
+    ):
+        return ledger
+    included = {
+        name: replace(ledger.reservations[name], footprint=None)
+        for name in map(str, report.activated if ledger.reservations else ())
+        if name in ledger.reservations
+    }
+    return replace(
+        ledger,
+        usage=Footprint(report.file_count, report.size_bytes),
+        tenant_count=report.tenant_count,
+        report_order=report.order,
+        reservations=ledger.reservations | included,
+    )
+
+
+def release_reservations(
+    transaction: RecordTransaction, name: str, copies: Iterable[CopyId], report: UsageReport | None
+) -> None:
+    """Release `copies`, which the server has confirmed to be active or gone as of `report`."""
+    ledger = apply_report(read_server(transaction, name), report)
+    reservations = dict(ledger.reservations)
+    for copy in copies:
+        reservations.pop(str(copy), None)
+    write_ledger(transaction, name, replace(ledger, reservations=reservations))

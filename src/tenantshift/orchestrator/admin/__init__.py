@@ -1,0 +1,1 @@
+"""The services behind the admin API: they start workflows and build views of records."""

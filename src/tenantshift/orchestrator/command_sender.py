@@ -1,0 +1,75 @@
+"""Sends requests to servers, stamped with the fences that the servers check."""
+
+from typing import TypedDict
+
+from tenantshift.catalog.records import ServerRecord
+from tenantshift.catalog.servers import check_not_recovering
+from tenantshift.orchestrator.fleet import Fleet
+from tenantshift.protocol.commands import ServerRequest
+from tenantshift.protocol.errors import (
+    CatalogMismatchError,
+    MoveLimitError,
+    RefusedError,
+    StaleIncarnationError,
+    UnauthorizedError,
+    UnavailableError,
+)
+from tenantshift.protocol.network import Network, ReplyT
+from tenantshift.protocol.server_client import ServerClient
+from tenantshift.protocol.types import CatalogVersion
+
+LONG_POLL_SECONDS = 2.0
+REPLY_TIMEOUT_SECONDS = 5.0
+
+
+class Recipient(TypedDict):
+    server: str
+    incarnation: int
+
+
+class CommandHeader(Recipient):
+    catalog: CatalogVersion
+
+
+def get_recipient(server: ServerRecord) -> Recipient:
+    """Return the common fields of a `ServerRequest`."""
+    return {"server": server.name, "incarnation": server.incarnation}
+
+
+class CommandSender:
+    def __init__(self, network: Network, fleet: Fleet) -> None:
+        self._client = ServerClient(network)
+        self._fleet = fleet
+
+    def get_header(self, server_name: str, incarnation: int) -> CommandHeader:
+        """Return the common fields of a command about a copy that was admitted in `incarnation`."""
+        version = self._fleet.get_ledger(server_name).version
+        header = self._build_header(self._fleet.get_server(server_name), version)
+        return {**header, "incarnation": incarnation}
+
+    def get_state_header(self, server: ServerRecord) -> CommandHeader:
+        """Return the common fields of a command that this very `server` record authorizes.
+
+        The server orders seals and limits by version, so a stale record must not get a newer one.
+        """
+        return self._build_header(server, server.version)
+
+    async def send(
+        self, request: ServerRequest[ReplyT], timeout_seconds: float = REPLY_TIMEOUT_SECONDS
+    ) -> ReplyT:
+        """Send `request` to its server's primary, once."""
+        endpoint = self._fleet.get_endpoint(self._fleet.get_server(request.server))
+        return await self._client.call(endpoint, request, timeout_seconds)
+
+    def _build_header(self, server: ServerRecord, version: int) -> CommandHeader:
+        """Raises `UnavailableError` while the records may be old."""
+        check_not_recovering(self._fleet.region)
+        if not self._fleet.is_confirmed(server):
+            raise UnavailableError(f"server {server.name} has not confirmed its records yet")
+        return {**get_recipient(server), "catalog": CatalogVersion(self._fleet.identity, version)}
+
+
+def is_final_refusal(error: BaseException) -> bool:
+    """Whether the server refused the work itself, rather than the sender or the timing."""
+    temporary = (MoveLimitError, CatalogMismatchError, StaleIncarnationError, UnauthorizedError)
+    return isinstance(error, RefusedError) and not isinstance(error, temporary)

@@ -1,0 +1,31 @@
+"""Running many awaitables without leaving any behind."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
+from typing import TypeVar
+
+ItemT = TypeVar("ItemT")
+ResultT = TypeVar("ResultT")
+
+
+async def gather_all(awaitables: Iterable[Awaitable[ResultT]]) -> list[ResultT]:
+    """Let every awaitable finish, even if another fails, and then raise the first error."""
+    results = []
+    for result in await asyncio.gather(*awaitables, return_exceptions=True):
+        if isinstance(result, BaseException):
+            raise result
+        results.append(result)
+    return results
+
+
+async def map_concurrently(
+    function: Callable[[ItemT], Awaitable[ResultT]], items: Iterable[ItemT], max_concurrency: int
+) -> list[ResultT]:
+    """Like `gather_all`, with at most `max_concurrency` calls running."""
+    semaphore = asyncio.Semaphore(max_concurrency)
+
+    async def call_function(item: ItemT) -> ResultT:
+        async with semaphore:
+            return await function(item)
+
+    return await gather_all(map(call_function, items))

@@ -1,0 +1,59 @@
+"""The parts of an orchestrator that every service builds on."""
+
+import asyncio
+
+from tenantshift.catalog.client import Catalog
+from tenantshift.catalog.keys import REGION, generate_id
+from tenantshift.catalog.records import RegionRecord
+from tenantshift.catalog.store import ABSENT_VERSION, StoreSession, Transaction
+from tenantshift.orchestrator.command_sender import CommandSender
+from tenantshift.orchestrator.engine import WorkflowEngine
+from tenantshift.orchestrator.fleet import Fleet
+from tenantshift.orchestrator.heartbeats import HeartbeatTable
+from tenantshift.orchestrator.leases import Leases
+from tenantshift.orchestrator.retention import Retention
+from tenantshift.orchestrator.settings import OrchestratorSettings
+from tenantshift.protocol.environment import Environment
+
+
+class Core:
+    """Lives for one catalog session: after a catalog restart, everything cached is discarded."""
+
+    def __init__(
+        self,
+        environment: Environment,
+        settings: OrchestratorSettings,
+        catalog: Catalog,
+        heartbeats: HeartbeatTable,
+    ) -> None:
+        self.environment = environment
+        self.settings = settings
+        self.catalog = catalog
+        self.fleet = Fleet(catalog.mirror, heartbeats, catalog.session.boot_id)
+        self.leases = Leases(catalog, self.fleet, settings.name)
+        self.engine = WorkflowEngine(environment, catalog.mirror, self.fleet, self.leases)
+        self.commands = CommandSender(environment.network, self.fleet)
+
+    def generate_id(self, kind: str) -> str:
+        return generate_id(kind, self.environment.get_wall_time(), self.environment.random)
+
+    async def run(self) -> None:
+        retention = Retention(self.environment, self.settings, self.catalog)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.catalog.run())
+            tasks.create_task(self.leases.run())
+            tasks.create_task(self.engine.run())
+            tasks.create_task(retention.run(self.leases))
+
+
+async def open_catalog(
+    session: StoreSession, environment: Environment, process_name: str
+) -> Catalog:
+    """Give an empty catalog an identity, and load the mirror. Repeat after a `StoreError`."""
+    if await session.read_key(REGION.path) is None:
+        identity = generate_id("catalog", environment.get_wall_time(), environment.random)
+        value = REGION.table.encode(RegionRecord(identity=identity))
+        await session.commit(Transaction({REGION.path: ABSENT_VERSION}, {REGION.path: value}))
+    catalog = Catalog(session, environment, process_name)
+    await catalog.mirror.load()
+    return catalog

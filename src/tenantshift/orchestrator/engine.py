@@ -1,0 +1,167 @@
+"""The durable workflow engine.
+
+A workflow is a record in a mirrored table. While the record is open, the orchestrator that owns
+its shard calls `run_step` with the latest record, again and again. All progress is in the record,
+so any orchestrator can continue after a crash. See journal/workflow-engine.md.
+"""
+
+import asyncio
+import contextlib
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from functools import partial
+from typing import Any, Generic
+
+import structlog
+
+from tenantshift.catalog.keys import REGION
+from tenantshift.catalog.mirror import Mirror
+from tenantshift.catalog.tables import RecordT, Table
+from tenantshift.orchestrator.fleet import Fleet
+from tenantshift.orchestrator.leases import Leases
+from tenantshift.orchestrator.metrics import STEP_FAILURES
+from tenantshift.protocol.environment import Environment
+from tenantshift.protocol.errors import TenantshiftError
+
+INITIAL_RETRY_DELAY_SECONDS = 0.02
+MAX_RETRY_DELAY_SECONDS = 1.0
+
+logger = structlog.get_logger()
+
+
+class Workflow(ABC, Generic[RecordT]):
+    """One kind of workflow."""
+
+    kind: str
+    table: Table[RecordT]
+
+    @abstractmethod
+    async def run_step(self, record: RecordT) -> None:
+        """Send the idempotent commands that `record` authorizes, then record the outcome.
+
+        A step may be cancelled at any await, and may run on two orchestrators at once. After an
+        exception it is retried with backoff. A step that changes nothing must wait before it
+        returns.
+        """
+
+    async def handle_failure(self, record: RecordT, error: Exception, seconds: float) -> None:
+        """Called before each retry. Every step has failed for the last `seconds`."""
+
+    def get_servers(self, record: RecordT) -> Sequence[str]:
+        """Return the servers that the steps call. The first is the shard; else the name is."""
+        return ()
+
+    def is_open(self, record: RecordT) -> bool:
+        return True
+
+    def is_interrupted(self, previous: RecordT, current: RecordT) -> bool:
+        """Whether this change of the record, such as a cancellation, ends the running step."""
+        return False
+
+
+_WorkflowKey = tuple[Workflow[Any], str]
+
+
+class WorkflowEngine:
+    def __init__(
+        self,
+        environment: Environment,
+        mirror: Mirror,
+        fleet: Fleet,
+        leases: Leases,
+    ) -> None:
+        self._environment = environment
+        self._mirror = mirror
+        self._fleet = fleet
+        self._leases = leases
+        self._workflows: list[Workflow[Any]] = []
+        self._tasks: dict[_WorkflowKey, asyncio.Task[None]] = {}
+        self._changed_keys: dict[_WorkflowKey, None] = {}
+        self._has_changes = asyncio.Event()
+        leases.subscribe(self._mark_all_changed)
+        mirror.subscribe(REGION.table, lambda *_: self._mark_all_changed())
+
+    def register(self, workflow: Workflow[RecordT]) -> None:
+        self._workflows.append(workflow)
+        self._mirror.subscribe(workflow.table, partial(self._observe_change, workflow))
+        self._mark_all_changed()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            while await self._has_changes.wait():
+                self._has_changes.clear()
+                changed_keys, self._changed_keys = self._changed_keys, {}
+                for key in changed_keys:
+                    record = self._find_open_record(key)
+                    if record is None or not self._is_runnable(key, record):
+                        self._cancel_task(key)
+                    elif key not in self._tasks or self._tasks[key].done():
+                        self._tasks[key] = tasks.create_task(self._run_steps(key))
+
+    def _observe_change(
+        self,
+        workflow: Workflow[RecordT],
+        name: str,
+        previous: RecordT | None,
+        current: RecordT | None,
+    ) -> None:
+        if previous and current and workflow.is_interrupted(previous, current):
+            self._cancel_task((workflow, name))
+        self._changed_keys[workflow, name] = None
+        # Deferred, so that a step returns from its own last commit before it is cancelled.
+        asyncio.get_running_loop().call_soon(self._has_changes.set)
+
+    def _mark_all_changed(self) -> None:
+        for workflow in self._workflows:
+            for name in self._mirror.get_records(workflow.table):
+                self._changed_keys[workflow, name] = None
+        self._has_changes.set()
+
+    def _cancel_task(self, key: _WorkflowKey) -> None:
+        if task := self._tasks.pop(key, None):
+            task.cancel()
+
+    def _find_open_record(self, key: _WorkflowKey) -> Any:
+        workflow, name = key
+        record = self._mirror.get_records(workflow.table).get(name)
+        return record if record is not None and workflow.is_open(record) else None
+
+    def _is_runnable(self, key: _WorkflowKey, record: Any) -> bool:
+        """While the catalog is being rebuilt, only the recovery itself may run."""
+        workflow, name = key
+        if self._fleet.region.recovery_reason and workflow.table is not REGION.table:
+            return False
+        servers = workflow.get_servers(record)
+        return self._leases.is_owner(servers[0] if servers else name, servers)
+
+    async def _run_steps(self, key: _WorkflowKey) -> None:
+        workflow, name = key
+        structlog.contextvars.bind_contextvars(**{f"{workflow.kind}_id": name})
+        while self._find_open_record(key) is not None:
+            await self._retry_step(key)
+            await asyncio.sleep(0)
+
+    async def _retry_step(self, key: _WorkflowKey) -> None:
+        workflow, get_time = key[0], asyncio.get_running_loop().time
+        started_at, retry_delay, last_failure = get_time(), INITIAL_RETRY_DELAY_SECONDS, None
+        while (record := self._find_open_record(key)) is not None:
+            try:
+                await workflow.run_step(record)
+                return
+            except Exception as error:
+                STEP_FAILURES.labels(workflow.kind).inc()
+                if repr(error) != last_failure:
+                    last_failure = repr(error)
+                    _log_failure(error)
+                with contextlib.suppress(TenantshiftError):
+                    await workflow.handle_failure(record, error, get_time() - started_at)
+            await asyncio.sleep(retry_delay * self._environment.random.uniform(0.5, 1.0))
+            retry_delay = min(2 * retry_delay, MAX_RETRY_DELAY_SECONDS)
+
+
+def _log_failure(error: Exception) -> None:
+    if isinstance(error, TenantshiftError):
+        logger.warning("workflow_step_failed", code=error.code, error=str(error))
+    else:
+        # A bug. Exiting would make one bad record stop every orchestrator in turn.
+        logger.error("workflow_step_crashed", exc_info=error)

@@ -1,0 +1,114 @@
+"""The in-memory view of a region: mirrored records joined with heartbeats."""
+
+from tenantshift.catalog.keys import LEDGERS, MOVE_TOTALS, OPEN_MOVES, REGION, SERVERS
+from tenantshift.catalog.mirror import Mirror
+from tenantshift.catalog.records import Ledger, MoveTotals, RegionRecord, ServerRecord
+from tenantshift.catalog.servers import (
+    build_unknown_server_error,
+    check_confirmed,
+    check_not_recovering,
+)
+from tenantshift.orchestrator.heartbeats import HeartbeatTable
+from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.membership import AssignmentReply, ServerAssignment
+from tenantshift.protocol.types import CatalogVersion, ServerEndpoint, ServerState
+
+
+class Fleet:
+    """No method does I/O, and the mappings are live. Everything here may be slightly stale."""
+
+    def __init__(self, mirror: Mirror, heartbeats: HeartbeatTable, boot_id: str) -> None:
+        self._mirror = mirror
+        self.boot_id = boot_id
+        self.heartbeats = heartbeats
+        self.servers = mirror.get_records(SERVERS)
+        self._ledgers = mirror.get_records(LEDGERS)
+        self.open_moves = mirror.get_records(OPEN_MOVES)
+        self.identity = self.region.identity
+        """Fixed for the session, so that a step that slept through a recovery stays fenced."""
+
+    @property
+    def region(self) -> RegionRecord:
+        region = self._mirror.get_record(REGION)
+        assert region is not None, "each catalog session starts by creating the region record"
+        return region
+
+    def get_server(self, name: str) -> ServerRecord:
+        if name not in self.servers:
+            raise build_unknown_server_error(name)
+        return self.servers[name]
+
+    def get_ledger(self, name: str) -> Ledger:
+        return self._ledgers.get(name) or Ledger()
+
+    def is_lost(self, name: str) -> bool:
+        return name in self.servers and self.servers[name].is_lost
+
+    def is_confirmed(self, server: ServerRecord) -> bool:
+        return server.confirmed_boot_id == self.boot_id and self.region.recovery_reason is None
+
+    def is_available(self, server: ServerRecord) -> bool:
+        """Whether the server can take part in a move now."""
+        return (
+            server.visible_state is not ServerState.QUARANTINED
+            and self.is_confirmed(server)
+            and self.heartbeats.get_primary_heartbeat(server) is not None
+        )
+
+    def is_healthy(self, server: ServerRecord) -> bool:
+        """Whether the server is available, with all of its members ready and in sync."""
+        ready = self.heartbeats.get_ready_heartbeats(server).keys() & server.configuration.in_sync
+        return self.is_available(server) and ready == set(server.members)
+
+    def accepts_tenants(self, server: ServerRecord) -> bool:
+        is_open = server.state is ServerState.ACTIVE and not server.needs_unseal
+        return is_open and self.is_available(server)
+
+    def get_load(self, server: ServerRecord) -> float:
+        """Return the smoothed request rate, or 0 if the server is not serving."""
+        heartbeat = self.heartbeats.get_primary_heartbeat(server)
+        return heartbeat.report.usage.request_rate if heartbeat and heartbeat.report.usage else 0.0
+
+    def get_member_addresses(self, server: ServerRecord) -> dict[str, str]:
+        recent = self.heartbeats.get_recent_heartbeats(server.name)
+        addresses = server.member_addresses | {beat.member: beat.rpc_address for beat in recent}
+        return {member: addresses[member] for member in server.members if member in addresses}
+
+    def get_endpoint(self, server: ServerRecord) -> ServerEndpoint:
+        addresses = self.get_member_addresses(server)
+        members = sorted(addresses, key=lambda member: member != server.configuration.primary)
+        return ServerEndpoint(
+            server.name,
+            server.incarnation,
+            server.configuration.generation,
+            tuple(addresses[member] for member in members),
+            server.driver,
+        )
+
+    def get_assignment_reply(self, server: ServerRecord) -> AssignmentReply:
+        version = CatalogVersion(self.identity, server.version)
+        assignment = ServerAssignment(
+            server=server.name,
+            driver=server.driver,
+            incarnation=server.incarnation,
+            members=server.members,
+            labels=server.labels,
+            limits=server.limits,
+            configuration=server.configuration,
+            erasable_incarnation=server.erasable_incarnation,
+            catalog=version if self.is_confirmed(server) else None,
+        )
+        return AssignmentReply(assignment, self.get_member_addresses(server))
+
+    def get_move_totals(self, operation_id: str) -> dict[str, MoveTotals]:
+        """Return the operation's records in `MOVE_TOTALS`, by name. The operation deletes them."""
+        totals = self._mirror.get_records(MOVE_TOTALS)
+        return {name: totals[name] for name in totals if name.startswith(f"{operation_id}/")}
+
+    def check_catalog_complete(self) -> None:
+        """Raise `UnavailableError` unless a tenant without a placement certainly does not exist."""
+        check_not_recovering(self.region)
+        for server in self.servers.values():
+            check_confirmed(server, self.boot_id)
+        if not any(map(self.is_confirmed, self.servers.values())):
+            raise UnavailableError("no server has registered with this catalog yet")

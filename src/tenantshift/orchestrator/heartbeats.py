@@ -1,0 +1,51 @@
+"""The latest heartbeat of each member. They are kept only in memory."""
+
+import asyncio
+from typing import NamedTuple
+
+from tenantshift.catalog.records import ServerRecord
+from tenantshift.protocol.membership import HEARTBEAT_INTERVAL_SECONDS, Heartbeat
+
+HEARTBEAT_TIMEOUT_SECONDS = 3.5 * HEARTBEAT_INTERVAL_SECONDS
+
+
+class ReceivedHeartbeat(NamedTuple):
+    heartbeat: Heartbeat
+    received_at: float
+
+    @property
+    def is_recent(self) -> bool:
+        return asyncio.get_running_loop().time() - self.received_at < HEARTBEAT_TIMEOUT_SECONDS
+
+
+class HeartbeatTable:
+    """Outlives catalog sessions, so that a catalog restart does not make servers look dead."""
+
+    def __init__(self) -> None:
+        self._servers: dict[str, dict[str, ReceivedHeartbeat]] = {}
+
+    def add_heartbeat(self, heartbeat: Heartbeat) -> None:
+        received = ReceivedHeartbeat(heartbeat, asyncio.get_running_loop().time())
+        self._servers.setdefault(heartbeat.server, {})[heartbeat.member] = received
+
+    def get_last_heartbeats(self, server: str) -> dict[str, ReceivedHeartbeat]:
+        """Return the last heartbeat by member name, however old."""
+        return self._servers.get(server, {})
+
+    def get_recent_heartbeats(self, server: str) -> list[Heartbeat]:
+        return [r.heartbeat for r in self.get_last_heartbeats(server).values() if r.is_recent]
+
+    def get_ready_heartbeats(self, server: ServerRecord) -> dict[str, Heartbeat]:
+        """Return the heartbeats of the members that are ready in the current incarnation."""
+        return {
+            heartbeat.member: heartbeat
+            for heartbeat in self.get_recent_heartbeats(server.name)
+            if heartbeat.report.is_ready
+            and (assignment := heartbeat.report.assignment)
+            and assignment.incarnation == server.incarnation
+        }
+
+    def get_primary_heartbeat(self, server: ServerRecord) -> Heartbeat | None:
+        """Return the heartbeat of the current primary, if it is serving."""
+        heartbeat = self.get_ready_heartbeats(server).get(server.configuration.primary or "")
+        return heartbeat if heartbeat and heartbeat.report.is_serving else None

@@ -1,0 +1,94 @@
+"""Divides work between the live orchestrators of a region.
+
+This is for efficiency only. Two orchestrators may both consider themselves the owner of a shard;
+the catalog's transactions and the servers' fences make that harmless.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Sequence
+from functools import partial
+
+import xxhash
+
+from tenantshift.catalog.client import Catalog
+from tenantshift.catalog.keys import LEASES
+from tenantshift.catalog.records import LeaseRecord
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.fleet import Fleet
+from tenantshift.protocol.errors import TRANSIENT_ERRORS
+
+RENEWAL_INTERVAL_SECONDS = 1.0
+LEASE_TIMEOUT_SECONDS = 3.0
+
+
+class Leases:
+    def __init__(self, catalog: Catalog, fleet: Fleet, process_name: str) -> None:
+        self._catalog = catalog
+        self._fleet = fleet
+        self._process_name = process_name
+        # Each expiry is measured on the local clock, so clocks need not agree.
+        self._renewed_at: dict[str, float] = {}
+        self._unreachable_servers: dict[str, frozenset[str]] = {process_name: frozenset()}
+        self._listeners: list[Callable[[], None]] = []
+        for name, lease in catalog.mirror.get_records(LEASES).items():
+            self._observe_lease(name, None, lease)
+        catalog.mirror.subscribe(LEASES, self._observe_lease)
+
+    def subscribe(self, listener: Callable[[], None]) -> None:
+        """Call `listener` whenever `is_owner` may answer differently."""
+        self._listeners.append(listener)
+
+    def is_owner(self, shard: str, servers: Sequence[str] = ()) -> bool:
+        """Whether this process should do the work of `shard`, which needs to reach `servers`.
+
+        Rendezvous hashing among the orchestrators that receive those servers' heartbeats.
+        """
+
+        def get_rank(name: str) -> tuple[int, bool, int]:
+            unreachable = self._unreachable_servers[name]
+            is_isolated = 2 * len(unreachable) > len(self._fleet.servers)
+            weight = xxhash.xxh3_64_intdigest(f"{name}/{shard}".encode())
+            return len(unreachable.intersection(servers)), is_isolated, weight
+
+        return min(self._unreachable_servers, key=get_rank) == self._process_name
+
+    async def run(self) -> None:
+        while True:
+            heartbeats = self._fleet.heartbeats
+            silent = [s for s in self._fleet.servers if not heartbeats.get_recent_heartbeats(s)]
+            # While the catalog is down nobody can renew, so no lease expires either.
+            with contextlib.suppress(*TRANSIENT_ERRORS):
+                renew = partial(self._renew_lease, unreachable_servers=tuple(silent))
+                await self._catalog.transact([LEASES[self._process_name]], renew)
+                self._expire_leases()
+            await asyncio.sleep(RENEWAL_INTERVAL_SECONDS)
+
+    def _renew_lease(
+        self, transaction: RecordTransaction, unreachable_servers: tuple[str, ...]
+    ) -> None:
+        key = LEASES[self._process_name]
+        previous = transaction.get(key)
+        count = previous.renewal_count + 1 if previous else 0
+        lease = LeaseRecord(renewal_count=count, unreachable_servers=unreachable_servers)
+        transaction.put(key, lease)
+
+    def _observe_lease(self, name: str, _: LeaseRecord | None, lease: LeaseRecord | None) -> None:
+        if lease is None:
+            return
+        if name != self._process_name:
+            self._renewed_at[name] = asyncio.get_running_loop().time()
+        unreachable = frozenset(lease.unreachable_servers)
+        if self._unreachable_servers.get(name) != unreachable:
+            self._unreachable_servers[name] = unreachable
+            self._notify_listeners()
+
+    def _expire_leases(self) -> None:
+        deadline = asyncio.get_running_loop().time() - LEASE_TIMEOUT_SECONDS
+        for name in [name for name, time in self._renewed_at.items() if time < deadline]:
+            del self._renewed_at[name], self._unreachable_servers[name]
+            self._notify_listeners()
+
+    def _notify_listeners(self) -> None:
+        for listener in self._listeners:
+            listener()

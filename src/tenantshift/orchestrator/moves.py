@@ -1,0 +1,77 @@
+"""Starting, advancing and cancelling moves in the catalog. `workflows.move` carries them out."""
+
+from collections.abc import Callable, Sequence
+
+import structlog
+
+from tenantshift.catalog import admission
+from tenantshift.catalog.admission import MoveRequest
+from tenantshift.catalog.keys import OPEN_MOVES
+from tenantshift.catalog.moves import MoveTransitions, get_transition_keys
+from tenantshift.catalog.records import MoveRecord
+from tenantshift.catalog.tables import AnyKey
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.metrics import observe_finished_move
+from tenantshift.protocol.failpoints import reach_failpoint
+
+logger = structlog.get_logger()
+
+
+async def start_move(
+    core: Core,
+    request: MoveRequest,
+    guard_keys: Sequence[AnyKey] = (),
+    guard: Callable[[RecordTransaction], None] = lambda transaction: None,
+) -> MoveRecord:
+    """Admit a move, or raise `AdmissionError`. Concurrent calls share transactions.
+
+    `guard` runs in the same transaction, on `guard_keys`, and may raise to refuse the move.
+    """
+    move_id = core.generate_id("move")
+
+    def admit_guarded_move(transaction: RecordTransaction) -> MoveRecord:
+        guard(transaction)
+        return admission.admit_move(transaction, move_id, request)
+
+    reach_failpoint("orchestrator.before_admit")
+    keys = [*admission.get_move_keys(request), *guard_keys]
+    move = await core.catalog.transact(keys, admit_guarded_move)
+    reach_failpoint("orchestrator.after_admit")
+    return move
+
+
+async def cancel_move(core: Core, move: MoveRecord, reason: str) -> None:
+    """Request a rollback. The move still succeeds if its source has committed the handoff."""
+    await advance_move(core, move, "request_abort", lambda change: change.request_abort(reason))
+
+
+async def advance_move(
+    core: Core, move: MoveRecord, step_name: str, apply: Callable[[MoveTransitions], None]
+) -> None:
+    """Apply transitions to the latest record of `move`. `step_name` names the failpoints."""
+
+    def apply_transitions(transaction: RecordTransaction) -> MoveRecord | None:
+        current = transaction.get(OPEN_MOVES[move.id])
+        # A revival replaces a copy, which invalidates what was concluded without knowing of it.
+        if current is None or current.revival_epoch != move.revival_epoch:
+            return None
+        transitions = MoveTransitions(transaction, current)
+        apply(transitions)
+        return transitions.move
+
+    reach_failpoint(f"orchestrator.before_{step_name}")
+    result = await core.catalog.transact(get_transition_keys(move), apply_transitions)
+    reach_failpoint(f"orchestrator.after_{step_name}")
+    if result and result.is_finished:
+        observe_finished_move(result)
+        logger.info(
+            "move_finished",
+            move_id=result.id,
+            tenant=result.tenant,
+            source=result.source,
+            target=result.target,
+            phase=result.phase,
+            write_pause_ms=result.write_pause_ms,
+            reason=result.abort_reason,
+        )

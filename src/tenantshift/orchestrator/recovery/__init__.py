@@ -1,0 +1,1 @@
+"""Detecting an old or empty catalog, and rebuilding it from the servers."""

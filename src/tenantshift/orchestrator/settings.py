@@ -1,0 +1,41 @@
+"""The flags of the orchestrator process."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, field
+
+from tenantshift.runtime.settings import ProcessSettings
+
+
+class OrchestratorSettings(ProcessSettings, frozen=True, kw_only=True):
+    """Runs one of a region's orchestrators. All of them are active at once."""
+
+    catalog: Annotated[Literal["sqlite", "etcd"], Meta(description="sqlite or etcd")] = "sqlite"
+    catalog_addresses: Annotated[
+        tuple[str, ...], Meta(description="JSON list of the catalog's HOST:PORT addresses")
+    ]
+    max_write_pause_ms: Annotated[
+        int | None, Meta(description="a source unfreezes after this; the default is per driver")
+    ] = None
+    move_progress_timeout_seconds: Annotated[
+        float, Meta(gt=0, description="a move that makes no progress for this long rolls back")
+    ] = 60.0
+    rebalancer_enabled: Annotated[bool, Meta(description="rebalance continuously")] = True
+    daily_move_allowance: Annotated[
+        int, Meta(ge=0, description="moves per day of continuous rebalancing")
+    ] = 1000
+    hooks: Annotated[
+        dict[str, tuple[str, ...]], Meta(description="JSON object of argv lists by hook name")
+    ] = field(default_factory=dict)
+    hook_timeout_seconds: Annotated[float, Meta(gt=0)] = 3600.0
+    webhook_url: Annotated[
+        str | None, Meta(description="receives a POST when an operation finishes or blocks")
+    ] = None
+    region_urls: Annotated[
+        dict[str, tuple[str, ...]],
+        Meta(description="JSON object of orchestrator URLs by region, for the dashboard"),
+    ] = field(default_factory=dict)
+    history_max_count: Annotated[int, Meta(ge=1, description="finished moves that are kept")] = (
+        100_000
+    )
+    history_max_age_seconds: Annotated[float, Meta(gt=0)] = 30 * 86_400.0

@@ -1,0 +1,1 @@
+"""The workflows of moves, tenants and servers. They run on `orchestrator.engine`."""

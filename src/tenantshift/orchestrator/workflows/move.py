@@ -1,0 +1,66 @@
+"""The move saga. The source decides the cutover; the saga starts it, learns it and cleans up."""
+
+from collections.abc import Sequence
+
+from tenantshift.catalog.keys import OPEN_MOVES
+from tenantshift.catalog.moves import MoveTransitions
+from tenantshift.catalog.records import MoveRecord
+from tenantshift.orchestrator.command_sender import is_final_refusal
+from tenantshift.orchestrator.concurrency import gather_all
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.engine import Workflow
+from tenantshift.orchestrator.moves import advance_move, cancel_move
+from tenantshift.orchestrator.workflows.lost_move import resolve_lost_move
+from tenantshift.orchestrator.workflows.move_steps import MoveSteps
+from tenantshift.protocol.types import MovePhase
+
+
+class MoveWorkflow(Workflow[MoveRecord]):
+    kind = "move"
+    table = OPEN_MOVES
+
+    def __init__(self, core: Core) -> None:
+        self._core = core
+
+    def get_servers(self, record: MoveRecord) -> Sequence[str]:
+        return record.source, record.target
+
+    def is_interrupted(self, previous: MoveRecord, current: MoveRecord) -> bool:
+        return current.phase is MovePhase.COPYING and previous.abort_reason != current.abort_reason
+
+    async def run_step(self, record: MoveRecord) -> None:
+        if await resolve_lost_move(self._core, record):
+            return
+        steps = MoveSteps(self._core, record)
+        match record.phase:
+            case MovePhase.COPYING if record.abort_reason is None:
+                await steps.copy_tenant()
+            case MovePhase.COPYING:
+                await gather_all([steps.abort_export(), steps.discard_import()])
+            case MovePhase.HANDED_OFF:
+                await steps.publish_route()
+            case _:
+                await self._release_servers(record, steps)
+
+    async def handle_failure(self, record: MoveRecord, error: Exception, seconds: float) -> None:
+        """Only the copy can be abandoned. Every later step is retried until it succeeds."""
+        if record.phase is not MovePhase.COPYING or record.abort_reason is not None:
+            return
+        if is_final_refusal(error):
+            await cancel_move(self._core, record, str(error))
+        elif seconds > self._core.settings.move_progress_timeout_seconds:
+            await cancel_move(self._core, record, f"no progress for {seconds:.0f} s: {error}")
+
+    async def _release_servers(self, move: MoveRecord, steps: MoveSteps) -> None:
+        """Release each side on its own confirmation, so a dead server holds only its own slot."""
+        fleet, releases = self._core.fleet, []
+        if move.id in fleet.get_ledger(move.source).outbound_move_ids:
+            is_published = move.phase is MovePhase.PUBLISHED
+            releases.append(steps.drop_retired_copy() if is_published else steps.abort_export())
+        is_reserved = str(move.target_copy) in fleet.get_ledger(move.target).reservations
+        if is_reserved and move.phase is MovePhase.ABORTED:
+            releases.append(steps.discard_import())
+        if releases:
+            await gather_all(releases)
+        else:  # The server that held the last reservation was removed.
+            await advance_move(self._core, move, "finish", MoveTransitions.finish_if_released)

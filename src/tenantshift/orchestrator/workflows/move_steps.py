@@ -1,0 +1,134 @@
+"""The steps of a move: each sends idempotent commands and records what the replies prove."""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from tenantshift.catalog.moves import MoveTransitions
+from tenantshift.catalog.records import MoveRecord
+from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS, CommandHeader
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.moves import advance_move
+from tenantshift.protocol.commands import (
+    AbortExport,
+    ActivateImport,
+    CopyStatus,
+    DiscardImport,
+    DropRetiredCopy,
+    ExportState,
+    ExportStatus,
+    RunExport,
+    StartImport,
+)
+from tenantshift.protocol.errors import TRANSIENT_ERRORS
+from tenantshift.protocol.types import CopyRole, DriverName, MovePhase, MoveSpec, ServerEndpoint
+
+DEFAULT_MAX_WRITE_PAUSE_MS = {DriverName.STANDIN: 1000, DriverName.POSTGRES: 5000}
+
+_HANDED_OFF_WITHOUT_TOKEN = ExportStatus(ExportState.HANDED_OFF)
+
+
+class MoveSteps:
+    def __init__(self, core: Core, move: MoveRecord) -> None:
+        self._core = core
+        self._move = move
+        self._send = core.commands.send
+
+    async def copy_tenant(self) -> None:
+        """Start both sides, and learn of the handoff from whichever server answers."""
+        spec = self._build_spec()
+        target_status = await self._send(StartImport(spec, **self._get_target_header()))
+        try:
+            export = RunExport(spec, LONG_POLL_SECONDS, **self._get_source_header())
+            status = await self._send(export)
+        except TRANSIENT_ERRORS:
+            if target_status.role is not CopyRole.ACTIVE:
+                raise
+            status = _HANDED_OFF_WITHOUT_TOKEN
+        await self._record_export_status(status)
+
+    async def publish_route(self) -> None:
+        move = self._move
+        activation = ActivateImport(
+            move.target_copy, move.token, server=move.target, incarnation=move.target_incarnation
+        )
+        status = await self._send(activation)
+        await self._advance("publish", lambda change: change.publish_route(status.report))
+
+    async def drop_retired_copy(self) -> None:
+        copy, header = self._move.source_copy, self._get_source_header()
+        status = await self._send(DropRetiredCopy(copy, LONG_POLL_SECONDS, **header))
+        if status.role is None:
+            await self._advance("finish", lambda change: change.release_source(status.report))
+
+    async def abort_export(self) -> None:
+        reason = self._move.abort_reason or "the target was declared lost"
+        spec, header = self._build_spec(), self._get_source_header()
+        status = await self._send(AbortExport(spec, reason, LONG_POLL_SECONDS, **header))
+        await self._record_export_status(status)
+
+    async def discard_import(self) -> None:
+        await self.record_import_status(await self.send_discard())
+
+    async def send_discard(self) -> CopyStatus:
+        """Until the abort is recorded, the target keeps an import that it has prepared."""
+        copy, header = self._move.target_copy, self._get_target_header()
+        is_aborted = self._move.phase is MovePhase.ABORTED
+        return await self._send(DiscardImport(copy, is_aborted, LONG_POLL_SECONDS, **header))
+
+    async def record_import_status(self, status: CopyStatus) -> None:
+        def record_discard(change: MoveTransitions) -> None:
+            change.record_abort("the target discarded the import")
+            if status.role is None:
+                change.release_target(status.report)
+
+        if status.role is CopyRole.ACTIVE:
+            await self._record_export_status(_HANDED_OFF_WITHOUT_TOKEN)
+        elif status.role in (CopyRole.DELETING, None):
+            await self._advance("discard", record_discard)
+
+    async def _record_export_status(self, status: ExportStatus) -> None:
+        def record_handoff(change: MoveTransitions) -> None:
+            change.record_handoff(status.token, status.write_pause_ms)
+
+        def record_abort(change: MoveTransitions) -> None:
+            change.record_abort(status.reason or "the source aborted the export")
+            if change.move.phase is MovePhase.ABORTED:
+                change.release_source(None)
+
+        if status.state is ExportState.HANDED_OFF:
+            await self._advance("handoff", record_handoff)
+        elif status.state is ExportState.ABORTED:
+            await self._advance("abort", record_abort)
+
+    async def _advance(self, step_name: str, apply: Callable[[MoveTransitions], None]) -> None:
+        await advance_move(self._core, self._move, step_name, apply)
+
+    def _get_source_header(self) -> CommandHeader:
+        return self._core.commands.get_header(self._move.source, self._move.source_incarnation)
+
+    def _get_target_header(self) -> CommandHeader:
+        return self._core.commands.get_header(self._move.target, self._move.target_incarnation)
+
+    def _get_endpoint(self, server_name: str, incarnation: int) -> ServerEndpoint:
+        fleet = self._core.fleet
+        if server_name not in fleet.servers:  # It was removed, and the other side rolls back.
+            return ServerEndpoint(server_name, incarnation, generation=0, addresses=())
+        return replace(fleet.get_endpoint(fleet.servers[server_name]), incarnation=incarnation)
+
+    def _build_spec(self) -> MoveSpec:
+        move, settings = self._move, self._core.settings
+        source = self._get_endpoint(move.source, move.source_incarnation)
+        default_pause_ms = DEFAULT_MAX_WRITE_PAUSE_MS[source.driver]
+        return MoveSpec(
+            move_id=move.id,
+            tenant=move.tenant,
+            source=source,
+            source_epoch=move.source_epoch,
+            target=self._get_endpoint(move.target, move.target_incarnation),
+            epoch=move.epoch,
+            strategy=move.strategy,
+            footprint=move.footprint,
+            max_write_pause_ms=settings.max_write_pause_ms or default_pause_ms,
+            progress_timeout_seconds=settings.move_progress_timeout_seconds,
+        )
