@@ -12,6 +12,7 @@ from tenantshift.launcher.fleet import Fleet, HostConfig, ServerConfig
 from tenantshift.launcher.fleet_file import CATALOG_MEMBER_COUNTS
 from tenantshift.launcher.ports import LOOPBACK_ADDRESS, allocate_loopback_port
 from tenantshift.launcher.state import FormatVersion, Role, StateDirectory
+from tenantshift.protocol.admin import ServerSpec
 from tenantshift.runtime.settings import ProcessSettings, build_flags
 
 # Each role has its own ports above `base_port`, so adding a process of one role to a host does
@@ -32,7 +33,7 @@ class Deployment(msgspec.Struct, kw_only=True):
     fleet: Fleet
     host: str | None  # None: the fleet has no hosts
     working_directory: str
-    added_servers: list[str] = []  # created by `server add`, so absent from the fleet file
+    registered_servers: dict[str, ServerSpec] = {}  # as last sent to the catalog
     ports: dict[str, dict[str, int]] = {}  # by host address, then by PROCESS/PORT_NAME
 
 
@@ -67,12 +68,13 @@ class Layout:
         self._hosts_by_region: dict[str, list[HostConfig]] = defaultdict(list)
         for host in self.fleet.hosts:
             self._hosts_by_region[host.region].append(host)
-        self._orchestrator_addresses = {
-            region: tuple(
-                self.get_address(identity, "rpc")
-                for identity in self.list_processes(Role.ORCHESTRATOR, region)
-            )
+        self._orchestrators = {
+            region: self.list_processes(Role.ORCHESTRATOR, region)
             for region in self.fleet.list_regions()
+        }
+        self.region_urls = {
+            region: tuple(map(self.get_url, orchestrators))
+            for region, orchestrators in self._orchestrators.items()
         }
 
     def list_processes(self, role: Role, region: str) -> list[ProcessIdentity]:
@@ -125,7 +127,7 @@ class Layout:
 
     def get_orchestrator_addresses(self, region: str) -> tuple[str, ...]:
         """Return the RPC addresses of the region's orchestrators."""
-        return self._orchestrator_addresses[region]
+        return tuple(self.get_address(process, "rpc") for process in self._orchestrators[region])
 
     def get_data_directory(self, process: ProcessIdentity) -> Path:
         return self.state.data_directory / process.name

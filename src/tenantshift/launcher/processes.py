@@ -1,5 +1,6 @@
 """Finds, starts and stops the operating-system processes of a cluster."""
 
+import collections
 import contextlib
 import signal
 import subprocess
@@ -52,6 +53,12 @@ def start_process(record: ProcessRecord, working_directory: Path) -> psutil.Proc
             stderr=log_file,
             start_new_session=True,
         )
+
+
+def describe_exit(record: ProcessRecord) -> str:
+    with open(record.log_file, errors="replace") as log_file:
+        last_line = "".join(collections.deque(log_file, maxlen=1)).strip()
+    return f"{record.name} exited. The last line of {record.log_file} is: {last_line[-1000:]}"
 
 
 def is_process_running(process: psutil.Process) -> bool:

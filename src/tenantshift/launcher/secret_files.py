@@ -104,3 +104,7 @@ def apply_rotation_step(directory: Path, kind: TokenKind, step: RotationStep) ->
     credentials = msgspec.structs.replace(credentials, **{field_name: tokens})
     for copy_path in (path, *directory.glob(f"{HOSTS_DIRECTORY_NAME}/*/{CREDENTIALS_FILE_NAME}")):
         write_json_file(copy_path, credentials)
+
+
+def get_default_secrets_directory(fleet_path: Path) -> Path:
+    return fleet_path.parent / "secrets"

@@ -12,6 +12,7 @@ from typing import Annotated, TypeVar
 import msgspec
 
 from tenantshift.protocol.errors import InvalidRequestError
+from tenantshift.runtime.data_directory import sync_directory
 
 T = TypeVar("T")
 FormatVersion = Annotated[int, msgspec.Meta(le=1)]
@@ -32,6 +33,7 @@ class ProcessEndpoint(msgspec.Struct, kw_only=True):
     region: str
     host: str | None
     url: str
+    rpc_address: str
 
 
 class ProcessRecord(ProcessEndpoint, kw_only=True):
@@ -70,11 +72,7 @@ def write_private_file(path: Path, contents: bytes) -> None:
         file.flush()
         os.fsync(file.fileno())
     os.replace(file.name, path)
-    directory_descriptor = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(directory_descriptor)
-    finally:
-        os.close(directory_descriptor)
+    sync_directory(path.parent)
 
 
 def write_json_file(path: Path, value: object) -> None:

@@ -13,6 +13,7 @@ from msgspec import Meta, Struct
 
 from tenantshift.protocol.types import DriverName, MovePhase, ServerState, Strategy
 
+ACTOR_HEADER = "Tenantshift-Actor"
 MAX_PAGE_SIZE = 10_000
 MAX_BATCH_SIZE = 5_000
 
@@ -293,6 +294,12 @@ class RebalanceSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="reb
 OperationSpec = MoveSpec | DrainSpec | FillSpec | RebuildSpec | RebalanceSpec
 
 
+class WaitQuery(Input, frozen=True, kw_only=True):
+    """Makes a request a long poll."""
+
+    wait_seconds: Annotated[float, Meta(ge=0, le=30)] = 0
+
+
 class QueuedMoveView(View, frozen=True, kw_only=True):
     """A planned move. `waiting_for` names the limit that delays its admission."""
 
@@ -302,6 +309,7 @@ class QueuedMoveView(View, frozen=True, kw_only=True):
     file_count: int
     size_bytes: int
     strategy: str = "auto"
+    operation_id: str | None = None
     waiting_for: str | None = None
 
 
@@ -373,6 +381,32 @@ class RegionView(View, frozen=True, kw_only=True):
     write_pause: WritePauseView | None = None
     app_servers: list[AppServerView] = []
     recent_moves: list[MoveView] = []
+
+
+class RegionDirectory(View, frozen=True, kw_only=True):
+    """The answering orchestrator's `region`, and the orchestrator URLs of every region."""
+
+    region: str
+    urls: dict[str, list[str]]
+
+
+class EventQuery(Input, frozen=True, kw_only=True):
+    """Selects the newest events."""
+
+    limit: Annotated[int, Meta(ge=1, le=1000)] = 100
+
+
+class EventView(View, frozen=True, kw_only=True):
+    """One request for a change. `actor` is the client's own claim; `token_id` is verified."""
+
+    time: datetime
+    region: str
+    actor: str
+    token_id: str
+    client_address: str
+    action: str
+    arguments: str
+    outcome: str
 
 
 class AuditMismatch(View, frozen=True, kw_only=True):

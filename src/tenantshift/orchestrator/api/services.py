@@ -58,7 +58,12 @@ class RegionAdmin(Protocol):
 class OperationAdmin(Protocol):
     async def list_operations(self) -> list[admin.OperationView]: ...
 
-    async def get_operation(self, operation_id: str) -> admin.OperationView: ...
+    async def wait_for_operation(
+        self, operation_id: str, timeout_seconds: float
+    ) -> admin.OperationView:
+        """Return the operation as soon as it is final, or else after `timeout_seconds`."""
+
+    async def list_queued_moves(self) -> list[admin.QueuedMoveView]: ...
 
     async def submit_operation(
         self, operation_id: str, spec: admin.OperationSpec

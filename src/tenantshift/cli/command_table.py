@@ -1,0 +1,74 @@
+"""Every command, by the heading under which `--help` lists it.
+
+A command is a typer function whose first parameter is the `Session`. Its module is imported only
+when the command runs, so a module may import whatever it needs without slowing other commands.
+"""
+
+from typing import NamedTuple
+
+
+class Command(NamedTuple):
+    path: str  # the words after `tenantshift`
+    function: str  # MODULE:NAME under tenantshift.cli.commands
+    summary: str
+
+
+GROUP_SUMMARIES = {
+    "server": "Show, add, change or remove a server.",
+    "tenant": "Create, list, show, pin or delete tenants.",
+    "region": "Pause or resume all moves in a region.",
+    "token": "Show or rotate access tokens.",
+}
+
+COMMAND_SECTIONS = {
+    "Run a fleet": [
+        Command("demo", "demo:run_demo", "Rebuild a server under traffic, in a temporary fleet."),
+        Command("up", "cluster:start_fleet", "Start the processes of a fleet file."),
+        Command("down", "cluster:stop_fleet", "Stop the processes and keep the data."),
+        Command("restart", "cluster:restart_fleet", "Restart processes, one at a time."),
+        Command("certificates", "security:issue_secrets", "Issue each host's TLS key and tokens."),
+        Command("token show", "security:show_token", "Print a token."),
+        Command("token rotate", "security:rotate_token", "Switch to a new token."),
+        Command("token revoke", "security:revoke_tokens", "Stop accepting earlier tokens."),
+    ],
+    "Inspect": [
+        Command("status", "status:show_status", "Summarize the fleet and its problems."),
+        Command("servers", "servers:list_servers", "List servers."),
+        Command("moves", "moves:list_moves", "List moves."),
+        Command("operations", "operations:list_operations", "List operations."),
+        Command("show", "control:show_workflow", "Explain an operation or a move."),
+        Command("events", "status:list_events", "List who asked for which change."),
+        Command("audit", "status:run_audit", "Compare the catalog with every server's disk."),
+        Command("dashboard", "status:show_dashboard_url", "Print the dashboard's URL."),
+    ],
+    "Move tenants": [
+        Command("move", "operations:move_tenant", "Move one tenant."),
+        Command("drain", "operations:drain_servers", "Cordon and empty servers."),
+        Command("fill", "operations:fill_servers", "Uncordon and refill servers."),
+        Command("rebuild", "operations:rebuild_servers", "Drain, convert and refill servers."),
+        Command("rebalance", "operations:rebalance_fleet", "Even out load and file use."),
+        Command("pause", "control:pause_workflow", "Pause an operation or a move."),
+        Command("resume", "control:resume_workflow", "Resume an operation or a move."),
+        Command("cancel", "control:cancel_workflow", "Cancel an operation or a move."),
+        Command("wait", "control:wait_for_workflow", "Wait for an operation or a move."),
+        Command("region pause", "control:pause_region", "Start no more moves."),
+        Command("region resume", "control:resume_region", "Start moves again."),
+    ],
+    "Change the fleet": [
+        Command("cordon", "servers:cordon_servers", "Stop placing tenants on servers."),
+        Command("uncordon", "servers:uncordon_servers", "Allow new tenants on servers."),
+        Command("server show", "servers:show_server", "Show a server and its members."),
+        Command("server add", "membership:add_server", "Add a server to the running fleet."),
+        Command("server set", "servers:update_server", "Change a server's limits or labels."),
+        Command("server remove", "membership:remove_server", "Remove an empty server."),
+        Command("tenant create", "tenants:create_tenant", "Create an empty tenant."),
+        Command("tenant seed", "seed:seed_tenants", "Create tenants with generated rows."),
+        Command("tenant list", "tenants:list_tenants", "List tenants."),
+        Command("tenant show", "tenants:show_tenant", "Show a tenant."),
+        Command("tenant pin", "tenants:pin_tenant", "Restrict where a tenant is placed."),
+        Command("tenant unpin", "tenants:unpin_tenant", "Remove that restriction."),
+        Command("tenant delete", "tenants:delete_tenant", "Delete a tenant and its data."),
+    ],
+}
+
+COMMANDS = [command for commands in COMMAND_SECTIONS.values() for command in commands]

@@ -1,0 +1,1 @@
+"""The commands. `cli.command_table` names each one."""

@@ -1,0 +1,119 @@
+"""Commands that start and stop this host's processes."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from tenantshift.cli.formatting import format_count, format_names
+from tenantshift.cli.parameters import TimeoutOption
+from tenantshift.cli.session import Session
+from tenantshift.launcher.cluster import Cluster
+from tenantshift.launcher.deployment import apply_fleet, check_host, read_deployment
+from tenantshift.launcher.fleet_file import read_fleet_file
+from tenantshift.launcher.processes import find_processes, stop_processes
+from tenantshift.launcher.secret_files import (
+    create_local_secrets,
+    get_default_secrets_directory,
+    install_host_secrets,
+)
+from tenantshift.protocol.errors import NotFoundError
+
+START_TIMEOUT_SECONDS = 300
+
+ProcessesArgument = Annotated[
+    list[str] | None,
+    typer.Argument(metavar="NAME", help="Processes, servers or roles. Default: all on this host."),
+]
+
+
+def start_fleet(
+    session: Session,
+    fleet_path: Annotated[Path, typer.Argument(metavar="FLEET.toml")],
+    host: Annotated[
+        str | None, typer.Option(metavar="NAME", help="This machine's name under [[hosts]].")
+    ] = None,
+    secrets_dir: Annotated[
+        Path | None,
+        typer.Option(metavar="DIR", help="With --host. Default: secrets/ beside the fleet file."),
+    ] = None,
+    wait: Annotated[
+        bool, typer.Option(help="Register the servers and wait until they are healthy.")
+    ] = True,
+    timeout: TimeoutOption = START_TIMEOUT_SECONDS,
+) -> None:
+    """Start every process of a fleet file that is not running, and keep existing data.
+
+    Returns when the fleet is healthy. A process that dies later is not restarted: run `up` again.
+    """
+    fleet = read_fleet_file(fleet_path)
+    check_host(fleet, fleet_path, host)
+    with session.state.acquire_lock():
+        deployment = apply_fleet(session.state, fleet, fleet_path, host)
+        if host is None:
+            create_local_secrets(fleet, session.state)
+        else:
+            secrets_directory = secrets_dir or get_default_secrets_directory(fleet_path)
+            install_host_secrets(secrets_directory, host, session.state)
+        cluster = Cluster(session.state, deployment)
+        names = [record.name for record in cluster.file.processes]
+        started_names = cluster.start_processes(names)
+        if wait:
+            cluster.wait_until_healthy(timeout, session.print_note)
+    if outdated_names := cluster.list_outdated_processes():
+        session.print_warning(
+            f"these processes run with earlier settings: {format_names(outdated_names)}. "
+            "Run `tenantshift restart`, or `tenantshift down NAME` for one that was removed."
+        )
+    session.print_result(
+        {"started": started_names, "cluster_file": str(session.state.cluster_file)},
+        f"Started {len(started_names)} of {format_count(len(names), 'process')}"
+        f"{'; all are healthy' if wait else ''}. State and logs are in {session.state.path}.",
+    )
+
+
+def stop_fleet(session: Session, selection: ProcessesArgument = None) -> None:
+    """Stop this host's processes, and keep their data."""
+    running = find_processes(session.state)
+    if selection:
+        names = _select_processes(session, [name for name in selection if name not in running])
+        running = {name: running[name] for name in (*selection, *names) if name in running}
+    stop_processes(running.values())
+    session.print_result(
+        {"stopped": sorted(running)},
+        f"Stopped {format_count(len(running), 'process')} of {session.state.path}.",
+    )
+
+
+def restart_fleet(
+    session: Session,
+    selection: ProcessesArgument = None,
+    timeout: TimeoutOption = START_TIMEOUT_SECONDS,
+) -> None:
+    """Restart this host's processes one at a time, with the settings of the last `up`.
+
+    Each must be healthy and in sync again, within the timeout, before the next is stopped.
+    """
+    deployment = read_deployment(session.state)
+    names = _select_processes(session, selection or None)
+    for name in names:
+        session.print_note(f"Restarting {name}")
+        with session.state.acquire_lock():
+            running = find_processes(session.state)
+            stop_processes([running[name]] if name in running else [])
+            cluster = Cluster(session.state, deployment)
+            cluster.start_processes([name])
+            cluster.wait_until_healthy(timeout, session.print_note)
+    session.print_result({"restarted": names}, f"Restarted {format_count(len(names), 'process')}.")
+
+
+def _select_processes(session: Session, selection: list[str] | None) -> list[str]:
+    records = session.state.read_cluster_file().processes
+    aliases = {record.name: {record.name, record.server, record.role} for record in records}
+    if selection is None:
+        return list(aliases)
+    if unknown := set(selection).difference(*aliases.values()):
+        raise NotFoundError(
+            f"{session.state.cluster_file} has no process, server or role {min(unknown)!r}"
+        )
+    return [name for name in aliases if aliases[name].intersection(selection)]

@@ -1,0 +1,138 @@
+"""Commands that explain, pause, resume, cancel or wait for running work."""
+
+from collections import defaultdict
+from typing import Annotated
+
+import typer
+
+from tenantshift.cli import formatting, waiting
+from tenantshift.cli.commands.moves import format_move, format_queued_moves
+from tenantshift.cli.commands.operations import describe_subject, format_remaining_time
+from tenantshift.cli.parameters import IdArgument, TimeoutOption, WatchOption
+from tenantshift.cli.session import Session
+from tenantshift.protocol import admin
+from tenantshift.protocol.errors import NotFoundError
+from tenantshift.runtime.admin_client import AdminClient
+
+MAX_SHOWN_QUEUED_MOVES = 20
+
+
+def find_operation_parts(session: Session, identifier: str) -> list[admin.OperationView]:
+    def get_parts(client: AdminClient) -> list[admin.OperationView]:
+        try:
+            return [client.get(f"/v1/operations/{identifier}", admin.OperationView)]
+        except NotFoundError:
+            return []
+
+    return session.fleet.merge_lists(get_parts)
+
+
+def _find_workflow(session: Session, identifier: str) -> list[admin.OperationView] | admin.MoveView:
+    if parts := find_operation_parts(session, identifier):
+        return parts
+    try:
+        return session.fleet.find_resource(f"/v1/moves/{identifier}", admin.MoveView)[1]
+    except NotFoundError:
+        raise NotFoundError(
+            f"no operation or move has the ID {identifier}: "
+            "`tenantshift operations` and `tenantshift moves --all` list them"
+        ) from None
+
+
+def show_workflow(session: Session, identifier: IdArgument, watch: WatchOption = False) -> None:
+    """Show an operation's progress and what it waits for, or a move's timeline."""
+
+    def print_workflow() -> None:
+        workflow = _find_workflow(session, identifier)
+        if isinstance(workflow, admin.MoveView):
+            session.print_result(workflow, format_move(workflow))
+        else:
+            text = formatting.join_sections(*map(_format_operation, workflow))
+            session.print_result(waiting.merge_parts(workflow), text)
+
+    session.run_view(print_workflow, watch=watch)
+
+
+def _format_operation(operation: admin.OperationView) -> str:
+    servers_by_step = defaultdict(list)
+    for server, step in operation.server_steps.items():
+        servers_by_step[f"Servers {step}"].append(server)
+    fields = {
+        "Operation": f"{operation.id} (region {operation.region})",
+        "Subject": describe_subject(operation.spec),
+        "State": formatting.format_state(operation.state),
+        "Reason": operation.blocked_reason,
+        "Bottleneck": operation.bottleneck,
+        "Moves": f"{operation.succeeded_move_count:,} of {operation.total_move_count:,} done, "
+        f"{operation.running_move_count:,} running, "
+        f"{operation.rolled_back_move_count:,} rolled back",
+        "Started": formatting.format_time(operation.created_at),
+        "Elapsed": formatting.format_elapsed(operation.created_at, operation.finished_at),
+        "Time left": format_remaining_time(operation),
+        **{step: formatting.format_names(names) for step, names in servers_by_step.items()},
+    }
+    queued_moves = format_queued_moves(operation.queued_moves[:MAX_SHOWN_QUEUED_MOVES], "")
+    return formatting.join_sections(formatting.format_fields(fields), queued_moves)
+
+
+def wait_for_workflow(
+    session: Session, identifier: IdArgument, timeout: TimeoutOption = None
+) -> None:
+    """Wait for an operation or a move. Exits 0 only if it succeeds."""
+    deadline = waiting.get_deadline(timeout)
+    workflow = waiting.retry_until_available(
+        session, lambda: _find_workflow(session, identifier), deadline
+    )
+    if isinstance(workflow, admin.MoveView):
+        waiting.wait_for_move(session, workflow, deadline)
+    else:
+        waiting.wait_for_operation(session, workflow, deadline)
+
+
+def pause_workflow(session: Session, identifier: IdArgument) -> None:
+    """Pause an operation or a move. An operation's running moves finish, and no more start."""
+    _control_workflow(session, identifier, "pause")
+
+
+def resume_workflow(session: Session, identifier: IdArgument) -> None:
+    """Resume a paused operation or move."""
+    _control_workflow(session, identifier, "resume")
+
+
+def cancel_workflow(session: Session, identifier: IdArgument) -> None:
+    """Cancel an operation or a move. A move that is past its cutover still completes."""
+    _control_workflow(session, identifier, "cancel")
+
+
+def _control_workflow(session: Session, identifier: str, action: admin.ControlAction) -> None:
+    workflow = _find_workflow(session, identifier)
+    clients = session.fleet.regions
+    if isinstance(workflow, admin.MoveView):
+        path = f"/v1/moves/{identifier}/{action}"
+        move = clients[workflow.region].call("POST", path, admin.MoveView)
+        session.print_result(move, format_move(move))
+    else:
+        path = f"/v1/operations/{identifier}/{action}"
+        parts = [clients[part.region].call("POST", path, admin.OperationView) for part in workflow]
+        waiting.print_operation(session, parts)
+
+
+def pause_region(
+    session: Session,
+    reason: Annotated[str, typer.Option(metavar="TEXT", help="Shown by `status`.")] = "",
+) -> None:
+    """Start no more moves in any region, or only in --region. Running moves finish."""
+    _update_regions(session, admin.RegionUpdate(moves_paused=True, reason=reason), "Paused")
+
+
+def resume_region(session: Session) -> None:
+    """Start moves again in every region, or only in --region."""
+    _update_regions(session, admin.RegionUpdate(moves_paused=False), "Resumed")
+
+
+def _update_regions(session: Session, update: admin.RegionUpdate, verb: str) -> None:
+    views = session.fleet.call_regions(
+        lambda client: client.call("PATCH", "/v1/region", admin.RegionView, update)
+    )
+    session.print_result(list(views.values()), f"{verb} moves in region {', '.join(views)}.")
+    session.fleet.require_all_regions()

@@ -1,0 +1,92 @@
+"""Commands that add and remove servers, and start or stop their members on a local cluster."""
+
+from typing import Annotated, Any
+
+import msgspec
+import typer
+
+from tenantshift.cli.commands import servers
+from tenantshift.cli.commands.cluster import START_TIMEOUT_SECONDS
+from tenantshift.cli.parameters import ServerArgument, YesOption, parse_labels
+from tenantshift.cli.session import Session
+from tenantshift.launcher import deployment as deployments
+from tenantshift.launcher.cluster import Cluster
+from tenantshift.launcher.fleet_file import build_server
+from tenantshift.protocol.admin import ServerSpec, ServerView
+from tenantshift.protocol.errors import NotFoundError
+from tenantshift.protocol.types import DriverName
+
+
+def add_server(
+    session: Session,
+    name: ServerArgument,
+    driver: Annotated[DriverName | None, typer.Option(help="The kind of database.")] = None,
+    replica_count: Annotated[
+        int | None, typer.Option(metavar="N", min=1, max=9, help="Number of members.")
+    ] = None,
+    file_budget: servers.FileBudgetOption = None,
+    byte_budget: servers.ByteBudgetOption = None,
+    max_tenants: servers.MaxTenantsOption = None,
+    max_inbound_moves: servers.MoveLimitOption = None,
+    max_outbound_moves: servers.MoveLimitOption = None,
+    labels: servers.LabelOption = None,
+) -> None:
+    """Add a server to the running fleet.
+
+    On a local cluster this starts its members, with [server_defaults] for omitted options, and a
+    later `up` keeps it. With --api-url it only registers the server, and you start its members.
+    """
+    options = {
+        "name": name,
+        "driver": driver,
+        "replica_count": replica_count,
+        "file_budget": file_budget,
+        "byte_budget": byte_budget,
+        "max_tenants": max_tenants,
+        "max_inbound_moves": max_inbound_moves,
+        "max_outbound_moves": max_outbound_moves,
+        "labels": parse_labels(labels),
+    }
+    keys = msgspec.to_builtins({key: value for key, value in options.items() if value is not None})
+    if session.api_url:
+        spec = msgspec.convert(keys, ServerSpec)
+        session.fleet.get_default_region().call("POST", "/v1/servers", ServerView, spec)
+    else:
+        _start_local_server(session, keys)
+    servers.show_server(session, name)
+
+
+def _start_local_server(session: Session, keys: dict[str, Any]) -> None:
+    regions = session.fleet.regions
+    with session.state.acquire_lock():
+        deployment = deployments.read_deployment(session.state)
+        if deployment.fleet.server_defaults.region not in regions:
+            keys["region"] = session.fleet.get_default_region().region
+        server = build_server(deployment.fleet, keys)
+        deployments.add_server(deployment, server)
+        cluster = Cluster(session.state, deployment)
+        cluster.start_processes([p.name for p in cluster.file.processes if p.server == server.name])
+        cluster.wait_until_healthy(START_TIMEOUT_SECONDS, session.print_note)
+
+
+def remove_server(session: Session, name: ServerArgument, yes: YesOption = False) -> None:
+    """Remove a server that has no tenants, and stop its members on this host."""
+    session.confirm_action(f"Remove server {name} from the fleet?", assume_yes=yes)
+    try:
+        client, _ = session.fleet.find_server(name)
+    except NotFoundError:
+        message = f"Server {name} is not in the fleet."
+    else:
+        client.delete(f"/v1/servers/{name}")
+        message = f"Removed {name}. Delete it from the fleet file too, or `up` adds it again."
+    stop_local_server(session, name)
+    session.print_result({"name": name}, message)
+
+
+def stop_local_server(session: Session, name: str) -> None:
+    """Remove a server that has left the catalog from the state directory."""
+    if not session.api_url:
+        with session.state.acquire_lock():
+            deployment = deployments.read_deployment(session.state)
+            deployments.remove_server(session.state, deployment, name)
+            Cluster(session.state, deployment).save_files()

@@ -1,0 +1,257 @@
+"""Commands that start and list operations."""
+
+import secrets
+from collections.abc import Mapping
+from datetime import UTC, datetime
+from typing import Annotated
+
+import typer
+from msgspec.structs import replace
+
+from tenantshift.cli import formatting
+from tenantshift.cli.commands.moves import format_queued_moves
+from tenantshift.cli.parameters import (
+    DetachOption,
+    DryRunOption,
+    OptionalServersArgument,
+    SelectorOption,
+    ServersArgument,
+    TenantArgument,
+    TimeoutOption,
+    WatchOption,
+    YesOption,
+    parse_labels,
+    parse_server_name,
+)
+from tenantshift.cli.session import Session
+from tenantshift.cli.waiting import get_deadline, merge_parts, wait_for_operation
+from tenantshift.protocol import admin
+from tenantshift.protocol.errors import InvalidRequestError, RefusedError
+from tenantshift.protocol.types import Strategy
+from tenantshift.runtime.admin_client import AdminClient
+
+RegionalSpecs = Mapping[AdminClient, admin.OperationSpec]
+
+
+def move_tenant(
+    session: Session,
+    tenant: TenantArgument,
+    target: Annotated[
+        str, typer.Option("--to", metavar="SERVER", parser=parse_server_name, help="The target.")
+    ],
+    strategy: Annotated[Strategy, typer.Option(help="How to copy.")] = Strategy.AUTO,
+    detach: DetachOption = False,
+    dry_run: DryRunOption = False,
+    timeout: TimeoutOption = None,
+) -> None:
+    """Move one tenant. Waits for a free move slot, and fails at once if the tenant cannot fit."""
+    client, _ = session.fleet.find_tenant(tenant)
+    _, server = session.fleet.find_server(target)
+    if server.region != client.region:
+        raise RefusedError(
+            f"{tenant} is in region {client.region} and {target} is in region {server.region}: "
+            "a tenant never leaves its region"
+        )
+    specs = {client: admin.MoveSpec(tenant=tenant, target=target, strategy=strategy)}
+    _run_operation(session, specs, detach=detach, dry_run=dry_run, timeout_seconds=timeout)
+
+
+def drain_servers(
+    session: Session,
+    names: OptionalServersArgument = None,
+    selector: SelectorOption = None,
+    detach: DetachOption = False,
+    dry_run: DryRunOption = False,
+    timeout: TimeoutOption = None,
+) -> None:
+    """Cordon and empty servers. A server in the state `drained` is safe to erase."""
+    groups = _select_servers(session, names, parse_labels(selector))
+    specs = {client: admin.DrainSpec(servers=group) for client, group in groups.items()}
+    _run_operation(session, specs, detach=detach, dry_run=dry_run, timeout_seconds=timeout)
+
+
+def fill_servers(
+    session: Session,
+    names: ServersArgument,
+    detach: DetachOption = False,
+    dry_run: DryRunOption = False,
+    timeout: TimeoutOption = None,
+) -> None:
+    """Uncordon servers, and move their share of the tenants onto them."""
+    groups = session.fleet.group_servers(names)
+    specs = {client: admin.FillSpec(servers=group) for client, group in groups.items()}
+    _run_operation(session, specs, detach=detach, dry_run=dry_run, timeout_seconds=timeout)
+
+
+def rebuild_servers(
+    session: Session,
+    names: OptionalServersArgument = None,
+    selector: SelectorOption = None,
+    max_unavailable: Annotated[
+        int, typer.Option(metavar="N", min=1, help="Servers rebuilt at once in each region.")
+    ] = 1,
+    hook: Annotated[
+        str | None,
+        typer.Option(metavar="NAME", help="Command under [hooks] that converts a drained server."),
+    ] = None,
+    health_hook: Annotated[
+        str | None,
+        typer.Option(metavar="NAME", help="Command under [hooks] that checks a refilled server."),
+    ] = None,
+    set_label: Annotated[
+        list[str] | None, typer.Option(metavar="KEY=VALUE", help="Label each converted server.")
+    ] = None,
+    pause_after: Annotated[
+        int | None, typer.Option(metavar="N", min=1, help="Pause after N servers, as a canary.")
+    ] = None,
+    detach: DetachOption = False,
+    dry_run: DryRunOption = False,
+    timeout: TimeoutOption = None,
+    yes: YesOption = False,
+) -> None:
+    """Drain, convert, uncordon and refill each server.
+
+    Without --hook, a stand-in server is reinitialized empty. A failed hook pauses the operation.
+    """
+    labels = parse_labels(selector)
+    groups = _select_servers(session, names, labels)
+    spec = admin.RebuildSpec(
+        selector=labels,
+        max_unavailable=max_unavailable,
+        hook=hook,
+        health_hook=health_hook,
+        set_labels=parse_labels(set_label),
+        pause_after=pause_after,
+    )
+    specs = {
+        client: spec if labels else replace(spec, servers=group) for client, group in groups.items()
+    }
+    selected = formatting.format_names([name for group in groups.values() for name in group])
+    question = f"Drain, erase and refill {selected}?"
+    session.confirm_action(question, assume_yes=yes or dry_run or not specs)
+    _run_operation(session, specs, detach=detach, dry_run=dry_run, timeout_seconds=timeout)
+
+
+def rebalance_fleet(
+    session: Session,
+    detach: DetachOption = False,
+    dry_run: DryRunOption = False,
+    timeout: TimeoutOption = None,
+) -> None:
+    """Move tenants until load and file use are even in each region."""
+    available = session.fleet.call_regions(lambda c: c.get("/v1/region", admin.RegionView))
+    specs = {session.fleet.regions[region]: admin.RebalanceSpec() for region in available}
+    _run_operation(session, specs, detach=detach, dry_run=dry_run, timeout_seconds=timeout)
+
+
+def _select_servers(
+    session: Session, names: list[str] | None, labels: dict[str, str]
+) -> dict[AdminClient, list[str]]:
+    if bool(names) == bool(labels):
+        raise InvalidRequestError("give either server names or --selector")
+    if names:
+        return session.fleet.group_servers(names)
+    groups: dict[AdminClient, list[str]] = {}
+    for server in session.fleet.list_servers():
+        if labels.items() <= server.labels.items():
+            groups.setdefault(session.fleet.regions[server.region], []).append(server.name)
+    return groups
+
+
+def _run_operation(
+    session: Session,
+    specs: RegionalSpecs,
+    *,
+    detach: bool,
+    dry_run: bool,
+    timeout_seconds: float | None,
+) -> None:
+    if dry_run:
+        _print_plan(session, specs)
+    elif not specs:
+        session.print_result({"id": None}, "No server matches the selector: nothing to do.")
+    else:
+        parts = submit_operation(specs)
+        if detach:
+            session.print_result(merge_parts(parts), parts[0].id)
+        else:
+            session.print_note(f"Started {parts[0].id}.")
+            wait_for_operation(session, parts, get_deadline(timeout_seconds))
+    session.fleet.require_all_regions()  # A region that was skipped is a partial failure.
+
+
+def submit_operation(specs: RegionalSpecs) -> list[admin.OperationView]:
+    """Start one operation in each region, all under one new ID."""
+    kind = next(iter(specs.values())).__struct_config__.tag
+    path = f"/v1/operations/{kind}-{secrets.token_hex(5)}"
+    return [client.call("PUT", path, admin.OperationView, spec) for client, spec in specs.items()]
+
+
+def _print_plan(session: Session, specs: RegionalSpecs) -> None:
+    plans = [c.call("POST", "/v1/preview", admin.PlanView, spec) for c, spec in specs.items()]
+    moves = [move for plan in plans for move in plan.moves]
+    blocked_reason = "; ".join(plan.blocked_reason for plan in plans if plan.blocked_reason)
+    totals = (
+        formatting.format_count(len(moves), "move"),
+        formatting.format_count(sum(move.file_count for move in moves), "file"),
+        formatting.format_bytes(sum(move.size_bytes for move in moves)),
+    )
+    text = formatting.join_sections(
+        format_queued_moves(moves, ""),
+        f"Dry run: {', '.join(totals)}. Nothing was changed.",
+        blocked_reason and f"The operation would be blocked: {blocked_reason}",
+    )
+    servers = [name for plan in plans for name in plan.servers]
+    document = {"servers": servers, "moves": moves, "blocked_reason": blocked_reason or None}
+    session.print_result(document, text)
+
+
+def list_operations(
+    session: Session,
+    state: Annotated[
+        admin.OperationState | None, typer.Option(help="Only operations in this state.")
+    ] = None,
+    watch: WatchOption = False,
+) -> None:
+    """List open and recently finished operations. `show ID` explains one."""
+
+    def print_operations() -> None:
+        operations = session.fleet.get_merged_list("/v1/operations", list[admin.OperationView])
+        operations = [operation for operation in operations if state in (None, operation.state)]
+        operations.sort(key=lambda operation: operation.created_at)
+        session.print_result(operations, format_operations(session, operations) or "No operations.")
+
+    session.run_view(print_operations, watch=watch)
+
+
+def format_operations(session: Session, operations: list[admin.OperationView]) -> str:
+    rows = (
+        {
+            "ID": operation.id,
+            "REGION": session.get_region_cell(operation.region),
+            "SUBJECT": describe_subject(operation.spec),
+            "STATE": formatting.format_state(operation.state),
+            "MOVES": f"{operation.succeeded_move_count:,}/{operation.total_move_count:,}",
+            "TIME": formatting.format_elapsed(operation.created_at, operation.finished_at),
+            "LEFT": format_remaining_time(operation),
+            "REASON": operation.blocked_reason,
+            "BOTTLENECK": operation.bottleneck,
+        }
+        for operation in operations
+    )
+    return formatting.format_table(rows, "")
+
+
+def format_remaining_time(operation: admin.OperationView) -> str | None:
+    finish_time = operation.estimated_finish_at
+    return formatting.format_elapsed(datetime.now(UTC), finish_time) if finish_time else None
+
+
+def describe_subject(spec: admin.OperationSpec) -> str:
+    if isinstance(spec, admin.MoveSpec):
+        return f"{spec.tenant} to {spec.target}"
+    if isinstance(spec, admin.RebalanceSpec):
+        return "all servers"
+    if isinstance(spec, admin.RebuildSpec) and spec.selector:
+        return formatting.format_labels(spec.selector)
+    return formatting.format_names(spec.servers, max_count=3)

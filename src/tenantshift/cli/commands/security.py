@@ -1,0 +1,124 @@
+"""Commands for certificates and tokens."""
+
+import time
+from pathlib import Path
+from typing import Annotated, Literal
+
+import typer
+
+from tenantshift.cli.formatting import format_count
+from tenantshift.cli.parameters import YesOption
+from tenantshift.cli.session import Session
+from tenantshift.launcher.cluster import Cluster
+from tenantshift.launcher.deployment import read_deployment
+from tenantshift.launcher.fleet_file import read_fleet_file
+from tenantshift.launcher.secret_files import (
+    HOSTS_DIRECTORY_NAME,
+    RotationStep,
+    TokenKind,
+    apply_rotation_step,
+    get_default_secrets_directory,
+    issue_host_secrets,
+)
+from tenantshift.protocol.errors import InvalidRequestError
+from tenantshift.runtime.credentials import RELOAD_INTERVAL_SECONDS
+
+KindArgument = Annotated[TokenKind, typer.Argument()]
+SecretsOption = Annotated[
+    Path | None,
+    typer.Option(metavar="DIR", help="For a fleet with [[hosts]]: the output of `certificates`."),
+]
+
+
+def issue_secrets(
+    session: Session,
+    fleet_path: Annotated[Path, typer.Argument(metavar="FLEET.toml")],
+    secrets_dir: Annotated[
+        Path | None, typer.Option(metavar="DIR", help="Default: secrets/ beside the fleet file.")
+    ] = None,
+    renew: Annotated[bool, typer.Option("--renew", help="Replace existing certificates.")] = False,
+) -> None:
+    """Issue a TLS certificate and the fleet's tokens for each host of a fleet file.
+
+    Run it again after adding hosts: the authority and the tokens are kept.
+    """
+    fleet = read_fleet_file(fleet_path)
+    if not fleet.hosts:
+        raise InvalidRequestError(f"{fleet_path} has no [[hosts]], so `up` creates its secrets")
+    directory = secrets_dir or get_default_secrets_directory(fleet_path)
+    hosts = issue_host_secrets(fleet, directory, renew=renew)
+    session.print_result(
+        {"secrets_dir": str(directory), "issued_hosts": hosts},
+        f"Issued {format_count(len(hosts), 'certificate')}. {_describe_distribution(directory)}",
+    )
+
+
+def _describe_distribution(directory: Path) -> str:
+    return (
+        f"Copy {directory / HOSTS_DIRECTORY_NAME}/NAME to each host, "
+        "and run `tenantshift up FLEET.toml --host NAME` there."
+    )
+
+
+def show_token(
+    session: Session,
+    kind: Annotated[Literal["admin", "read-only", "data"], typer.Argument()] = "admin",
+) -> None:
+    """Print a token of the cluster in the state directory."""
+    cluster = session.state.read_cluster_file()
+    token = getattr(cluster, f"{kind.replace('-', '_')}_token")
+    session.print_result({"token": token}, token)
+
+
+def rotate_token(
+    session: Session,
+    kind: KindArgument,
+    secrets_dir: SecretsOption = None,
+    activate: Annotated[
+        bool, typer.Option("--activate", help="With --secrets-dir: the second step.")
+    ] = False,
+) -> None:
+    """Switch to a new token. Earlier tokens stay valid until `token revoke`.
+
+    With --secrets-dir there are two steps, each distributed to every host: the first makes the
+    new token valid, and --activate makes processes send it.
+    """
+    if secrets_dir:
+        steps = [RotationStep.ACTIVATE if activate else RotationStep.ADD]
+    else:
+        steps = [RotationStep.ADD, RotationStep.ACTIVATE]
+    next_step = f"Give your clients the new token, then run `tenantshift token revoke {kind}`."
+    _apply_steps(session, kind, steps, secrets_dir, next_step)
+
+
+def revoke_tokens(
+    session: Session, kind: KindArgument, secrets_dir: SecretsOption = None, yes: YesOption = False
+) -> None:
+    """Stop accepting every token of a kind except the current one."""
+    session.confirm_action(f"Refuse clients that use an earlier {kind} token?", assume_yes=yes)
+    _apply_steps(session, kind, [RotationStep.REVOKE], secrets_dir, "Earlier ones are refused.")
+
+
+def _apply_steps(
+    session: Session,
+    kind: TokenKind,
+    steps: list[RotationStep],
+    secrets_directory: Path | None,
+    local_message: str,
+) -> None:
+    for step in steps:
+        if secrets_directory:
+            apply_rotation_step(secrets_directory, kind, step)
+        else:
+            _apply_local_step(session, kind, step)
+    message = _describe_distribution(secrets_directory) if secrets_directory else local_message
+    session.print_result({"kind": kind, "steps": steps}, f"Changed the {kind} tokens. {message}")
+
+
+def _apply_local_step(session: Session, kind: TokenKind, step: RotationStep) -> None:
+    if read_deployment(session.state).fleet.hosts:
+        raise InvalidRequestError("this fleet has [[hosts]]: change its tokens with --secrets-dir")
+    with session.state.acquire_lock():
+        apply_rotation_step(session.state.path, kind, step)
+        Cluster(session.state, read_deployment(session.state)).save_files()
+        time.sleep(1.5 * RELOAD_INTERVAL_SECONDS)

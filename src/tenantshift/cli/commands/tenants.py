@@ -1,0 +1,149 @@
+"""Commands for the lifecycle of tenants."""
+
+import itertools
+from collections.abc import Iterator
+from typing import Annotated
+
+import typer
+
+from tenantshift.cli.formatting import format_bytes, format_fields, format_labels, format_table
+from tenantshift.cli.parameters import (
+    SelectorOption,
+    TenantArgument,
+    YesOption,
+    parse_labels,
+    parse_server_name,
+    parse_tenant_name,
+)
+from tenantshift.cli.session import Session
+from tenantshift.protocol import admin
+from tenantshift.protocol.errors import NotFoundError, RefusedError, UnavailableError, build_error
+from tenantshift.runtime.admin_client import AdminClient
+
+
+def create_tenant(
+    session: Session,
+    name: TenantArgument,
+    server: Annotated[
+        str | None,
+        typer.Option(
+            metavar="NAME", parser=parse_server_name, help="Default: the planner chooses."
+        ),
+    ] = None,
+) -> None:
+    """Create an empty tenant. Without --server or --region, it is placed in the first region."""
+    fleet = session.fleet
+    client = fleet.find_server(server)[0] if server else fleet.get_default_region()
+    try:
+        existing_client, existing = fleet.find_tenant(name)
+    except NotFoundError:
+        pass
+    except UnavailableError as error:
+        session.print_warning(f"cannot check that the name {name} is unused: {error}")
+    else:
+        if server not in (None, existing.server):
+            raise RefusedError(f"tenant {name} already exists on {existing.server}")
+        client = existing_client
+    batch = admin.TenantBatch(tenants=[admin.TenantSpec(name=name, server=server)])
+    result = client.call("POST", "/v1/tenants", admin.TenantBatchResult, batch)
+    if failure := result.errors.get(name):
+        raise build_error(failure.code, failure.message)
+    _print_tenant(session, result.tenants[0])
+
+
+def show_tenant(session: Session, name: TenantArgument) -> None:
+    """Show a tenant's server, epoch and size."""
+    _, tenant = session.fleet.find_tenant(name)
+    _print_tenant(session, tenant)
+
+
+def _print_tenant(session: Session, tenant: admin.TenantView) -> None:
+    fields = {
+        "Tenant": tenant.name,
+        "Server": f"{tenant.server} (region {tenant.region})",
+        "Epoch": tenant.epoch,
+        "Files": tenant.file_count,
+        "Size": format_bytes(tenant.size_bytes),
+        "Load": f"{tenant.load:,.1f} requests/s",
+        "Pinned to": _format_pin(tenant),
+        "Open move": tenant.move_id,
+        "Connection URL": tenant.connection_url,
+    }
+    session.print_result(tenant, format_fields(fields))
+
+
+def _format_pin(tenant: admin.TenantView) -> str | None:
+    return format_labels(tenant.selector) or (tenant.server if tenant.pinned else None)
+
+
+def list_tenants(
+    session: Session,
+    server: Annotated[
+        str | None,
+        typer.Option(metavar="NAME", parser=parse_server_name, help="Only tenants on this server."),
+    ] = None,
+    prefix: Annotated[
+        str | None,
+        typer.Option(metavar="TEXT", parser=parse_tenant_name, help="Only names with this prefix."),
+    ] = None,
+    limit: Annotated[
+        int | None, typer.Option(metavar="N", min=1, help="At most N tenants per region.")
+    ] = None,
+) -> None:
+    """List tenants, by region and name."""
+    page_size = min(limit or admin.MAX_PAGE_SIZE, admin.MAX_PAGE_SIZE)
+
+    def iterate_tenants(client: AdminClient) -> Iterator[admin.TenantView]:
+        pages = client.iterate_pages(
+            "/v1/tenants", admin.TenantPage, server=server, prefix=prefix, limit=page_size
+        )
+        return itertools.islice((tenant for page in pages for tenant in page.items), limit)
+
+    if server:
+        tenants = list(iterate_tenants(session.fleet.find_server(server)[0]))
+    else:
+        tenants = session.fleet.merge_lists(iterate_tenants)
+    rows = (
+        {
+            "NAME": tenant.name,
+            "REGION": session.get_region_cell(tenant.region),
+            "SERVER": tenant.server,
+            "EPOCH": tenant.epoch,
+            "FILES": tenant.file_count,
+            "SIZE": format_bytes(tenant.size_bytes),
+            "LOAD": f"{tenant.load:,.1f}/s",
+            "PINNED TO": _format_pin(tenant),
+            "MOVE": tenant.move_id,
+        }
+        for tenant in tenants
+    )
+    session.print_result(tenants, lambda: format_table(rows, "No tenants."))
+
+
+def pin_tenant(session: Session, name: TenantArgument, selector: SelectorOption = None) -> None:
+    """Keep a tenant on its server, or with --selector on servers that have those labels."""
+    _update_tenant(
+        session, name, admin.TenantUpdate(pinned=not selector, selector=parse_labels(selector))
+    )
+
+
+def unpin_tenant(session: Session, name: TenantArgument) -> None:
+    """Let the planner place a tenant on any server."""
+    _update_tenant(session, name, admin.TenantUpdate(pinned=False, selector={}))
+
+
+def _update_tenant(session: Session, name: str, update: admin.TenantUpdate) -> None:
+    client, _ = session.fleet.find_tenant(name)
+    _print_tenant(session, client.call("PATCH", f"/v1/tenants/{name}", admin.TenantView, update))
+
+
+def delete_tenant(session: Session, name: TenantArgument, yes: YesOption = False) -> None:
+    """Delete a tenant and all of its data, permanently."""
+    try:
+        client, tenant = session.fleet.find_tenant(name)
+    except NotFoundError:
+        return session.print_result({"name": name}, f"Tenant {name} does not exist.")
+    question = f"Permanently delete {name} ({format_bytes(tenant.size_bytes)} on {tenant.server})?"
+    session.confirm_action(question, assume_yes=yes)
+    client.delete(f"/v1/tenants/{name}")
+    return session.print_result({"name": name}, f"Deleted tenant {name}.")

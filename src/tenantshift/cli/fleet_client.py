@@ -1,0 +1,106 @@
+"""Presents the admin APIs of independent regions as one fleet."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from concurrent.futures import as_completed
+from typing import TypeVar
+
+from tenantshift.protocol import admin
+from tenantshift.protocol.errors import NotFoundError, UnavailableError
+from tenantshift.runtime.admin_client import AdminClient, HttpTransport, start_thread
+
+T = TypeVar("T")
+
+# With several regions, one that is down must not delay the answers of the others for long.
+MULTI_REGION_READ_RETRY_SECONDS = 1.0
+
+
+def discover_regions(urls: list[str], transport: HttpTransport) -> dict[str, list[str]]:
+    """Return the orchestrator URLs by region, starting with the region of `urls`."""
+    directory = AdminClient("of --api-url", urls, transport).get(
+        "/v1/regions", admin.RegionDirectory
+    )
+    other_regions = {r: known for r, known in directory.urls.items() if r != directory.region}
+    other_urls = {url for known in other_regions.values() for url in known}
+    own_urls = dict.fromkeys([*urls, *directory.urls.get(directory.region, ())])
+    return {directory.region: [url for url in own_urls if url not in other_urls], **other_regions}
+
+
+class FleetClient:
+    def __init__(
+        self,
+        region_urls: Mapping[str, Sequence[str]],
+        transport: HttpTransport,
+        print_warning: Callable[[str], None],
+    ) -> None:
+        self.regions = {
+            region: AdminClient(region, urls, transport) for region, urls in region_urls.items()
+        }
+        if len(self.regions) > 1:
+            for client in self.regions.values():
+                client.read_retry_seconds = MULTI_REGION_READ_RETRY_SECONDS
+        self.failures: dict[str, str] = {}
+        """The error of each region that was unavailable in the last `call_regions`."""
+        self._print_warning = print_warning
+
+    def get_default_region(self) -> AdminClient:
+        """Return the region of --region or --api-url, or else the first of the fleet file."""
+        return next(iter(self.regions.values()))
+
+    def call_regions(self, function: Callable[[AdminClient], T]) -> dict[str, T]:
+        """Call `function` for all regions at once. Warns about those that are unavailable."""
+        calls = {region: start_thread(function, client) for region, client in self.regions.items()}
+        results, self.failures = {}, {}
+        for region, call in calls.items():
+            try:
+                results[region] = call.result()
+            except UnavailableError as error:
+                self.failures[region] = str(error)
+        if not results:
+            self.require_all_regions()
+        for message in self.failures.values():
+            self._print_warning(message)
+        return results
+
+    def require_all_regions(self) -> None:
+        """Raise if a region was unavailable in the last `call_regions`."""
+        if self.failures:
+            raise UnavailableError("; ".join(self.failures.values()))
+
+    def merge_lists(self, function: Callable[[AdminClient], Iterable[T]]) -> list[T]:
+        lists = self.call_regions(lambda client: list(function(client)))
+        return [item for items in lists.values() for item in items]
+
+    def get_merged_list(self, path: str, list_type: type[list[T]], **query: object) -> list[T]:
+        return self.merge_lists(lambda client: client.get(path, list_type, **query))
+
+    def find_resource(self, path: str, view_type: type[T]) -> tuple[AdminClient, T]:
+        """Return the region that has the resource at `path`, without waiting for the others."""
+        calls = {
+            start_thread(client.get, path, view_type): client for client in self.regions.values()
+        }
+        errors: list[Exception] = []
+        for call in as_completed(calls):
+            try:
+                return calls[call], call.result()
+            except (NotFoundError, UnavailableError) as error:
+                errors.append(error)
+        # The resource may be in an unavailable region, so that error takes precedence.
+        raise min(errors, key=lambda error: isinstance(error, NotFoundError))
+
+    def find_server(self, name: str) -> tuple[AdminClient, admin.ServerView]:
+        return self.find_resource(f"/v1/servers/{name}", admin.ServerView)
+
+    def find_tenant(self, name: str) -> tuple[AdminClient, admin.TenantView]:
+        return self.find_resource(f"/v1/tenants/{name}", admin.TenantView)
+
+    def list_servers(self) -> list[admin.ServerView]:
+        return self.get_merged_list("/v1/servers", list[admin.ServerView])
+
+    def group_servers(self, names: Iterable[str]) -> dict[AdminClient, list[str]]:
+        """Return `names` by region. Raises `NotFoundError` for an unknown server."""
+        groups = defaultdict(list)
+        for name in dict.fromkeys(names):
+            client, _ = self.find_server(name)
+            groups[client].append(name)
+        return groups

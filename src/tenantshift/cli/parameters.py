@@ -1,0 +1,69 @@
+"""Arguments and options that several commands share."""
+
+from collections.abc import Iterable
+from typing import Annotated
+
+import msgspec
+import typer
+
+from tenantshift.protocol import admin
+from tenantshift.protocol.errors import InvalidRequestError
+from tenantshift.protocol.names import validate_name
+
+
+def _parse_name(kind: str, text: str) -> str:
+    try:
+        return validate_name(kind, text)
+    except InvalidRequestError as error:
+        raise typer.BadParameter(str(error)) from None
+
+
+def parse_server_name(text: str) -> str:
+    return _parse_name("server", text)
+
+
+def parse_tenant_name(text: str) -> str:
+    return _parse_name("tenant", text)
+
+
+def parse_identifier(text: str) -> str:
+    try:
+        return str(msgspec.convert(text, admin.Identifier))
+    except msgspec.ValidationError:
+        raise typer.BadParameter(f"{text!r} is not an ID from `operations` or `moves`") from None
+
+
+def parse_labels(values: Iterable[str] | None) -> dict[str, str]:
+    """Parse the values of a repeatable `KEY=VALUE,...` option."""
+    labels: dict[str, str] = {}
+    for pair in (pair for value in values or () for pair in value.split(",")):
+        key, _, value = pair.partition("=")
+        try:
+            labels |= msgspec.convert({key.strip(): value.strip()}, admin.Labels)
+        except msgspec.ValidationError:
+            raise InvalidRequestError(
+                f"invalid label {pair!r}: expected KEY=VALUE, of letters, digits and _./-"
+            ) from None
+    return labels
+
+
+ServerArgument = Annotated[str, typer.Argument(metavar="SERVER", parser=parse_server_name)]
+ServersArgument = Annotated[list[str], typer.Argument(metavar="SERVER", parser=parse_server_name)]
+OptionalServersArgument = Annotated[
+    list[str] | None, typer.Argument(metavar="SERVER", parser=parse_server_name)
+]
+TenantArgument = Annotated[str, typer.Argument(metavar="TENANT", parser=parse_tenant_name)]
+IdArgument = Annotated[str, typer.Argument(metavar="ID", parser=parse_identifier)]
+
+SelectorOption = Annotated[
+    list[str] | None,
+    typer.Option("--selector", "-l", metavar="KEY=VALUE", help="Servers with these labels."),
+]
+WatchOption = Annotated[bool, typer.Option("--watch", "-w", help="Refresh every second.")]
+YesOption = Annotated[bool, typer.Option("--yes", "-y", help="Do not ask for confirmation.")]
+DetachOption = Annotated[bool, typer.Option("--detach", help="Print the ID and do not wait.")]
+DryRunOption = Annotated[bool, typer.Option("--dry-run", help="Print the plan; change nothing.")]
+TimeoutOption = Annotated[
+    float | None,
+    typer.Option(metavar="SECONDS", min=0, help="Exit 1 after this time. The work continues."),
+]

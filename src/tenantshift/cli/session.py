@@ -1,0 +1,134 @@
+"""One run of a command: the fleet that it addresses, and its output."""
+
+import contextlib
+import functools
+import os
+import re
+import sys
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import msgspec
+import typer
+
+from tenantshift.cli.common_options import CommonOptions
+from tenantshift.cli.fleet_client import FleetClient, discover_regions
+from tenantshift.launcher.state import StateDirectory
+from tenantshift.protocol.admin import ErrorView
+from tenantshift.protocol.errors import (
+    InvalidRequestError,
+    NotFoundError,
+    TenantshiftError,
+    UnavailableError,
+)
+from tenantshift.runtime.admin_client import HttpTransport
+
+DEFAULT_STATE_DIRECTORY = ".tenantshift"
+WATCH_INTERVAL_SECONDS = 1.0
+EXIT_FAILURE = 1
+EXIT_BAD_INPUT = 2
+_CLEAR_SCREEN = "\x1b[H\x1b[2J"
+
+
+class Session:
+    def __init__(self, options: CommonOptions) -> None:
+        self.options = options
+        self.state = StateDirectory(
+            options.state_dir or Path(os.getenv("TENANTSHIFT_STATE_DIR") or DEFAULT_STATE_DIRECTORY)
+        )
+        environment_url = None if options.state_dir else os.getenv("TENANTSHIFT_API_URL")
+        self.api_url = options.api_url or environment_url
+        """None if the command addresses the cluster in `state`."""
+        self._has_printed_result = False
+
+    @functools.cached_property
+    def fleet(self) -> FleetClient:
+        token = self.options.token or os.getenv("TENANTSHIFT_TOKEN")
+        ca_file = self.options.ca_file or os.getenv("TENANTSHIFT_CA_FILE")
+        if self.api_url:
+            if not token:
+                raise InvalidRequestError("--api-url needs a token: set TENANTSHIFT_TOKEN")
+            transport = HttpTransport(token, ca_file)
+            region_urls = discover_regions(_split_urls(self.api_url), transport)
+        else:
+            cluster = self.state.read_cluster_file()
+            transport = HttpTransport(token or cluster.admin_token, ca_file or cluster.ca_file)
+            region_urls = cluster.get_region_urls()
+        if region := self.options.region:
+            if region not in region_urls:
+                raise NotFoundError(f"unknown region {region!r}: use {', '.join(region_urls)}")
+            region_urls = {region: region_urls[region]}
+        return FleetClient(region_urls, transport, self.print_warning)
+
+    def print_result(self, document: object, text: str | Callable[[], str]) -> None:
+        """Print `document` with --json, and otherwise `text`."""
+        self._has_printed_result = True
+        if self.options.json:
+            typer.echo(msgspec.json.format(msgspec.json.encode(document)))
+        else:
+            typer.echo(text() if callable(text) else text)
+
+    def get_region_cell(self, region: str) -> str | None:
+        """Return the value of a table's REGION column, which a single region does not need."""
+        return region if len(self.fleet.regions) > 1 else None
+
+    def print_note(self, message: str) -> None:
+        typer.echo(message, err=True)
+
+    def print_warning(self, message: str) -> None:
+        self.print_note(f"{typer.style('warning:', fg='yellow', bold=True)} {message}")
+
+    def confirm_action(self, question: str, *, assume_yes: bool) -> None:
+        """On a terminal, abort unless the user agrees. A script is never asked."""
+        if not assume_yes and sys.stdin.isatty() and sys.stderr.isatty():
+            typer.confirm(question, abort=True, err=True)
+
+    def run_view(self, print_view: Callable[[], None], *, watch: bool) -> None:
+        """Call `print_view` once, or with `watch` repeatedly until interrupted."""
+        if not watch:
+            return print_view()
+        if self.options.json:
+            raise InvalidRequestError("--json prints one document, so it excludes --watch")
+        while True:
+            if sys.stdout.isatty():
+                sys.stdout.write(_CLEAR_SCREEN)  # Stays buffered until the view is printed.
+            try:
+                print_view()
+            except UnavailableError as error:
+                self.print_warning(str(error))
+            time.sleep(WATCH_INTERVAL_SECONDS)
+
+    @contextlib.contextmanager
+    def report_errors(self) -> Iterator[None]:
+        """Turn every exception into a message and an exit code."""
+        try:
+            yield
+        except (typer.Exit, typer.Abort, typer.BadParameter, BrokenPipeError):
+            raise
+        except Exception as cause:
+            if os.getenv("TENANTSHIFT_DEBUG"):
+                raise
+            error = _convert_error(cause)
+            self.print_note(f"{typer.style('error:', fg='red', bold=True)} {error}")
+            if self.options.json and not self._has_printed_result:
+                view = ErrorView(code=error.code, message=str(error), retryable=error.retryable)
+                self.print_result(view, "")
+            is_bad_input = isinstance(error, InvalidRequestError | NotFoundError)
+            raise typer.Exit(EXIT_BAD_INPUT if is_bad_input else EXIT_FAILURE) from None
+
+
+def _convert_error(error: Exception) -> TenantshiftError:
+    if isinstance(error, TenantshiftError):
+        return error
+    if isinstance(error, OSError):
+        return TenantshiftError(str(error))
+    return TenantshiftError(f"internal error {error!r}: set TENANTSHIFT_DEBUG=1 for the details")
+
+
+def _split_urls(text: str) -> list[str]:
+    urls = [url.strip().rstrip("/") for url in text.split(",")]
+    for url in urls:
+        if not re.fullmatch(r"https?://([\w.-]+|\[[\da-fA-F:]+\])(:\d{1,5})?(/[!-~]*)?", url):
+            raise InvalidRequestError(f"invalid API URL {url!r}: expected http(s)://HOST:PORT")
+    return urls

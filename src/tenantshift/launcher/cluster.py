@@ -1,0 +1,220 @@
+"""The part of a fleet that runs on this host."""
+
+import math
+import time
+from collections.abc import Callable, Collection, Iterator
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import psutil
+
+from tenantshift.launcher.fleet import ServerConfig
+from tenantshift.launcher.layout import Deployment, Layout, ProcessSpec
+from tenantshift.launcher.process_specs import build_process_specs
+from tenantshift.launcher.processes import (
+    describe_exit,
+    find_processes,
+    is_process_running,
+    start_process,
+)
+from tenantshift.launcher.registration import (
+    build_server_spec,
+    describe_server_problem,
+    register_server,
+)
+from tenantshift.launcher.state import (
+    ClusterFile,
+    ProcessEndpoint,
+    ProcessRecord,
+    Role,
+    StateDirectory,
+    write_json_file,
+)
+from tenantshift.protocol.admin import RegionView, ServerView
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotFoundError, RefusedError
+from tenantshift.protocol.types import ServerState
+from tenantshift.runtime.admin_client import AdminClient, HttpTransport
+from tenantshift.runtime.credentials import read_credentials
+from tenantshift.runtime.tls import CA_FILE_NAME
+
+T = TypeVar("T")
+
+NOTE_INTERVAL_SECONDS = 10.0
+# The orchestrators learn of a member's restart from its next heartbeats.
+HEARTBEAT_DELAY_SECONDS = 1.5
+# A lost catalog gets its servers back from their heartbeats; registering them would race that.
+RECOVERY_DELAY_SECONDS = 15.0
+
+
+class Cluster:
+    """The caller holds the lock of `state`."""
+
+    def __init__(self, state: StateDirectory, deployment: Deployment) -> None:
+        self._state = state
+        self._deployment = deployment
+        self.file = _build_cluster_file(state, deployment)
+        self._processes: dict[str, psutil.Process] = {}
+        self._started_names: set[str] = set()
+        self._transport = HttpTransport(self.file.admin_token, self.file.ca_file)
+        self._clients = {
+            region: AdminClient(region, urls, self._transport)
+            for region, urls in self.file.get_region_urls().items()
+        }
+        for client in self._clients.values():
+            client.read_retry_seconds = 0
+
+    def save_files(self) -> None:
+        running = find_processes(self._state) | self._processes
+        for record in self.file.processes:
+            record.pid = running[record.name].pid if record.name in running else None
+        write_json_file(self._state.deployment_file, self._deployment)
+        write_json_file(self._state.cluster_file, self.file)
+
+    def start_processes(self, names: Collection[str]) -> list[str]:
+        """Start those of `names` that are not running, and return them."""
+        write_json_file(self._state.deployment_file, self._deployment)
+        running = find_processes(self._state)
+        started_names = []
+        for record in self.file.processes:
+            if record.name in names and record.name in running:
+                self._processes[record.name] = running[record.name]
+            elif record.name in names:
+                self._start_process(record)
+                started_names.append(record.name)
+        self.save_files()
+        return started_names
+
+    def _start_process(self, record: ProcessRecord) -> None:
+        directory = Path(self._deployment.working_directory)
+        self._processes[record.name] = start_process(
+            record, directory if directory.is_dir() else self._state.path
+        )
+        self._started_names.add(record.name)
+
+    def list_outdated_processes(self) -> list[str]:
+        """Return the running processes whose flags are not those of the current fleet."""
+        expected = {record.name: record.argv[1:] for record in self.file.processes}
+        return [
+            name
+            for name, process in find_processes(self._state).items()
+            if process.info["cmdline"][1:] != expected.get(name)
+        ]
+
+    def wait_until_healthy(
+        self, timeout_seconds: float | None, print_note: Callable[[str], None]
+    ) -> None:
+        """Wait for the processes given to `start_processes`, and register their servers."""
+        started_at = time.monotonic()
+        next_note_seconds = NOTE_INTERVAL_SECONDS
+        for problem in self._poll_problems():
+            self._check_processes()
+            elapsed_seconds = time.monotonic() - started_at
+            if elapsed_seconds > (math.inf if timeout_seconds is None else timeout_seconds):
+                raise RefusedError(
+                    f"timed out after {timeout_seconds:g} s: {problem}. The processes are still "
+                    f"running, and their logs are in {self._state.log_directory}"
+                )
+            if elapsed_seconds > next_note_seconds:
+                print_note(f"Waiting: {problem}")
+                next_note_seconds = elapsed_seconds + NOTE_INTERVAL_SECONDS
+            time.sleep(min(0.05 + elapsed_seconds / 30, 2.0))
+        self.save_files()
+
+    def _list_records(self) -> list[ProcessRecord]:
+        return [record for record in self.file.processes if record.name in self._processes]
+
+    def _check_processes(self) -> None:
+        for record in self._list_records():
+            if is_process_running(self._processes[record.name]):
+                continue
+            if record.name in self._started_names:
+                raise RefusedError(describe_exit(record))
+            self._start_process(record)  # It was already exiting when it was found.
+
+    def _poll_problems(self) -> Iterator[str]:
+        """Yield the first reason why the cluster is not healthy, until there is none."""
+        records = self._list_records()
+        for record in records:
+            yield from _poll_check(self._check_process, record)
+        registered = self._deployment.registered_servers
+        if any(r.server in registered and r.name in self._started_names for r in records):
+            time.sleep(HEARTBEAT_DELAY_SECONDS)
+        self._recovery_deadline = time.monotonic() + RECOVERY_DELAY_SECONDS
+        server_names = {record.server for record in records}
+        servers = [s for s in self._deployment.fleet.servers if s.name in server_names]
+        for server in servers:
+            yield from _poll_check(self._register_server, server)
+        for server in servers:
+            yield from _poll_check(self._check_server, server)
+        for record in records:
+            if record.role in (Role.ORCHESTRATOR, Role.CATALOG):
+                yield from _poll_check(self._check_region, record)
+
+    def _check_process(self, record: ProcessRecord) -> str | None:
+        try:
+            self._transport.check_health(record.url)
+        except TRANSIENT_ERRORS as error:
+            return f"{record.name} is not ready ({error})"
+        return None
+
+    def _register_server(self, server: ServerConfig) -> None:
+        spec = build_server_spec(server)
+        previous = self._deployment.registered_servers.get(server.name)
+        may_create = previous is None or time.monotonic() > self._recovery_deadline
+        register_server(self._clients[server.region], spec, previous, may_create=may_create)
+        self._deployment.registered_servers[server.name] = spec
+
+    def _check_server(self, server: ServerConfig) -> str | None:
+        view = self._clients[server.region].get(f"/v1/servers/{server.name}", ServerView)
+        problem = describe_server_problem(view)
+        if view.state == ServerState.QUARANTINED and time.monotonic() > self._recovery_deadline:
+            raise RefusedError(problem)
+        return None if view.state == ServerState.REBUILDING else problem
+
+    def _check_region(self, record: ProcessRecord) -> str | None:
+        return self._clients[record.region].get("/v1/region", RegionView).recovery_reason
+
+
+def _poll_check(check: Callable[[T], str | None], subject: T) -> Iterator[str]:
+    while True:
+        try:
+            problem = check(subject)
+        except (*TRANSIENT_ERRORS, NotFoundError) as error:
+            problem = str(error)
+        if problem is None:
+            return
+        yield problem
+
+
+def _build_cluster_file(state: StateDirectory, deployment: Deployment) -> ClusterFile:
+    layout = Layout(deployment, state)
+    specs = build_process_specs(layout)
+    credentials = read_credentials(state.credentials_file)
+    return ClusterFile(
+        admin_token=credentials.admin_tokens[0],
+        read_only_token=credentials.read_only_tokens[0],
+        data_token=credentials.data_tokens[0],
+        ca_file=str(state.tls_directory / CA_FILE_NAME) if deployment.fleet.uses_tls else None,
+        processes=[_build_record(layout, s) for s in specs if s.identity.host == deployment.host],
+        remote_processes=[
+            _build_endpoint(layout, s) for s in specs if s.identity.host != deployment.host
+        ],
+    )
+
+
+def _build_endpoint(layout: Layout, spec: ProcessSpec) -> ProcessEndpoint:
+    return ProcessEndpoint(
+        **msgspec.structs.asdict(spec.identity),
+        url=layout.get_url(spec.identity),
+        rpc_address=spec.settings.rpc_address,
+    )
+
+
+def _build_record(layout: Layout, spec: ProcessSpec) -> ProcessRecord:
+    return ProcessRecord(
+        **msgspec.structs.asdict(_build_endpoint(layout, spec)),
+        data_dir=str(layout.get_data_directory(spec.identity)),
+        log_file=str(layout.state.log_directory / f"{spec.identity.name}.log"),
+        argv=spec.build_argv(),
+    )

@@ -1,0 +1,85 @@
+"""Derives a state directory's next `Deployment` from a fleet file or a changed server list."""
+
+import tempfile
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from tenantshift.launcher.fleet import Fleet, ServerConfig
+from tenantshift.launcher.fleet_file import check_topology
+from tenantshift.launcher.layout import Deployment
+from tenantshift.launcher.processes import find_processes, stop_processes
+from tenantshift.launcher.state import StateDirectory, read_json_file
+from tenantshift.protocol.errors import InvalidRequestError
+
+_IMMUTABLE_SERVER_KEYS = ("driver", "region", "replica_count")
+
+
+def read_deployment(state: StateDirectory) -> Deployment:
+    state.read_cluster_file()  # Explains a wrong --state-dir.
+    return read_json_file(state.deployment_file, Deployment)
+
+
+def check_host(fleet: Fleet, fleet_path: Path, host: str | None) -> None:
+    if fleet.hosts and host is None:
+        raise InvalidRequestError(f"{fleet_path} has [[hosts]]: name this machine with --host")
+    if host is not None and all(known.name != host for known in fleet.hosts):
+        raise InvalidRequestError(f'{fleet_path} has no [[hosts]] table with name = "{host}"')
+
+
+def apply_fleet(
+    state: StateDirectory, fleet: Fleet, fleet_path: Path, host: str | None
+) -> Deployment:
+    """Return the deployment of `fleet`, which keeps the ports of the previous one."""
+    working_directory = str(fleet_path.absolute().parent)
+    if not state.deployment_file.exists():
+        return Deployment(fleet=fleet, host=host, working_directory=working_directory)
+    previous = read_json_file(state.deployment_file, Deployment)
+    _check_unchanged(state, "--host", previous.host, host)
+    _check_unchanged(state, f"{fleet_path}: catalog", previous.fleet.catalog, fleet.catalog)
+    servers = {server.name: server for server in fleet.servers}
+    for old in previous.fleet.servers:
+        # Without hosts, only `server remove` drops a server: it may be from `server add`.
+        new = servers.get(old.name, old) if fleet.hosts else servers.setdefault(old.name, old)
+        for key in _IMMUTABLE_SERVER_KEYS:
+            subject = f"{fleet_path}: server {old.name}: {key}"
+            _check_unchanged(state, subject, getattr(old, key), getattr(new, key))
+    fleet = replace(fleet, servers=tuple(servers.values()))
+    return replace(previous, fleet=fleet, working_directory=working_directory)
+
+
+def _check_unchanged(
+    state: StateDirectory, subject: str, previous: object, current: object
+) -> None:
+    if previous != current:
+        raise InvalidRequestError(
+            f"{subject} = {current}, but the data in {state.path} was created with {previous}: "
+            "restore that value, or use another --state-dir"
+        )
+
+
+def add_server(deployment: Deployment, server: ServerConfig) -> None:
+    fleet = deployment.fleet
+    if fleet.hosts:
+        raise InvalidRequestError(
+            f"this fleet has [[hosts]]: add {server.name} to the fleet file, "
+            "then run `tenantshift up` on its hosts"
+        )
+    if all(known.name != server.name for known in fleet.servers):
+        deployment.fleet = replace(fleet, servers=(*fleet.servers, server))
+        check_topology(deployment.fleet)
+
+
+def remove_server(state: StateDirectory, deployment: Deployment, name: str) -> None:
+    """Stop the server's local members, and move their data directories aside."""
+    members = [record for record in state.read_cluster_file().processes if record.server == name]
+    running = find_processes(state)
+    stop_processes(running[member.name] for member in members if member.name in running)
+    for directory in filter(Path.exists, (Path(member.data_dir) for member in members)):
+        state.removed_directory.mkdir(exist_ok=True)
+        directory.replace(
+            tempfile.mkdtemp(prefix=f"{directory.name}.", dir=state.removed_directory)
+        )
+    servers = tuple(server for server in deployment.fleet.servers if server.name != name)
+    deployment.fleet = replace(deployment.fleet, servers=servers)
+    deployment.registered_servers.pop(name, None)

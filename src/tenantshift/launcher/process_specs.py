@@ -1,0 +1,89 @@
+"""Translates a fleet into the settings of each of its processes."""
+
+from collections.abc import Callable
+
+from tenantshift.appserver.settings import AppServerSettings
+from tenantshift.catalog.settings import CatalogSettings
+from tenantshift.dbserver.settings import DbServerSettings
+from tenantshift.launcher.fleet import ServerConfig
+from tenantshift.launcher.fleet_file import check_unique_names
+from tenantshift.launcher.layout import Layout, ProcessIdentity, ProcessSpec
+from tenantshift.launcher.state import Role
+from tenantshift.orchestrator.settings import OrchestratorSettings
+from tenantshift.protocol.types import DriverName
+
+
+def build_process_specs(layout: Layout) -> list[ProcessSpec]:
+    """Return the processes of all hosts. The order fixes their ports, so it is deterministic."""
+    specs = [
+        build_spec(layout, identity)
+        for role, build_spec in _REGION_BUILDERS.items()
+        for region in layout.fleet.list_regions()
+        for identity in layout.list_processes(role, region)
+    ]
+    for server in layout.fleet.servers:
+        specs += _SERVER_BUILDERS[server.driver](layout, server)
+    check_unique_names("processes", (spec.identity.name for spec in specs))
+    return specs
+
+
+def _build_catalog(layout: Layout, identity: ProcessIdentity) -> ProcessSpec:
+    settings = CatalogSettings(
+        **layout.get_common_settings(identity),
+        data_directory=str(layout.get_data_directory(identity)),
+    )
+    return ProcessSpec(identity, "tenantshift.catalog", settings)
+
+
+def _build_orchestrator(layout: Layout, identity: ProcessIdentity) -> ProcessSpec:
+    fleet = layout.fleet
+    catalog_members = layout.list_processes(Role.CATALOG, identity.region)
+    settings = OrchestratorSettings(
+        **layout.get_common_settings(identity),
+        catalog=fleet.catalog,
+        catalog_addresses=tuple(layout.get_address(member, "rpc") for member in catalog_members),
+        max_write_pause_ms=fleet.moves.max_write_pause_ms,
+        rebalancer_enabled=fleet.rebalancer.enabled,
+        daily_move_allowance=fleet.rebalancer.daily_move_allowance,
+        hooks=fleet.hooks,
+        hook_timeout_seconds=fleet.hook_timeout_s,
+        webhook_url=fleet.webhook.url,
+        region_urls=layout.region_urls,
+    )
+    return ProcessSpec(identity, "tenantshift.orchestrator", settings)
+
+
+def _build_app_server(layout: Layout, identity: ProcessIdentity) -> ProcessSpec:
+    settings = AppServerSettings(
+        **layout.get_common_settings(identity),
+        orchestrator_addresses=list(layout.get_orchestrator_addresses(identity.region)),
+        feed=layout.fleet.routing.feed,
+        refresh_interval_seconds=layout.fleet.routing.refresh_interval_s,
+    )
+    return ProcessSpec(identity, "tenantshift.appserver", settings)
+
+
+def _build_standin_members(layout: Layout, server: ServerConfig) -> list[ProcessSpec]:
+    return [
+        ProcessSpec(
+            identity,
+            "tenantshift.dbserver",
+            DbServerSettings(
+                **layout.get_common_settings(identity),
+                server=server.name,
+                data_directory=str(layout.get_data_directory(identity)),
+                orchestrator_addresses=layout.get_orchestrator_addresses(server.region),
+            ),
+        )
+        for identity in layout.list_members(server)
+    ]
+
+
+_REGION_BUILDERS: dict[Role, Callable[[Layout, ProcessIdentity], ProcessSpec]] = {
+    Role.CATALOG: _build_catalog,
+    Role.ORCHESTRATOR: _build_orchestrator,
+    Role.APP_SERVER: _build_app_server,
+}
+_SERVER_BUILDERS: dict[DriverName, Callable[[Layout, ServerConfig], list[ProcessSpec]]] = {
+    DriverName.STANDIN: _build_standin_members,
+}

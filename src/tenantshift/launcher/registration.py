@@ -1,0 +1,54 @@
+"""Registers a fleet file's servers in the catalog, and judges whether they are ready."""
+
+import msgspec
+
+from tenantshift.launcher.fleet import ServerConfig
+from tenantshift.protocol.admin import ServerSpec, ServerUpdate, ServerView
+from tenantshift.protocol.errors import NotFoundError
+from tenantshift.protocol.types import ServerState
+from tenantshift.runtime.admin_client import AdminClient
+
+
+def build_server_spec(server: ServerConfig) -> ServerSpec:
+    return msgspec.convert(server, ServerSpec, from_attributes=True)
+
+
+def build_server_update(previous: ServerSpec, current: ServerSpec) -> ServerUpdate:
+    """Return only what was edited in the fleet file, so that `up` does not undo `server set`."""
+    limits = {
+        name: getattr(current, name)
+        for name in ServerUpdate.__struct_fields__
+        if getattr(current, name, None) != getattr(previous, name, None)
+    }
+    return ServerUpdate(
+        **limits,
+        set_labels=dict(current.labels.items() - previous.labels.items()),
+        remove_labels=sorted(previous.labels.keys() - current.labels.keys()),
+    )
+
+
+def register_server(
+    client: AdminClient, spec: ServerSpec, previous: ServerSpec | None, *, may_create: bool
+) -> None:
+    path = f"/v1/servers/{spec.name}"
+    try:
+        client.get(path, ServerView)
+    except NotFoundError:
+        if not may_create:
+            raise
+        client.call("POST", "/v1/servers", ServerView, spec)
+    if previous and previous != spec:
+        client.call("PATCH", path, ServerView, build_server_update(previous, spec))
+
+
+def describe_server_problem(server: ServerView) -> str | None:
+    """Return None if every member is running and in sync."""
+    if server.state == ServerState.QUARANTINED:
+        return f"{server.name} is quarantined: {server.state_reason}"
+    if failed := [member.name for member in server.members if not member.healthy]:
+        return f"{server.name} has members that are not healthy: {', '.join(failed)}"
+    if not server.healthy:
+        return f"{server.name} has no working primary"
+    if lagging := [member.name for member in server.members if member.name not in server.in_sync]:
+        return f"{server.name} has members that are catching up: {', '.join(lagging)}"
+    return None

@@ -1,0 +1,71 @@
+"""Serves the dashboard's assets, and forwards its requests to the other regions."""
+
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+
+import aiohttp
+from aiohttp import web
+
+from tenantshift import dashboard
+from tenantshift.orchestrator.api.authorization import authorize_request
+from tenantshift.protocol.admin import ACTOR_HEADER
+from tenantshift.protocol.errors import NotFoundError, OutcomeUnknownError
+from tenantshift.runtime.credentials import Credentials
+
+ASSET_DIRECTORY = Path(dashboard.__file__).parent / "assets"
+FORWARDED_PATH = r"/regions/{region}/v1/{path:\w[\w.-]*(?:/\w[\w.-]*)*}"
+FORWARD_TIMEOUT = aiohttp.ClientTimeout(total=10, sock_connect=2)
+_PAGE_HEADERS = {
+    "Content-Security-Policy": "default-src 'self'; frame-ancestors 'none'",
+    "Cache-Control": "no-cache",
+}
+
+
+async def get_dashboard(_request: web.Request) -> web.FileResponse:
+    return web.FileResponse(ASSET_DIRECTORY / "index.html", headers=_PAGE_HEADERS)
+
+
+class RegionProxy:
+    """Lets a browser that reaches one orchestrator, perhaps by a tunnel, see every region.
+
+    The destinations come only from configuration, and each checks the browser's own token.
+    """
+
+    def __init__(
+        self,
+        region_urls: Mapping[str, Sequence[str]],
+        http: aiohttp.ClientSession,
+        get_credentials: Callable[[], Credentials],
+    ) -> None:
+        self._region_urls = {region: list(urls) for region, urls in region_urls.items()}
+        self._http = http
+        self._get_credentials = get_credentials
+
+    async def forward_request(self, request: web.Request) -> web.Response:
+        authorize_request(request, self._get_credentials(), is_read_only=True)
+        region = request.match_info["region"]
+        if region not in self._region_urls:
+            raise NotFoundError(f"unknown region {region!r}")
+        urls = self._region_urls[region]
+        for url in list(urls):
+            try:
+                return await self._send_request(url, request)
+            except (aiohttp.ClientError, TimeoutError):
+                urls.sort(key=url.__eq__)  # Later requests try this orchestrator last.
+        raise OutcomeUnknownError(f"no orchestrator of region {region} answers")
+
+    async def _send_request(self, url: str, request: web.Request) -> web.Response:
+        async with self._http.request(
+            request.method,
+            f"{url}/v1/{request.match_info['path']}",
+            params=request.query,
+            headers={
+                name: request.headers[name]
+                for name in ("Authorization", ACTOR_HEADER)
+                if name in request.headers
+            },
+            data=await request.read(),
+            timeout=FORWARD_TIMEOUT,
+        ) as response:
+            body = await response.read()
+        return web.Response(status=response.status, body=body, content_type="application/json")

@@ -1,0 +1,133 @@
+"""Turns an HTTP request into a call of its route's handler, and the result into a response."""
+
+import time
+from collections.abc import Callable
+from datetime import UTC, datetime
+from typing import Any
+
+import msgspec
+import structlog
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from tenantshift.catalog.store import CatalogRestartedError, ConflictError
+from tenantshift.orchestrator.api.authorization import authorize_request
+from tenantshift.orchestrator.api.context import AdminContext
+from tenantshift.orchestrator.api.event_log import record_event
+from tenantshift.orchestrator.api.routes import Route
+from tenantshift.protocol.admin import ACTOR_HEADER, ErrorView, EventView
+from tenantshift.protocol.errors import (
+    InvalidRequestError,
+    NotFoundError,
+    OutcomeUnknownError,
+    TenantshiftError,
+    UnavailableError,
+)
+from tenantshift.runtime.credentials import Credentials
+
+MAX_ACTOR_LENGTH = 100
+MAX_ARGUMENTS_LENGTH = 500
+
+
+def build_json_response(value: object, status: int = 200) -> web.Response:
+    body = msgspec.json.encode(value)
+    return web.Response(status=status, body=body, content_type="application/json")
+
+
+def _convert_error(error: Exception) -> TenantshiftError:
+    if isinstance(error, CatalogRestartedError | ConflictError):
+        return UnavailableError(str(error))
+    if isinstance(error, TenantshiftError):
+        return error
+    structlog.get_logger().error("admin_request_failed", exc_info=error)
+    return TenantshiftError(f"internal error {error!r}: see the orchestrator's log")
+
+
+@web.middleware
+async def encode_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """Give every failure the body of an `ErrorView`."""
+    try:
+        return await handler(request)
+    except web.HTTPError as http_error:
+        code = NotFoundError.code if http_error.status == 404 else InvalidRequestError.code
+        view = ErrorView(code=code, message=http_error.text or http_error.reason, retryable=False)
+        response = build_json_response(view, http_error.status)
+        if "Allow" in http_error.headers:
+            response.headers["Allow"] = http_error.headers["Allow"]
+    except Exception as cause:
+        error = _convert_error(cause)
+        message = str(error).encode(errors="replace").decode()
+        view = ErrorView(code=error.code, message=message, retryable=error.retryable)
+        response = build_json_response(view, error.http_status)
+        if error.retryable:
+            response.headers["Retry-After"] = "1"
+    return response
+
+
+async def dispatch_request(
+    route: Route,
+    context: AdminContext,
+    get_credentials: Callable[[], Credentials],
+    request: web.Request,
+) -> web.Response:
+    token_id = authorize_request(request, get_credentials(), is_read_only=route.is_read_only)
+    arguments = await _parse_arguments(route, request)
+    received_at = time.time()
+    outcome = OutcomeUnknownError.code
+    try:
+        reply = await route.handler(context, **arguments)
+        outcome = "ok"
+    except Exception as cause:
+        error = _convert_error(cause)
+        outcome = error.code
+        raise error from None
+    finally:
+        # A client repeats an unavailable request, so recording it would only add duplicates.
+        if not route.is_read_only and outcome != UnavailableError.code:
+            event = EventView(
+                time=datetime.fromtimestamp(received_at, UTC),
+                region=context.region,
+                actor=ascii(request.headers.get(ACTOR_HEADER, "unknown"))[1:-1][:MAX_ACTOR_LENGTH],
+                token_id=token_id,
+                client_address=request.remote or "",
+                action=route.handler.__name__,
+                arguments=_summarize_arguments(arguments),
+                outcome=outcome,
+            )
+            await record_event(context.store, event)
+    return build_json_response(reply) if route.reply_type else web.Response(status=204)
+
+
+async def _parse_arguments(route: Route, request: web.Request) -> dict[str, Any]:
+    arguments = {}
+    try:
+        for name, value_type in route.path_types.items():
+            subject = f"{name} {request.match_info[name][:80]!r}"
+            arguments[name] = msgspec.convert(request.match_info[name], value_type)
+        if route.query_type:
+            subject = "query string"
+            arguments["query"] = msgspec.convert(
+                dict(request.query), route.query_type, strict=False
+            )
+        if route.body_type:
+            subject = "request body"
+            if (request.content_length or 0) > request.client_max_size:
+                raise web.HTTPRequestEntityTooLarge(
+                    request.client_max_size, request.content_length or 0
+                )
+            arguments["body"] = msgspec.json.decode(await request.read(), type=route.body_type)
+    except (msgspec.DecodeError, UnicodeError, RecursionError, web.RequestPayloadError) as error:
+        raise InvalidRequestError(f"invalid {subject}: {error}") from None
+    return arguments
+
+
+def _summarize_arguments(arguments: dict[str, Any]) -> str:
+    values = msgspec.to_builtins(arguments)
+    for container in ("query", "body"):
+        values |= values.pop(container, {})
+    summary = " ".join(
+        f"{name}={msgspec.json.encode(value).decode()}"
+        for name, value in values.items()
+        if value not in (None, [], {}, "")
+    )
+    return summary[:MAX_ARGUMENTS_LENGTH]

@@ -1,0 +1,90 @@
+"""Prometheus gauges for a region's servers and operations. No label names a tenant."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+
+from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.registry import Collector
+
+from tenantshift.protocol.admin import OperationState, OperationView, RegionView, ServerView
+
+# Metric name, `ServerView` field and help text.
+_SERVER_GAUGES = (
+    ("healthy", "healthy", "1 if the server can commit writes."),
+    ("tenants", "tenant_count", "Tenants on the server."),
+    ("files", "file_count", "Inodes in use."),
+    ("reserved_files", "reserved_file_count", "Inodes reserved by moves and new tenants."),
+    ("file_budget", "file_budget", "Limit on used plus reserved inodes."),
+    ("size_bytes", "size_bytes", "Bytes of tenant data."),
+    ("request_rate", "load", "Smoothed requests per second."),
+    ("inbound_moves", "inbound_move_count", "Inbound move slots in use."),
+    ("max_inbound_moves", "max_inbound_moves", "Limit on inbound moves."),
+    ("outbound_moves", "outbound_move_count", "Outbound move slots in use."),
+    ("max_outbound_moves", "max_outbound_moves", "Limit on outbound moves."),
+)
+
+
+@dataclass(frozen=True)
+class FleetCollector(Collector):
+    region: RegionView
+    servers: Sequence[ServerView]
+    operations: Sequence[OperationView]
+
+    def collect(self) -> Iterator[GaugeMetricFamily]:
+        yield from self._collect_servers()
+        counts = Counter(operation.state for operation in self.operations)
+        by_state = [([state], counts[state]) for state in OperationState]
+        yield self._build_gauge("operations", "Retained operations.", ["state"], by_state)
+        yield from self._collect_region()
+
+    def _collect_servers(self) -> Iterator[GaugeMetricFamily]:
+        for name, field, description in _SERVER_GAUGES:
+            samples = [([server.name], getattr(server, field)) for server in self.servers]
+            yield self._build_gauge(f"server_{name}", description, ["server"], samples)
+        yield self._build_gauge(
+            "server_state",
+            "1 for the server's current state.",
+            ["server", "state"],
+            [([server.name, server.state], 1) for server in self.servers],
+        )
+        yield self._build_gauge(
+            "server_out_of_sync_members",
+            "Members that cannot be promoted.",
+            ["server"],
+            [([server.name], len(server.members) - len(server.in_sync)) for server in self.servers],
+        )
+
+    def _collect_region(self) -> Iterator[GaugeMetricFamily]:
+        for name, description, reason in (
+            ("moves_paused", "1 while moves are paused.", self.region.moves_paused_reason),
+            ("catalog_recovering", "1 while the catalog is rebuilt.", self.region.recovery_reason),
+        ):
+            yield self._build_gauge(name, description, [], [([], reason is not None)])
+        yield self._build_gauge(
+            "route_lag_seconds",
+            "Age of the oldest route change that an app server has not applied.",
+            ["app_server"],
+            [([app.name], app.lag_seconds) for app in self.region.app_servers],
+        )
+        if self.region.write_pause:
+            yield self._build_gauge(
+                "recent_write_pause_p99_seconds",
+                "99th percentile of the write pause over recently finished moves.",
+                [],
+                [([], self.region.write_pause.p99_ms / 1000)],
+            )
+
+    def _build_gauge(
+        self,
+        name: str,
+        description: str,
+        label_names: list[str],
+        samples: Iterable[tuple[Sequence[str], float]],
+    ) -> GaugeMetricFamily:
+        gauge = GaugeMetricFamily(
+            f"tenantshift_{name}", description, labels=["region", *label_names]
+        )
+        for label_values, value in samples:
+            gauge.add_metric([self.region.region, *label_values], value)
+        return gauge

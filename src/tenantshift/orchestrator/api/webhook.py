@@ -1,0 +1,98 @@
+"""Posts a notification when an operation finishes, is blocked or is paused.
+
+Delivery is at least once. Every orchestrator runs a notifier, and a record per operation in the
+catalog lets one of them at a time deliver each state.
+"""
+
+import asyncio
+import time
+
+import aiohttp
+import msgspec
+import structlog
+
+from tenantshift.catalog.store import (
+    ABSENT_VERSION,
+    ConflictError,
+    Entry,
+    Store,
+    StoreSession,
+    Transaction,
+    open_session,
+)
+from tenantshift.orchestrator.api.services import OperationAdmin
+from tenantshift.protocol.admin import OperationState, OperationView
+from tenantshift.protocol.errors import TenantshiftError
+
+DELIVERY_PREFIX = "webhook/"
+POLL_INTERVAL_SECONDS = 2.0
+POST_TIMEOUT = aiohttp.ClientTimeout(total=10)
+RETRY_INTERVAL_SECONDS = 30.0
+
+
+class DeliveryRecord(msgspec.Struct, frozen=True):
+    state: OperationState
+    attempted_at: float | None  # None: `state` needs no further delivery
+    format_version: int = 1
+
+
+class WebhookNotifier:
+    def __init__(
+        self, url: str, operations: OperationAdmin, store: Store, http: aiohttp.ClientSession
+    ) -> None:
+        self._url = url
+        self._operations = operations
+        self._store = store
+        self._http = http
+
+    async def run(self) -> None:
+        while True:
+            try:
+                await self.deliver_changes()
+            except ConflictError:
+                pass  # Another orchestrator is delivering.
+            except (TenantshiftError, aiohttp.ClientError, TimeoutError) as error:
+                # The message can contain the URL, which is often a secret.
+                status = getattr(error, "status", None)
+                structlog.get_logger().warning(
+                    "webhook_failed", error=type(error).__name__, status=status
+                )
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def deliver_changes(self) -> None:
+        session = await open_session(self._store)
+        snapshot = await session.read_prefix(DELIVERY_PREFIX)
+        entries = {entry.key: entry for entry in snapshot.entries}
+        for operation in await self._operations.list_operations():
+            entry = entries.pop(DELIVERY_PREFIX + operation.id, None)
+            if entry is None or _is_delivery_due(entry, operation.state):
+                await self._deliver(session, operation, entry.version if entry else ABSENT_VERSION)
+        for key, entry in entries.items():  # Their operations have expired.
+            await session.commit(Transaction({key: entry.version}, {key: None}))
+
+    async def _deliver(self, session: StoreSession, operation: OperationView, version: int) -> None:
+        if operation.state != OperationState.RUNNING:
+            version = await _write_record(session, operation, version, attempted_at=time.time())
+            reason = f": {operation.blocked_reason}" if operation.blocked_reason else ""
+            text = f"{operation.kind} {operation.id} in {operation.region}: {operation.state}"
+            payload = {"text": text + reason, "operation": msgspec.to_builtins(operation)}
+            async with self._http.post(self._url, json=payload, timeout=POST_TIMEOUT) as response:
+                response.raise_for_status()
+        await _write_record(session, operation, version, attempted_at=None)
+
+
+def _is_delivery_due(entry: Entry, state: OperationState) -> bool:
+    record = msgspec.json.decode(entry.value, type=DeliveryRecord)
+    if record.state != state:
+        return not record.state.is_final  # Otherwise this orchestrator's view is the older one.
+    if record.attempted_at is None:
+        return False
+    return abs(time.time() - record.attempted_at) > RETRY_INTERVAL_SECONDS
+
+
+async def _write_record(
+    session: StoreSession, operation: OperationView, version: int, *, attempted_at: float | None
+) -> int:
+    key = DELIVERY_PREFIX + operation.id
+    value = msgspec.json.encode(DeliveryRecord(operation.state, attempted_at))
+    return await session.commit(Transaction({key: version}, {key: value}))

@@ -1,0 +1,184 @@
+"""A blocking client of one region's admin API, with failover between its orchestrators.
+
+It uses `http.client` because importing aiohttp would triple the start-up time of a command.
+"""
+
+import contextlib
+import http.client
+import os
+import socket
+import ssl
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from concurrent.futures import Future, as_completed, wait
+from typing import Any, TypeVar
+from urllib.parse import quote, urlencode, urlsplit
+
+import msgspec
+
+from tenantshift.protocol.admin import ACTOR_HEADER, ErrorView, MovePage, TenantPage
+from tenantshift.protocol.errors import (
+    TRANSIENT_ERRORS,
+    NotFoundError,
+    OutcomeUnknownError,
+    TenantshiftError,
+    UnauthorizedError,
+    UnavailableError,
+    UnreachableError,
+    build_error,
+)
+
+T = TypeVar("T")
+PageT = TypeVar("PageT", TenantPage, MovePage)
+
+PROBE_INTERVAL_SECONDS = 1.0
+PROBE_TIMEOUT_SECONDS = 3.0
+REQUEST_TIMEOUT_SECONDS = 3600.0
+READ_RETRY_SECONDS = 5.0
+WRITE_RETRY_SECONDS = 15.0
+MAX_RETRY_DELAY_SECONDS = 1.0
+
+
+def start_thread(function: Callable[..., T], *arguments: object) -> Future[T]:
+    """Call `function` in a daemon thread, which unlike an executor's does not delay exit."""
+    future: Future[T] = Future()
+
+    def run_function() -> None:
+        try:
+            future.set_result(function(*arguments))
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_function, daemon=True).start()
+    return future
+
+
+class HttpTransport:
+    """Sends one request per connection."""
+
+    def __init__(self, token: str, ca_file: str | None) -> None:
+        user = os.getenv("SUDO_USER") or os.getenv("USER") or f"uid-{os.getuid()}"
+        actor = os.getenv("TENANTSHIFT_ACTOR") or f"{user}@{socket.gethostname()}"
+        self.token = token.strip()
+        self._headers = {
+            "Authorization": f"Bearer {self.token}",
+            "Content-Type": "application/json",
+            ACTOR_HEADER: quote(actor, safe="@ :/"),
+        }
+        self._tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
+
+    def check_health(self, url: str) -> str:
+        """Return `url` if its process is running."""
+        self.send_request("GET", url, "/healthz", None, PROBE_TIMEOUT_SECONDS)
+        return url
+
+    def send_request(
+        self, method: str, url: str, path: str, body: bytes | None, timeout_seconds: float
+    ) -> bytes:
+        parts = urlsplit(url)
+        connection = (
+            http.client.HTTPSConnection(parts.netloc, timeout=timeout_seconds, context=self._tls)
+            if parts.scheme == "https"
+            else http.client.HTTPConnection(parts.netloc, timeout=timeout_seconds)
+        )
+        try:
+            connection.request(method, parts.path.rstrip("/") + path, body, self._headers)
+            response = connection.getresponse()
+            contents = response.read()
+        except ssl.SSLCertVerificationError as error:
+            raise UnauthorizedError(
+                f"cannot verify {url} ({error.verify_message}): pass its ca.pem with --ca-file"
+            ) from None
+        except (OSError, http.client.HTTPException) as error:
+            raise OutcomeUnknownError(f"{url}: {error}") from None
+        finally:
+            connection.close()
+        if response.status >= 300:
+            raise _decode_error(url, response, contents)
+        return contents
+
+
+def _decode_error(url: str, response: http.client.HTTPResponse, body: bytes) -> TenantshiftError:
+    try:
+        error = msgspec.json.decode(body, type=ErrorView)
+    except msgspec.DecodeError:
+        return UnavailableError(f"{url} answered {response.status} {response.reason}")
+    return build_error(error.code, error.message)
+
+
+class AdminClient:
+    def __init__(self, region: str, urls: Sequence[str], transport: HttpTransport) -> None:
+        self.region = region
+        self.urls = urls
+        self.read_retry_seconds = READ_RETRY_SECONDS
+        self.transport = transport
+
+    def get(self, path: str, reply_type: type[T], **query: object) -> T:
+        """Send a GET request. A `query` parameter that is None is omitted."""
+        return self.call("GET", path + _encode_query(query), reply_type)
+
+    def delete(self, path: str) -> None:
+        with contextlib.suppress(NotFoundError):  # An attempt whose reply was lost succeeded.
+            self.call("DELETE", path, type(None))
+
+    def iterate_pages(self, path: str, page_type: type[PageT], **query: object) -> Iterator[PageT]:
+        cursor = None
+        while True:
+            page = self.get(path, page_type, after=cursor, **query)
+            yield page
+            if (cursor := page.next_cursor) is None:
+                return
+
+    def call(self, method: str, path: str, reply_type: type[T], body: object = None) -> T:
+        """Send an idempotent request, and repeat it on each orchestrator in turn while it fails."""
+        encoded_body = None if body is None else msgspec.json.encode(body)
+        retry_seconds = self.read_retry_seconds if method == "GET" else WRITE_RETRY_SECONDS
+        deadline: float | None = None  # Counts from the first failure.
+        delay_seconds = 0.05
+        candidates = list(self.urls)
+        while True:
+            url = None
+            try:
+                url = self.find_live_url(candidates)
+                reply = self._send_while_live(method, url, path, encoded_body)
+                return msgspec.json.decode(reply or b"null", type=reply_type)
+            except TRANSIENT_ERRORS as error:
+                if url or len(candidates) == len(self.urls):
+                    cause = error  # Prefer an orchestrator's answer to a later failed probe.
+            deadline = deadline or time.monotonic() + retry_seconds
+            candidates = [candidate for candidate in candidates if url and candidate != url]
+            if not candidates:
+                if time.monotonic() >= deadline:
+                    raise UnreachableError(
+                        f"region {self.region} is unavailable ({cause}); "
+                        "`tenantshift up` starts any process that has stopped"
+                    )
+                time.sleep(delay_seconds)
+                delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
+                candidates = list(self.urls)
+
+    def find_live_url(self, urls: Sequence[str]) -> str:
+        """Return the first to answer, so that no request waits in a paused process's socket."""
+        probes = [start_thread(self.transport.check_health, url) for url in urls]
+        answered = (probe for probe in as_completed(probes) if probe.exception() is None)
+        return next(answered, probes[0]).result()
+
+    def list_stopped_urls(self) -> list[str]:
+        """Return the orchestrators that do not answer promptly."""
+        probes = {url: start_thread(self.transport.check_health, url) for url in self.urls}
+        wait(probes.values(), PROBE_INTERVAL_SECONDS)
+        return [url for url, probe in probes.items() if not probe.done() or probe.exception()]
+
+    def _send_while_live(self, method: str, url: str, path: str, body: bytes | None) -> bytes:
+        """An audit can take minutes, so probes detect a failure, not the request's timeout."""
+        send_request = self.transport.send_request
+        reply = start_thread(send_request, method, url, path, body, REQUEST_TIMEOUT_SECONDS)
+        while not wait([reply], PROBE_INTERVAL_SECONDS).done:
+            self.transport.check_health(url)
+        return reply.result()
+
+
+def _encode_query(query: Mapping[str, Any]) -> str:
+    encoded = urlencode({key: value for key, value in query.items() if value is not None})
+    return f"?{encoded}" if encoded else ""
