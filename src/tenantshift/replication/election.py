@@ -69,7 +69,7 @@ class Election:
         replies = await self._probe_members([name for name in names if name == primary])
         if not any(reply.has_primary for reply in replies.values()):
             replies |= await self._probe_members([name for name in names if name != primary])
-            self.suspects = [name for name in names if name not in replies]
+            self.suspects = [n for n in names if n not in replies or replies[n].is_stalled]
         return replies
 
     async def _probe_members(self, names: Sequence[str]) -> dict[str, ProbeReply]:
@@ -99,8 +99,9 @@ class Election:
     def _is_next_candidate(self, replies: dict[str, ProbeReply], now: float) -> bool:
         candidates = replies | {self._group.own.name: self._describe_member()}
 
-        def get_rank(name: str) -> tuple[bool, LogPosition]:
-            return candidates[name].is_complete, candidates[name].end
+        def get_rank(name: str) -> tuple[bool, bool, LogPosition]:
+            candidate = candidates[name]
+            return not candidate.is_stalled, candidate.is_complete, candidate.end
 
         names = [name for name in self._group.configuration.in_sync if name in candidates]
         if self._deferring_since is None:

@@ -18,6 +18,10 @@ CHECKPOINT_RETRY_SECONDS = 1.0
 logger = structlog.get_logger()
 
 
+class CommittedConflictError(RefusedError):
+    """A primary's log lacks an entry that this member knows to be committed."""
+
+
 class LocalLog:
     """Keeps `base <= applied <= durable <= end`. The entries after `base` are in memory."""
 
@@ -70,7 +74,7 @@ class LocalLog:
     def require_uncommitted(self, position: LogPosition) -> None:
         """Refuse to overwrite committed entries, of which this may be the last copy."""
         if position.index <= self.applied.index:
-            raise RefusedError(
+            raise CommittedConflictError(
                 f"entry {position} conflicts with the committed position {self.applied}: "
                 "more than one member of this server has lost data"
             )

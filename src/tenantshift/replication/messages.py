@@ -76,6 +76,7 @@ class FenceMember(Request[LogPosition], frozen=True):
 class ProbeReply(Struct, frozen=True):
     configuration: ReplicaConfiguration
     has_primary: bool  # it is a working primary, or has just heard from one
+    is_stalled: bool  # it is a primary that cannot commit
     is_complete: bool  # it is ready, and holds the files of every copy
     end: LogPosition
 

@@ -81,7 +81,7 @@ class Primary:
         ]
         self.in_sync = InSyncTracker(group, log, self._links, self.observe_progress)
         self._queued: deque[_Batch] = deque()
-        self._in_flight: _Batch | None = None
+        self._in_flight: _Batch | None = _Batch()  # first the generation record
         self._reads: deque[asyncio.Future[None]] = deque()  # the last of `read_count` reads
         self._blocked_ticks = 0
         self._slow_disk_ticks = 0
@@ -150,11 +150,11 @@ class Primary:
         log, links = self._log, self.in_sync.required_links
         if self._blocked_ticks and not self.in_sync.is_blocked():
             self._blocked_ticks = 0
-        if log.applied != log.end:
+        if self._in_flight is not None:
             indexes = [log.durable.index, *(link.acknowledged_index for link in links)]
             log.commit_through(rules.get_commit_index(indexes, self.generation_record.index))
             if log.applied == log.end:
-                self._finish_entry()
+                self._finish_entry(self._in_flight)
         if self._reads:
             counts = [link.confirmed_read_count for link in links]
             confirmed_count = rules.get_confirmed_read_count(self.read_count, counts)
@@ -182,17 +182,16 @@ class Primary:
                 link.entries_wakeup.notify()
             self._log.append_entry(LogEntry(position, self._in_flight.records))
 
-    def _finish_entry(self) -> None:
-        if self._in_flight is None:
+    def _finish_entry(self, batch: _Batch) -> None:
+        self._in_flight = None
+        for future in batch.futures:
+            if not future.done():
+                future.set_result(None)
+        if not self.is_serving:
             self.is_serving = True
             logger.info("serving", position=str(self.generation_record))
             self._state_machine.start_serving(self.generation_record.generation)
             self._on_serving()
-        else:
-            for future in self._in_flight.futures:
-                if not future.done():
-                    future.set_result(None)
-            self._in_flight = None
         self._start_entry()
         matched_indexes = [link.matched_index for link in self._links]
         self._log.discard_through(min(matched_indexes, default=self._log.end.index))

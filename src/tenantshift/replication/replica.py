@@ -202,12 +202,12 @@ class Replica:
 
     def _describe_member(self) -> messages.ProbeReply:
         silence_seconds = asyncio.get_running_loop().time() - self._standby.last_contact_time
-        primary = self._primary
+        is_stalled = self._primary is not None and self._primary.is_stalled()
+        has_primary = self._primary is not None or silence_seconds < RECENT_CONTACT_SECONDS
         return messages.ProbeReply(
             configuration=self.group.configuration,
-            has_primary=not primary.is_stalled()
-            if primary
-            else silence_seconds < RECENT_CONTACT_SECONDS,
+            has_primary=has_primary and not is_stalled,
+            is_stalled=is_stalled,
             is_complete=self._standby.is_ready and self._state_machine.is_complete(),
             end=self._log.end,
         )

@@ -48,7 +48,7 @@ class Standby:
         self._state_machine = state_machine
         self._boot_id = boot_id
         self._on_fenced = on_fenced
-        self._catch_up_target: LogPosition | None = None
+        self._catch_up_target: PrimaryState | None = None  # from the generation's first request
         self._has_applied_target = False
         self._progress = asyncio.Event()
         self._snapshot_key = (0, 0)
@@ -74,10 +74,12 @@ class Standby:
         self._progress.clear()
         target, log = self._catch_up_target, self._log
         log.discard_through(log.applied.index)
-        if self.is_ready or target is None or not log.contains(target):
+        if self.is_ready or target is None or not log.contains(target.end):
             return
-        self.is_caught_up |= log.durable.index >= target.index
-        if log.applied.index >= target.index:
+        self.is_caught_up |= log.durable.index >= target.end.index
+        # Until its generation record commits, a primary does not know what is committed.
+        is_current = log.applied >= target.committed and log.applied.generation == target.generation
+        if self.is_caught_up and is_current:
             if not self._has_applied_target:
                 self._has_applied_target = True
                 self._state_machine.notify_caught_up()
@@ -88,6 +90,7 @@ class Standby:
         if self._follow_primary(primary):
             self._require_no_installation()
             if not log.contains(frame.previous):
+                log.require_uncommitted(frame.previous)
                 raise LogMismatchError(f"the log ends at {log.end} and lacks {frame.previous}")
             for entry in frame.entries:
                 if not log.contains(entry.position):
@@ -159,7 +162,7 @@ class Standby:
         if primary.recipient_boot_id != self._boot_id:
             return False
         if self.installation is None:
-            self._catch_up_target = self._catch_up_target or primary.end
+            self._catch_up_target = self._catch_up_target or primary
             if self._log.contains(primary.committed):
                 self._log.commit_through(primary.committed.index)
             self.observe_progress()

@@ -1,0 +1,192 @@
+"""Availability of the replicated log under single failures, in virtual time."""
+
+import asyncio
+
+import pytest
+
+from tenantshift.protocol.errors import InvalidRequestError, NotPrimaryError, UnavailableError
+from tests.simulation.disk import Volume
+from tests.unit.replication.harness import CATALOG, WAL_BYTES, run_scenario
+
+FAULTS = {
+    "kill": lambda server, member: member.kill(),
+    "restart": lambda server, member: member.restart(),
+    "empty_disk": lambda server, member: member.restart(Volume()),
+    "pause": lambda server, member: member.process.pause(),
+    "isolate": lambda server, member: server.isolate(member),
+    "isolate_from_peers": lambda server, member: server.disconnect(member.name, server.names),
+}
+
+
+async def write_records(server, count):
+    for _ in range(count):
+        assert await server.write_record(server.get_roles()[0], 1.0, padding_bytes=200)
+
+
+async def measure_outage(server, inject_fault):
+    await write_records(server, 5)
+    await asyncio.sleep(server.random.random())
+    inject_fault()
+    return await server.measure_write_outage()
+
+
+@pytest.mark.parametrize("role_index", range(3))
+@pytest.mark.parametrize("fault", FAULTS)
+def test_writes_resume_within_two_seconds(fault, role_index):
+    async def scenario(server):
+        member = server.get_roles()[role_index]
+        return await measure_outage(server, lambda: FAULTS[fault](server, member))
+
+    assert max(run_scenario(scenario, seed) for seed in range(10)) < 2.0
+
+
+@pytest.mark.parametrize("role_index", range(3))
+def test_writes_resume_when_one_disk_hangs(role_index):
+    async def scenario(server):
+        member = server.get_roles()[role_index]
+        return await measure_outage(server, lambda: setattr(member, "sync_seconds", 600))
+
+    assert max(run_scenario(scenario, seed) for seed in range(10)) < 4.0
+
+
+def test_standbys_replace_a_primary_that_cannot_shrink_the_in_sync_set():
+    async def scenario(server):
+        primary, standby, _ = server.get_roles()
+        server.disconnect(primary.name, [standby.name, CATALOG])
+        assert await server.measure_write_outage() < 7.0
+
+    run_scenario(scenario)
+
+
+def test_slow_disks_and_short_pauses_change_no_role():
+    async def pause_repeatedly(server, member):
+        while True:
+            member.process.pause()
+            await asyncio.sleep(server.random.uniform(0, 0.8))
+            member.process.resume()
+            await asyncio.sleep(server.random.uniform(0.1, 0.5))
+
+    async def scenario(server):
+        expected = server.configuration
+        tasks = [asyncio.create_task(pause_repeatedly(server, m)) for m in server.members]
+        for sync_seconds in (0.001, 0.2, 5.0):
+            for member in server.members:
+                member.sync_seconds = sync_seconds
+            for _ in range(10):
+                assert await server.write_record(server.get_roles()[0], timeout_seconds=30)
+        assert server.configuration == expected
+        assert not any(task.done() for task in tasks)
+
+    for seed in range(10):
+        run_scenario(scenario, seed)
+
+
+def test_pausing_the_whole_machine_changes_no_role():
+    async def scenario(server):
+        expected = server.configuration
+        await asyncio.sleep(server.random.random())
+        for member in server.members:
+            member.process.pause()
+        await asyncio.sleep(60)
+        for member in server.members:
+            member.process.resume()
+        await asyncio.sleep(5)
+        assert server.configuration == expected
+
+    for seed in range(10):
+        run_scenario(scenario, seed)
+
+
+def test_commits_need_no_control_plane():
+    async def scenario(server):
+        server.disconnect(CATALOG, server.names)
+        await asyncio.sleep(60)
+        await write_records(server, 5)
+        assert await server.read_records(server.get_roles()[0])
+
+    run_scenario(scenario)
+
+
+def test_one_member_of_three_refuses_requests():
+    async def scenario(server):
+        primary, *standbys = server.get_roles()
+        for standby in standbys:
+            standby.kill()
+            await asyncio.sleep(5)
+        assert len(server.configuration.in_sync) == 2
+        with pytest.raises(NotPrimaryError):
+            primary.replica.append_record(b"refused")
+        assert not await server.read_records(primary)
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize(("missed_count", "snapshot_count"), [(5, 0), (500, 1)])
+def test_returning_standby_needs_a_snapshot_only_after_a_long_absence(missed_count, snapshot_count):
+    async def scenario(server):
+        standby = server.get_roles()[1]
+        standby.kill()
+        await asyncio.sleep(2)
+        await write_records(server, missed_count)
+        await asyncio.sleep(1)
+        standby.start()
+        await server.wait_until_healthy()
+        assert standby.state_machine.snapshot_count == snapshot_count
+        assert standby.state_machine.records == server.applied_records
+
+    run_scenario(scenario)
+
+
+def test_lagging_member_is_swapped_for_a_dead_primary():
+    async def scenario(server):
+        primary, standby, lagging = server.get_roles()
+        lagging.kill()
+        await server.measure_write_outage()
+        await write_records(server, 500)
+        primary.kill()
+        lagging.start()
+        await server.measure_write_outage()
+        assert server.configuration.in_sync == (standby.name, lagging.name)
+        assert await server.read_records(standby)
+
+    run_scenario(scenario)
+
+
+def test_member_without_files_is_out_of_sync_until_it_has_them():
+    async def scenario(server):
+        standby = server.get_roles()[1]
+        standby.state_machine.has_files = False
+        await asyncio.sleep(10)
+        assert standby.name not in server.configuration.in_sync
+        standby.state_machine.has_files = True
+        await server.wait_until_healthy()
+
+    run_scenario(scenario)
+
+
+def test_last_standby_acknowledges_no_write_until_it_has_its_files():
+    async def scenario(server):
+        primary, standby = server.get_roles()
+        standby.restart(Volume())
+        await asyncio.sleep(0.0001)
+        standby.state_machine.has_files = False
+        assert not await server.write_record(primary, timeout_seconds=10)
+        standby.state_machine.has_files = True
+        await server.measure_write_outage()
+
+    run_scenario(scenario, member_count=2)
+
+
+def test_oversized_record_and_full_queue_are_refused():
+    async def scenario(server):
+        replica = server.members[0].replica
+        with pytest.raises(InvalidRequestError):
+            replica.append_record(bytes(WAL_BYTES))
+        commits = []
+        with pytest.raises(UnavailableError):
+            while True:
+                commits.append(replica.append_record(bytes(WAL_BYTES // 8)))
+        await asyncio.gather(*commits)
+        assert len(server.applied_records) == len(commits) > 8
+
+    run_scenario(scenario, member_count=1)

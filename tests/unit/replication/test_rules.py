@@ -1,0 +1,204 @@
+"""Each safety rule is necessary: a schedule passes with it, and fails without it."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from tenantshift.protocol.membership import ProposeInSync
+from tenantshift.replication import rules
+from tenantshift.replication.messages import FenceMember
+from tests.unit.replication.harness import CATALOG, SafetyViolationError, run_scenario
+
+MUTATIONS = {
+    "expose_uncommitted_tail": (
+        "get_commit_index",
+        lambda indexes, generation_record_index: max(min(indexes), generation_record_index),
+    ),
+    "read_without_confirmation": ("get_confirmed_read_count", lambda count, _: count),
+    "add_without_waiting": ("get_required_members", lambda in_sync, *_: set(in_sync)),
+    "shrink_before_catalog": (
+        "get_required_members",
+        lambda in_sync, proposals, joining: {*(proposals[-1] if proposals else in_sync), *joining},
+    ),
+    "proposal_without_version": (
+        "apply_in_sync_proposal",
+        lambda current, _, in_sync: replace(current, version=current.version + 1, in_sync=in_sync),
+    ),
+    "promote_without_comparison": ("needs_log_comparison", lambda *_: False),
+    "compare_without_fencing": ("get_fenced_generation", lambda own_generation, _: own_generation),
+    "longest_log_wins": ("is_log_current", lambda own, peer: own.index >= peer.index),
+    "generation_from_disk": ("get_restart_generation", lambda _, disk_generation: disk_generation),
+}
+
+
+async def promote_member(server, member):
+    if member.name in server.configuration.in_sync:
+        server.promote(member.name)
+        member.process.context.run(member.replica.observe_assignment, server.build_reply())
+
+
+async def exercise_members(server, members, seconds=10):
+    """Write and read, so that the checker sees any lost or divergent record."""
+    deadline = server.loop.time() + seconds
+    while server.loop.time() < deadline:
+        for member in members:
+            await server.read_records(member, 0.3)
+            await server.write_record(member)
+        await asyncio.sleep(0.05)
+
+
+async def promote_member_with_uncommitted_tail(server):
+    primary, first, second = server.get_roles()
+    server.disconnect(primary.name, [first.name, second.name])
+    await server.write_record(primary)
+    await promote_member(server, primary)
+    await exercise_members(server, [first, second])
+
+
+async def read_from_deposed_primary(server):
+    primary, first, _ = server.get_roles()
+    primary.process.pause()
+    server.isolate(primary)
+    await exercise_members(server, [first], 5)
+    primary.process.resume()
+    await exercise_members(server, [primary])
+
+
+async def lose_reply_to_addition(server):
+    primary, first, second = server.get_roles()
+    server.disconnect(second.name, server.names)
+    await server.measure_write_outage()
+
+    def lose_reply(request):
+        if isinstance(request, ProposeInSync):
+            server.disconnect(primary.name, [CATALOG, second.name])
+
+    server.observe_request = lose_reply
+    server.network.blocked_links.clear()
+    await server.wait_until(lambda: second.name in server.configuration.in_sync)
+    await server.write_record(primary)
+    server.isolate(primary)
+    await promote_member(server, second)
+    await exercise_members(server, [second, first])
+
+
+async def lose_request_for_removal(server):
+    primary, first, second = server.get_roles()
+    server.disconnect(primary.name, [CATALOG, second.name])
+    await server.write_record(primary, 2.0)
+    server.isolate(primary)
+    await promote_member(server, second)
+    await exercise_members(server, [second, first])
+
+
+async def delay_proposal(server):
+    primary, first, second = server.get_roles()
+    delayed = server.configuration
+    server.disconnect(primary.name, [second.name])
+    await asyncio.sleep(3)
+    await server.write_record(primary)
+    server.isolate(primary)
+    server.configuration = rules.apply_in_sync_proposal(server.configuration, delayed, server.names)
+    await promote_member(server, second)
+    await exercise_members(server, [second, first])
+
+
+async def promote_member_with_old_disk(server):
+    primary, first, second = server.get_roles()
+    old_volume = first.volume.take_snapshot(server.random)
+    await server.write_record(primary)
+    primary.kill()
+    first.restart(old_volume)
+    await asyncio.sleep(0.1)
+    await promote_member(server, first)
+    await exercise_members(server, [first, second])
+
+
+async def commit_between_comparison_and_generation_record(server):
+    primary, first, second = server.get_roles()
+    old_volume = first.volume.take_snapshot(server.random)
+    server.disconnect(primary.name, [CATALOG, second.name])
+    write = asyncio.create_task(server.write_record(primary, 4.0))
+    await asyncio.sleep(0.05)
+    server.disconnect(primary.name, [first.name])
+    primary.process.pause()
+    first.restart(old_volume)
+    await asyncio.sleep(0.05)
+
+    def pause_candidate(request):
+        if isinstance(request, FenceMember):
+            server.observe_request = lambda *_: None
+            first.process.pause()
+
+    server.observe_request = pause_candidate
+    server.disconnect(second.name, [CATALOG])
+    await promote_member(server, first)
+    await server.wait_until(lambda: first.process.deferred_handles is not None)
+    server.network.blocked_links -= {(primary.name, second.name), (second.name, primary.name)}
+    primary.process.resume()
+    await write
+    primary.kill()
+    first.process.resume()
+    await exercise_members(server, [first, second])
+
+
+async def promote_member_with_long_uncommitted_log(server):
+    primary, first, second = server.get_roles()
+    server.isolate(first)
+    server.isolate(second)
+    for _ in range(4):  # Each promotion appends a generation record that cannot commit.
+        await promote_member(server, primary)
+        await asyncio.sleep(0.05)
+    primary.kill()
+    server.network.blocked_links.clear()
+    await promote_member(server, first)
+    await server.measure_write_outage()
+    old_volume = primary.volume.take_snapshot(server.random)
+    primary.start()
+    await server.wait_until_healthy()
+    server.disconnect(CATALOG, [first.name, second.name])
+    first.kill()
+    primary.restart(old_volume)
+    await asyncio.sleep(0.1)
+    await promote_member(server, primary)
+    await exercise_members(server, [primary, second])
+
+
+async def restart_standby_beside_deposed_primary(server):
+    primary, first, second = server.get_roles()
+    second.kill()
+    await server.measure_write_outage()
+    old_volume = first.volume.take_snapshot(server.random)
+    primary.process.pause()
+    server.isolate(primary)
+    second.start()
+    await exercise_members(server, [first])
+    await promote_member(server, second)
+    second.kill()
+    first.restart(old_volume)
+    await asyncio.sleep(0.05)
+    server.network.blocked_links -= {(primary.name, first.name), (first.name, primary.name)}
+    primary.process.resume()
+    await exercise_members(server, [primary])
+
+
+SCHEDULES = {
+    "expose_uncommitted_tail": promote_member_with_uncommitted_tail,
+    "read_without_confirmation": read_from_deposed_primary,
+    "add_without_waiting": lose_reply_to_addition,
+    "shrink_before_catalog": lose_request_for_removal,
+    "proposal_without_version": delay_proposal,
+    "promote_without_comparison": promote_member_with_old_disk,
+    "compare_without_fencing": commit_between_comparison_and_generation_record,
+    "longest_log_wins": promote_member_with_long_uncommitted_log,
+    "generation_from_disk": restart_standby_beside_deposed_primary,
+}
+
+
+@pytest.mark.parametrize("mutation", MUTATIONS)
+def test_schedule_fails_only_without_the_rule(mutation, monkeypatch):
+    run_scenario(SCHEDULES[mutation])
+    monkeypatch.setattr(rules, *MUTATIONS[mutation])
+    with pytest.raises(SafetyViolationError):
+        run_scenario(SCHEDULES[mutation])
