@@ -23,7 +23,9 @@ def format_count(count: int, noun: str) -> str:
     return f"{count:,} {noun}" + ("" if count == 1 else "es" if noun.endswith(("s", "ch")) else "s")
 
 
-def format_bytes(size_bytes: float) -> str:
+def format_bytes(size_bytes: float | None) -> str:
+    if size_bytes is None:
+        return "unknown size"
     for unit in ("B", "KiB", "MiB", "GiB", "TiB"):
         if size_bytes < 1024:
             return f"{size_bytes:.{0 if unit == 'B' else 1}f} {unit}"

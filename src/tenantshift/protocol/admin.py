@@ -172,14 +172,14 @@ class TenantQuery(Input, frozen=True, kw_only=True):
 
 
 class TenantView(View, frozen=True, kw_only=True):
-    """A tenant's placement and last reported usage."""
+    """A tenant's placement and usage. The usage is null if its server does not answer."""
 
     name: str
     region: str
     server: str
     epoch: int
-    file_count: int
-    size_bytes: int
+    file_count: int | None
+    size_bytes: int | None
     load: float = 0.0
     pinned: bool = False
     selector: dict[str, str] = {}

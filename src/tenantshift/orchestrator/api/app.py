@@ -66,7 +66,7 @@ async def serve_admin_api(context: AdminContext, process: ProcessContext) -> Non
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(run_event_retention(context.store))
             if url := context.webhook_url:
-                notifier = WebhookNotifier(url, context.operations, context.store, webhook_http)
+                notifier = WebhookNotifier(url, context, webhook_http)
                 tasks.create_task(notifier.run())
 
 
@@ -118,9 +118,9 @@ async def _get_metrics(context: AdminContext, _request: web.Request) -> web.Resp
     # Without the catalog only the process's own metrics remain, which an alert rule detects.
     with contextlib.suppress(TenantshiftError):
         collector = FleetCollector(
-            await context.region_admin.get_region(),
-            await context.servers.list_servers(),
-            await context.operations.list_operations(),
+            await context.get_services().region_admin.get_region(),
+            await context.get_services().servers.list_servers(),
+            await context.get_services().operations.list_operations(),
         )
         body += await asyncio.to_thread(prometheus_client.generate_latest, collector)
     content_type = prometheus_client.CONTENT_TYPE_PLAIN_0_0_4

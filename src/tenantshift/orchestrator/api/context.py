@@ -1,10 +1,10 @@
 """What the orchestrator process gives to the admin API's handlers."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 from tenantshift.catalog.store import Store
-from tenantshift.orchestrator.api import services
+from tenantshift.orchestrator.api.services import AdminServices
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -13,8 +13,4 @@ class AdminContext:
     region_urls: Mapping[str, Sequence[str]]  # orchestrator URLs of every region
     webhook_url: str | None
     store: Store
-    servers: services.ServerAdmin
-    tenants: services.TenantAdmin
-    moves: services.MoveAdmin
-    region_admin: services.RegionAdmin
-    operations: services.OperationAdmin
+    get_services: Callable[[], AdminServices]  # raises `UnavailableError` between catalog sessions

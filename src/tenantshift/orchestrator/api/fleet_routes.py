@@ -18,19 +18,19 @@ async def list_regions(context: AdminContext) -> admin.RegionDirectory:
 @routes.add_route("GET", "/v1/region")
 async def get_region(context: AdminContext) -> admin.RegionView:
     """Get the state of this region's control plane."""
-    return await context.region_admin.get_region()
+    return await context.get_services().region_admin.get_region()
 
 
 @routes.add_route("PATCH", "/v1/region")
 async def update_region(context: AdminContext, body: admin.RegionUpdate) -> admin.RegionView:
     """Pause or resume all moves in this region."""
-    return await context.region_admin.update_region(body)
+    return await context.get_services().region_admin.update_region(body)
 
 
 @routes.add_route("GET", "/v1/audit")
 async def run_audit(context: AdminContext) -> admin.AuditView:
     """Compare the catalog with every server's disk."""
-    return await context.region_admin.run_audit()
+    return await context.get_services().region_admin.run_audit()
 
 
 @routes.add_route("GET", "/v1/events")
@@ -42,19 +42,19 @@ async def list_events(context: AdminContext, query: admin.EventQuery) -> list[ad
 @routes.add_route("GET", "/v1/servers")
 async def list_servers(context: AdminContext) -> list[admin.ServerView]:
     """List the servers."""
-    return await context.servers.list_servers()
+    return await context.get_services().servers.list_servers()
 
 
 @routes.add_route("POST", "/v1/servers")
 async def add_server(context: AdminContext, body: admin.ServerSpec) -> admin.ServerView:
     """Register a server. An existing server is returned unchanged."""
-    return await context.servers.add_server(body)
+    return await context.get_services().servers.add_server(body)
 
 
 @routes.add_route("GET", "/v1/servers/{name}")
 async def get_server(context: AdminContext, name: admin.Name) -> admin.ServerView:
     """Get a server."""
-    return await context.servers.get_server(name)
+    return await context.get_services().servers.get_server(name)
 
 
 @routes.add_route("PATCH", "/v1/servers/{name}")
@@ -62,13 +62,13 @@ async def update_server(
     context: AdminContext, name: admin.Name, body: admin.ServerUpdate
 ) -> admin.ServerView:
     """Change a server's limits or labels."""
-    return await context.servers.update_server(name, body)
+    return await context.get_services().servers.update_server(name, body)
 
 
 @routes.add_route("DELETE", "/v1/servers/{name}")
 async def remove_server(context: AdminContext, name: admin.Name) -> None:
     """Remove a server that has no tenants."""
-    await context.servers.remove_server(name)
+    await context.get_services().servers.remove_server(name)
 
 
 @routes.add_route("POST", "/v1/cordon")
@@ -76,7 +76,7 @@ async def cordon_servers(
     context: AdminContext, body: admin.ServerSelection
 ) -> list[admin.ServerView]:
     """Stop placing tenants on servers."""
-    return await context.servers.cordon_servers(body.servers)
+    return await context.get_services().servers.cordon_servers(body.servers)
 
 
 @routes.add_route("POST", "/v1/uncordon")
@@ -84,4 +84,4 @@ async def uncordon_servers(
     context: AdminContext, body: admin.ServerSelection
 ) -> list[admin.ServerView]:
     """Allow new tenants on servers, and cancel their drains."""
-    return await context.servers.uncordon_servers(body.servers)
+    return await context.get_services().servers.uncordon_servers(body.servers)

@@ -10,7 +10,7 @@ routes = RouteTable()
 @routes.add_route("GET", "/v1/operations")
 async def list_operations(context: AdminContext) -> list[admin.OperationView]:
     """List open and recently finished operations."""
-    return await context.operations.list_operations()
+    return await context.get_services().operations.list_operations()
 
 
 @routes.add_route("PUT", "/v1/operations/{operation_id}")
@@ -18,7 +18,7 @@ async def submit_operation(
     context: AdminContext, operation_id: admin.Identifier, body: admin.OperationSpec
 ) -> admin.OperationView:
     """Start an operation under an ID that the client chooses."""
-    return await context.operations.submit_operation(operation_id, body)
+    return await context.get_services().operations.submit_operation(operation_id, body)
 
 
 @routes.add_route("GET", "/v1/operations/{operation_id}")
@@ -26,7 +26,9 @@ async def get_operation(
     context: AdminContext, operation_id: admin.Identifier, query: admin.WaitQuery
 ) -> admin.OperationView:
     """Get an operation, after waiting up to `wait_seconds` for it to finish."""
-    return await context.operations.wait_for_operation(operation_id, query.wait_seconds)
+    return await context.get_services().operations.wait_for_operation(
+        operation_id, query.wait_seconds
+    )
 
 
 @routes.add_route("POST", "/v1/operations/{operation_id}/{action}")
@@ -34,31 +36,31 @@ async def control_operation(
     context: AdminContext, operation_id: admin.Identifier, action: admin.ControlAction
 ) -> admin.OperationView:
     """Pause, resume or cancel an operation."""
-    return await context.operations.control_operation(operation_id, action)
+    return await context.get_services().operations.control_operation(operation_id, action)
 
 
 @routes.add_route("POST", "/v1/preview", is_read_only=True)
 async def preview_operation(context: AdminContext, body: admin.OperationSpec) -> admin.PlanView:
     """Plan an operation without starting it."""
-    return await context.operations.preview_operation(body)
+    return await context.get_services().operations.preview_operation(body)
 
 
 @routes.add_route("GET", "/v1/queued-moves")
 async def list_queued_moves(context: AdminContext) -> list[admin.QueuedMoveView]:
     """List the moves that wait for admission, each with the limit that delays it."""
-    return await context.operations.list_queued_moves()
+    return await context.get_services().operations.list_queued_moves()
 
 
 @routes.add_route("GET", "/v1/moves")
 async def list_moves(context: AdminContext, query: admin.MoveQuery) -> admin.MovePage:
     """List a page of moves."""
-    return await context.moves.list_moves(query)
+    return await context.get_services().moves.list_moves(query)
 
 
 @routes.add_route("GET", "/v1/moves/{move_id}")
 async def get_move(context: AdminContext, move_id: admin.Identifier) -> admin.MoveView:
     """Get a move and its timeline."""
-    return await context.moves.get_move(move_id)
+    return await context.get_services().moves.get_move(move_id)
 
 
 @routes.add_route("POST", "/v1/moves/{move_id}/{action}")
@@ -66,4 +68,4 @@ async def control_move(
     context: AdminContext, move_id: admin.Identifier, action: admin.ControlAction
 ) -> admin.MoveView:
     """Pause, resume or cancel a move."""
-    return await context.moves.control_move(move_id, action)
+    return await context.get_services().moves.control_move(move_id, action)

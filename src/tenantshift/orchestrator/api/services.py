@@ -6,6 +6,7 @@ timeout. Methods report failures by raising the errors of `protocol.errors`.
 
 from typing import Protocol
 
+from tenantshift.orchestrator.core import Core
 from tenantshift.protocol import admin
 
 
@@ -75,3 +76,25 @@ class OperationAdmin(Protocol):
     async def control_operation(
         self, operation_id: str, action: admin.ControlAction
     ) -> admin.OperationView: ...
+
+
+class AdminServices(Protocol):
+    """The services of one catalog session."""
+
+    @property
+    def core(self) -> Core: ...
+
+    @property
+    def servers(self) -> ServerAdmin: ...
+
+    @property
+    def tenants(self) -> TenantAdmin: ...
+
+    @property
+    def moves(self) -> MoveAdmin: ...
+
+    @property
+    def region_admin(self) -> RegionAdmin: ...
+
+    @property
+    def operations(self) -> OperationAdmin: ...

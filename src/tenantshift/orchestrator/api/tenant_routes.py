@@ -10,19 +10,19 @@ routes = RouteTable()
 @routes.add_route("GET", "/v1/tenants")
 async def list_tenants(context: AdminContext, query: admin.TenantQuery) -> admin.TenantPage:
     """List a page of tenants, in name order."""
-    return await context.tenants.list_tenants(query)
+    return await context.get_services().tenants.list_tenants(query)
 
 
 @routes.add_route("POST", "/v1/tenants")
 async def create_tenants(context: AdminContext, body: admin.TenantBatch) -> admin.TenantBatchResult:
     """Create tenants, and wait until each accepts writes or has failed."""
-    return await context.tenants.create_tenants(body.tenants)
+    return await context.get_services().tenants.create_tenants(body.tenants)
 
 
 @routes.add_route("GET", "/v1/tenants/{name}")
 async def get_tenant(context: AdminContext, name: admin.Name) -> admin.TenantView:
     """Get a tenant."""
-    return await context.tenants.get_tenant(name)
+    return await context.get_services().tenants.get_tenant(name)
 
 
 @routes.add_route("PATCH", "/v1/tenants/{name}")
@@ -30,10 +30,10 @@ async def update_tenant(
     context: AdminContext, name: admin.Name, body: admin.TenantUpdate
 ) -> admin.TenantView:
     """Change where a tenant may be placed."""
-    return await context.tenants.update_tenant(name, body)
+    return await context.get_services().tenants.update_tenant(name, body)
 
 
 @routes.add_route("DELETE", "/v1/tenants/{name}")
 async def delete_tenant(context: AdminContext, name: admin.Name) -> None:
     """Delete a tenant and its data."""
-    await context.tenants.delete_tenant(name)
+    await context.get_services().tenants.delete_tenant(name)

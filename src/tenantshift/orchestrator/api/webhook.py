@@ -15,12 +15,11 @@ from tenantshift.catalog.store import (
     ABSENT_VERSION,
     ConflictError,
     Entry,
-    Store,
     StoreSession,
     Transaction,
     open_session,
 )
-from tenantshift.orchestrator.api.services import OperationAdmin
+from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.protocol.admin import OperationState, OperationView
 from tenantshift.protocol.errors import TenantshiftError
 
@@ -37,12 +36,9 @@ class DeliveryRecord(msgspec.Struct, frozen=True):
 
 
 class WebhookNotifier:
-    def __init__(
-        self, url: str, operations: OperationAdmin, store: Store, http: aiohttp.ClientSession
-    ) -> None:
+    def __init__(self, url: str, context: AdminContext, http: aiohttp.ClientSession) -> None:
         self._url = url
-        self._operations = operations
-        self._store = store
+        self._context = context
         self._http = http
 
     async def run(self) -> None:
@@ -60,10 +56,10 @@ class WebhookNotifier:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def deliver_changes(self) -> None:
-        session = await open_session(self._store)
+        session = await open_session(self._context.store)
         snapshot = await session.read_prefix(DELIVERY_PREFIX)
         entries = {entry.key: entry for entry in snapshot.entries}
-        for operation in await self._operations.list_operations():
+        for operation in await self._context.get_services().operations.list_operations():
             entry = entries.pop(DELIVERY_PREFIX + operation.id, None)
             if entry is None or _is_delivery_due(entry, operation.state):
                 await self._deliver(session, operation, entry.version if entry else ABSENT_VERSION)
