@@ -1,8 +1,11 @@
 """The tenants and the fleet of the reference benchmark."""
 
+import itertools
 import random
 import statistics
 from collections.abc import Mapping
+
+import numpy as np
 
 from tenantshift.verification.cluster import SeededTenant
 
@@ -17,6 +20,7 @@ SPARE_FILE_BUDGET = 0.3
 ZIPF_EXPONENT = 0.8
 # What the traffic and the server add to a tenant's seeded files.
 EXTRA_FILES_PER_TENANT = 12
+SWAP_ROUND_COUNT = 5
 
 
 def compute_load_weights(tenants: list[SeededTenant]) -> dict[str, float]:
@@ -49,24 +53,18 @@ def generate_tenants(seed: int, scale: float) -> list[SeededTenant]:
 
 
 def assign_servers(file_counts: list[int], loads: list[float]) -> list[int]:
-    """Moves single tenants for as long as that lowers the variance of file use and load."""
-    shares = [
-        (file_count / sum(file_counts), load / sum(loads))
-        for file_count, load in zip(file_counts, loads, strict=True)
-    ]
-    assignment = [index % len(SERVERS) for index in range(len(shares))]
-    previous_assignment: list[int] = []
-    while assignment != previous_assignment:
-        previous_assignment = list(assignment)
-        for index, (file_share, load_share) in enumerate(shares):
-            costs = [0.0] * len(SERVERS)
-            for other_index, (other_files, other_load) in enumerate(shares):
-                if other_index != index:
-                    costs[assignment[other_index]] += (
-                        file_share * other_files + load_share * other_load
-                    )
-            assignment[index] = costs.index(min(costs))
-    return assignment
+    """Swaps tenants for as long as that lowers the variance of file use and load."""
+    shares = np.array([file_counts, loads]).T / [sum(file_counts), sum(loads)]
+    # A swap with one of these empty placeholders moves a single tenant.
+    shares = np.vstack([shares, np.zeros((TENANT_COUNT // 2, 2))])
+    assignment = np.arange(len(shares)) % len(SERVERS)
+    for _, index in itertools.product(range(SWAP_ROUND_COUNT), range(len(shares))):
+        totals = np.array([shares[assignment == item].sum(axis=0) for item in range(len(SERVERS))])
+        transfers = shares[index] - shares
+        gaps = totals[assignment[index]] - totals[assignment]
+        other_index = (transfers * (gaps - transfers)).sum(axis=1).argmax()
+        assignment[[index, other_index]] = assignment[[other_index, index]]
+    return assignment[:TENANT_COUNT].tolist()
 
 
 def create_fleet(tenants: list[SeededTenant], replica_count: int, driver: str) -> dict[str, object]:

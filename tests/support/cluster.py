@@ -1,8 +1,13 @@
 """A cluster of real processes for tests."""
 
 import contextlib
+import functools
 import itertools
+import json
 from collections import Counter
+
+import msgspec
+import psutil
 
 from tenantshift.protocol.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from tenantshift.verification.cluster import LocalCluster, SeededTenant
@@ -14,6 +19,10 @@ from tests.support.data_api import DataApi
 from tests.support.failpoints import Failpoint
 
 LOG_TAIL_LINE_COUNT = 25
+# A tenant with this many files is copied by a worker process. Pausing that worker at
+# COPY_FAILPOINT holds a move in its copy phase while both servers stay responsive.
+BULK_FILE_COUNT = 50
+COPY_FAILPOINT = "storage.before_manifest"
 
 
 def create_fleet(server_count=3, **overrides):
@@ -24,6 +33,21 @@ def create_fleet(server_count=3, **overrides):
         **overrides,
         "server_defaults": {"replica_count": 1, **overrides.get("server_defaults", {})},
     }
+
+
+class PausedOperation:
+    def __init__(self, cluster, command):
+        self._cluster = cluster
+        self._command = command
+
+    @functools.cached_property
+    def id(self):
+        stdout, stderr = self._command.communicate()
+        assert self._command.returncode == 0, stderr
+        return json.loads(stdout)["id"]
+
+    def assert_ends_in(self, expected_state):
+        self._cluster.assert_operation_reaches(self.id, expected_state)
 
 
 class Cluster(LocalCluster):
@@ -80,12 +104,44 @@ class Cluster(LocalCluster):
 
         return wait_until(find_operation, f"operation {operation_id} is in {states=}", 600)
 
+    def assert_operation_reaches(self, operation_id, expected_state):
+        operation = self.wait_for_operation(operation_id, expected_state)
+        assert operation["state"] == expected_state, operation
+
+    def wait_for_write(self, tenant, expected_server):
+        """Waits until a write through each app server succeeds on `expected_server`."""
+
+        def is_writable(process):
+            response = self.get_data_api(process).put_row(tenant, "load-0", "marker", b"value")
+            return response.headers.get("tenant-server") == expected_server
+
+        app_servers = self.get_processes("app_server")
+        wait_until(lambda: all(map(is_writable, app_servers)), f"{tenant} is on {expected_server}")
+
     def arm_failpoint(self, name, action="kill"):
         """`action` is `kill`, `stop` or `sleep SECONDS`."""
         return Failpoint(self._failpoint_directory, name, action)
 
     @contextlib.contextmanager
-    def check_traffic(self, tenants, requests_per_second=100, **workload_options):
+    def pause_operation_at(self, failpoint_name, *arguments):
+        """Starts an operation and yields it while a process is paused at the failpoint."""
+        failpoint = self.arm_failpoint(failpoint_name, "stop")
+        # The paused process can be one that the command's reply depends on.
+        with self.start_command(*arguments, "--detach", "--json") as command:
+            try:
+                process = failpoint.wait_until_paused()
+            finally:
+                failpoint.disarm()
+            operation = PausedOperation(self, command)
+            try:
+                yield operation
+            finally:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.resume()
+            assert operation.id
+
+    @contextlib.contextmanager
+    def check_traffic(self, tenants, requests_per_second=100, app_servers=None, **workload_options):
         """Runs traffic during the block, then asserts every promise and the seeded contents.
 
         Repair all faults inside the block. Afterwards the yielded recording has `report` and
@@ -97,16 +153,18 @@ class Cluster(LocalCluster):
             **{"key_count": 50, "max_probed_moves": 1} | workload_options,
         )
         directory = self.directory / f"history-{next(self._counter)}"
-        with Recording(self.get_endpoints(), workload, directory) as recording:
+        urls = [process.url for process in app_servers or self.get_processes("app_server")]
+        endpoints = msgspec.structs.replace(self.get_endpoints(), app_server_urls=urls)
+        with Recording(endpoints, workload, directory) as recording:
             yield recording
         recording.report = report = recording.verify()
         assert not report.violations, report.format_summary()
         assert report.request_count > 0
-        self.assert_seeded_rows(tenants)
+        self.assert_seeded_rows(tenants, endpoints)
 
-    def assert_seeded_rows(self, tenants):
+    def assert_seeded_rows(self, tenants, endpoints=None):
         seeded = [self._seeded_tenants[name] for name in tenants if name in self._seeded_tenants]
-        assert check_seeded_rows(self.get_endpoints(), seeded)[:5] == []
+        assert check_seeded_rows(endpoints or self.get_endpoints(), seeded)[:5] == []
 
     def assert_converged(self):
         """Asserts that no move, reservation or orphan directory remains, and that audit passes."""

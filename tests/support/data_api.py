@@ -5,6 +5,7 @@ import contextlib
 
 from tenantshift.verification.data_client import format_row_path
 from tenantshift.verification.http_client import HttpClient
+from tenantshift.verification.parallel import apply_concurrently
 
 
 class DataApi:
@@ -23,8 +24,19 @@ class DataApi:
         return self.send_request("DELETE", format_row_path(tenant, table, key), headers)
 
     def send_request(self, method, path, headers=None, body=b"", timeout_seconds=120):
-        async def send_on_new_connection():
-            with contextlib.closing(HttpClient(*self._client_arguments)) as client:
-                return await client.send_request(method, path, headers or {}, body, timeout_seconds)
+        return self.send_requests(method, [path], headers, body, timeout_seconds)[0]
 
-        return asyncio.run(send_on_new_connection())
+    def send_requests(self, method, paths, headers=None, body=b"", timeout_seconds=120):
+        """Sends one request for each of `paths` concurrently. Returns the responses in order."""
+        responses = {}
+
+        async def send_all_requests():
+            async def send_one_request(path):
+                arguments = (method, path, headers or {}, body, timeout_seconds)
+                responses[path] = await client.send_request(*arguments)
+
+            with contextlib.closing(HttpClient(*self._client_arguments)) as client:
+                await apply_concurrently(send_one_request, paths)
+
+        asyncio.run(send_all_requests())
+        return [responses[path] for path in paths]

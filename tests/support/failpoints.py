@@ -1,5 +1,7 @@
 """Arms the failpoints of `tenantshift.protocol.failpoints` in a running cluster."""
 
+import psutil
+
 from tenantshift.verification.polling import wait_until
 
 
@@ -24,6 +26,12 @@ class Failpoint:
 
     def disarm(self):
         self._path.unlink(missing_ok=True)
+
+    def wait_until_paused(self):
+        """Returns the process that the action `stop` has paused."""
+        process = psutil.Process(self.wait_until_hit())
+        wait_until(lambda: process.status() == psutil.STATUS_STOPPED, f"{process} has stopped")
+        return process
 
     def _list_markers(self):
         return list(self._path.parent.glob(f"{self._path.name}.hit.*"))

@@ -169,7 +169,8 @@ class FaultHarness:
             if is_applicable(fault, role, settings.driver)
         ] * settings.round_count
         self._random.shuffle(cases)
-        rebuild, results = _RollingRebuild(cluster), []
+        rebuild = _RollingRebuild(cluster)
+        results: list[FaultResult] = []
         with Recording(
             cluster.get_endpoints(), workload, cluster.directory / "history"
         ) as recording:
