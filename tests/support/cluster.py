@@ -7,7 +7,6 @@ import json
 from collections import Counter
 
 import msgspec
-import psutil
 
 from tenantshift.protocol.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from tenantshift.verification.cluster import LocalCluster, SeededTenant
@@ -128,16 +127,9 @@ class Cluster(LocalCluster):
         failpoint = self.arm_failpoint(failpoint_name, "stop")
         # The paused process can be one that the command's reply depends on.
         with self.start_command(*arguments, "--detach", "--json") as command:
-            try:
-                process = failpoint.wait_until_paused()
-            finally:
-                failpoint.disarm()
             operation = PausedOperation(self, command)
-            try:
+            with failpoint.keep_paused():
                 yield operation
-            finally:
-                with contextlib.suppress(psutil.NoSuchProcess):
-                    process.resume()
             assert operation.id
 
     @contextlib.contextmanager

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 
 from tenantshift.verification.data_client import format_row_path
 from tenantshift.verification.http_client import HttpClient
@@ -40,3 +41,7 @@ class DataApi:
 
         asyncio.run(send_all_requests())
         return [responses[path] for path in paths]
+
+    def get_cached_route(self, tenant):
+        """Returns the app server's `{"server", "epoch"}` for `tenant`, or an error body."""
+        return json.loads(self.send_request("GET", f"/v1/tenants/{tenant}/route").body)

@@ -1,5 +1,7 @@
 """Arms the failpoints of `tenantshift.protocol.failpoints` in a running cluster."""
 
+import contextlib
+
 import psutil
 
 from tenantshift.verification.polling import wait_until
@@ -27,11 +29,19 @@ class Failpoint:
     def disarm(self):
         self._path.unlink(missing_ok=True)
 
-    def wait_until_paused(self):
-        """Returns the process that the action `stop` has paused."""
-        process = psutil.Process(self.wait_until_hit())
-        wait_until(lambda: process.status() == psutil.STATUS_STOPPED, f"{process} has stopped")
-        return process
+    @contextlib.contextmanager
+    def keep_paused(self):
+        """Waits until the action `stop` has paused a process, and resumes it on exit."""
+        try:
+            process = psutil.Process(self.wait_until_hit())
+        finally:
+            self.disarm()
+        try:
+            wait_until(lambda: process.status() == psutil.STATUS_STOPPED, f"{process} has stopped")
+            yield
+        finally:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.resume()
 
     def _list_markers(self):
         return list(self._path.parent.glob(f"{self._path.name}.hit.*"))
