@@ -1,12 +1,10 @@
 """The flags of `python -m tenantshift.catalog`."""
 
-from typing import Annotated, Literal
+from typing import Annotated
 
 from msgspec import Meta
 
 from tenantshift.runtime.settings import ProcessSettings
-
-CatalogKind = Literal["sqlite", "etcd"]
 
 
 class CatalogSettings(ProcessSettings, frozen=True, kw_only=True):

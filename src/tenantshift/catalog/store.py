@@ -23,12 +23,14 @@ MAX_READ_KEYS = 1000
 class StoreError(TenantshiftError):
     """Base class of the store's errors."""
 
+    code = "catalog_error"
 
-class StoreUnavailableError(StoreError, UnavailableError):
+
+class StoreUnavailableError(UnavailableError, StoreError):
     """The store did not answer. Nothing was changed, and the call can be repeated."""
 
 
-class CommitOutcomeUnknownError(StoreError, OutcomeUnknownError):
+class CommitOutcomeUnknownError(OutcomeUnknownError, StoreError):
     """The transaction may have committed, or may still commit while its conditions hold.
 
     Repeating it with the same conditions is safe if it writes a key that it has a condition on.
@@ -188,7 +190,7 @@ class StoreSession:
     def watch(self, prefix: str, after_revision: int) -> AsyncGenerator[ChangeBatch, None]:
         """Yield each change to a key with `prefix` after `after_revision`, once and in order.
 
-        Batches are never empty. The watch reconnects by itself, and ends only with
+        An empty batch reports progress. The watch reconnects by itself, and ends only with
         `RevisionCompactedError` or `CatalogRestartedError`; it raises the latter even when idle.
         """
         return self._store.watch(self.boot_id, prefix, after_revision)

@@ -2,18 +2,19 @@
 
 import contextlib
 import ssl
-from collections.abc import AsyncGenerator, AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
 
 from tenantshift.catalog.etcd.messages import WatchLine, WatchReply
-from tenantshift.protocol.errors import OutcomeUnknownError, UnavailableError
+from tenantshift.protocol.errors import OutcomeUnknownError, UnavailableError, UnreachableError
 
 ReplyT = TypeVar("ReplyT")
 
-CONNECT_TIMEOUT_SECONDS = 1.0
+CONNECT_TIMEOUT_SECONDS = 1.5
+REQUEST_TIMEOUT_SECONDS = 2.0
 _REQUIRE_LEADER = {"Grpc-Metadata-hasleader": "true"}
 _ERRORS_BEFORE_PROPOSAL = (
     "etcdserver: no leader",
@@ -29,16 +30,20 @@ class Gateway:
         self._base_url = base_url
 
     async def call(
-        self, path: str, body: Mapping[str, Any], reply_type: type[ReplyT], timeout_seconds: float
+        self,
+        path: str,
+        body: Mapping[str, Any],
+        reply_type: type[ReplyT],
+        timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
     ) -> ReplyT:
         """Send one request. Raises `UnavailableError` or `OutcomeUnknownError`."""
         async with self._post(path, body, timeout_seconds) as response:
             return msgspec.json.decode(await response.read(), type=reply_type, strict=False)
 
     async def stream_watch(
-        self, create_request: Mapping[str, Any]
-    ) -> AsyncGenerator[WatchReply, None]:
-        """Yield the replies of one watch stream until it ends."""
+        self, create_request: Mapping[str, Any], receive: Callable[[WatchReply], Awaitable[None]]
+    ) -> None:
+        """Pass each reply of one watch stream to `receive`, until the stream ends."""
         async with self._post("watch", {"create_request": create_request}, None) as response:
             # A line can exceed the limit of aiohttp's line iterator.
             fragments: list[bytes] = []
@@ -49,7 +54,7 @@ class Gateway:
                     reply = msgspec.json.decode(line, type=WatchLine, strict=False).result
                     if reply is None:
                         return
-                    yield reply
+                    await receive(reply)
                 fragments.append(remainder)
 
     @contextlib.asynccontextmanager
@@ -68,7 +73,7 @@ class Gateway:
                     raise UnavailableError(message) if is_refused else OutcomeUnknownError(message)
                 yield response
         except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
-            raise UnavailableError(f"{url}: {error}") from None
+            raise UnreachableError(f"{url}: {error}") from None
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise OutcomeUnknownError(f"{url}: {error!r}") from None
 

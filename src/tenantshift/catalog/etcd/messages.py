@@ -69,5 +69,12 @@ class StatusReply(Reply, rename="camel"):
     version: str = ""
     leader: int = 0
     db_size: int = 0
-    db_size_in_use: int = 0
     errors: list[str] = []
+
+
+class Alarm(Struct, rename={"member_id": "memberID"}):
+    member_id: int = 0
+
+
+class AlarmsReply(Reply):
+    alarms: list[Alarm] = []

@@ -36,3 +36,12 @@ class EtcdSettings(ProcessSettings, frozen=True, kw_only=True):
         str, Meta(description="certificates for etcd, which always requires mutual TLS")
     ]
     etcd_executable: str = "etcd"
+    quota_bytes: Annotated[int, Meta(gt=0, description="size limit of the database")] = 8 << 30
+
+    def __post_init__(self) -> None:
+        names = {member.name for member in self.members}
+        if self.name not in names or len(names) < len(self.members):
+            raise ValueError(f"--members needs distinct names, one of which is {self.name!r}")
+
+    def get_own_member(self) -> EtcdMember:
+        return next(member for member in self.members if member.name == self.name)

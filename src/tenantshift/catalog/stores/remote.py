@@ -110,8 +110,7 @@ class RemoteStore:
                 await asyncio.sleep(RECONNECT_DELAY_SECONDS)
                 continue
             after_revision = batch.revision
-            if batch.changes:
-                yield batch
+            yield batch
 
     async def _call(
         self, request: Request[ReplyT], timeout_seconds: float = REQUEST_TIMEOUT_SECONDS

@@ -1,0 +1,51 @@
+"""The `catalog` process of a fleet that uses etcd."""
+
+import asyncio
+from pathlib import Path
+
+from prometheus_client import Gauge
+
+from tenantshift.catalog.etcd.directories import MemberDirectories
+from tenantshift.catalog.etcd.gateway import connect_gateways
+from tenantshift.catalog.etcd.quota import QuotaMonitor
+from tenantshift.catalog.etcd.rules import MemberState
+from tenantshift.catalog.etcd.settings import EtcdSettings
+from tenantshift.catalog.etcd.supervisor import EtcdSupervisor, GetEtcdMemberStatus
+from tenantshift.protocol.network import Dispatcher
+from tenantshift.runtime.data_directory import lock_data_directory
+from tenantshift.runtime.http_endpoints import serve_process_http
+from tenantshift.runtime.process import ProcessContext, run_process
+from tenantshift.runtime.tls import create_client_context
+
+
+async def serve_member(settings: EtcdSettings, context: ProcessContext) -> None:
+    root = Path(settings.data_directory).absolute()
+    addresses = {member.name: member.client_address for member in settings.members}
+    tls = create_client_context(Path(settings.etcd_tls_directory))
+    with lock_data_directory(root):
+        async with connect_gateways(list(addresses.values()), tls) as gateway_list:
+            gateways = dict(zip(addresses, gateway_list, strict=True))
+            network = context.environment.network
+            supervisor = EtcdSupervisor(settings, network, gateways, MemberDirectories(root))
+            quota_monitor = QuotaMonitor(gateways[settings.name], settings.quota_bytes)
+            _register_metrics(supervisor, quota_monitor)
+            dispatcher = Dispatcher()
+            dispatcher.register(GetEtcdMemberStatus, supervisor.report_status)
+            await context.serve_rpc(dispatcher)
+            async with (
+                serve_process_http(context, check_health=supervisor.check_health),
+                asyncio.TaskGroup() as tasks,
+            ):
+                tasks.create_task(supervisor.run())
+                tasks.create_task(quota_monitor.run())
+
+
+def _register_metrics(supervisor: EtcdSupervisor, quota_monitor: QuotaMonitor) -> None:
+    size = Gauge("tenantshift_catalog_size_bytes", "Size of this member's etcd database")
+    size.set_function(lambda: quota_monitor.size_bytes)
+    serving = Gauge("tenantshift_catalog_serving", "1 while this member votes and has a quorum")
+    serving.set_function(lambda: supervisor.status.state is MemberState.SERVING)
+
+
+if __name__ == "__main__":
+    run_process(EtcdSettings, serve_member)

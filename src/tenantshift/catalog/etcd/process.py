@@ -1,0 +1,157 @@
+"""Runs the etcd executable."""
+
+import asyncio
+import contextlib
+import ctypes
+import os
+import signal
+import socket
+import subprocess
+from collections.abc import AsyncIterator, Mapping
+from contextlib import AbstractAsyncContextManager
+from pathlib import Path
+
+import aiohttp
+
+from tenantshift.catalog.etcd.gateway import Gateway
+from tenantshift.catalog.etcd.settings import EtcdSettings
+from tenantshift.catalog.etcd.versions import check_etcd_version
+from tenantshift.catalog.store import MAX_TRANSACTION_KEYS
+from tenantshift.protocol.errors import InvalidRequestError
+from tenantshift.runtime.addresses import split_address
+from tenantshift.runtime.tls import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME
+
+SHUTDOWN_TIMEOUT_SECONDS = 1.0
+_PR_SET_PDEATHSIG = 1
+_CLIENT_SOCKET = "client:0"  # etcd requires the form HOST:PORT even for a Unix socket
+
+Flags = Mapping[str, object]
+
+
+class EtcdExitedError(Exception):
+    """The etcd process ended without being stopped by its supervisor."""
+
+    def __init__(self, exit_code: int) -> None:
+        super().__init__(f"etcd exited with exit_code={exit_code}")
+        self.was_killed = exit_code <= 0
+
+
+class EtcdProcess:
+    def __init__(self, process: asyncio.subprocess.Process) -> None:
+        self._process = process
+
+    async def sleep_while_running(self, seconds: float) -> None:
+        with contextlib.suppress(TimeoutError):
+            exit_code = await asyncio.wait_for(self._process.wait(), seconds)
+            raise EtcdExitedError(exit_code)
+
+
+class EtcdRunner:
+    def __init__(self, settings: EtcdSettings) -> None:
+        self._settings = settings
+        self._member = settings.get_own_member()
+        check_etcd_executable(settings.etcd_executable)
+
+    def run_member(
+        self, directory: Path, cluster_flags: Flags
+    ) -> AbstractAsyncContextManager[EtcdProcess]:
+        """Run etcd at the member's addresses, with mutual TLS for clients and peers."""
+        flags: dict[str, object] = {
+            "listen-client-urls": self._get_listen_url(self._member.client_address),
+            "advertise-client-urls": f"https://{self._member.client_address}",
+            "listen-peer-urls": self._get_listen_url(self._member.peer_address),
+            # A peer's source address need not be in its certificate, as with NAT.
+            "experimental-peer-skip-client-san-verification": "true",
+            "pre-vote": "true",
+            # The check delays each change by 5 s, and only dead members are ever removed.
+            "strict-reconfig-check": "false",
+            "auto-compaction-retention": "1m",
+            "snapshot-count": 10_000,
+            "max-txn-ops": MAX_TRANSACTION_KEYS + 1,  # with the boot ID
+            "experimental-watch-progress-notify-interval": "2s",
+        }
+        tls_directory = Path(self._settings.etcd_tls_directory).absolute()
+        for prefix in ("", "peer-"):
+            flags[f"{prefix}trusted-ca-file"] = tls_directory / CA_FILE_NAME
+            flags[f"{prefix}cert-file"] = tls_directory / CERTIFICATE_FILE_NAME
+            flags[f"{prefix}key-file"] = tls_directory / KEY_FILE_NAME
+            flags[f"{prefix}client-cert-auth"] = "true"
+        return self._run_etcd(directory, {**flags, **cluster_flags})
+
+    @contextlib.asynccontextmanager
+    async def run_isolated(self, directory: Path) -> AsyncIterator[tuple[EtcdProcess, Gateway]]:
+        """Turn `directory` into a single-member cluster that only the returned gateway reaches.
+
+        Without certificates, it cannot contact its former peers while it replays their membership.
+        """
+        flags = {
+            "force-new-cluster": "true",
+            "listen-client-urls": f"unix://{_CLIENT_SOCKET}",
+            "advertise-client-urls": f"unix://{_CLIENT_SOCKET}",
+            "listen-peer-urls": "unix://peer:0",
+            "snapshot-count": 1,  # so that the next start does not replay the former membership
+            "heartbeat-interval": 10,
+            "election-timeout": 100,
+        }
+        # The descriptor keeps the socket's path under the limit of 108 bytes.
+        descriptor = os.open(self._settings.data_directory, os.O_DIRECTORY)
+        connector = aiohttp.UnixConnector(f"/proc/self/fd/{descriptor}/{_CLIENT_SOCKET}")
+        try:
+            async with (
+                self._run_etcd(directory, flags) as process,
+                aiohttp.ClientSession(connector=connector) as session,
+            ):
+                yield process, Gateway(session, "http://localhost")
+        finally:
+            os.close(descriptor)
+
+    @contextlib.asynccontextmanager
+    async def _run_etcd(self, directory: Path, extra_flags: Flags) -> AsyncIterator[EtcdProcess]:
+        flags = {
+            "name": self._member.name,
+            "data-dir": directory,
+            "initial-advertise-peer-urls": self._member.peer_url,
+            "initial-cluster": f"{self._member.name}={self._member.peer_url}",
+            "quota-backend-bytes": self._settings.quota_bytes,
+            "logger": "zap",
+            "log-level": "error",
+            **extra_flags,
+        }
+        prctl = ctypes.CDLL(None).prctl
+        process = await asyncio.create_subprocess_exec(
+            self._settings.etcd_executable,
+            *(f"--{name}={value}" for name, value in flags.items()),
+            cwd=self._settings.data_directory,
+            preexec_fn=lambda: prctl(_PR_SET_PDEATHSIG, signal.SIGKILL),
+        )
+        try:
+            yield EtcdProcess(process)
+        finally:
+            await _stop_process(process)
+
+    def _get_listen_url(self, advertised_address: str) -> str:
+        """etcd binds only to IP addresses."""
+        host, port = split_address(advertised_address)
+        address = str(socket.getaddrinfo(self._settings.listen_host or host, port)[0][4][0])
+        return f"https://[{address}]:{port}" if ":" in address else f"https://{address}:{port}"
+
+
+def check_etcd_executable(executable: str) -> None:
+    try:
+        output = subprocess.run([executable, "--version"], capture_output=True, text=True).stdout
+    except OSError as error:
+        raise InvalidRequestError(
+            f"cannot run {executable!r}: {error.strerror}. Install etcd (apt-get install "
+            'etcd-server), or use catalog = "sqlite".'
+        ) from None
+    check_etcd_version(output)
+
+
+async def _stop_process(process: asyncio.subprocess.Process) -> None:
+    """SIGTERM lets a leader transfer its leadership, but does not end a member without a quorum."""
+    with contextlib.suppress(ProcessLookupError):
+        process.terminate()
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(process.wait(), SHUTDOWN_TIMEOUT_SECONDS)
+        process.kill()
+    await process.wait()

@@ -1,0 +1,55 @@
+"""Recovers from etcd's space alarm, which otherwise blocks writes until an operator clears it."""
+
+import asyncio
+import contextlib
+
+import structlog
+
+from tenantshift.catalog.etcd.gateway import Gateway
+from tenantshift.catalog.etcd.messages import AlarmsReply, Reply, StatusReply
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, OutcomeUnknownError
+
+CHECK_INTERVAL_SECONDS = 1.0
+FULL_RETRY_INTERVAL_SECONDS = 60.0
+MAINTENANCE_TIMEOUT_SECONDS = 600.0
+MAX_QUOTA_FRACTION = 0.9
+
+logger = structlog.get_logger()
+
+
+class QuotaMonitor:
+    def __init__(self, gateway: Gateway, quota_bytes: int) -> None:
+        self._gateway = gateway
+        self._quota_bytes = quota_bytes
+        self.size_bytes = 0
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+            with contextlib.suppress(*TRANSIENT_ERRORS):
+                status = await self._read_status()
+                if any("NOSPACE" in error for error in status.errors):
+                    await self._reclaim_space(status.header.revision)
+
+    async def _read_status(self) -> StatusReply:
+        status = await self._gateway.call("maintenance/status", {}, StatusReply)
+        self.size_bytes = status.db_size
+        return status
+
+    async def _reclaim_space(self, revision: int) -> None:
+        call = self._gateway.call
+        with contextlib.suppress(OutcomeUnknownError):  # Another member may have compacted.
+            body = {"revision": revision, "physical": True}
+            await call("kv/compaction", body, Reply, MAINTENANCE_TIMEOUT_SECONDS)
+        await call("maintenance/defragment", {}, Reply, MAINTENANCE_TIMEOUT_SECONDS)
+        await self._read_status()
+        if self.size_bytes > MAX_QUOTA_FRACTION * self._quota_bytes:
+            logger.error(
+                "etcd_quota_exhausted", size_bytes=self.size_bytes, next_step="raise --quota-bytes"
+            )
+            await asyncio.sleep(FULL_RETRY_INTERVAL_SECONDS)
+            return
+        for alarm in (await call("maintenance/alarm", {"alarm": "NOSPACE"}, AlarmsReply)).alarms:
+            request = {"action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": str(alarm.member_id)}
+            await call("maintenance/alarm", request, Reply)
+        logger.warning("etcd_space_reclaimed", size_bytes=self.size_bytes)

@@ -1,0 +1,165 @@
+"""The catalog store on etcd. The member supervisors maintain the boot ID under `BOOT_ID_KEY`."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncGenerator, Sequence
+from typing import Any
+
+from tenantshift.catalog.etcd.boot_id import BOOT_ID_KEY, READ_BOOT_ID, parse_boot_id
+from tenantshift.catalog.etcd.gateway import Gateway
+from tenantshift.catalog.etcd.member_selector import MemberSelector
+from tenantshift.catalog.etcd.messages import TransactionReply, WatchEvent, WatchReply
+from tenantshift.catalog.store import (
+    Change,
+    ChangeBatch,
+    CommitOutcomeUnknownError,
+    ConflictError,
+    Entry,
+    RevisionCompactedError,
+    Snapshot,
+    StoreStatus,
+    StoreUnavailableError,
+    Transaction,
+    check_boot_id,
+    get_prefix_end,
+)
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, OutcomeUnknownError
+
+ATTEMPT_COUNT = 2
+WATCH_PROBE_INTERVAL_SECONDS = 1.0
+WATCH_QUEUE_SIZE = 256
+RECONNECT_DELAY_SECONDS = 0.1
+
+
+class EtcdStore:
+    """Implements `Store`, with one gateway for each member."""
+
+    def __init__(self, gateways: Sequence[Gateway]) -> None:
+        self._members = MemberSelector(gateways)
+
+    async def get_status(self) -> StoreStatus:
+        reply = await self._send_transaction({"success": [READ_BOOT_ID]}, is_read_only=True)
+        return StoreStatus(parse_boot_id(reply), reply.header.revision)
+
+    async def read_keys(self, boot_id: str, keys: Sequence[str]) -> Snapshot:
+        return await self._read_ranges(boot_id, [{"key": key.encode()} for key in keys])
+
+    async def read_range(self, boot_id: str, start: str, end: str, limit: int) -> Snapshot:
+        key_range = {"key": start.encode(), "range_end": end.encode(), "limit": limit}
+        return await self._read_ranges(boot_id, [key_range] if limit else [])
+
+    async def commit(self, boot_id: str, transaction: Transaction) -> int:
+        conditions = [
+            {"key": key.encode(), "target": "MOD", "mod_revision": version}
+            for key, version in transaction.expected_versions.items()
+        ]
+        conditions.append({"key": BOOT_ID_KEY, "target": "VALUE", "value": boot_id.encode()})
+        writes = [_encode_write(key, value) for key, value in transaction.writes.items()]
+        body = {"compare": conditions, "success": writes, "failure": [READ_BOOT_ID]}
+        reply = await self._send_transaction(body, is_read_only=False)
+        if not reply.succeeded:
+            check_boot_id(boot_id, parse_boot_id(reply))
+            raise ConflictError(f"a key changed before revision={reply.header.revision + 1}")
+        return reply.header.revision
+
+    async def watch(
+        self, boot_id: str, prefix: str, after_revision: int
+    ) -> AsyncGenerator[ChangeBatch, None]:
+        while True:
+            batches = self._watch_selected_member(boot_id, prefix, after_revision)
+            with contextlib.suppress(StoreUnavailableError):
+                async with contextlib.aclosing(batches):
+                    async for batch in batches:
+                        if batch.revision > after_revision:
+                            after_revision = batch.revision
+                            yield batch
+            await asyncio.sleep(RECONNECT_DELAY_SECONDS)
+
+    async def _watch_selected_member(
+        self, boot_id: str, prefix: str, after_revision: int
+    ) -> AsyncGenerator[ChangeBatch, None]:
+        gateway = await self._members.select_member()
+        replies: asyncio.Queue[WatchReply] = asyncio.Queue(WATCH_QUEUE_SIZE)
+        stream = asyncio.create_task(_stream_replies(gateway, prefix, after_revision, replies))
+        try:
+            while gateway is self._members.selected:
+                reply = await _wait_for_reply(replies)
+                if reply is None or reply.created or reply.canceled:
+                    # Detects a restart, and a paused member, whose stream would stay silent.
+                    await self._read_ranges(boot_id, [])
+                else:
+                    yield _decode_batch(reply, after_revision)
+                if reply and reply.compact_revision:
+                    raise RevisionCompactedError(
+                        f"after_revision={after_revision} is before "
+                        f"compacted_revision={reply.compact_revision}"
+                    )
+                if reply and reply.canceled:
+                    return
+        finally:
+            stream.cancel()
+
+    async def _read_ranges(self, boot_id: str, key_ranges: list[dict[str, Any]]) -> Snapshot:
+        reads = [READ_BOOT_ID, *({"request_range": key_range} for key_range in key_ranges)]
+        reply = await self._send_transaction({"success": reads}, is_read_only=True)
+        check_boot_id(boot_id, parse_boot_id(reply))
+        key_values = reply.get_key_values()[1:]
+        entries = [Entry(item.key.decode(), item.value, item.mod_revision) for item in key_values]
+        return Snapshot(entries, reply.header.revision)
+
+    async def _send_transaction(self, body: dict[str, Any], is_read_only: bool) -> TransactionReply:
+        failures = []
+        for _ in range(ATTEMPT_COUNT):
+            gateway = await self._members.select_member()
+            try:
+                return await gateway.call("kv/txn", body, TransactionReply)
+            except TRANSIENT_ERRORS as error:
+                self._members.report_failure(gateway)
+                if isinstance(error, OutcomeUnknownError) and not is_read_only:
+                    raise CommitOutcomeUnknownError(str(error)) from None
+                failures.append(str(error))
+        raise StoreUnavailableError(f"etcd is unavailable: {'; '.join(failures)}")
+
+
+def _encode_write(key: str, value: bytes | None) -> dict[str, Any]:
+    if value is None:
+        return {"request_delete_range": {"key": key.encode()}}
+    return {"request_put": {"key": key.encode(), "value": value}}
+
+
+async def _stream_replies(
+    gateway: Gateway, prefix: str, after_revision: int, replies: asyncio.Queue[WatchReply]
+) -> None:
+    request = {
+        "key": prefix.encode(),
+        "range_end": get_prefix_end(prefix).encode(),
+        # One revision early, because a compaction at the start revision drops its deletions
+        # without failing the watch.
+        "start_revision": max(after_revision, 1),
+        "progress_notify": True,
+    }
+    with contextlib.suppress(*TRANSIENT_ERRORS):
+        await gateway.stream_watch(request, replies.put)
+    await replies.put(WatchReply(canceled=True))
+
+
+async def _wait_for_reply(replies: asyncio.Queue[WatchReply]) -> WatchReply | None:
+    if not replies.empty():
+        return replies.get_nowait()
+    try:
+        async with asyncio.timeout(WATCH_PROBE_INTERVAL_SECONDS):
+            return await replies.get()
+    except TimeoutError:
+        return None
+
+
+def _decode_batch(reply: WatchReply, after_revision: int) -> ChangeBatch:
+    # While a watch catches up, the header's revision is ahead of the events that it has received.
+    revision = reply.events[-1].kv.mod_revision if reply.events else reply.header.revision
+    events = (event for event in reply.events if event.kv.mod_revision > after_revision)
+    return ChangeBatch(list(map(_decode_change, events)), revision)
+
+
+def _decode_change(event: WatchEvent) -> Change:
+    value = None if event.type == "DELETE" else event.kv.value
+    return Change(event.kv.key.decode(), value, event.kv.mod_revision)

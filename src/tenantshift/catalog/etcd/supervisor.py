@@ -1,0 +1,215 @@
+"""Keeps one etcd member in its region's cluster, without ever trusting its disk.
+
+A member cannot tell whether its data directory is old, and an old one that votes can make the
+cluster lose committed writes. Two rules prevent that from going unnoticed:
+
+1. An etcd process never restarts under its old identity. It joins a cluster that has a quorum
+   as an empty learner. If no quorum is left, the newest data starts a new cluster.
+2. A new cluster gets a new boot ID, and only once it has two voters. Each supervisor runs one etcd
+   process, so at most one cluster can serve, whatever the supervisors believe about each other.
+
+See journal/etcd-membership.md.
+"""
+
+import asyncio
+import contextlib
+import secrets
+from collections.abc import Mapping
+
+import structlog
+
+from tenantshift.catalog.etcd import membership, rules
+from tenantshift.catalog.etcd.boot_id import end_boot, has_boot_id, start_boot
+from tenantshift.catalog.etcd.directories import MemberDirectories
+from tenantshift.catalog.etcd.gateway import Gateway
+from tenantshift.catalog.etcd.process import EtcdExitedError, EtcdProcess, EtcdRunner
+from tenantshift.catalog.etcd.rules import DataPosition, MemberState, MemberStatus
+from tenantshift.catalog.etcd.settings import EtcdSettings
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, UnavailableError, UnreachableError
+from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.network import Network, Request
+
+POLL_INTERVAL_SECONDS = 0.1
+CHECK_INTERVAL_SECONDS = 0.25
+PEER_TIMEOUT_SECONDS = 1.0
+RESTART_DELAY_SECONDS = 0.25
+
+logger = structlog.get_logger()
+
+
+class GetEtcdMemberStatus(Request[MemberStatus], frozen=True):
+    pass
+
+
+class EtcdSupervisor:
+    def __init__(
+        self,
+        settings: EtcdSettings,
+        network: Network,
+        gateways: Mapping[str, Gateway],
+        directories: MemberDirectories,
+    ) -> None:
+        self._member = settings.get_own_member()
+        self._peers = [member for member in settings.members if member != self._member]
+        self._network = network
+        self._gateways = gateways
+        self._own_gateway = gateways[settings.name]
+        self._directories = directories
+        self._runner = EtcdRunner(settings)
+        self._get_time = asyncio.get_running_loop().time
+        self._state = MemberState.STOPPED
+        self._state_since = self._get_time()
+        self._position: DataPosition | None = None
+
+    @property
+    def status(self) -> MemberStatus:
+        return MemberStatus(self._member.name, self._state, self._position)
+
+    async def report_status(self, _: GetEtcdMemberStatus) -> MemberStatus:
+        return self.status
+
+    def check_health(self) -> None:
+        if self._state is not MemberState.SERVING:
+            raise UnavailableError(f"etcd member {self._member.name} has state={self._state}")
+
+    async def run(self) -> None:
+        while True:
+            try:
+                await self._take_next_step()
+            except (EtcdExitedError, *TRANSIENT_ERRORS) as error:
+                logger.warning("etcd_member_failed", error=str(error))
+                self._set_state(MemberState.STOPPED)
+                await asyncio.sleep(RESTART_DELAY_SECONDS)
+
+    async def _take_next_step(self) -> None:
+        peers = await self._read_peer_statuses()
+        if peer_name := rules.find_member_to_join(self.status, peers):
+            await self._join_cluster(self._gateways[peer_name])
+        elif rules.should_inspect_data(self.status, peers):
+            self._position = await self._inspect_data()
+        elif rules.should_bootstrap(self.status, peers, self._get_time() - self._state_since):
+            await self._bootstrap_cluster()
+        else:
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _inspect_data(self) -> DataPosition:
+        """Detach the data from its former cluster and boot, and return how new it is."""
+        directory = self._directories.find_current()
+        if directory is None:
+            return rules.EMPTY_POSITION
+        try:
+            async with self._runner.run_isolated(directory) as (process, gateway):
+                while True:
+                    await process.sleep_while_running(POLL_INTERVAL_SECONDS)
+                    with contextlib.suppress(*TRANSIENT_ERRORS):
+                        position = await end_boot(gateway)
+                        (member,) = await membership.list_members(gateway)
+                        await membership.set_peer_url(gateway, member.id, self._member.peer_url)
+                        return position
+        except EtcdExitedError as error:
+            if error.was_killed:
+                raise
+            logger.error("etcd_data_unreadable", directory=directory, error=str(error))
+            self._directories.quarantine_directory(directory)
+            return rules.EMPTY_POSITION
+
+    async def _bootstrap_cluster(self) -> None:
+        self._set_state(MemberState.BOOTSTRAPPING)
+        directory = self._directories.find_current() or self._directories.allocate_directory()
+        flags = {"initial-cluster-token": secrets.token_hex(8)}
+        try:
+            async with self._runner.run_member(directory, flags) as process:
+                while not await self._is_answering():
+                    await process.sleep_while_running(POLL_INTERVAL_SECONDS)
+                self._directories.set_current(directory)
+                reach_failpoint("etcd.after_bootstrap")
+                await self._monitor_voter(process)
+        finally:
+            self._position = None
+
+    async def _join_cluster(self, voter: Gateway) -> None:
+        await self._remove_dead_members(voter)
+        self._set_state(MemberState.JOINING)
+        members = await membership.add_learner(voter, self._member.peer_url)
+        reach_failpoint("etcd.after_add_learner")
+        member_ids = {member.peer_urls[0]: member.id for member in members}
+        names = {url: str(member_id) for url, member_id in member_ids.items()}
+        names[self._member.peer_url] = self._member.name
+        flags = {
+            "initial-cluster": ",".join(f"{name}={url}" for url, name in names.items()),
+            "initial-cluster-state": "existing",
+        }
+        directory = self._directories.allocate_directory()
+        async with self._runner.run_member(directory, flags) as process:
+            await self._wait_until_promoted(process, member_ids[self._member.peer_url])
+            reach_failpoint("etcd.after_promotion")
+            self._position = None
+            self._directories.set_current(directory)
+            await self._monitor_voter(process)
+
+    async def _remove_dead_members(self, voter: Gateway) -> None:
+        """Remove this member's old identity, and a dead learner: etcd allows only one learner."""
+        members = await membership.list_members(voter)
+        statuses = await self._read_peer_statuses()
+        running = {status.name for status in statuses if status.state is not MemberState.STOPPED}
+        running_urls = {peer.peer_url for peer in self._peers if peer.name in running}
+        for member in members:
+            url = member.peer_urls[0]
+            if url == self._member.peer_url or (member.is_learner and url not in running_urls):
+                await membership.remove_member(voter, member.id)
+
+    async def _wait_until_promoted(self, process: EtcdProcess, member_id: int) -> None:
+        quorum_seen_at = self._get_time()
+        while await self._read_voter_state() is MemberState.WITHOUT_QUORUM:
+            await process.sleep_while_running(POLL_INTERVAL_SECONDS)
+            peers = await self._read_peer_statuses()
+            if peer_name := rules.find_member_to_join(self.status, peers):
+                quorum_seen_at = self._get_time()
+                with contextlib.suppress(*TRANSIENT_ERRORS):
+                    await membership.promote_learner(self._gateways[peer_name], member_id)
+            elif self._get_time() - quorum_seen_at > rules.QUORUM_TIMEOUT_SECONDS:
+                raise UnavailableError("the cluster lost its quorum while this member was joining")
+
+    async def _monitor_voter(self, process: EtcdProcess) -> None:
+        """Run until the member has to stop, and then raise the reason."""
+        while True:
+            peers = await self._read_peer_statuses()
+            self._set_state(await self._read_voter_state())
+            if rules.should_stop(self.status, peers, self._get_time() - self._state_since):
+                raise UnavailableError(f"leaving the cluster in state={self._state}; peers={peers}")
+            if self._state is MemberState.BOOTSTRAPPING:
+                with contextlib.suppress(*TRANSIENT_ERRORS):
+                    await self._start_boot_if_replicated()
+            await process.sleep_while_running(CHECK_INTERVAL_SECONDS)
+
+    async def _start_boot_if_replicated(self) -> None:
+        members = await membership.list_members(self._own_gateway)
+        if sum(not member.is_learner for member in members) > 1:
+            await start_boot(self._own_gateway)
+
+    async def _is_answering(self) -> bool:
+        try:
+            return bool(await membership.list_members(self._own_gateway))
+        except TRANSIENT_ERRORS as error:
+            return not isinstance(error, UnreachableError)
+
+    async def _read_voter_state(self) -> MemberState:
+        try:
+            is_serving = await has_boot_id(self._own_gateway)
+        except TRANSIENT_ERRORS:
+            return MemberState.WITHOUT_QUORUM
+        return MemberState.SERVING if is_serving else MemberState.BOOTSTRAPPING
+
+    async def _read_peer_statuses(self) -> list[MemberStatus]:
+        """Return the statuses of the peers that answer."""
+        calls = (
+            self._network.call(peer.rpc_address, GetEtcdMemberStatus(), PEER_TIMEOUT_SECONDS)
+            for peer in self._peers
+        )
+        replies = await asyncio.gather(*calls, return_exceptions=True)
+        return [reply for reply in replies if isinstance(reply, MemberStatus)]
+
+    def _set_state(self, state: MemberState) -> None:
+        if state is not self._state:
+            logger.info("etcd_state_changed", state=state, position=self._position)
+            self._state, self._state_since = state, self._get_time()
