@@ -24,8 +24,12 @@ class RouteSet(Struct, frozen=True):
     endpoints: list[ServerEndpoint]  # of every server that `routes` names
 
 
-class LookupRoutes(Request[RouteSet], frozen=True):
-    """A linearizable read of the catalog. A tenant that the reply omits does not exist."""
+class LookupReply(RouteSet, frozen=True):
+    incomplete_reason: str | None = None  # None: a tenant that `routes` omits does not exist
+
+
+class LookupRoutes(Request[LookupReply], frozen=True):
+    """A linearizable read of the catalog."""
 
     allows_data_token = True
 
@@ -66,13 +70,13 @@ class PollRoutes(Request[RouteChanges], frozen=True):
     subscriber: Annotated[str, Meta(max_length=128)]
     cursor: FeedCursor | None  # None: reply at once, with a reset to the current position
     wait_seconds: Annotated[float, Meta(ge=0, le=MAX_POLL_WAIT_SECONDS)]
+    refresh_interval_seconds: float = 0.0  # how long the subscriber may take to poll again
 
 
 class SubscriberStatus(Struct, frozen=True):
     name: str
-    applied_revision: int
-    lag_seconds: float  # the age of the oldest route change that it has not applied
-    last_seen_seconds_ago: float
+    cursor: FeedCursor | None
+    overdue_seconds: float  # since its next poll was due; negative before then
 
 
 class ListSubscribers(Request[list[SubscriberStatus]], frozen=True):

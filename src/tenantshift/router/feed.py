@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator
 
 import structlog
+from msgspec.structs import replace
 
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.routing import FeedCursor, ListRoutes, PollRoutes, RouteChanges, RouteSet
@@ -28,14 +29,14 @@ async def follow_feed(
     wait_seconds = POLL_WAIT_SECONDS if refresh_interval_seconds is None else 0.0
     cursor: FeedCursor | None = None
     while True:
-        request = PollRoutes(subscriber, cursor, wait_seconds)
+        request = PollRoutes(subscriber, cursor, wait_seconds, refresh_interval_seconds or 0.0)
         changes = await _poll_until_answered(orchestrators, request)
         if changes.cursor != cursor:
             cursor = changes.cursor
             yield changes
         if refresh_interval_seconds is not None and not changes.has_more:
             # The reply to this report is discarded, because the next refresh repeats it.
-            await _poll_until_answered(orchestrators, PollRoutes(subscriber, cursor, 0.0))
+            await _poll_until_answered(orchestrators, replace(request, cursor=cursor))
             await asyncio.sleep(refresh_interval_seconds)
 
 

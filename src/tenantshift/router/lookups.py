@@ -9,6 +9,9 @@ from tenantshift.router.orchestrators import OrchestratorClient
 from tenantshift.router.route_cache import RouteCache
 
 LOOKUP_TIMEOUT_SECONDS = 1.5
+REVALIDATION_BATCH_SIZE = 64
+REVALIDATION_IDLE_RATIO = 20
+"""Revalidation waits this multiple of each lookup's duration, so it slows down under load."""
 
 
 class _Lookup:
@@ -53,6 +56,17 @@ class LookupBatcher:
         if not lookup.is_found:
             raise TenantNotFoundError(f"tenant {tenant} does not exist in this region")
 
+    async def revalidate_cache(self) -> None:
+        """Look every cached tenant up again, because the feed may have skipped its change."""
+        get_time = asyncio.get_running_loop().time
+        tenants = self._cache.list_tenants()
+        for start_index in range(0, len(tenants), REVALIDATION_BATCH_SIZE):
+            start_time = get_time()
+            for tenant in tenants[start_index : start_index + REVALIDATION_BATCH_SIZE]:
+                self.schedule_lookup(tenant)
+            await self._queued[tenant].finished.wait()
+            await asyncio.sleep(REVALIDATION_IDLE_RATIO * (get_time() - start_time))
+
     async def run(self) -> None:
         while True:
             await self._has_queued.wait()
@@ -78,5 +92,6 @@ class LookupBatcher:
             for route in reply.routes:
                 batch[route.tenant].is_found = True
             for lookup in batch.values():
+                lookup.failure = None if lookup.is_found else reply.incomplete_reason
                 lookup.finished.set()
         self.tenants_in_flight = frozenset()

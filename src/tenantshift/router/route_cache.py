@@ -5,7 +5,7 @@ from collections.abc import Container, Iterable
 
 from msgspec import Struct
 
-from tenantshift.protocol.routing import RouteSet
+from tenantshift.protocol.routing import LookupReply, RouteSet
 from tenantshift.protocol.types import Redirect, ServerEndpoint
 
 DEFAULT_MAX_ROUTES = 500_000
@@ -36,6 +36,9 @@ class RouteCache:
     def __len__(self) -> int:
         return len(self._routes)
 
+    def list_tenants(self) -> list[str]:
+        return list(self._routes)
+
     def get_destination(self, tenant: str) -> Destination | None:
         route = self._routes.get(tenant)
         if route is None:
@@ -51,11 +54,10 @@ class RouteCache:
             elif route.tenant in self._routes or route.tenant in requested_tenants:
                 self._store_route(route.tenant, _CachedRoute(route.server, route.epoch))
 
-    def apply_lookup(self, tenants: list[str], reply: RouteSet) -> None:
-        """Apply the catalog's current state, in which a tenant without a route does not exist."""
+    def apply_lookup(self, tenants: list[str], reply: LookupReply) -> None:
         found = {route.tenant for route in reply.routes}
         for tenant in tenants:
-            if tenant not in found:
+            if tenant not in found and reply.incomplete_reason is None:
                 self._routes.pop(tenant, None)
         # A recovered catalog may number a server's incarnations from the start again.
         self._endpoints.update((endpoint.name, endpoint) for endpoint in reply.endpoints)

@@ -59,8 +59,12 @@ class Router:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.lookups.run())
             feed = follow_feed(self._orchestrators, self._name, self._refresh_interval_seconds)
-            # A reset keeps the cache: redirects and lookups repair the routes that it missed.
+            revalidation: asyncio.Task[None] | None = None
             async for changes in feed:
+                if changes.is_reset:
+                    if revalidation is not None:
+                        revalidation.cancel()
+                    revalidation = tasks.create_task(self.lookups.revalidate_cache())
                 self.cache.apply_routes(changes, self.lookups.tenants_in_flight)
                 self.applied_revision = changes.cursor.revision
 

@@ -1,0 +1,140 @@
+"""The route feed: one watch of the placements, shared by all subscribers of this orchestrator."""
+
+import asyncio
+import bisect
+import contextlib
+from typing import NamedTuple
+
+from tenantshift.catalog.keys import PLACEMENTS
+from tenantshift.catalog.store import (
+    ChangeBatch,
+    RevisionCompactedError,
+    StoreSession,
+    StoreUnavailableError,
+)
+from tenantshift.orchestrator.fleet import Fleet
+from tenantshift.orchestrator.route_lookup import build_route_set
+from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.routing import FeedCursor, Route, RouteChanges
+
+RETAINED_CHANGE_COUNT = 100_000
+MAX_REPLY_ROUTES = 5000
+PUBLISH_SECONDS_PER_SUBSCRIBER = 0.0006
+"""Spaces publications by their cost, which bounds the feed's share of the CPU."""
+MAX_PUBLISH_INTERVAL_SECONDS = 0.4
+RETRY_DELAY_SECONDS = 0.25
+
+
+class _LoggedRoute(NamedTuple):
+    revision: int
+    received_at: float
+    route: Route
+
+
+class RouteFeed:
+    def __init__(self, session: StoreSession, fleet: Fleet) -> None:
+        self._session = session
+        self._fleet = fleet
+        self._log: list[_LoggedRoute] = []  # each change in (_start_revision, _watched_revision]
+        self._start_revision = self._watched_revision = self._published_revision = 0
+        self._replies: dict[FeedCursor, RouteChanges] = {}  # for the current publication
+        self._has_unpublished = asyncio.Event()
+        self._published = asyncio.Event()
+        self._waiting_count = 0
+        self._is_watching = False
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._publish_changes())
+            while True:
+                with contextlib.suppress(RevisionCompactedError, StoreUnavailableError):
+                    await self._watch_placements()
+                await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    async def poll_changes(self, cursor: FeedCursor | None, wait_seconds: float) -> RouteChanges:
+        reply = self._get_reply(cursor)
+        if reply.routes or reply.is_reset or reply.has_more or not wait_seconds:
+            return reply
+        self._waiting_count += 1
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(wait_seconds):
+                await self._published.wait()
+        self._waiting_count -= 1
+        return self._get_reply(cursor)
+
+    def get_lag_seconds(self, cursor: FeedCursor) -> float:
+        """Return the age of the oldest retained change after `cursor`."""
+        is_current_boot = cursor.boot_id == self._session.boot_id
+        index = self._find_index_after(cursor.revision) if is_current_boot else 0
+        if index == len(self._log):
+            return 0.0
+        return asyncio.get_running_loop().time() - self._log[index].received_at
+
+    async def _watch_placements(self) -> None:
+        revision = (await self._session.read_keys([])).revision
+        self._start_revision = self._watched_revision = self._published_revision = revision
+        self._log.clear()
+        self._replies.clear()
+        self._is_watching = True
+        try:
+            async for batch in self._session.watch(PLACEMENTS.prefix, revision):
+                self._append_batch(batch)
+        finally:
+            self._is_watching = False
+
+    def _append_batch(self, batch: ChangeBatch) -> None:
+        now = asyncio.get_running_loop().time()
+        for change in batch.changes:
+            placement = PLACEMENTS.decode(change.value) if change.value else None
+            # The write that opens a workflow leaves the route as it was.
+            if placement is not None and placement.workflow_id is None:
+                route = Route(PLACEMENTS.get_name(change.key), placement.server, placement.epoch)
+                self._log.append(_LoggedRoute(change.version, now, route))
+        if len(self._log) > 2 * RETAINED_CHANGE_COUNT:
+            self._start_revision = self._log[-RETAINED_CHANGE_COUNT - 1].revision
+            del self._log[: self._find_index_after(self._start_revision)]
+        self._watched_revision = batch.revision
+        self._has_unpublished.set()
+
+    async def _publish_changes(self) -> None:
+        while await self._has_unpublished.wait():
+            self._has_unpublished.clear()
+            has_routes = self._find_index_after(self._published_revision) < len(self._log)
+            self._published_revision = self._watched_revision
+            self._replies.clear()
+            if has_routes:
+                self._published.set()
+                self._published.clear()
+                interval_seconds = self._waiting_count * PUBLISH_SECONDS_PER_SUBSCRIBER
+                await asyncio.sleep(min(interval_seconds, MAX_PUBLISH_INTERVAL_SECONDS))
+
+    def _get_reply(self, cursor: FeedCursor | None) -> RouteChanges:
+        if not self._is_watching:
+            raise UnavailableError("the route feed is not connected to the catalog")
+        boot_id = self._session.boot_id
+        if cursor is None or cursor.boot_id != boot_id or cursor.revision < self._start_revision:
+            return RouteChanges([], [], FeedCursor(boot_id, self._watched_revision), is_reset=True)
+        if cursor.revision >= self._published_revision:
+            return RouteChanges([], [], cursor)
+        if cursor not in self._replies:
+            self._replies[cursor] = self._build_reply(cursor)
+        return self._replies[cursor]
+
+    def _build_reply(self, cursor: FeedCursor) -> RouteChanges:
+        start_index, end_revision = (
+            self._find_index_after(cursor.revision),
+            self._published_revision,
+        )
+        if start_index + MAX_REPLY_ROUTES < len(self._log):
+            end_revision = min(end_revision, self._log[start_index + MAX_REPLY_ROUTES].revision)
+        logged_routes = self._log[start_index : self._find_index_after(end_revision)]
+        route_set = build_route_set(self._fleet, [logged.route for logged in logged_routes])
+        return RouteChanges(
+            route_set.routes,
+            route_set.endpoints,
+            FeedCursor(cursor.boot_id, end_revision),
+            has_more=end_revision < self._published_revision,
+        )
+
+    def _find_index_after(self, revision: int) -> int:
+        return bisect.bisect_right(self._log, revision, key=lambda logged: logged.revision)

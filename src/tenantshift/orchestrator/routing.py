@@ -1,0 +1,98 @@
+"""The requests that routers send to an orchestrator, and the status of each subscriber."""
+
+import asyncio
+from collections import OrderedDict
+from typing import NamedTuple
+
+from tenantshift.catalog.keys import LEASES
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.route_feed import RouteFeed
+from tenantshift.orchestrator.route_lookup import RouteLookup
+from tenantshift.protocol.admin import AppServerView
+from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.network import Dispatcher
+from tenantshift.protocol.routing import (
+    FeedCursor,
+    ListRoutes,
+    ListSubscribers,
+    LookupRoutes,
+    PollRoutes,
+    RouteChanges,
+    SubscriberStatus,
+)
+
+MAX_SUBSCRIBERS = 10_000
+SUBSCRIBER_RETENTION_SECONDS = 600.0
+POLL_GRACE_SECONDS = 5.0
+PEER_TIMEOUT_SECONDS = 0.5
+
+
+class _Subscriber(NamedTuple):
+    cursor: FeedCursor | None
+    next_poll_time: float
+
+
+class RoutingService:
+    """Lives for one catalog session. After `run` ends, its handlers raise `UnavailableError`."""
+
+    def __init__(self, core: Core) -> None:
+        self._core = core
+        self._feed = RouteFeed(core.catalog.session, core.fleet)
+        self._lookup = RouteLookup(core.catalog, core.fleet)
+        self._subscribers: OrderedDict[str, _Subscriber] = OrderedDict()
+
+    def register_handlers(self, dispatcher: Dispatcher) -> None:
+        dispatcher.register(LookupRoutes, self._lookup.look_up_routes)
+        dispatcher.register(ListRoutes, self._lookup.list_routes)
+        dispatcher.register(PollRoutes, self._poll_routes)
+        dispatcher.register(ListSubscribers, self._list_subscribers)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._feed.run())
+            tasks.create_task(self._lookup.run())
+
+    async def list_app_servers(self) -> list[AppServerView]:
+        """Return the subscribers of all orchestrators that answer, by name."""
+        leases = self._core.catalog.mirror.get_records(LEASES)
+        peers = [
+            lease.rpc_address for name, lease in leases.items() if name != self._core.settings.name
+        ]
+        statuses = await self._list_subscribers(ListSubscribers())
+        for peer_statuses in await asyncio.gather(*map(self._list_peer_subscribers, peers)):
+            statuses += peer_statuses
+        statuses.sort(key=lambda status: (status.name, -status.overdue_seconds))
+        latest = {status.name: status for status in statuses}
+        return [
+            AppServerView(
+                name=status.name,
+                applied_revision=status.cursor.revision if status.cursor else 0,
+                lag_seconds=self._feed.get_lag_seconds(status.cursor) if status.cursor else 0.0,
+                healthy=status.overdue_seconds < POLL_GRACE_SECONDS,
+            )
+            for status in latest.values()
+        ]
+
+    async def _poll_routes(self, request: PollRoutes) -> RouteChanges:
+        now = asyncio.get_running_loop().time()
+        next_poll_time = now + request.wait_seconds + request.refresh_interval_seconds
+        self._subscribers[request.subscriber] = _Subscriber(request.cursor, next_poll_time)
+        self._subscribers.move_to_end(request.subscriber)
+        if len(self._subscribers) > MAX_SUBSCRIBERS:
+            self._subscribers.popitem(last=False)
+        return await self._feed.poll_changes(request.cursor, request.wait_seconds)
+
+    async def _list_subscribers(self, _: ListSubscribers) -> list[SubscriberStatus]:
+        now = asyncio.get_running_loop().time()
+        return [
+            SubscriberStatus(name, subscriber.cursor, now - subscriber.next_poll_time)
+            for name, subscriber in self._subscribers.items()
+            if now - subscriber.next_poll_time < SUBSCRIBER_RETENTION_SECONDS
+        ]
+
+    async def _list_peer_subscribers(self, address: str) -> list[SubscriberStatus]:
+        network = self._core.environment.network
+        try:
+            return await network.call(address, ListSubscribers(), PEER_TIMEOUT_SECONDS)
+        except TenantshiftError:
+            return []
