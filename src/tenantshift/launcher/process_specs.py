@@ -5,6 +5,7 @@ from collections.abc import Callable
 from tenantshift.appserver.settings import AppServerSettings
 from tenantshift.catalog.settings import CatalogSettings
 from tenantshift.dbserver.settings import DbServerSettings
+from tenantshift.launcher.etcd import build_etcd_member
 from tenantshift.launcher.fleet import ServerConfig
 from tenantshift.launcher.fleet_file import check_unique_names
 from tenantshift.launcher.layout import Layout, ProcessIdentity, ProcessSpec
@@ -28,6 +29,8 @@ def build_process_specs(layout: Layout) -> list[ProcessSpec]:
 
 
 def _build_catalog(layout: Layout, identity: ProcessIdentity) -> ProcessSpec:
+    if layout.fleet.catalog == "etcd":
+        return build_etcd_member(layout, identity)
     settings = CatalogSettings(
         **layout.get_common_settings(identity),
         data_directory=str(layout.get_data_directory(identity)),
@@ -38,10 +41,15 @@ def _build_catalog(layout: Layout, identity: ProcessIdentity) -> ProcessSpec:
 def _build_orchestrator(layout: Layout, identity: ProcessIdentity) -> ProcessSpec:
     fleet = layout.fleet
     catalog_members = layout.list_processes(Role.CATALOG, identity.region)
+    uses_etcd = fleet.catalog == "etcd"
+    port_name = "etcd-client" if uses_etcd else "rpc"
     settings = OrchestratorSettings(
         **layout.get_common_settings(identity),
         catalog=fleet.catalog,
-        catalog_addresses=tuple(layout.get_address(member, "rpc") for member in catalog_members),
+        catalog_addresses=tuple(
+            layout.get_address(member, port_name) for member in catalog_members
+        ),
+        etcd_tls_directory=str(layout.state.tls_directory) if uses_etcd else None,
         max_write_pause_ms=fleet.moves.max_write_pause_ms,
         rebalancer_enabled=fleet.rebalancer.enabled,
         daily_move_allowance=fleet.rebalancer.daily_move_allowance,

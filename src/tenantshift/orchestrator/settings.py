@@ -14,6 +14,9 @@ class OrchestratorSettings(ProcessSettings, frozen=True, kw_only=True):
     catalog_addresses: Annotated[
         tuple[str, ...], Meta(description="JSON list of the catalog's HOST:PORT addresses")
     ]
+    etcd_tls_directory: Annotated[
+        str | None, Meta(description="certificates for etcd, which always requires mutual TLS")
+    ] = None
     max_write_pause_ms: Annotated[
         int | None, Meta(description="a source unfreezes after this; the default is per driver")
     ] = None

@@ -23,7 +23,8 @@ from tenantshift.runtime.tls import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FIL
 
 SHUTDOWN_TIMEOUT_SECONDS = 1.0
 _PR_SET_PDEATHSIG = 1
-_CLIENT_SOCKET = "client:0"  # etcd requires the form HOST:PORT even for a Unix socket
+# etcd requires the form HOST:PORT even for the name of a Unix socket.
+_CLIENT_SOCKET, _PEER_SOCKET = "client:0", "peer:0"
 
 Flags = Mapping[str, object]
 
@@ -88,7 +89,7 @@ class EtcdRunner:
             "force-new-cluster": "true",
             "listen-client-urls": f"unix://{_CLIENT_SOCKET}",
             "advertise-client-urls": f"unix://{_CLIENT_SOCKET}",
-            "listen-peer-urls": "unix://peer:0",
+            "listen-peer-urls": f"unix://{_PEER_SOCKET}",
             "snapshot-count": 1,  # so that the next start does not replay the former membership
             "heartbeat-interval": 10,
             "election-timeout": 100,
@@ -104,6 +105,8 @@ class EtcdRunner:
                 yield process, Gateway(session, "http://localhost")
         finally:
             os.close(descriptor)
+            for name in (_CLIENT_SOCKET, _PEER_SOCKET):
+                Path(self._settings.data_directory, name).unlink(missing_ok=True)
 
     @contextlib.asynccontextmanager
     async def _run_etcd(self, directory: Path, extra_flags: Flags) -> AsyncIterator[EtcdProcess]:
