@@ -2,7 +2,7 @@
 
 from typing import Annotated
 
-from msgspec import Meta
+from msgspec import Meta, field
 
 from tenantshift.runtime.settings import ProcessSettings
 
@@ -16,3 +16,7 @@ class DbServerSettings(ProcessSettings, frozen=True, kw_only=True):
         tuple[str, ...],
         Meta(min_length=1, description="JSON list of the orchestrators' RPC addresses"),
     ]
+    hooks: Annotated[
+        dict[str, tuple[str, ...]], Meta(description="JSON object of argv lists by hook name")
+    ] = field(default_factory=dict)
+    hook_timeout_seconds: Annotated[float, Meta(gt=0)] = 3600.0

@@ -4,9 +4,15 @@ import asyncio
 from collections.abc import Callable, Sequence
 
 import structlog
+from msgspec.structs import replace
 
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, TenantshiftError
-from tenantshift.protocol.membership import HEARTBEAT_INTERVAL_SECONDS, AssignmentReply, Heartbeat
+from tenantshift.protocol.membership import (
+    HEARTBEAT_INTERVAL_SECONDS,
+    AssignmentReply,
+    Heartbeat,
+    ServerAssignment,
+)
 from tenantshift.protocol.network import Network, Request
 from tenantshift.replication.wakeup import Wakeup
 
@@ -15,6 +21,24 @@ HEDGE_DELAY_SECONDS = 0.25
 FIRST_RETRY_SECONDS = 0.05
 
 logger = structlog.get_logger()
+
+
+def merge_assignment(
+    known: ServerAssignment | None, received: ServerAssignment
+) -> ServerAssignment:
+    """Combine the newest parts of both, because `received` may come from a stale orchestrator."""
+    if known is None:
+        return received
+    if received.incarnation != known.incarnation:
+        successor = replace(received, catalog=received.catalog or known.catalog)
+        return successor if received.incarnation > known.incarnation else known
+    is_stale = received.catalog is None or (
+        known.catalog is not None
+        and received.catalog.identity == known.catalog.identity
+        and received.catalog.revision < known.catalog.revision
+    )
+    configuration = max(known.configuration, received.configuration, key=lambda c: c.order)
+    return replace(known if is_stale else received, configuration=configuration)
 
 
 class ControlPlaneClient:

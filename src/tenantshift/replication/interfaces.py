@@ -15,11 +15,12 @@ from tenantshift.protocol.membership import LogPosition
 MAX_RECORD_BYTES = 4 * 1024 * 1024
 
 
-class Peer(msgspec.Struct, frozen=True):
+class Peer(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Another member of the same server."""
 
     name: str
     rpc_address: str
+    boot_id: int = 0  # of a required peer: changes once the primary notices that it restarted
 
 
 class ReplicatedLog(Protocol):

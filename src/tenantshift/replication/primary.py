@@ -113,9 +113,12 @@ class Primary:
         self._queued.clear()
         self._fail_reads()
 
-    def append_record(self, record: bytes) -> asyncio.Future[None]:
+    def require_serving(self) -> None:
         if not self.is_serving or self._blocked_ticks >= REFUSAL_TICKS:
             raise self._build_refusal()
+
+    def append_record(self, record: bytes) -> asyncio.Future[None]:
+        self.require_serving()
         queued, size_bytes = self._queued, len(record) + RECORD_OVERHEAD_BYTES
         if not queued or queued[-1].size_bytes + size_bytes > self._log.max_batch_bytes:
             self._open_batch(len(record))
@@ -126,8 +129,7 @@ class Primary:
         return future
 
     async def confirm_read(self) -> None:
-        if not self.is_serving or self._blocked_ticks >= REFUSAL_TICKS:
-            raise self._build_refusal()
+        self.require_serving()
         if self._links:
             self.read_count += 1
             future = self._loop.create_future()

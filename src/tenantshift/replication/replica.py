@@ -5,6 +5,7 @@ import contextlib
 
 import structlog
 
+from tenantshift.protocol.data import ProbePrimary
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import NotPrimaryError, TenantshiftError, UnavailableError
 from tenantshift.protocol.membership import (
@@ -60,7 +61,9 @@ class Replica:
     def attach(self, log: LocalLog, state_machine: StateMachine, dispatcher: Dispatcher) -> None:
         self._log = log
         self._state_machine = state_machine
-        self._standby = Standby(self.group, log, state_machine, self._boot_id, self._step_down)
+        self._standby = Standby(
+            self.group, log, state_machine, self._boot_id, self._step_down, self._report_change
+        )
         self._election = Election(self.group, self._standby, self._describe_member)
         log.on_durable = lambda: (self._primary or self._standby).observe_progress()
         dispatcher.register(messages.AppendEntries, self._standby.append_entries)
@@ -68,6 +71,7 @@ class Replica:
         dispatcher.register(messages.InstallSnapshot, self._standby.install_snapshot)
         dispatcher.register(messages.FenceMember, self._standby.fence_member)
         dispatcher.register(messages.ProbeMember, self._answer_probe)
+        dispatcher.register(ProbePrimary, self._identify_primary)
 
     async def run(self) -> None:
         try:
@@ -85,7 +89,7 @@ class Replica:
 
     def get_required_peers(self) -> list[Peer]:
         links = self._primary.in_sync.required_links if self._primary else []
-        return [Peer(link.name, self.group.addresses.get(link.name, "")) for link in links]
+        return [link.get_peer() for link in links]
 
     def get_primary(self) -> Peer | None:
         return self._standby.primary
@@ -150,7 +154,7 @@ class Replica:
         logger.info("promoted", generation=generation, unresponsive=self._election.suspects)
         standby.is_caught_up = True
         self._primary = Primary(
-            self.group, self._log, self._state_machine, self._mark_ready, standby.raise_generation
+            self.group, self._log, self._state_machine, standby.mark_ready, standby.raise_generation
         )
         try:
             await self._primary.run(self._election.suspects)
@@ -172,10 +176,6 @@ class Replica:
                 return rules.is_log_current(self._log.end, peer_end)
         return False
 
-    def _mark_ready(self) -> None:
-        self._standby.is_ready = True
-        self._report_change()
-
     def _step_down(self) -> None:
         primary, self._primary = self._primary, None
         if primary is not None:
@@ -190,6 +190,13 @@ class Replica:
         else:
             self._step_down()
         self._wakeup.notify()
+
+    async def _identify_primary(self, request: ProbePrimary) -> tuple[int, int]:
+        if request.server != self.group.server:
+            raise NotPrimaryError(f"{self.group.own.name} is no member of server {request.server}")
+        primary = self._require_primary()
+        primary.require_serving()
+        return self.group.incarnation, primary.generation_record.generation
 
     async def _answer_probe(self, request: messages.ProbeMember) -> messages.ProbeReply:
         self.group.accept_envelope(request.envelope)

@@ -36,6 +36,7 @@ class Standby:
         state_machine: StateMachine,
         boot_id: int,
         on_fenced: Callable[[], None],
+        on_ready: Callable[[], None],
     ) -> None:
         self.generation: int | None = None  # None: not read from the catalog yet, or stopped
         self.primary: Peer | None = None
@@ -48,6 +49,7 @@ class Standby:
         self._state_machine = state_machine
         self._boot_id = boot_id
         self._on_fenced = on_fenced
+        self._on_ready = on_ready
         self._catch_up_target: PrimaryState | None = None  # from the generation's first request
         self._has_applied_target = False
         self._progress = asyncio.Event()
@@ -60,6 +62,10 @@ class Standby:
             self.generation = generation
             self.primary = self._catch_up_target = None
             self.observe_progress()
+
+    def mark_ready(self) -> None:
+        self.is_ready = True
+        self._on_ready()
 
     def stop(self) -> None:
         """Refuse all further requests."""
@@ -83,7 +89,8 @@ class Standby:
             if not self._has_applied_target:
                 self._has_applied_target = True
                 self._state_machine.notify_caught_up()
-            self.is_ready = self._state_machine.is_complete()
+            if self._state_machine.is_complete():
+                self.mark_ready()
 
     async def append_entries(self, request: AppendEntries) -> StandbyState:
         log, frame, primary = self._log, request.frame, request.primary

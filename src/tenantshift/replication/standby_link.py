@@ -9,7 +9,7 @@ from tenantshift.protocol.errors import TenantshiftError, UnreachableError
 from tenantshift.protocol.membership import LogPosition
 from tenantshift.protocol.network import Request
 from tenantshift.replication.group import ReplicaGroup
-from tenantshift.replication.interfaces import StateMachine
+from tenantshift.replication.interfaces import Peer, StateMachine
 from tenantshift.replication.local_log import LocalLog
 from tenantshift.replication.messages import (
     AppendEntries,
@@ -88,6 +88,9 @@ class StandbyLink:
         self._has_replied = False
         self._is_unreachable = False
         self._due_index = 0
+
+    def get_peer(self) -> Peer:
+        return Peer(self.name, self._group.addresses.get(self.name, ""), self._get_boot_id())
 
     def presume_failed(self) -> None:
         """Treat the standby as failed until it replies."""
@@ -179,11 +182,14 @@ class StandbyLink:
             )
             await self._call(request, primary, SNAPSHOT_TIMEOUT_SECONDS)
 
+    def _get_boot_id(self) -> int:
+        return 0 if self.state is None else self.state.boot_id
+
     def _build_primary_state(self) -> PrimaryState:
         return PrimaryState(
             self._envelope,
             self._owner.generation_record.generation,
-            0 if self.state is None else self.state.boot_id,
+            self._get_boot_id(),
             self._log.end,
             self._log.applied,
             self._owner.is_stalled(),

@@ -31,21 +31,21 @@ class _Extent(NamedTuple):
     previous_index: int
 
 
-async def initialize_wal(write_durably: WriteDurably, header: WalHeader, size_bytes: int) -> None:
+async def initialize_wal(write_durably: WriteDurably, header: WalHeader) -> None:
     """Allocate an empty WAL. The header is valid only once the whole file is allocated."""
-    for offset in range(0, size_bytes, ZERO_FILL_BYTES):
-        await write_durably(offset, bytes(min(ZERO_FILL_BYTES, size_bytes - offset)))
+    for offset in range(0, header.size_bytes, ZERO_FILL_BYTES):
+        await write_durably(offset, bytes(min(ZERO_FILL_BYTES, header.size_bytes - offset)))
     await write_durably(0, wal_format.encode_header(header))
 
 
 class WriteAheadLog:
     """Call `recover_entries` first. Only one frame is written at a time."""
 
-    def __init__(self, write_durably: WriteDurably, marker: bytes, size_bytes: int) -> None:
-        self.size_bytes = size_bytes
+    def __init__(self, write_durably: WriteDurably, header: WalHeader) -> None:
+        self.size_bytes = header.size_bytes
         self.used_bytes = 0
         self._write_durably = write_durably
-        self._marker = marker
+        self._marker = header.marker
         self._extents: deque[_Extent] = deque()
         self._sequence = 0
 

@@ -31,6 +31,7 @@ class WalHeader(msgspec.Struct, frozen=True):
     member: str
     incarnation: int
     marker: bytes
+    size_bytes: int
 
 
 class LogEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):

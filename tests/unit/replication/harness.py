@@ -135,11 +135,11 @@ class Member:
 
     async def _open_log(self, disk):
         write_durably = functools.partial(disk.write_durably, disk.open_file("wal", create=True))
-        header = wal_format.WalHeader(self.name, 1, b"12345678")
+        header = wal_format.WalHeader(self.name, 1, b"12345678", WAL_BYTES)
         if wal_format.decode_header(read_file(disk, "wal")) is None:
             await disk.sync_paths(["."])
-            await initialize_wal(write_durably, header, WAL_BYTES)
-        wal = WriteAheadLog(write_durably, header.marker, WAL_BYTES)
+            await initialize_wal(write_durably, header)
+        wal = WriteAheadLog(write_durably, header)
         entries = wal.recover_entries(read_file(disk, "wal"), self.state_machine.position)
         return LocalLog(wal, self.state_machine, entries)
 

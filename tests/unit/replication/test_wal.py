@@ -13,8 +13,8 @@ from tenantshift.replication.wal import DamagedWalError, WriteAheadLog
 from tenantshift.replication.wal_format import HEADER_BYTES, Frame, LogEntry, WalHeader
 
 MARKER = b"\x9b\x01marker"
-HEADER = WalHeader("db-0-0", 1, MARKER)
 RING_BYTES = 1024
+HEADER = WalHeader("db-0-0", 1, MARKER, HEADER_BYTES + RING_BYTES)
 
 records = st.lists(st.binary(max_size=60) | st.just(MARKER), max_size=2)
 steps = st.lists(
@@ -40,7 +40,7 @@ class WalModel:
         self.contents[offset : offset + len(data)] = data
 
     def reopen(self):
-        self.wal = WriteAheadLog(self.write_durably, MARKER, len(self.contents))
+        self.wal = WriteAheadLog(self.write_durably, HEADER)
         return self.wal.recover_entries(bytes(self.contents), self.checkpoint)
 
     def run_step(self, kind, entry_records):

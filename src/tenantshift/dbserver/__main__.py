@@ -1,0 +1,56 @@
+"""The process of one member of a stand-in database server."""
+
+from pathlib import Path
+
+from prometheus_client import Gauge
+
+from tenantshift.dbserver.member import Member
+from tenantshift.dbserver.os_disk import OsDisk
+from tenantshift.dbserver.settings import DbServerSettings
+from tenantshift.dbserver.store.state import StorageLimits
+from tenantshift.dbserver.workers.pool import ProcessPool
+from tenantshift.runtime.data_api import DataApi
+from tenantshift.runtime.data_directory import lock_data_directory
+from tenantshift.runtime.hooks import HookRunner
+from tenantshift.runtime.http_endpoints import serve_process_http
+from tenantshift.runtime.process import ProcessContext, run_process
+
+LOCK_TIMEOUT_SECONDS = 5.0
+"""The workers of a killed member hold its lock until they have exited too."""
+
+
+def register_metrics(member: Member) -> None:
+    Gauge("tenantshift_member_serving", "1 if this member is the primary").set_function(
+        lambda: member.build_report().is_serving
+    )
+    Gauge("tenantshift_member_ready", "1 if this member has caught up").set_function(
+        lambda: member.build_report().is_ready
+    )
+    Gauge("tenantshift_log_generation", "Generation of the last applied entry").set_function(
+        lambda: member.build_report().committed.generation
+    )
+    Gauge("tenantshift_log_applied_index", "Index of the last applied entry").set_function(
+        lambda: member.build_report().committed.index
+    )
+
+
+async def serve_member(settings: DbServerSettings, context: ProcessContext) -> None:
+    directory = Path(settings.data_directory)
+    with lock_data_directory(directory, LOCK_TIMEOUT_SECONDS) as lock_descriptor:
+        member = Member(
+            settings,
+            context.environment,
+            OsDisk(directory),
+            run_hook=HookRunner(settings.hooks, settings.hook_timeout_seconds).run_hook,
+            limits=StorageLimits(),
+            workers=ProcessPool(settings, context.environment.network, lock_descriptor),
+        )
+        register_metrics(member)
+        data_api = DataApi(context.get_credentials, member.execute_row_request, requires_epoch=True)
+        await context.serve_rpc(member.dispatcher)
+        async with serve_process_http(context, data_api.handle_request):
+            await member.run()
+
+
+if __name__ == "__main__":
+    run_process(DbServerSettings, serve_member)

@@ -1,0 +1,136 @@
+"""A member's own files: the WAL, whose header names the directory's owner, and the assignment."""
+
+import contextlib
+import functools
+from collections.abc import Iterator
+from random import Random
+
+import structlog
+
+from tenantshift.dbserver.disk import Disk, open_descriptor, read_file, replace_file
+from tenantshift.dbserver.engine import initialize_store
+from tenantshift.dbserver.envelope import CorruptDataError, decode_envelope, encode_envelope
+from tenantshift.dbserver.store.checkpoints import CHECKPOINT_PATH
+from tenantshift.dbserver.tables.manifest import TENANTS_DIRECTORY
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.membership import ServerAssignment
+from tenantshift.replication import wal_format
+from tenantshift.replication.interfaces import StateMachine
+from tenantshift.replication.local_log import LocalLog
+from tenantshift.replication.wal import DamagedWalError, WriteAheadLog, initialize_wal
+from tenantshift.replication.wal_format import WalHeader
+
+WAL_PATH = "wal"
+ASSIGNMENT_PATH = "assignment"
+
+logger = structlog.get_logger()
+
+
+class ForeignDataError(RefusedError):
+    """The directory holds data that this member may neither serve nor erase."""
+
+
+class DataDirectory:
+    def __init__(self, disk: Disk, member: str, random: Random, wal_bytes: int) -> None:
+        self._disk = disk
+        self._member = member
+        self._random = random
+        self._wal_bytes = wal_bytes
+
+    def read_assignment(self) -> ServerAssignment | None:
+        """Return the stored assignment, unless it is damaged or describes other data."""
+        try:
+            contents = read_file(self._disk, ASSIGNMENT_PATH)
+            assignment = decode_envelope(contents, ServerAssignment, ASSIGNMENT_PATH)
+        except (FileNotFoundError, CorruptDataError):
+            return None
+        header = self._read_header()
+        if header and (header.member, header.incarnation) != (self._member, assignment.incarnation):
+            return None
+        return assignment
+
+    async def write_assignment(self, assignment: ServerAssignment) -> None:
+        await replace_file(self._disk, ASSIGNMENT_PATH, encode_envelope(assignment))
+
+    async def prepare_incarnation(self, assignment: ServerAssignment) -> None:
+        """Make the directory belong to `assignment.incarnation`, erasing an earlier one."""
+        header = self._read_header()
+        if header is None:
+            await self._prepare_without_header(assignment)
+        elif header.member != self._member:
+            raise ForeignDataError(
+                f"the data directory belongs to member {header.member}; "
+                f"start {self._member} with its own --data-directory"
+            )
+        elif header.incarnation == assignment.incarnation:
+            # After a process crash, the page cache may hold writes that were never synced.
+            await self._disk.sync_paths([WAL_PATH, "."])
+        elif header.incarnation <= assignment.erasable_incarnation or not self._has_tenants():
+            await self._erase(assignment.incarnation)
+        else:
+            raise ForeignDataError(
+                f"the data directory holds tenants of incarnation={header.incarnation}, but the "
+                f"server is in incarnation={assignment.incarnation}; move the directory aside "
+                "and restart the member"
+            )
+
+    async def discard_log(self, incarnation: int) -> None:
+        """Continue as if from an old disk. The table files stay, so little has to be copied."""
+        await self._disk.remove_files([CHECKPOINT_PATH])
+        await self._create_wal(incarnation)
+
+    @contextlib.contextmanager
+    def open_log(self, state_machine: StateMachine) -> Iterator[LocalLog]:
+        """Recover the log, and apply the entries that are known to be committed."""
+        with open_descriptor(self._disk, WAL_PATH) as descriptor:
+            yield self._recover_log(descriptor, state_machine)
+
+    def _recover_log(self, descriptor: int, state_machine: StateMachine) -> LocalLog:
+        contents = read_file(self._disk, WAL_PATH)
+        header = wal_format.decode_header(contents)
+        if header is None or header.size_bytes != len(contents):
+            raise DamagedWalError(f"the WAL has {len(contents)} bytes, unlike when it was created")
+        wal = WriteAheadLog(functools.partial(self._disk.write_durably, descriptor), header)
+        entries = wal.recover_entries(contents, state_machine.get_checkpoint_position())
+        return LocalLog(wal, state_machine, entries)
+
+    async def _prepare_without_header(self, assignment: ServerAssignment) -> None:
+        stored = self.read_assignment()
+        if stored and stored.incarnation == assignment.incarnation:
+            raise DamagedWalError("the WAL is missing, or its header is unreadable")
+        is_erasable = stored is not None and stored.incarnation <= assignment.erasable_incarnation
+        if self._has_tenants() and not is_erasable:
+            raise ForeignDataError(
+                "the data directory holds tenants of an unknown incarnation; move it aside and "
+                "restart the member"
+            )
+        await self._erase(assignment.incarnation)
+
+    def _read_header(self) -> WalHeader | None:
+        try:
+            with open_descriptor(self._disk, WAL_PATH) as descriptor:
+                contents = self._disk.read_at(descriptor, 0, wal_format.HEADER_BYTES)
+        except FileNotFoundError:
+            return None
+        return wal_format.decode_header(contents)
+
+    def _has_tenants(self) -> bool:
+        has_directory = TENANTS_DIRECTORY in self._disk.list_directory(".")
+        return has_directory and bool(self._disk.list_directory(TENANTS_DIRECTORY))
+
+    async def _erase(self, incarnation: int) -> None:
+        logger.info("initializing_data_directory", incarnation=incarnation)
+        reach_failpoint("member.before_initialize")
+        await initialize_store(self._disk)
+        await self._disk.remove_files([ASSIGNMENT_PATH])
+        await self._create_wal(incarnation)
+        reach_failpoint("member.after_initialize")
+
+    async def _create_wal(self, incarnation: int) -> None:
+        marker = self._random.randbytes(wal_format.MARKER_BYTES)
+        header = WalHeader(self._member, incarnation, marker, self._wal_bytes)
+        with open_descriptor(self._disk, WAL_PATH, create=True) as descriptor:
+            await self._disk.sync_paths(["."])
+            self._disk.truncate_file(descriptor, header.size_bytes)
+            await initialize_wal(functools.partial(self._disk.write_durably, descriptor), header)

@@ -1,0 +1,236 @@
+"""One member of a stand-in database server, through all incarnations of that server."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable
+from typing import Any, NamedTuple
+
+import structlog
+from msgspec.structs import replace
+
+from tenantshift.dbserver.data_directory import DataDirectory, ForeignDataError
+from tenantshift.dbserver.disk import Disk
+from tenantshift.dbserver.engine import StorageEngine
+from tenantshift.dbserver.envelope import CorruptDataError
+from tenantshift.dbserver.jobs.runner import JobExecutor
+from tenantshift.dbserver.settings import DbServerSettings
+from tenantshift.dbserver.store.state import StorageLimits
+from tenantshift.handoff.administration import RunHook
+from tenantshift.handoff.service import ServerService
+from tenantshift.protocol.data import RowRequest, RowResult
+from tenantshift.protocol.environment import Environment
+from tenantshift.protocol.errors import InvalidRequestError, NotPrimaryError, TenantshiftError
+from tenantshift.protocol.membership import (
+    AssignmentReply,
+    Heartbeat,
+    MemberReport,
+    ServerAssignment,
+)
+from tenantshift.protocol.network import Dispatcher
+from tenantshift.protocol.types import Redirect
+from tenantshift.replication.control_plane import ControlPlaneClient, merge_assignment
+from tenantshift.replication.interfaces import Peer
+from tenantshift.replication.replica import Replica
+from tenantshift.replication.wakeup import Wakeup
+from tenantshift.replication.wal import DEFAULT_WAL_BYTES, DamagedWalError
+
+REOPEN_INTERVAL_SECONDS = 2.0
+
+logger = structlog.get_logger()
+
+
+class Incarnation(NamedTuple):
+    """The parts of a member that are replaced when its server is rebuilt."""
+
+    replica: Replica
+    engine: StorageEngine
+    service: ServerService
+    dispatcher: Dispatcher
+
+
+class _IncarnationDispatcher(Dispatcher):
+    """Passes each request to the handlers of the member's current incarnation."""
+
+    def __init__(self, member: "Member") -> None:
+        super().__init__()
+        self._member = member
+
+    def dispatch(
+        self, method_name: str, body: bytes | memoryview, has_cluster_token: bool = True
+    ) -> Awaitable[Any]:
+        dispatcher = self._member.require_incarnation().dispatcher
+        return dispatcher.dispatch(method_name, body, has_cluster_token)
+
+
+class Member:
+    """Serve `dispatcher` at `settings.rpc_address` while `run` runs."""
+
+    def __init__(
+        self,
+        settings: DbServerSettings,
+        environment: Environment,
+        disk: Disk,
+        *,
+        run_hook: RunHook,
+        limits: StorageLimits,
+        workers: JobExecutor | None = None,
+        wal_bytes: int = DEFAULT_WAL_BYTES,
+    ) -> None:
+        self.dispatcher: Dispatcher = _IncarnationDispatcher(self)
+        self.incarnation: Incarnation | None = None
+        self._settings = settings
+        self._environment = environment
+        self._disk = disk
+        self._run_hook = run_hook
+        self._limits = limits
+        self._workers = workers
+        self._directory = DataDirectory(disk, settings.name, environment.random, wal_bytes)
+        self._assignment = self._stored_assignment = self._directory.read_assignment()
+        self._control_plane = ControlPlaneClient(
+            environment.network,
+            settings.orchestrator_addresses,
+            self._build_heartbeat,
+            self._receive_assignment,
+        )
+        self._assignment_wakeup = Wakeup()
+        self._limits_wakeup = Wakeup()
+        self._closed_report = MemberReport()  # says why no incarnation is open
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._control_plane.run())
+            while True:
+                if self._assignment is None:
+                    await self._assignment_wakeup.wait()
+                else:
+                    await self._run_incarnation(self._assignment)
+
+    def require_incarnation(self) -> Incarnation:
+        if self.incarnation is None:
+            cause = self._closed_report.problem or "it is starting"
+            raise NotPrimaryError(f"member {self._settings.name} is not serving: {cause}")
+        return self.incarnation
+
+    def execute_row_request(self, request: RowRequest) -> Awaitable[RowResult | Redirect]:
+        return self.require_incarnation().engine.execute_row_request(request)
+
+    def build_report(self) -> MemberReport:
+        if self.incarnation is None:
+            return replace(self._closed_report, assignment=self._stored_assignment)
+        report = self.incarnation.replica.build_report()
+        usage = self.incarnation.service.build_report()
+        return replace(report, assignment=self._stored_assignment, usage=usage)
+
+    def _build_heartbeat(self) -> Heartbeat:
+        settings = self._settings
+        return Heartbeat(
+            server=settings.server,
+            member=settings.name,
+            rpc_address=settings.rpc_address,
+            http_address=settings.http_address,
+            report=self.build_report(),
+        )
+
+    def _receive_assignment(self, reply: AssignmentReply) -> None:
+        self._assignment = merge_assignment(self._assignment, reply.assignment)
+        if self._assignment != self._stored_assignment:
+            self._assignment_wakeup.notify()
+        if self.incarnation is not None:
+            self.incarnation.replica.observe_assignment(reply)
+            self._limits_wakeup.notify()
+
+    async def _run_incarnation(self, assignment: ServerAssignment) -> None:
+        """Serve until the incarnation ends, or report for a while why that is impossible."""
+        if self._settings.name not in assignment.members:
+            raise InvalidRequestError(
+                f"server {assignment.server} has no member {self._settings.name}; "
+                f"--name must be one of {', '.join(assignment.members)}"
+            )
+        with contextlib.ExitStack() as resources:
+            try:
+                incarnation = await self._open_incarnation(assignment, resources)
+            except (ForeignDataError, OSError) as error:
+                await self._report_problem(MemberReport(problem=str(error)))
+            except (DamagedWalError, CorruptDataError) as error:
+                await self._handle_damage(assignment, error)
+            else:
+                await self._serve_incarnation(incarnation)
+
+    async def _open_incarnation(
+        self, assignment: ServerAssignment, resources: contextlib.ExitStack
+    ) -> Incarnation:
+        await self._directory.prepare_incarnation(assignment)
+        if self._directory.read_assignment() is None:
+            await self._store_assignment(assignment)
+        own = Peer(self._settings.name, self._settings.rpc_address)
+        replica = Replica(own, assignment, self._environment, self._control_plane)
+        service = ServerService(assignment.server, self._environment, self._run_hook)
+        engine = StorageEngine(
+            server=assignment.server,
+            incarnation=assignment.incarnation,
+            member=own,
+            disk=self._disk,
+            log=replica,
+            network=self._environment.network,
+            service=service,
+            limits=self._limits,
+            workers=self._workers,
+        )
+        dispatcher = Dispatcher()
+        replica.attach(
+            resources.enter_context(self._directory.open_log(engine)), engine, dispatcher
+        )
+        service.register_handlers(dispatcher)
+        engine.register_handlers(dispatcher)
+        return Incarnation(replica, engine, service, dispatcher)
+
+    async def _handle_damage(self, assignment: ServerAssignment, error: Exception) -> None:
+        if len(assignment.members) == 1:
+            await self._report_problem(MemberReport(problem=str(error), is_damaged=True))
+        else:
+            logger.error("discarding_damaged_log", error=str(error))
+            await self._directory.discard_log(assignment.incarnation)
+
+    async def _report_problem(self, report: MemberReport) -> None:
+        if report != self._closed_report:
+            logger.error("data_directory_unusable", problem=report.problem)
+            self._closed_report = report
+            self._control_plane.report_change()
+        await asyncio.sleep(REOPEN_INTERVAL_SECONDS)
+
+    async def _serve_incarnation(self, incarnation: Incarnation) -> None:
+        self.incarnation, self._closed_report = incarnation, MemberReport()
+        async with asyncio.TaskGroup() as group:
+            tasks = [
+                group.create_task(incarnation.replica.run()),
+                group.create_task(incarnation.engine.run()),
+                group.create_task(self._apply_limits(incarnation.service)),
+            ]
+            await self._store_assignments(incarnation.replica.group.incarnation)
+            self.incarnation = None
+            for task in tasks:
+                task.cancel()
+
+    async def _store_assignments(self, incarnation_number: int) -> None:
+        """Keep the stored assignment current, and return when the incarnation has ended."""
+        while self._assignment and self._assignment.incarnation == incarnation_number:
+            if self._assignment != self._stored_assignment:
+                try:
+                    await self._store_assignment(self._assignment)
+                except OSError as error:  # The next heartbeat's reply causes a retry.
+                    logger.warning("assignment_not_stored", error=str(error))
+            await self._assignment_wakeup.wait()
+
+    async def _store_assignment(self, assignment: ServerAssignment) -> None:
+        await self._directory.write_assignment(assignment)
+        self._stored_assignment = assignment
+
+    async def _apply_limits(self, service: ServerService) -> None:
+        """Pass the catalog's limits to the local ledger. Each heartbeat's reply is a retry."""
+        while True:
+            await self._limits_wakeup.wait()
+            if self._assignment and self._assignment.catalog:
+                with contextlib.suppress(TenantshiftError):
+                    await service.apply_assignment(
+                        self._assignment.limits, self._assignment.catalog
+                    )

@@ -1,0 +1,226 @@
+"""The catalog's side of failover. Members detect failures; this performs their compare-and-swap.
+
+These changes do not wait for a server to confirm its records after a catalog restart, because
+only a primary can confirm them. Instead each request carries the members' own configuration,
+which replaces an older one in the catalog.
+"""
+
+import asyncio
+import contextlib
+from functools import partial
+
+from msgspec.structs import replace
+
+from tenantshift.catalog.keys import LEDGERS, SERVERS
+from tenantshift.catalog.records import Ledger, ServerRecord
+from tenantshift.catalog.servers import (
+    build_unknown_server_error,
+    get_server_keys,
+    start_next_incarnation,
+)
+from tenantshift.catalog.tables import Table
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.core import Core
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotFoundError
+from tenantshift.protocol.membership import (
+    EMPTY_LOG_POSITION,
+    AssignmentReply,
+    Heartbeat,
+    LogPosition,
+    ProposeInSync,
+    QuarantinedError,
+    ReadAssignment,
+    ReplicaConfiguration,
+    RequestPromotion,
+)
+from tenantshift.protocol.network import Dispatcher
+from tenantshift.protocol.types import DriverName
+from tenantshift.replication import rules
+from tenantshift.replication.wakeup import Wakeup
+
+ReportedPositions = dict[str, tuple[int, LogPosition]]
+"""By server: its incarnation, and the last position that a member reported as committed."""
+
+REPORTED_POSITIONS = Table("log-position/", ReportedPositions)["all"]
+MIN_STORE_INTERVAL_SECONDS = 1.0
+STORED_POSITIONS_PER_SECOND = 200
+
+_NO_POSITION = (0, EMPTY_LOG_POSITION)
+
+
+def _read_server(
+    transaction: RecordTransaction, name: str, incarnation: int, known: ReplicaConfiguration
+) -> ServerRecord:
+    """Return the server's record, after restoring the configuration if the catalog has lost it."""
+    server = transaction.get(SERVERS[name])
+    if server is None:
+        raise build_unknown_server_error(name)
+    current = server.configuration
+    if server.incarnation == incarnation and known != current and known.order >= current.order:
+        return _put_server(
+            transaction, replace(server, configuration=known, quarantine_reason=None)
+        )
+    return server
+
+
+def _put_server(transaction: RecordTransaction, server: ServerRecord) -> ServerRecord:
+    if server != transaction.get(SERVERS[server.name]):
+        transaction.put(SERVERS[server.name], server)
+    return server
+
+
+def change_in_sync(transaction: RecordTransaction, request: ProposeInSync) -> ServerRecord:
+    server = _read_server(transaction, request.server, request.incarnation, request.expected)
+    if server.incarnation != request.incarnation:
+        return server
+    changed = rules.apply_in_sync_proposal(server.configuration, request.expected, request.in_sync)
+    return _put_server(transaction, replace(server, configuration=changed))
+
+
+def promote_member(
+    transaction: RecordTransaction, request: RequestPromotion, reported: LogPosition
+) -> tuple[ServerRecord, str | None]:
+    """Return the server's record, and the reason if the member's log is too old to promote."""
+    server = _read_server(transaction, request.server, request.incarnation, request.expected)
+    current = server.configuration
+    is_current = (server.incarnation, current) == (request.incarnation, request.expected)
+    if not is_current or request.member not in current.in_sync or server.is_lost:
+        return server, None
+    has_tenants = not (transaction.get(LEDGERS[server.name]) or Ledger()).is_empty
+    is_empty = request.log_end == EMPTY_LOG_POSITION
+    is_old = request.log_end < reported or (is_empty and has_tenants)
+    if is_old and server.driver is DriverName.STANDIN:
+        return _refuse_old_log(transaction, server, request, reported, has_tenants)
+    promoted = rules.apply_promotion(current, server.members, request.member, request.log_end)
+    server = replace(server, configuration=promoted, quarantine_reason=None)
+    return _put_server(transaction, server), None
+
+
+def _refuse_old_log(
+    transaction: RecordTransaction,
+    server: ServerRecord,
+    request: RequestPromotion,
+    reported: LogPosition,
+    has_tenants: bool,
+) -> tuple[ServerRecord, str | None]:
+    """Start a server without tenants afresh. Otherwise wait for a disk that has the data."""
+    is_empty, is_only_member = request.log_end == EMPTY_LOG_POSITION, len(server.members) == 1
+    is_confirmed = server.confirmed_boot_id == transaction.boot_id
+    if not has_tenants and (is_empty or (is_only_member and is_confirmed)):
+        # An empty disk confirms an empty ledger. The new incarnation fences delayed commands.
+        _put_server(transaction, replace(server, confirmed_boot_id=transaction.boot_id))
+        return start_next_incarnation(transaction, server.name), None
+    finding = (
+        "is empty, but the server has committed data"
+        if is_empty
+        else f"is old: its log ends at position {request.log_end}, but {reported} was committed"
+    )
+    reason = _build_quarantine_reason(server.name, request.member, finding)
+    if is_only_member:
+        server = _put_server(transaction, replace(server, quarantine_reason=reason))
+    return server, reason
+
+
+def _build_quarantine_reason(server: str, member: str, finding: str) -> str:
+    return (
+        f"the data directory of {member} {finding}. Restart the member on its latest disk, "
+        f"or give up the data with `tenantshift server declare-lost {server}`"
+    )
+
+
+def apply_heartbeat(transaction: RecordTransaction, heartbeat: Heartbeat) -> None:
+    """Record a configuration that the catalog has lost, or damage to a server's only disk."""
+    report, assignment = heartbeat.report, heartbeat.report.assignment
+    assert assignment is not None
+    known = (assignment.incarnation, assignment.configuration)
+    server = _read_server(transaction, heartbeat.server, *known)
+    if report.is_damaged and (server.incarnation, server.configuration) == known:
+        finding = f"is damaged: {report.problem}"
+        reason = _build_quarantine_reason(server.name, heartbeat.member, finding)
+        _put_server(transaction, replace(server, quarantine_reason=reason))
+
+
+class Failover:
+    def __init__(self, core: Core) -> None:
+        self._catalog = core.catalog
+        self._fleet = core.fleet
+        self._positions: ReportedPositions = {}
+        self._unapplied_heartbeats: dict[str, Heartbeat] = {}
+        self._positions_wakeup = Wakeup()
+        self._heartbeats_wakeup = Wakeup()
+
+    def register_handlers(self, dispatcher: Dispatcher) -> None:
+        dispatcher.register(ReadAssignment, self.read_assignment)
+        dispatcher.register(RequestPromotion, self.request_promotion)
+        dispatcher.register(ProposeInSync, self.propose_in_sync)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._store_positions())
+            tasks.create_task(self._apply_heartbeats())
+
+    def observe_heartbeat(self, heartbeat: Heartbeat) -> None:
+        report, assignment = heartbeat.report, heartbeat.report.assignment
+        server = self._fleet.get_server(heartbeat.server)
+        if assignment is None or assignment.incarnation != server.incarnation:
+            return
+        position = (assignment.incarnation, report.committed)
+        if position > self._positions.get(server.name, _NO_POSITION):
+            self._positions[server.name] = position
+            self._positions_wakeup.notify()
+        is_newer = assignment.configuration.order > server.configuration.order
+        if is_newer or (report.is_damaged and server.quarantine_reason is None):
+            self._unapplied_heartbeats[heartbeat.member] = heartbeat
+            self._heartbeats_wakeup.notify()
+
+    async def read_assignment(self, request: ReadAssignment) -> AssignmentReply:
+        server = await self._catalog.read_record(SERVERS[request.server])
+        if server is None:
+            raise build_unknown_server_error(request.server)
+        return self._fleet.get_assignment_reply(server)
+
+    async def propose_in_sync(self, request: ProposeInSync) -> AssignmentReply:
+        change = partial(change_in_sync, request=request)
+        server = await self._catalog.transact([SERVERS[request.server]], change)
+        return self._fleet.get_assignment_reply(server)
+
+    async def request_promotion(self, request: RequestPromotion) -> AssignmentReply:
+        stored = await self._catalog.read_record(REPORTED_POSITIONS) or {}
+        incarnation, reported = self._get_position(stored, request.server)
+        if incarnation != request.incarnation:
+            reported = EMPTY_LOG_POSITION
+        promote = partial(promote_member, request=request, reported=reported)
+        server, refusal = await self._catalog.transact(get_server_keys(request.server), promote)
+        if refusal is not None:
+            raise QuarantinedError(refusal)
+        return self._fleet.get_assignment_reply(server)
+
+    def _get_position(self, stored: ReportedPositions, server: str) -> tuple[int, LogPosition]:
+        return max(stored.get(server, _NO_POSITION), self._positions.get(server, _NO_POSITION))
+
+    async def _store_positions(self) -> None:
+        """Keep all positions in one record, so that a large region costs few catalog writes."""
+        while True:
+            await self._positions_wakeup.wait()
+            try:
+                await self._catalog.transact([REPORTED_POSITIONS], self._merge_positions)
+            except TRANSIENT_ERRORS:
+                self._positions_wakeup.notify()
+            pause_seconds = len(self._positions) / STORED_POSITIONS_PER_SECOND
+            await asyncio.sleep(max(MIN_STORE_INTERVAL_SECONDS, pause_seconds))
+
+    def _merge_positions(self, transaction: RecordTransaction) -> None:
+        stored = transaction.get(REPORTED_POSITIONS) or {}
+        merged = {name: self._get_position(stored, name) for name in stored | self._positions}
+        if merged != stored:
+            transaction.put(REPORTED_POSITIONS, merged)
+
+    async def _apply_heartbeats(self) -> None:
+        """A heartbeat that cannot be applied is dropped, because the next one repeats it."""
+        while True:
+            await self._heartbeats_wakeup.wait()
+            while self._unapplied_heartbeats:
+                _, heartbeat = self._unapplied_heartbeats.popitem()
+                with contextlib.suppress(*TRANSIENT_ERRORS, NotFoundError):
+                    apply = partial(apply_heartbeat, heartbeat=heartbeat)
+                    await self._catalog.transact([SERVERS[heartbeat.server]], apply)
