@@ -34,10 +34,10 @@ class Gateway:
         path: str,
         body: Mapping[str, Any],
         reply_type: type[ReplyT],
-        timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+        timeout_seconds: float | None = None,
     ) -> ReplyT:
         """Send one request. Raises `UnavailableError` or `OutcomeUnknownError`."""
-        async with self._post(path, body, timeout_seconds) as response:
+        async with self._post(path, body, timeout_seconds or REQUEST_TIMEOUT_SECONDS) as response:
             return msgspec.json.decode(await response.read(), type=reply_type, strict=False)
 
     async def stream_watch(

@@ -12,7 +12,11 @@ from tenantshift.catalog.store import (
     Transaction,
     check_boot_id,
 )
-from tenantshift.catalog.stores.change_log import DEFAULT_RETAINED_CHANGE_COUNT, ChangeLog
+from tenantshift.catalog.stores.change_log import (
+    DEFAULT_RETAINED_CHANGE_COUNT,
+    ChangeLog,
+    evaluate_transaction,
+)
 
 
 class MemoryStore:
