@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from tenantshift.dbserver.disk import Disk, read_file
 from tenantshift.dbserver.envelope import CorruptDataError, decode_envelope, encode_envelope
-from tenantshift.dbserver.tables.records import Change
+from tenantshift.dbserver.tables.records import Change, hash_table_name
 from tenantshift.protocol.names import NAME_PATTERN, validate_name
 from tenantshift.protocol.types import CopyId, Footprint
 
@@ -46,9 +46,10 @@ class CopySummary(Struct, frozen=True, array_like=True, gc=False):
         return Footprint(self.table_count + COPY_OVERHEAD_FILE_COUNT, self.size_bytes)
 
     def add_change(self, change: Change) -> "CopySummary":
+        name_hash = hash_table_name(change.table) if change.creates_table else 0
         return CopySummary(
             change.lsn,
-            self.digest ^ change.hash_delta,
+            self.digest ^ change.hash_delta ^ name_hash,
             self.table_count + change.creates_table,
             self.size_bytes + change.size_delta,
         )
