@@ -1,0 +1,240 @@
+"""Kills, pauses and replaces the disks of real catalog processes."""
+
+import asyncio
+import contextlib
+import functools
+import itertools
+import random
+
+import pytest
+
+from tenantshift.catalog.etcd.rules import ABSENT_MEMBER_TIMEOUT_SECONDS
+from tenantshift.catalog.store import (
+    ABSENT_VERSION,
+    CatalogRestartedError,
+    ConflictError,
+    RevisionCompactedError,
+    Transaction,
+    open_session,
+)
+from tenantshift.protocol.errors import TRANSIENT_ERRORS
+from tenantshift.protocol.failpoints import FAILPOINT_DIRECTORY_VARIABLE
+from tests.support.catalog_processes import (
+    TIMEOUT_SECONDS,
+    CatalogProcesses,
+    is_healthy,
+    retry_transient_errors,
+)
+from tests.support.failpoints import Failpoint
+
+
+async def connect_session(store):
+    return await retry_transient_errors(lambda: open_session(store))
+
+
+async def write_key(session, key, value=b""):
+    return await retry_transient_errors(lambda: session.commit(Transaction({}, {key: value})))
+
+
+async def list_keys(session, prefix="key/"):
+    snapshot = await retry_transient_errors(lambda: session.read_prefix(prefix))
+    return [entry.key for entry in snapshot.entries]
+
+
+async def assert_new_boot(store, old_session, expected_keys):
+    with pytest.raises(CatalogRestartedError):
+        await write_key(old_session, "key/fenced")
+    assert await list_keys(await connect_session(store)) == expected_keys
+
+
+class Traffic:
+    """Creates numbered keys one after another, and watches them."""
+
+    def __init__(self, session):
+        self._session = session
+        self.written_keys = []
+        self.watched_keys = []
+
+    async def write_keys(self):
+        for index in itertools.count():
+            await self._create_key(f"key/{index:06}")
+            await asyncio.sleep(0.005)
+
+    async def watch_keys(self, after_revision):
+        async for batch in self._session.watch("key/", after_revision):
+            self.watched_keys += [change.key for change in batch.changes]
+
+    async def wait_for_progress(self):
+        expected_count = len(self.written_keys) + 10
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            while len(self.watched_keys) < expected_count:
+                await asyncio.sleep(0.01)
+
+    async def _create_key(self, key):
+        transaction = Transaction({key: ABSENT_VERSION}, {key: b""})
+        with contextlib.suppress(ConflictError):  # An attempt of unknown outcome has committed.
+            await retry_transient_errors(lambda: self._session.commit(transaction))
+        self.written_keys.append(key)
+
+
+@contextlib.asynccontextmanager
+async def check_traffic(store):
+    """Asserts that the block causes no new boot, lost write, or missed or repeated change."""
+    session = await connect_session(store)
+    traffic = Traffic(session)
+    async with asyncio.TaskGroup() as tasks:
+        watcher = tasks.create_task(traffic.watch_keys(await write_key(session, "start")))
+        writer = tasks.create_task(traffic.write_keys())
+        await traffic.wait_for_progress()
+        yield traffic
+        expected_keys = list(traffic.written_keys)
+        await traffic.wait_for_progress()
+        writer.cancel()
+        watcher.cancel()
+    assert traffic.watched_keys[: len(expected_keys)] == expected_keys
+    assert (await list_keys(session))[: len(expected_keys)] == expected_keys
+
+
+@pytest.fixture
+def etcd(tmp_path, monkeypatch):
+    monkeypatch.setenv(FAILPOINT_DIRECTORY_VARIABLE, str(tmp_path))
+    return CatalogProcesses(tmp_path, "etcd")
+
+
+@pytest.mark.parametrize("kind", ["sqlite", "etcd"])
+async def test_crash_of_all_processes_keeps_data_and_ends_idle_watch(tmp_path, kind):
+    catalog = CatalogProcesses(tmp_path, kind)
+    async with catalog.run_store() as store:
+        for boot_count in (1, 2):
+            session = await connect_session(store)
+            keys = [f"key/{index}" for index in range(boot_count)]
+            revision = await write_key(session, keys[-1])
+            watcher = asyncio.create_task(Traffic(session).watch_keys(revision))
+            await list_keys(session)
+            catalog.kill_processes(catalog.processes)
+            await catalog.start_processes(catalog.processes)
+            with pytest.raises(CatalogRestartedError):
+                await watcher
+            await assert_new_boot(store, session, keys)
+
+
+async def test_etcd_serves_while_each_member_is_paused(etcd):
+    async with etcd.run_store() as store, check_traffic(store) as traffic:
+        for member in etcd.processes:
+            with member.keep_paused():
+                await traffic.wait_for_progress()
+            await etcd.start_processes(etcd.processes)
+
+
+async def test_etcd_member_rejoins_with_old_empty_or_intact_disk(etcd):
+    async with etcd.run_store() as store, check_traffic(store) as traffic:
+        first, second, third = etcd.processes
+        snapshot = third.snapshot_disk()
+        for crash_member in (first.kill, second.wipe_disk, lambda: third.restore_disk(snapshot)):
+            crash_member()
+            await traffic.wait_for_progress()
+            await etcd.start_processes(etcd.processes)
+        assert [len(list(p.data_directory.glob("data-*"))) for p in etcd.processes] == [1, 1, 1]
+
+
+async def test_old_disk_and_lagging_member_cannot_lose_a_write_unnoticed(etcd):
+    """Unsupervised, these two members elect a leader and serve without the write."""
+    async with etcd.run_store() as store:
+        session = await connect_session(store)
+        restored, lagging, crashed = etcd.processes
+        snapshot = restored.snapshot_disk()
+        with lagging.keep_paused():
+            await write_key(session, "key/acknowledged")
+            etcd.kill_processes([restored, crashed])
+        restored.restore_disk(snapshot)
+        await etcd.start_processes([restored, lagging])
+        with pytest.raises(CatalogRestartedError):
+            await list_keys(session)
+
+
+async def test_empty_members_wait_for_the_member_that_has_data(etcd):
+    async with etcd.run_store() as store:
+        session = await connect_session(store)
+        intact, wiped, restored = etcd.processes
+        snapshot = restored.snapshot_disk()
+        wiped.wipe_disk()
+        await write_key(session, "key/acknowledged")
+        await write_key(session, "next")  # A follower learns of a commit from the next append.
+        etcd.kill_processes([intact, restored])
+        restored.restore_disk(snapshot)
+        wiped.start()
+        restored.start()
+        await asyncio.sleep(2 * ABSENT_MEMBER_TIMEOUT_SECONDS)
+        assert not await is_healthy(restored)
+        await etcd.start_processes(etcd.processes)
+        await assert_new_boot(store, session, ["key/acknowledged"])
+
+
+async def test_corrupt_etcd_directory_is_kept_and_replaced(etcd):
+    async with etcd.run_store() as store:
+        session = await connect_session(store)
+        await write_key(session, "key/acknowledged")
+        await write_key(session, "next")
+        etcd.kill_processes(etcd.processes)
+        directory = etcd.processes[2].data_directory
+        for path in directory.glob("*/member/wal/*.wal"):
+            path.write_bytes(b"corrupt" * 100)
+        await etcd.start_processes(etcd.processes)
+        await assert_new_boot(store, session, ["key/acknowledged"])
+        assert len(list(directory.glob("unreadable-*"))) == 1
+
+
+@pytest.mark.parametrize("failpoint_name", ["etcd.after_add_learner", "etcd.after_promotion"])
+async def test_etcd_member_crashes_while_joining(etcd, tmp_path, failpoint_name):
+    async with etcd.run_store() as store, check_traffic(store) as traffic:
+        failpoint = Failpoint(tmp_path, failpoint_name, "kill")
+        etcd.processes[0].restart()
+        await asyncio.to_thread(failpoint.wait_until_hit)
+        etcd.processes[0].kill()
+        await traffic.wait_for_progress()
+        await etcd.start_processes(etcd.processes)
+
+
+async def test_etcd_recovers_from_its_space_quota_by_compacting(tmp_path):
+    async with CatalogProcesses(tmp_path, "etcd", quota_bytes=8 << 20).run_store() as store:
+        session = await connect_session(store)
+        revisions = [await write_key(session, "key/large", bytes(500_000)) for _ in range(40)]
+        with pytest.raises(RevisionCompactedError):
+            await asyncio.wait_for(Traffic(session).watch_keys(revisions[0]), TIMEOUT_SECONDS)
+        assert await list_keys(session) == ["key/large"]
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("seed", range(4))
+async def test_etcd_never_regresses_within_a_boot_under_random_faults(etcd, seed):
+    generator = random.Random(seed)
+    counters = {}  # the last acknowledged value, by boot ID
+
+    async def increment_counter(store):
+        while True:
+            with contextlib.suppress(*TRANSIENT_ERRORS, CatalogRestartedError, ConflictError):
+                session = await open_session(store)
+                assert session.boot_id not in list(counters)[:-1], "an earlier boot serves again"
+                entry = await session.read_key("counter")
+                value, version = (int(entry.value), entry.version) if entry else (0, 0)
+                assert value >= counters.setdefault(session.boot_id, value)
+                await session.commit(
+                    Transaction({"counter": version}, {"counter": b"%d" % (value + 1)})
+                )
+                counters[session.boot_id] = value + 1
+            await asyncio.sleep(0.005)
+
+    async with etcd.run_store() as store, asyncio.TaskGroup() as tasks:
+        writer = tasks.create_task(increment_counter(store))
+        snapshots = {member: member.snapshot_disk() for member in etcd.processes}
+        for _ in range(8):
+            for member in generator.choices(etcd.processes, k=10):
+                faults = [member.kill, member.pause, member.wipe_disk, member.restart]
+                faults.append(functools.partial(member.restore_disk, snapshots[member]))
+                generator.choice([*faults, member.resume, *[member.start] * 3])()
+                await asyncio.sleep(generator.expovariate(1.0))
+            for member in etcd.processes:
+                member.resume()
+            await etcd.start_processes(etcd.processes)
+        writer.cancel()
+    assert len(counters) > 1
