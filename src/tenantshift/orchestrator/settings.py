@@ -24,6 +24,15 @@ class OrchestratorSettings(ProcessSettings, frozen=True, kw_only=True):
         float, Meta(gt=0, description="a move that makes no progress for this long rolls back")
     ] = 60.0
     rebalancer_enabled: Annotated[bool, Meta(description="rebalance continuously")] = True
+    rebalancer_dead_band: Annotated[
+        float, Meta(ge=0, description="deviation from the mean that continuous rebalancing ignores")
+    ] = 0.2
+    rebalancer_sustain_seconds: Annotated[
+        float, Meta(ge=0, description="how long an imbalance must last before tenants move")
+    ] = 30.0
+    rebalancer_cooldown_seconds: Annotated[
+        float, Meta(ge=0, description="continuous rebalancing skips tenants moved this recently")
+    ] = 600.0
     daily_move_allowance: Annotated[
         int, Meta(ge=0, description="moves per day of continuous rebalancing")
     ] = 1000

@@ -17,7 +17,7 @@ from tenantshift.planner.fleet import (
     Fleet,
     Floats,
     Mask,
-    PlannedMove,
+    Plan,
 )
 from tenantshift.planner.search import BalanceSearch
 from tenantshift.planner.steps import Planning
@@ -61,11 +61,11 @@ def plan_balance(
     policy: BalancePolicy,
     constraints: Constraints,
     targets: Collection[str] | None = None,
-) -> Planning[list[PlannedMove]]:
+) -> Planning[Plan]:
     """Plan one round of moves between active servers, only onto `targets` if those are given."""
     trigger = Bands(fleet, fleet.is_active, policy.trigger)
     if not _compute_penalties(fleet, trigger, fleet.usage).any():
-        return []
+        return Plan([])
     sources = _select_sources(fleet, trigger)
     inventories = yield fleet.list_names(sources)
     tenant_count = sum(len(inventory.names) for inventory in inventories.values())
@@ -80,13 +80,15 @@ def plan_balance(
         assignment,
         Bands(fleet, fleet.is_active, policy.goal, largest_demand),
         sources=fleet.build_mask(inventories),
-        targets=fleet.is_active & fleet.build_mask(fleet.names if targets is None else targets),
+        targets=fleet.is_active
+        & fleet.has_inbound_slots
+        & fleet.build_mask(fleet.names if targets is None else targets),
         max_step_count=_MAX_STEP_COUNT,
     )
     yield from search.correct_servers(penalties > 0)
     yield from search.remove_unnecessary_moves()
     gain = penalties.sum() - _compute_penalties(fleet, trigger, assignment.usage).sum()
-    return assignment.build_moves() if gain > policy.min_gain else []
+    return Plan(assignment.build_moves() if gain > policy.min_gain else [])
 
 
 def _compute_cost_weights(fleet: Fleet, policy: BalancePolicy) -> Floats:

@@ -1,6 +1,6 @@
 """Plans the moves that empty one server."""
 
-from dataclasses import dataclass
+from collections.abc import Collection
 
 import numpy as np
 
@@ -16,6 +16,7 @@ from tenantshift.planner.fleet import (
     Floats,
     Inventory,
     Mask,
+    Plan,
     PlannedMove,
     describe_resources,
 )
@@ -31,30 +32,28 @@ _MAX_REFINED_MOVE_COUNT = 500
 _MAX_REFINEMENT_STEP_COUNT = 100
 
 
-@dataclass(frozen=True, slots=True)
-class DrainPlan:
-    """`blocked_reason` says why tenants remain after `moves`, if more planning cannot help."""
-
-    moves: list[PlannedMove]
-    blocked_reason: str | None = None
-
-
 def plan_drain(
-    fleet: Fleet, source: str, constraints: Constraints, stages: Stages
-) -> Planning[DrainPlan]:
+    fleet: Fleet,
+    source: str,
+    constraints: Constraints,
+    stages: Stages,
+    avoided: Collection[str] = (),
+) -> Planning[Plan]:
     """Place the tenants of `source`, largest first, on the other active servers.
 
     `stages` describes the running campaigns. Their pending servers will be drained later, so
-    they receive only what the others cannot take.
+    they receive only what the others cannot take. The same holds for the servers in `avoided`.
 
     If a tenant fits nowhere, the plan only evicts smaller tenants from a server that can then
     hold it. The caller plans again when those moves have finished.
     """
     inventory = (yield [source]).get(source)
     if inventory is None:
-        return DrainPlan([], f"server {source} is unreachable")
+        return Plan([], f"server {source} is unreachable")
     eligible = fleet.is_active & ~fleet.build_mask([source])
-    preferred = eligible & ~fleet.build_mask(list_servers(stages, Stage.PENDING))
+    eligible = _narrow_mask(eligible, fleet.has_inbound_slots)
+    permanent = eligible & ~fleet.build_mask([*avoided, *list_servers(stages, Stage.PENDING)])
+    preferred = _narrow_mask(_narrow_mask(eligible, ~fleet.build_mask(avoided)), permanent)
     # Hot tenants go first too, unless capacity is so tight that only the packing matters.
     for divisor in (fleet.compute_scale(), _compute_free_capacity(fleet, eligible).sum(axis=0) + 1):
         placer = Placer(fleet, eligible, None if (preferred == eligible).all() else preferred)
@@ -64,14 +63,19 @@ def plan_drain(
         )
         if not unplaced:
             if 0 < len(moves) <= _MAX_REFINED_MOVE_COUNT:
-                moves = yield from _refine_targets(fleet, moves, preferred, constraints, stages)
+                moves = yield from _refine_targets(fleet, moves, permanent, constraints, stages)
             pinned = [name for name in inventory.names if name in constraints.pinned]
-            return DrainPlan(moves, _describe_pins(source, pinned) if pinned else None)
+            return Plan(moves, _describe_pins(source, pinned) if pinned else None)
     name, demand = inventory.names[unplaced[0]], inventory.demand[unplaced[0]]
     evictions = yield from _plan_evictions(fleet, placer, name, demand, constraints)
     if evictions:
-        return DrainPlan(moves + evictions)
-    return DrainPlan(moves, _describe_shortage(fleet, placer, inventory, unplaced, constraints))
+        return Plan(moves + evictions)
+    return Plan(moves, _describe_shortage(fleet, placer, inventory, unplaced, constraints))
+
+
+def _narrow_mask(mask: Mask, condition: Mask) -> Mask:
+    """Apply `condition` unless it excludes every server in `mask`."""
+    return mask & condition if (mask & condition).any() else mask
 
 
 def _compute_free_capacity(fleet: Fleet, eligible: Mask) -> Floats:

@@ -28,6 +28,10 @@ _COST_PER_MOVE = 1_000.0
 MOVE_COST_WEIGHTS = np.array([0.0, 1.0, _COST_PER_BYTE, _COST_PER_MOVE])
 
 
+def compute_cost(move_count: int, file_count: int, size_bytes: int) -> float:
+    return move_count * _COST_PER_MOVE + file_count + size_bytes * _COST_PER_BYTE
+
+
 @dataclass(frozen=True, slots=True)
 class Server:
     """One server's limits and totals. Only a server with `is_active` may receive tenants."""
@@ -57,11 +61,19 @@ class PlannedMove(NamedTuple):
 
     @property
     def cost(self) -> float:
-        return _COST_PER_MOVE + self.file_count + self.size_bytes * _COST_PER_BYTE
+        return compute_cost(1, self.file_count, self.size_bytes)
 
     @property
     def demand(self) -> tuple[float, int, int, int]:
         return (self.request_rate, self.file_count, self.size_bytes, 1)
+
+
+@dataclass(frozen=True, slots=True)
+class Plan:
+    """`blocked_reason` says why the goal is unmet after `moves`, if more planning cannot help."""
+
+    moves: list[PlannedMove]
+    blocked_reason: str | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -88,12 +100,13 @@ class Constraints:
     """Per-tenant restrictions, by tenant name.
 
     A `pinned` tenant never moves. A tenant in `selectors` moves only to servers with those
-    labels. A tenant in `cooling_down` is moved by drains but not for balance.
+    labels. A tenant in `cooling_down` is moved by drains but not for balance. The caller may add
+    a tenant's entries as late as when it supplies the inventory that has the tenant.
     """
 
-    pinned: frozenset[str] = frozenset()
-    selectors: Mapping[str, Labels] = field(default_factory=dict)
-    cooling_down: frozenset[str] = frozenset()
+    pinned: set[str] = field(default_factory=set)
+    selectors: dict[str, Labels] = field(default_factory=dict)
+    cooling_down: set[str] = field(default_factory=set)
 
 
 def matches_selector(labels: Labels, selector: Labels) -> bool:
@@ -108,6 +121,9 @@ class Fleet:
         self.names = [server.name for server in self.servers]
         self.indexes = {name: index for index, name in enumerate(self.names)}
         self.is_active: Mask = np.array([server.is_active for server in self.servers], dtype=bool)
+        self.has_inbound_slots: Mask = np.array(
+            [s.max_inbound_moves > 0 for s in self.servers], dtype=bool
+        )
         self.usage = _build_matrix(
             (server.request_rate, server.file_count, server.size_bytes, server.tenant_count)
             for server in self.servers

@@ -1,10 +1,10 @@
 """The choice of a server for a tenant that needs one: a new tenant, or one on a draining server."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 
-from tenantshift.planner.fleet import FILES, LOAD, RESOURCE_COUNT, Fleet, Floats, Mask
+from tenantshift.planner.fleet import FILES, LOAD, RESOURCE_COUNT, Fleet, Floats, Labels, Mask
 
 # Load and files define balance. Bytes and tenant count decide between otherwise equal servers.
 _RESOURCE_WEIGHTS = np.array([1.0, 1.0, 0.02, 0.02])
@@ -83,10 +83,14 @@ class Placer:
         return None
 
 
-def place_new_tenants(fleet: Fleet, sizes: Iterable[tuple[int, int]]) -> Sequence[str | None]:
-    """Choose a server for each `(file_count, size_bytes)`; None means that no server has room."""
+def place_new_tenants(fleet: Fleet, tenants: Sequence[tuple[int, int, Labels]]) -> list[str | None]:
+    """Choose a server for each `(file_count, size_bytes, selector)`, or None if none has room."""
     if not fleet.is_active.any():
-        return [None for _ in sizes]
+        return [None] * len(tenants)
     placer = Placer(fleet, fleet.is_active)
-    indexes = (placer.place_tenant(np.array([0.0, *size, 1.0])) for size in sizes)
-    return [None if index is None else fleet.names[index] for index in indexes]
+    servers = []
+    for file_count, size_bytes, selector in tenants:
+        demand = np.array([0.0, file_count, size_bytes, 1.0])
+        index = placer.place_tenant(demand, fleet.match_selector(selector) if selector else None)
+        servers.append(None if index is None else fleet.names[index])
+    return servers

@@ -98,7 +98,7 @@ class Simulation:
         constraints = self._constraints
         while moves := (
             yield from self._model.run(plan_balance(self._fleet, policy, constraints, targets))
-        ):
+        ).moves:
             self._start_job(None, moves)
             yield from self._run_moves(inf)
             moved = {move.tenant for move in moves}

@@ -1,0 +1,1 @@
+"""Operations: durable intents, such as a drain, that workflows turn into scheduled moves."""

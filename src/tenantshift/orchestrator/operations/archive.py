@@ -1,0 +1,119 @@
+"""Cleans up after finished operations, and keeps their records up to a bounded count."""
+
+import asyncio
+import itertools
+
+from tenantshift.catalog.client import Catalog
+from tenantshift.catalog.committer import MAX_KEYS_PER_TRANSACTION
+from tenantshift.catalog.keys import MOVE_TOTALS, get_history_name
+from tenantshift.catalog.records import MoveTotals
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.moves import cancel_move
+from tenantshift.orchestrator.operations.context import (
+    BLOCKED_RETRY_SECONDS,
+    OperationContext,
+    SchedulingWorkflow,
+)
+from tenantshift.orchestrator.operations.records import (
+    FINISHED_OPERATION_NAMES,
+    FINISHED_OPERATIONS,
+    OPERATIONS,
+    PROGRESS,
+    FinishedOperation,
+    OperationRecord,
+)
+from tenantshift.orchestrator.operations.server_states import (
+    change_server,
+    is_converting,
+    release_server,
+)
+from tenantshift.protocol.types import Footprint, MovePhase
+
+MAX_FINISHED_OPERATIONS = 10_000
+_ARCHIVE_COUNT_PER_TRIM = 1_000
+
+
+def sum_move_totals(core: Core, operation_id: str) -> MoveTotals:
+    parts = core.fleet.get_move_totals(operation_id).values()
+    return MoveTotals(
+        succeeded_count=sum(part.succeeded_count for part in parts),
+        rolled_back_count=sum(part.rolled_back_count for part in parts),
+        moved=sum((part.moved for part in parts), Footprint()),
+    )
+
+
+async def read_finished_operation(catalog: Catalog, operation_id: str) -> FinishedOperation | None:
+    name = await catalog.read_record(FINISHED_OPERATION_NAMES[operation_id])
+    return None if name is None else await catalog.read_record(FINISHED_OPERATIONS[name])
+
+
+async def stop_operation_work(context: OperationContext, record: OperationRecord) -> None:
+    """Release the servers of a finished operation, and abort its moves that can still abort."""
+    catalog, view = context.core.catalog, context.core.fleet
+    for name in record.stages:
+        if name in view.servers and view.servers[name].operation_id == record.id:
+            await change_server(catalog, name, release_server)
+    reason = f"operation {record.id} was cancelled"
+    await asyncio.gather(
+        *(
+            cancel_move(context.core, move, reason)
+            for move in view.open_moves.values()
+            if move.operation_id == record.id and move.phase is MovePhase.COPYING
+        )
+    )
+
+
+class ArchiveWorkflow(SchedulingWorkflow[OperationRecord]):
+    """Moves a finished operation out of the mirrored tables once nothing refers to it."""
+
+    kind = "archive"
+    table = OPERATIONS
+
+    def __init__(self, context: OperationContext) -> None:
+        super().__init__(context)
+        self._step_counter = itertools.count()
+
+    def is_open(self, record: OperationRecord) -> bool:
+        return record.state.is_final
+
+    async def run_step(self, record: OperationRecord) -> None:
+        if next(self._step_counter) % _ARCHIVE_COUNT_PER_TRIM == 0:
+            await self._delete_oldest_records()
+        await self._catalog.synchronize_mirror()
+        await stop_operation_work(self._context, record)
+        await self._context.wait_for_open_moves(record.id)
+        servers = (self._fleet.servers.get(name) for name in record.converted_incarnations)
+        if any(s and s.operation_id == record.id and is_converting(s) for s in servers):
+            await asyncio.sleep(BLOCKED_RETRY_SECONDS)
+        else:
+            await self._archive_operation(record)
+
+    async def _archive_operation(self, record: OperationRecord) -> None:
+        core, name_key = self._context.core, FINISHED_OPERATION_NAMES[record.id]
+        name = get_history_name(core.generate_id("operation"))
+        finished = FinishedOperation(record=record, totals=sum_move_totals(core, record.id))
+        totals_keys = [MOVE_TOTALS[key] for key in self._fleet.get_move_totals(record.id)]
+        batch_size = MAX_KEYS_PER_TRANSACTION // 2
+
+        def archive(transaction: RecordTransaction) -> None:
+            if transaction.get(name_key) is None:
+                transaction.put(name_key, name)
+                transaction.put(FINISHED_OPERATIONS[name], finished)
+            transaction.delete(OPERATIONS[record.id])
+            transaction.delete(PROGRESS[record.id])
+            for key in totals_keys[:batch_size]:
+                transaction.delete(key)
+
+        await self._catalog.delete_records(totals_keys[batch_size:])
+        await self._catalog.transact([name_key], archive)
+
+    async def _delete_oldest_records(self) -> None:
+        kept_count = 0
+        async for page in self._catalog.scan_pages(FINISHED_OPERATIONS):
+            if kept_count < MAX_FINISHED_OPERATIONS:
+                kept_count += len(page)
+                continue
+            name_keys = [FINISHED_OPERATION_NAMES[entry.record.id] for entry in page.values()]
+            await self._catalog.delete_records(name_keys)
+            await self._catalog.delete_records([FINISHED_OPERATIONS[name] for name in page])

@@ -1,0 +1,69 @@
+"""The `rebalance` and `fill` operations, and the refill of a campaign."""
+
+from collections.abc import Collection
+
+from tenantshift.orchestrator.operations.context import OperationContext, OperationWorkflow
+from tenantshift.orchestrator.operations.records import OperationRecord
+from tenantshift.orchestrator.operations.scheduler import MoveOptions
+from tenantshift.orchestrator.operations.snapshot import Snapshot
+from tenantshift.planner.balance import REBALANCE_POLICY, REFILL_POLICY, BalancePolicy, plan_balance
+from tenantshift.planner.dispatch import Priority
+from tenantshift.planner.fleet import Plan
+from tenantshift.planner.steps import Planning
+from tenantshift.protocol.admin import FillSpec, OperationState, RebalanceSpec
+from tenantshift.protocol.types import ServerState
+
+
+async def balance_servers(
+    context: OperationContext,
+    options: MoveOptions,
+    policy: BalancePolicy,
+    filled: Collection[str] = (),
+    targets: Collection[str] | None = None,
+) -> None:
+    """Run rounds of moves, only onto `targets` if given, until the planner finds no more.
+
+    The servers in `filled` must take part, so they are awaited if they are down. Each tenant moves
+    at most once, so this ends even while the load keeps changing.
+    """
+    operation_id = options.operation_id
+    moved_tenants: set[str] = set()
+
+    def plan_moves(snapshot: Snapshot) -> Planning[Plan]:
+        fleet, servers = snapshot.fleet, context.core.fleet.servers
+        inactive = fleet.list_names(fleet.build_mask(filled) & ~fleet.is_active)
+        missing = [name for name in inactive if servers[name].state is ServerState.ACTIVE]
+        if missing:
+            return Plan([], f"server {missing[0]} is unavailable")
+        snapshot.constraints.cooling_down.update(moved_tenants)
+        return (yield from plan_balance(fleet, policy, snapshot.constraints, targets))
+
+    await context.wait_for_open_moves(operation_id)
+    for driver in context.list_drivers(list(filled)):
+        while True:
+            rollback_count = len(context.history.list_rollbacks(operation_id))
+            result = await context.run_round(driver, plan_moves, options)
+            context.set_blocker(operation_id, "balance", result.blocked_reason)
+            if result.blocked_reason:
+                await context.wait_while_blocked(operation_id, "balance", result.blocked_reason)
+            elif result.is_complete:
+                break
+            await context.wait_for_open_moves(operation_id)
+            rollbacks = context.history.list_rollbacks(operation_id)[rollback_count:]
+            moved_tenants |= set(result.admitted_tenants) - {move.tenant for move in rollbacks}
+
+
+class BalanceOperationWorkflow(OperationWorkflow):
+    spec_types = (RebalanceSpec, FillSpec)
+
+    def is_open(self, record: OperationRecord) -> bool:
+        return super().is_open(record) and not record.is_automatic
+
+    async def run_step(self, record: OperationRecord) -> None:
+        options = MoveOptions(record.id, Priority.REBALANCE)
+        if isinstance(record.spec, FillSpec):
+            servers = record.spec.servers
+            await balance_servers(self._context, options, REFILL_POLICY, servers, servers)
+        else:
+            await balance_servers(self._context, options, REBALANCE_POLICY)
+        await self._context.set_state(record.id, OperationState.SUCCEEDED)

@@ -1,0 +1,211 @@
+"""The `rebuild` operation: advances each of its servers through the stages of a campaign.
+
+This workflow only decides. `ServerDrainWorkflow` and `ConversionWorkflow` do the work that its
+decisions put into the servers' records.
+"""
+
+from msgspec.structs import replace
+
+from tenantshift.catalog.records import ServerRecord
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.handoff.administration import RunHook
+from tenantshift.orchestrator.operations.balancing import balance_servers
+from tenantshift.orchestrator.operations.context import (
+    BLOCKED_RETRY_SECONDS,
+    OperationContext,
+    OperationWorkflow,
+)
+from tenantshift.orchestrator.operations.conversion import start_conversion
+from tenantshift.orchestrator.operations.records import (
+    OPERATIONS,
+    OperationRecord,
+    read_running_operation,
+    set_operation_state,
+    set_stages,
+)
+from tenantshift.orchestrator.operations.scheduler import MoveOptions
+from tenantshift.orchestrator.operations.server_states import (
+    change_server,
+    claim_server,
+    is_converting,
+)
+from tenantshift.planner.balance import REFILL_POLICY
+from tenantshift.planner.campaign import Stage, list_servers, select_drains
+from tenantshift.planner.dispatch import Priority
+from tenantshift.protocol.admin import OperationState, RebuildSpec
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.types import ServerState
+
+
+def _get_spec(record: OperationRecord) -> RebuildSpec:
+    assert isinstance(record.spec, RebuildSpec)
+    return record.spec
+
+
+def _count_allowed_starts(record: OperationRecord) -> int:
+    """Return how many more servers may start before the campaign ends or pauses for its canary."""
+    pending_count = len(list_servers(record.stages, Stage.PENDING))
+    pause_after = _get_spec(record).pause_after
+    if pause_after is None or record.has_passed_canary:
+        return pending_count
+    return min(pending_count, pause_after - (len(record.stages) - pending_count))
+
+
+async def _advance_stages(
+    context: OperationContext, record: OperationRecord, servers: list[str], stage: Stage
+) -> None:
+    """Set `stage` on those of `servers` whose stage is still the one in `record`."""
+
+    def advance(transaction: RecordTransaction) -> None:
+        current = read_running_operation(transaction, record.id)
+        unchanged = [name for name in servers if current.stages[name] is record.stages[name]]
+        set_stages(transaction, current, dict.fromkeys(unchanged, stage))
+
+    await context.core.catalog.transact([OPERATIONS[record.id]], advance)
+
+
+class CampaignWorkflow(OperationWorkflow):
+    spec_types = (RebuildSpec,)
+
+    async def run_step(self, record: OperationRecord) -> None:
+        """Take the first action that is due, or wait for one."""
+        context, stages = self._context, record.stages
+        unfinished = [name for name, stage in stages.items() if stage is not Stage.DONE]
+        if removed := [name for name in unfinished if name not in self._fleet.servers]:
+            await _advance_stages(context, record, removed, Stage.DONE)
+        elif await context.wait_while_quarantined(record):
+            pass
+        elif released := self._list_released_servers(record):
+            reason = f"server {released[0]} was uncordoned"
+            await context.set_state(record.id, OperationState.CANCELLED, reason)
+        elif sealed := self._list_convertible_servers(record):
+            await self._finish_drain(record, sealed[0])
+        elif await self._start_drains(record):
+            pass
+        elif _count_allowed_starts(record) > 0 or list_servers(
+            stages, Stage.DRAINING, Stage.CONVERTING, Stage.CHECKING
+        ):
+            await self._wait_for_progress(record)
+        elif filling := list_servers(stages, Stage.FILLING):
+            await self._refill_servers(record, filling)
+        elif unfinished:
+            await self._pause_after_canary(record)
+        else:
+            await context.set_state(record.id, OperationState.SUCCEEDED)
+
+    def _list_released_servers(self, record: OperationRecord) -> list[str]:
+        names = list_servers(record.stages, Stage.DRAINING)
+        return [name for name in names if self._fleet.servers[name].operation_id != record.id]
+
+    def _list_convertible_servers(self, record: OperationRecord) -> list[str]:
+        names = list_servers(record.stages, Stage.DRAINING, Stage.CONVERTING)
+        return [name for name in names if _is_convertible(self._fleet.servers.get(name), record.id)]
+
+    async def _wait_for_progress(self, record: OperationRecord) -> None:
+        draining, servers = list_servers(record.stages, Stage.DRAINING), self._fleet.servers
+        await self._context.wait_until(
+            lambda: (
+                self._context.operations.get(record.id) is not record
+                or any(_is_convertible(servers.get(name), record.id) for name in draining)
+            ),
+            BLOCKED_RETRY_SECONDS,
+        )
+
+    async def _finish_drain(self, record: OperationRecord, name: str) -> None:
+        """Start the server's conversion, and end the refill of the servers that it drained onto."""
+
+        def convert(transaction: RecordTransaction, server: ServerRecord, _: object) -> None:
+            if _is_convertible(server, record.id):
+                start_conversion(
+                    transaction, server, read_running_operation(transaction, record.id)
+                )
+
+        await change_server(self._catalog, name, convert)
+        targets = {move.target for move in self._context.scheduler.list_queued_moves()}
+        ledgers = {n: self._fleet.get_ledger(n) for n in list_servers(record.stages, Stage.FILLING)}
+        refilled = [
+            name
+            for name, ledger in ledgers.items()
+            if ledger.placement_count and not ledger.inbound_move_count and name not in targets
+        ]
+        if refilled:
+            await self._finish_refill(record, refilled)
+
+    async def _start_drains(self, record: OperationRecord) -> bool:
+        """Start as many drains as the limits allow, and return whether any started."""
+        context, stages, servers = self._context, record.stages, self._fleet.servers
+        unavailable_count = len(list_servers(stages, Stage.DRAINING, Stage.CONVERTING)) + sum(
+            not self._fleet.is_available(servers[name])
+            for name in list_servers(stages, Stage.FILLING)
+        )
+        start_count = min(
+            _count_allowed_starts(record), _get_spec(record).max_unavailable - unavailable_count
+        )
+        if start_count <= 0 or list_servers(stages, Stage.CHECKING):
+            return False
+        snapshot = await context.reader.take_snapshot(context.list_drivers(list(stages))[0])
+        selection = select_drains(snapshot.fleet, stages, start_count)
+        context.set_blocker(record.id, "capacity", selection.blocked_reason)
+        for name in selection.servers:
+            await claim_server(self._catalog, name, record.id)
+        return bool(selection.servers)
+
+    async def _refill_servers(self, record: OperationRecord, filling: list[str]) -> None:
+        # Before a canary's pause, a move onto a pending server would have to be repeated.
+        is_canary = bool(list_servers(record.stages, Stage.PENDING))
+        targets = list_servers(record.stages, Stage.FILLING, Stage.DONE) if is_canary else None
+        options = MoveOptions(record.id, Priority.DRAIN)
+        await balance_servers(self._context, options, REFILL_POLICY, filling, targets)
+        await self._finish_refill(record, filling)
+
+    async def _finish_refill(self, record: OperationRecord, servers: list[str]) -> None:
+        stage = Stage.CHECKING if _get_spec(record).health_hook else Stage.DONE
+        await _advance_stages(self._context, record, servers, stage)
+
+    async def _pause_after_canary(self, record: OperationRecord) -> None:
+        reason = (
+            f"the first {_get_spec(record).pause_after} server(s) are converted and refilled; "
+            f"check them, then run `tenantshift resume {record.id}`"
+        )
+
+        def pause(transaction: RecordTransaction) -> None:
+            current = read_running_operation(transaction, record.id)
+            if not current.has_passed_canary:
+                transaction.put(OPERATIONS[record.id], replace(current, has_passed_canary=True))
+                set_operation_state(transaction, record.id, OperationState.PAUSED, reason)
+
+        await self._catalog.transact([OPERATIONS[record.id]], pause)
+
+
+def _is_convertible(server: ServerRecord | None, operation_id: str) -> bool:
+    return (
+        server is not None
+        and server.operation_id == operation_id
+        and server.state in (ServerState.DRAINED, ServerState.REBUILDING)
+        and not is_converting(server)
+    )
+
+
+class HealthCheckWorkflow(OperationWorkflow):
+    """Runs the health hook for each refilled server. No drain starts until it has passed."""
+
+    kind = "health_check"
+    spec_types = (RebuildSpec,)
+
+    def __init__(self, context: OperationContext, run_hook: RunHook) -> None:
+        super().__init__(context)
+        self._run_hook = run_hook
+
+    def is_open(self, record: OperationRecord) -> bool:
+        return super().is_open(record) and Stage.CHECKING in record.stages.values()
+
+    async def run_step(self, record: OperationRecord) -> None:
+        name, hook = list_servers(record.stages, Stage.CHECKING)[0], _get_spec(record).health_hook
+        assert hook is not None
+        incarnation = self._fleet.get_server(name).incarnation
+        try:
+            await self._run_hook(hook, name, incarnation)
+        except RefusedError as error:
+            await self._context.set_state(record.id, OperationState.PAUSED, str(error))
+        else:
+            await _advance_stages(self._context, record, [name], Stage.DONE)

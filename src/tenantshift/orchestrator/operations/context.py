@@ -1,0 +1,195 @@
+"""What the workflows of operations share."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
+from functools import partial
+
+from tenantshift.catalog.tables import RecordT
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.engine import Workflow
+from tenantshift.orchestrator.operations.move_history import MoveHistory
+from tenantshift.orchestrator.operations.records import (
+    OPERATIONS,
+    OperationRecord,
+    set_operation_state,
+)
+from tenantshift.orchestrator.operations.scheduler import (
+    POLL_INTERVAL_SECONDS,
+    MoveOptions,
+    MoveScheduler,
+)
+from tenantshift.orchestrator.operations.snapshot import Snapshot, SnapshotReader
+from tenantshift.planner.campaign import Stage
+from tenantshift.planner.fleet import Plan
+from tenantshift.planner.steps import Planning
+from tenantshift.protocol.admin import DrainSpec, OperationState, RebuildSpec
+from tenantshift.protocol.types import DriverName, ServerState
+
+BLOCKED_RETRY_SECONDS = 2.0
+MAX_PLAN_AGE_SECONDS = 300.0
+
+
+@dataclass(frozen=True)
+class RoundResult:
+    """`is_complete`: the plan had no moves. `blocked_reason` is set only if no move started."""
+
+    is_complete: bool
+    admitted_tenants: list[str]
+    blocked_reason: str | None
+
+
+class OperationContext:
+    def __init__(self, core: Core) -> None:
+        self.core = core
+        self.operations = core.catalog.mirror.get_records(OPERATIONS)
+        self.history = MoveHistory(core.catalog.mirror)
+        self.scheduler = MoveScheduler(core, self.history.remember_rate)
+        self.reader = SnapshotReader(core, self.history, self.scheduler.list_queued_moves)
+        # Each plan must see the moves of the previous one, or both count on the same capacity.
+        self._planning_lock = asyncio.Lock()
+        self._blockers: dict[str, dict[str, str]] = {}
+        core.catalog.mirror.subscribe(OPERATIONS, self._observe_operation)
+
+    def is_scheduling(self) -> bool:
+        """Whether this orchestrator runs the region's `SchedulingWorkflow`s."""
+        servers = sorted(self.core.fleet.servers)
+        return bool(servers) and self.core.leases.is_owner(servers[0], servers)
+
+    def get_campaign_stages(self) -> dict[str, Stage]:
+        """Return the stage of each server in an unfinished campaign."""
+        return {
+            name: stage
+            for record in self.operations.values()
+            if isinstance(record.spec, RebuildSpec) and not record.state.is_final
+            for name, stage in record.stages.items()
+            if stage is not Stage.DONE
+        }
+
+    def list_drivers(self, servers: Sequence[str] = ()) -> list[DriverName]:
+        """Return the drivers of `servers`, or of all. Tenants never move between drivers."""
+        records = self.core.fleet.servers
+        return sorted({records[name].driver for name in servers or records if name in records})
+
+    async def set_state(
+        self, operation_id: str, state: OperationState, reason: str | None = None
+    ) -> None:
+        change = partial(set_operation_state, operation_id=operation_id, state=state, reason=reason)
+        await self.core.catalog.transact([OPERATIONS[operation_id]], change)
+
+    async def run_round(
+        self,
+        driver: DriverName,
+        plan_moves: Callable[[Snapshot], Planning[Plan]],
+        options: MoveOptions,
+        cooldown_seconds: float = 0.0,
+    ) -> RoundResult:
+        """Plan, then wait until the moves have started or the fleet has changed under the plan."""
+        await self._react_to_rollbacks(options.operation_id)
+        async with self._planning_lock:
+            assumptions = self._describe_targets()
+            snapshot = await self.reader.take_snapshot(driver, cooldown_seconds)
+            plan = await self.reader.run_planning(snapshot, plan_moves(snapshot))
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + MAX_PLAN_AGE_SECONDS
+        options = replace(options, write_rates=snapshot.write_rates)
+        del snapshot  # It holds many inventories, and the wait can be long.
+        with self.scheduler.enqueue_moves(plan.moves, options) as queue:
+            await queue.wait_until_finished(
+                lambda: loop.time() > deadline or self._describe_targets() != assumptions
+            )
+        refusal = str(queue.last_refusal) if queue.last_refusal else None
+        blocked_reason = None if queue.admitted_tenants else plan.blocked_reason or refusal
+        return RoundResult(not plan.moves, queue.admitted_tenants, blocked_reason)
+
+    def set_blocker(self, operation_id: str, subject: str, reason: str | None) -> None:
+        """Record why the part of an operation that concerns `subject` cannot advance."""
+        if reason is None:
+            self._blockers.get(operation_id, {}).pop(subject, None)
+        elif operation_id in self.operations:
+            self._blockers.setdefault(operation_id, {})[subject] = reason
+
+    def get_blocker(self, operation_id: str) -> str | None:
+        return next(iter(self._blockers.get(operation_id, {}).values()), None)
+
+    async def wait_while_blocked(self, operation_id: str, subject: str, reason: str | None) -> None:
+        """Report `reason`, and return when another attempt is due."""
+        self.set_blocker(operation_id, subject, reason)
+        targets = self._describe_targets()
+        for _ in range(round(BLOCKED_RETRY_SECONDS / POLL_INTERVAL_SECONDS)):
+            if self._describe_targets() == targets:
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def wait_while_quarantined(self, record: OperationRecord) -> bool:
+        """If one of the operation's servers is quarantined, report that, wait and return True."""
+        for name, stage in record.stages.items():
+            server = self.core.fleet.servers.get(name)
+            if server and server.state is ServerState.QUARANTINED and stage is not Stage.DONE:
+                reason = f"server {name} is quarantined: {server.state_reason}"
+                await self.wait_while_blocked(record.id, "quarantine", reason)
+                return True
+        self.set_blocker(record.id, "quarantine", None)
+        return False
+
+    async def wait_until(self, predicate: Callable[[], bool], timeout_seconds: float) -> None:
+        """Return when `predicate` holds for the mirror, or after `timeout_seconds`."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                await self.core.catalog.mirror.wait_until(predicate)
+
+    def list_open_move_ids(self, operation_id: str) -> list[str]:
+        open_moves = self.core.fleet.open_moves
+        return [move.id for move in open_moves.values() if move.operation_id == operation_id]
+
+    async def wait_for_open_moves(self, operation_id: str) -> None:
+        open_moves, move_ids = self.core.fleet.open_moves, self.list_open_move_ids(operation_id)
+        await self.core.catalog.mirror.wait_until(lambda: open_moves.keys().isdisjoint(move_ids))
+
+    async def _react_to_rollbacks(self, operation_id: str) -> None:
+        """Back off. A plain drain then tries again; any other operation pauses after a burst."""
+        record = self.operations.get(operation_id)
+        reason = self.history.describe_rollback_burst(operation_id)
+        self.set_blocker(operation_id, "rollbacks", reason)
+        if reason and record and not isinstance(record.spec, DrainSpec):
+            await self.set_state(operation_id, OperationState.PAUSED, reason)
+        await asyncio.sleep(self.history.compute_retry_delay(operation_id))
+
+    def _describe_targets(self) -> list[object]:
+        view = self.core.fleet
+        return [
+            (server.name, server.limits, server.labels)
+            for server in view.servers.values()
+            if view.accepts_tenants(server)
+        ]
+
+    def _observe_operation(
+        self, operation_id: str, previous: OperationRecord | None, record: OperationRecord | None
+    ) -> None:
+        if previous is not None and (record is None or record.state is not previous.state):
+            self._blockers.pop(operation_id, None)
+            self.history.forget_rollbacks(operation_id)
+
+
+class SchedulingWorkflow(Workflow[RecordT]):
+    """Runs on the one orchestrator that schedules the region's moves."""
+
+    def __init__(self, context: OperationContext) -> None:
+        self._context = context
+        self._catalog = context.core.catalog
+        self._fleet = context.core.fleet
+
+    def get_servers(self, record: RecordT) -> Sequence[str]:
+        """Every such workflow names all servers, so all of them have the same owner."""
+        return sorted(self._fleet.servers)
+
+
+class OperationWorkflow(SchedulingWorkflow[OperationRecord]):
+    """Runs while an operation with one of `spec_types` is neither paused nor finished."""
+
+    kind = "operation"
+    table = OPERATIONS
+    spec_types: tuple[type, ...]
+
+    def is_open(self, record: OperationRecord) -> bool:
+        return record.state is OperationState.RUNNING and isinstance(record.spec, self.spec_types)

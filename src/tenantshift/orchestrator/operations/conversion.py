@@ -1,0 +1,142 @@
+"""Converts a sealed server and returns it to service in its next incarnation."""
+
+import asyncio
+from functools import partial
+
+from msgspec.structs import replace
+
+from tenantshift.catalog.keys import SERVERS
+from tenantshift.catalog.records import ServerRecord
+from tenantshift.catalog.servers import set_server_state, start_next_incarnation, write_server
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS
+from tenantshift.orchestrator.operations.context import SchedulingWorkflow
+from tenantshift.orchestrator.operations.records import (
+    OperationRecord,
+    set_operation_state,
+    set_stages,
+)
+from tenantshift.orchestrator.operations.server_states import change_server, is_converting
+from tenantshift.planner.campaign import Stage
+from tenantshift.protocol.admin import OperationState, RebuildSpec
+from tenantshift.protocol.commands import RunConversion, SetSealed
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.types import ServerState
+
+REGISTRATION_TIMEOUT_SECONDS = 10.0
+_REGISTRATION_POLL_SECONDS = 0.02
+
+
+class ConversionWorkflow(SchedulingWorkflow[ServerRecord]):
+    """A conversion cannot be undone, so it continues when its campaign is paused or cancelled."""
+
+    kind = "conversion"
+    table = SERVERS
+
+    def is_open(self, record: ServerRecord) -> bool:
+        return is_converting(record)
+
+    async def run_step(self, record: ServerRecord) -> None:
+        operation = self._context.operations.get(record.operation_id or "")
+        if operation is None or record.name not in operation.converted_incarnations:
+            await change_server(self._catalog, record.name, _stop_orphaned_conversion)
+        elif record.incarnation == operation.converted_incarnations[record.name]:
+            assert isinstance(operation.spec, RebuildSpec)
+            if await self._run_hook(record, operation.spec.hook):
+                reach_failpoint("orchestrator.before_next_incarnation")
+                await change_server(self._catalog, record.name, partial(_end_incarnation, record))
+                reach_failpoint("orchestrator.after_next_incarnation")
+        else:
+            await self._activate_when_healthy(record, operation.id)
+
+    async def _run_hook(self, server: ServerRecord, hook: str | None) -> bool:
+        """Return whether the hook has finished. A failure pauses the campaign."""
+        commands = self._context.core.commands
+        header = commands.get_state_header(server)
+        try:
+            # A drained server that was reimaged has lost its seal.
+            await commands.send(SetSealed(**header, sealed=True))
+            return await commands.send(
+                RunConversion(**header, hook=hook, wait_seconds=LONG_POLL_SECONDS)
+            )
+        except RefusedError as error:
+            if error.code != RefusedError.code:
+                raise
+            await change_server(
+                self._catalog, server.name, partial(_record_failure, server, str(error))
+            )
+            return False
+
+    async def _activate_when_healthy(self, server: ServerRecord, operation_id: str) -> None:
+        name = server.name
+        try:
+            async with asyncio.timeout(REGISTRATION_TIMEOUT_SECONDS):
+                while not self._fleet.is_healthy(self._fleet.get_server(name)):
+                    await asyncio.sleep(_REGISTRATION_POLL_SECONDS)
+        except TimeoutError:
+            reason = f"not all members of {name} have registered after its conversion; start them"
+            self._context.set_blocker(operation_id, name, reason)
+        else:
+            self._context.set_blocker(operation_id, name, None)
+            await change_server(self._catalog, name, partial(_activate_server, server))
+
+
+def start_conversion(
+    transaction: RecordTransaction, server: ServerRecord, campaign: OperationRecord
+) -> None:
+    """Start the conversion of a drained server, or retry a failed one."""
+    set_server_state(transaction, server.name, ServerState.REBUILDING, operation_id=campaign.id)
+    incarnations = campaign.converted_incarnations | {server.name: server.incarnation}
+    campaign = replace(campaign, converted_incarnations=incarnations)
+    set_stages(transaction, campaign, {server.name: Stage.CONVERTING})
+
+
+def _is_same_conversion(expected: ServerRecord, server: ServerRecord) -> bool:
+    return is_converting(server) and (
+        (server.incarnation, server.operation_id) == (expected.incarnation, expected.operation_id)
+    )
+
+
+def _end_incarnation(
+    expected: ServerRecord, transaction: RecordTransaction, server: ServerRecord, _: object
+) -> None:
+    if _is_same_conversion(expected, server):
+        start_next_incarnation(transaction, server.name)
+
+
+def _activate_server(
+    expected: ServerRecord,
+    transaction: RecordTransaction,
+    server: ServerRecord,
+    campaign: OperationRecord | None,
+) -> None:
+    if campaign is None or not _is_same_conversion(expected, server):
+        return
+    assert isinstance(campaign.spec, RebuildSpec)
+    write_server(transaction, replace(server, labels=server.labels | campaign.spec.set_labels))
+    set_server_state(transaction, server.name, ServerState.ACTIVE)
+    incarnations = dict(campaign.converted_incarnations)
+    del incarnations[server.name]
+    campaign = replace(campaign, converted_incarnations=incarnations)
+    set_stages(transaction, campaign, {server.name: Stage.FILLING})
+
+
+def _record_failure(
+    expected: ServerRecord,
+    reason: str,
+    transaction: RecordTransaction,
+    server: ServerRecord,
+    campaign: OperationRecord | None,
+) -> None:
+    if campaign is not None and _is_same_conversion(expected, server):
+        write_server(transaction, replace(server, state_reason=reason))
+        set_operation_state(transaction, campaign.id, OperationState.PAUSED, reason)
+
+
+def _stop_orphaned_conversion(
+    transaction: RecordTransaction, server: ServerRecord, campaign: OperationRecord | None
+) -> None:
+    if is_converting(server) and not (campaign and server.name in campaign.converted_incarnations):
+        reason = f"its operation was lost; run `tenantshift rebuild {server.name}`"
+        set_server_state(transaction, server.name, ServerState.REBUILDING, reason=reason)

@@ -1,0 +1,145 @@
+"""Empties and seals draining servers, for `drain` operations and for campaigns."""
+
+from tenantshift.catalog.keys import SERVERS
+from tenantshift.catalog.records import MoveRecord, ServerRecord
+from tenantshift.catalog.servers import set_server_state
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.operations.context import (
+    BLOCKED_RETRY_SECONDS,
+    OperationWorkflow,
+    SchedulingWorkflow,
+)
+from tenantshift.orchestrator.operations.records import OperationRecord
+from tenantshift.orchestrator.operations.scheduler import MoveOptions
+from tenantshift.orchestrator.operations.server_states import (
+    change_server,
+    claim_server,
+    release_server,
+)
+from tenantshift.orchestrator.operations.snapshot import Snapshot
+from tenantshift.planner.campaign import Stage, list_servers
+from tenantshift.planner.dispatch import Priority
+from tenantshift.planner.drain import plan_drain
+from tenantshift.planner.fleet import Plan
+from tenantshift.planner.steps import Planning
+from tenantshift.protocol.admin import DrainSpec, OperationState
+from tenantshift.protocol.commands import SetSealed
+from tenantshift.protocol.errors import TenantshiftError, UnavailableError
+from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.types import MovePhase, ServerState
+
+
+class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
+    """Reconciles the state `draining`: moves whatever is still placed there, then seals."""
+
+    kind = "drain"
+    table = SERVERS
+
+    def is_open(self, record: ServerRecord) -> bool:
+        return record.state is ServerState.DRAINING
+
+    def is_interrupted(self, previous: ServerRecord, current: ServerRecord) -> bool:
+        return previous.operation_id != current.operation_id
+
+    async def run_step(self, record: ServerRecord) -> None:
+        operation = self._context.operations.get(record.operation_id or "")
+        if operation is None or operation.state.is_final:
+            await change_server(self._catalog, record.name, release_server)
+            return
+        try:
+            await self._advance_drain(record, operation)
+        except TenantshiftError as error:
+            self._context.set_blocker(operation.id, record.name, f"{record.name}: {error}")
+            raise
+
+    async def _advance_drain(self, server: ServerRecord, operation: OperationRecord) -> None:
+        name = server.name
+        if not self._fleet.is_available(server):
+            raise UnavailableError("the server is unavailable")
+        if self._fleet.get_ledger(name).is_empty:
+            await self._seal_server(server)
+            self._context.set_blocker(operation.id, name, None)
+        elif self._count_unmoved_tenants(name) > 0:
+            await self._move_tenants(server, operation)
+        else:
+            self._context.set_blocker(operation.id, name, None)
+            await self._catalog.mirror.wait_until(
+                lambda: (
+                    self._fleet.get_ledger(name).is_empty or self._count_unmoved_tenants(name) > 0
+                )
+            )
+
+    def _count_unmoved_tenants(self, name: str) -> int:
+        ledger = self._fleet.get_ledger(name)
+        moves = map(self._fleet.open_moves.get, ledger.outbound_move_ids)
+        return ledger.placement_count - sum(map(_holds_placement, moves))
+
+    async def _move_tenants(self, server: ServerRecord, operation: OperationRecord) -> None:
+        context = self._context
+
+        def plan_moves(snapshot: Snapshot) -> Planning[Plan]:
+            fleet = snapshot.fleet
+            if isinstance(operation.spec, DrainSpec):
+                fleet.is_active &= ~fleet.build_mask(operation.stages)
+            failing = context.history.list_failing_targets(operation.id, server.name)
+            stages = context.get_campaign_stages()
+            return plan_drain(fleet, server.name, snapshot.constraints, stages, failing)
+
+        options = MoveOptions(operation.id, Priority.DRAIN)
+        result = await context.run_round(server.driver, plan_moves, options)
+        if result.blocked_reason or result.is_complete:
+            await context.wait_while_blocked(operation.id, server.name, result.blocked_reason)
+        else:
+            context.set_blocker(operation.id, server.name, None)
+
+    async def _seal_server(self, sealed: ServerRecord) -> None:
+        def record_seal(transaction: RecordTransaction, server: ServerRecord, _: object) -> None:
+            # After any other decision, such as an uncordon, this seal may have been undone.
+            if server.version == sealed.version:
+                set_server_state(
+                    transaction, server.name, ServerState.DRAINED, operation_id=server.operation_id
+                )
+
+        commands = self._context.core.commands
+        await commands.send(SetSealed(**commands.get_state_header(sealed), sealed=True))
+        reach_failpoint("orchestrator.before_drained")
+        await change_server(self._catalog, sealed.name, record_seal)
+        reach_failpoint("orchestrator.after_drained")
+
+
+def _holds_placement(move: MoveRecord | None) -> bool:
+    return move is not None and move.phase in (MovePhase.COPYING, MovePhase.HANDED_OFF)
+
+
+class DrainOperationWorkflow(OperationWorkflow):
+    """Marks the operation's servers as draining, and finishes when none is draining any more."""
+
+    spec_types = (DrainSpec,)
+
+    async def run_step(self, record: OperationRecord) -> None:
+        context, servers = self._context, self._fleet.servers
+        if await context.wait_while_quarantined(record):
+            return
+        for name in list_servers(record.stages, Stage.PENDING):
+            if name in servers:
+                await claim_server(self._catalog, name, record.id)
+
+        def is_finished() -> bool:
+            states = (servers[name].state for name in record.stages if name in servers)
+            return ServerState.DRAINING not in states
+
+        await context.wait_until(is_finished, BLOCKED_RETRY_SECONDS)
+        if is_finished():
+            await self._record_outcome(record)
+
+    async def _record_outcome(self, record: OperationRecord) -> None:
+        """Success tells the operator that the servers may be erased, so the mirror is not used."""
+        servers = await self._catalog.read_records(SERVERS, list(record.stages))
+        states = {server.state: name for name, server in servers.items()}
+        if ServerState.DRAINING in states or ServerState.QUARANTINED in states:
+            return
+        if name := states.get(ServerState.ACTIVE) or states.get(ServerState.CORDONED):
+            reason = f"the drain of server {name} was cancelled"
+            await self._context.set_state(record.id, OperationState.CANCELLED, reason)
+        else:
+            await self._context.set_state(record.id, OperationState.SUCCEEDED)

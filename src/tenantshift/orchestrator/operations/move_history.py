@@ -1,0 +1,105 @@
+"""What recent moves say about tenants and servers. Lost on restart, which only costs efficiency."""
+
+import asyncio
+from collections import Counter, OrderedDict, deque
+from typing import NamedTuple
+
+from tenantshift.catalog.keys import OPEN_MOVES
+from tenantshift.catalog.mirror import Mirror
+from tenantshift.catalog.records import MoveRecord
+from tenantshift.protocol.types import MovePhase
+
+# A moved tenant's load average restarts on its target and includes the cutover's retries.
+RATE_SETTLING_SECONDS = 120.0
+ROLLBACK_WINDOW_SECONDS = 600.0
+TARGET_AVOIDANCE_SECONDS = 120.0
+# One crash rolls back every open move of a server once, which must not stop an operation.
+MAX_ROLLBACKS_PER_TENANT = 5
+MAX_CONSECUTIVE_ROLLBACKS = 100
+_FIRST_RETRY_SECONDS = 0.5
+_MAX_RETRY_DOUBLINGS = 6
+
+
+class _Rollback(NamedTuple):
+    time: float
+    move: MoveRecord
+
+
+class MoveHistory:
+    def __init__(self, mirror: Mirror) -> None:
+        self._rates: OrderedDict[str, tuple[float, float]] = OrderedDict()
+        self._rollbacks: deque[_Rollback] = deque(maxlen=10_000)
+        self._last_success_time = 0.0
+        self._loop = asyncio.get_running_loop()
+        self.last_move_times: dict[str, float] = {}
+        """By server: when one of its moves last changed."""
+        mirror.subscribe(OPEN_MOVES, self._observe_move)
+
+    def remember_rate(self, tenant: str, request_rate: float) -> None:
+        now = self._loop.time()
+        self._rates[tenant] = (request_rate, now + RATE_SETTLING_SECONDS)
+        self._rates.move_to_end(tenant)
+        while next(iter(self._rates.values()))[1] < now:
+            self._rates.popitem(last=False)
+
+    def get_settled_rates(self) -> dict[str, float]:
+        """Return the request rates that recently moved tenants had before their moves."""
+        now = self._loop.time()
+        return {tenant: rate for tenant, (rate, expiry) in self._rates.items() if expiry > now}
+
+    def list_rollbacks(
+        self, operation_id: str, window_seconds: float = ROLLBACK_WINDOW_SECONDS
+    ) -> list[MoveRecord]:
+        start = self._loop.time() - window_seconds
+        return [
+            move
+            for time, move in self._rollbacks
+            if time >= start and move.operation_id == operation_id
+        ]
+
+    def list_failing_targets(self, operation_id: str, source: str) -> list[str]:
+        """Return the targets to which one tenant of `source` has recently failed to move twice."""
+        rollbacks = self.list_rollbacks(operation_id, TARGET_AVOIDANCE_SECONDS)
+        counts = Counter((move.tenant, move.target) for move in rollbacks if move.source == source)
+        return [target for (_, target), count in counts.items() if count > 1]
+
+    def list_rolled_back_tenants(self) -> list[str]:
+        start = self._loop.time() - ROLLBACK_WINDOW_SECONDS
+        return [move.tenant for time, move in self._rollbacks if time >= start]
+
+    def compute_retry_delay(self, operation_id: str) -> float:
+        """Return the rest of a delay that doubles with each rollback of the last failed tenant."""
+        tenants = [move.tenant for move in self.list_rollbacks(operation_id)]
+        if not tenants:
+            return 0.0
+        last_time = next(t for t, move in reversed(self._rollbacks) if move.tenant == tenants[-1])
+        doublings = min(tenants.count(tenants[-1]) - 1, _MAX_RETRY_DOUBLINGS)
+        return max(last_time + _FIRST_RETRY_SECONDS * 2.0**doublings - self._loop.time(), 0.0)
+
+    def describe_rollback_burst(self, operation_id: str) -> str | None:
+        """Say why the operation should stop retrying, if it should."""
+        rollbacks = self.list_rollbacks(operation_id)
+        if not rollbacks:
+            return None
+        tenant, count = Counter(move.tenant for move in rollbacks).most_common(1)[0]
+        if count >= MAX_ROLLBACKS_PER_TENANT:
+            reason = next(move.abort_reason for move in rollbacks[::-1] if move.tenant == tenant)
+            return f"{count} moves of tenant {tenant} rolled back; the last: {reason}"
+        count = len(self.list_rollbacks(operation_id, self._loop.time() - self._last_success_time))
+        if count >= MAX_CONSECUTIVE_ROLLBACKS:
+            return f"{count} moves in a row rolled back; the last: {rollbacks[-1].abort_reason}"
+        return None
+
+    def forget_rollbacks(self, operation_id: str) -> None:
+        kept = [entry for entry in self._rollbacks if entry.move.operation_id != operation_id]
+        self._rollbacks = deque(kept, maxlen=self._rollbacks.maxlen)
+
+    def _observe_move(self, _: str, previous: MoveRecord | None, move: MoveRecord | None) -> None:
+        if move is None or (previous is not None and previous.phase is move.phase):
+            return
+        now = self._loop.time()
+        self.last_move_times[move.source] = self.last_move_times[move.target] = now
+        if move.phase is MovePhase.ABORTED:
+            self._rollbacks.append(_Rollback(now, move))
+        elif move.phase is MovePhase.PUBLISHED:
+            self._last_success_time = now

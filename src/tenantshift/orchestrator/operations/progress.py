@@ -1,0 +1,183 @@
+"""Publishes each open operation's queue, bottleneck and estimated finish time."""
+
+import asyncio
+import contextlib
+import functools
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from tenantshift.catalog.admission import choose_strategy
+from tenantshift.catalog.records import MoveRecord
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.operations.archive import sum_move_totals
+from tenantshift.orchestrator.operations.context import OperationContext
+from tenantshift.orchestrator.operations.records import (
+    OPERATIONS,
+    PROGRESS,
+    OperationRecord,
+    Progress,
+)
+from tenantshift.orchestrator.operations.scheduler import (
+    MoveOptions,
+    OperationQueue,
+    build_move_request,
+)
+from tenantshift.planner.campaign import Stage, list_servers
+from tenantshift.planner.fleet import PlannedMove, compute_cost
+from tenantshift.protocol.admin import OperationState, QueuedMoveView, RebuildSpec
+from tenantshift.protocol.errors import TRANSIENT_ERRORS
+
+PUBLISH_INTERVAL_SECONDS = 0.5
+MAX_PUBLISHED_MOVES = 200
+
+
+def build_queued_move_view(
+    move: PlannedMove, options: MoveOptions, waiting_for: str | None = None
+) -> QueuedMoveView:
+    return QueuedMoveView(
+        tenant=move.tenant,
+        source=move.source,
+        target=move.target,
+        file_count=move.file_count,
+        size_bytes=move.size_bytes,
+        strategy=choose_strategy(build_move_request(move, options)).value,
+        waiting_for=waiting_for,
+    )
+
+
+@dataclass
+class _Work:
+    queues: list[OperationQueue] = field(default_factory=list)
+    open_moves: list[MoveRecord] = field(default_factory=list)
+
+
+class ProgressPublisher:
+    def __init__(self, context: OperationContext) -> None:
+        self._context = context
+        self._core = context.core
+        self._rate_origins: dict[str, tuple[float, float]] = {}  # time and finished cost
+
+    async def run(self) -> None:
+        context, mirror = self._context, self._core.catalog.mirror
+        while True:
+            await mirror.wait_until(lambda: bool(context.operations))
+            records = [r for r in context.operations.values() if not r.state.is_final]
+            self._rate_origins = {
+                record.id: self._rate_origins.get(record.id) or self._measure_progress(record.id)
+                for record in records
+                if record.state is OperationState.RUNNING
+            }
+            await asyncio.sleep(PUBLISH_INTERVAL_SECONDS)
+            if context.is_scheduling():
+                work = self._group_work()
+                await asyncio.gather(*(self._publish_progress(r, work[r.id]) for r in records))
+
+    def _group_work(self) -> defaultdict[str | None, _Work]:
+        work: defaultdict[str | None, _Work] = defaultdict(_Work)
+        for queue in self._context.scheduler.queues:
+            work[queue.options.operation_id].queues.append(queue)
+        for move in self._core.fleet.open_moves.values():
+            work[move.operation_id].open_moves.append(move)
+        return work
+
+    async def _publish_progress(self, record: OperationRecord, work: _Work) -> None:
+        progress = self._build_progress(record, work)
+
+        def publish(transaction: RecordTransaction) -> None:
+            current = transaction.get(OPERATIONS[record.id])
+            if current is not None and not current.state.is_final:
+                transaction.put(PROGRESS[record.id], progress)
+
+        if progress != (self._core.catalog.mirror.get_record(PROGRESS[record.id]) or Progress()):
+            with contextlib.suppress(*TRANSIENT_ERRORS):
+                await self._core.catalog.transact([OPERATIONS[record.id]], publish)
+
+    def _build_progress(self, record: OperationRecord, work: _Work) -> Progress:
+        explain_wait = functools.cache(
+            functools.partial(self._context.scheduler.explain_wait, record.id)
+        )
+        queued = [
+            (move, queue.options) for queue in work.queues for move in (*queue.admitting, *queue)
+        ]
+        reasons = Counter(
+            filter(None, (explain_wait(move.source, move.target) for move, _ in queued))
+        )
+        limit = reasons.most_common(1)[0][0] if reasons else None
+        blocked_reason = self._find_unavailable_server(work.open_moves)
+        if not work.open_moves:
+            # A queue behind the moves of other operations is waiting its turn, not blocked.
+            is_idle = not (self._core.fleet.open_moves or any(q.admitting for q in work.queues))
+            blocked_reason = self._context.get_blocker(record.id) or (limit if is_idle else None)
+        unplanned_count, remaining_cost = self._estimate_unplanned_work(record)
+        remaining_cost += sum(move.cost for move, _ in queued)
+        remaining_cost += sum(
+            compute_cost(1, move.footprint.file_count, move.footprint.size_bytes) / 2
+            for move in work.open_moves
+        )
+        if blocked_reason:
+            self._rate_origins.pop(record.id, None)
+        succeeded_count = sum_move_totals(self._core, record.id).succeeded_count
+        return Progress(
+            blocked_reason=blocked_reason,
+            bottleneck=limit or _describe_running_work(record, work.open_moves),
+            estimated_finish_at=self._estimate_finish_time(record.id, remaining_cost),
+            total_move_count=succeeded_count + len(work.open_moves) + len(queued) + unplanned_count,
+            queued_moves=tuple(
+                build_queued_move_view(move, options, explain_wait(move.source, move.target))
+                for move, options in queued[:MAX_PUBLISHED_MOVES]
+            ),
+        )
+
+    def _find_unavailable_server(self, open_moves: Sequence[MoveRecord]) -> str | None:
+        """Name a server that is down, if every one of `open_moves` waits for such a server."""
+        view, name = self._core.fleet, None
+        for move in open_moves:
+            servers = filter(None, map(view.servers.get, (move.source, move.target)))
+            name = next((server.name for server in servers if not view.is_available(server)), None)
+            if name is None:
+                return None
+        return name and f"server {name} is unavailable"
+
+    def _estimate_unplanned_work(self, record: OperationRecord) -> tuple[int, float]:
+        """Return the move count and cost of a campaign's future drains and its last refill."""
+        view = self._core.fleet
+        unconverted = list_servers(record.stages, Stage.PENDING, Stage.DRAINING, Stage.CONVERTING)
+        if not (isinstance(record.spec, RebuildSpec) and unconverted):
+            return 0, 0.0
+        refill_fraction = min(record.spec.max_unavailable, len(record.stages)) / max(
+            len(view.servers), 1
+        )
+        move_count = cost = 0.0
+        for name in view.servers:
+            weight = refill_fraction + (record.stages.get(name) is Stage.PENDING)
+            ledger = view.get_ledger(name)
+            sizes = ledger.usage.file_count, ledger.usage.size_bytes
+            move_count += weight * ledger.placement_count
+            cost += weight * compute_cost(ledger.placement_count, *sizes)
+        return round(move_count), cost
+
+    def _measure_progress(self, operation_id: str) -> tuple[float, float]:
+        totals = sum_move_totals(self._core, operation_id)
+        cost = compute_cost(
+            totals.succeeded_count, totals.moved.file_count, totals.moved.size_bytes
+        )
+        return asyncio.get_running_loop().time(), cost
+
+    def _estimate_finish_time(self, operation_id: str, remaining_cost: float) -> float | None:
+        """Extrapolate the rate since the operation last started running on this orchestrator."""
+        now, finished_cost = self._measure_progress(operation_id)
+        start_time, start_cost = self._rate_origins.get(operation_id, (now, finished_cost))
+        if finished_cost <= start_cost:
+            return None
+        remaining_seconds = remaining_cost * (now - start_time) / (finished_cost - start_cost)
+        return round(self._core.environment.get_wall_time() + remaining_seconds)
+
+
+def _describe_running_work(record: OperationRecord, open_moves: Sequence[MoveRecord]) -> str | None:
+    if open_moves:
+        return f"the move of tenant {min(open_moves, key=lambda move: move.started_at).tenant}"
+    for stage, activity in ((Stage.CHECKING, "health hook"), (Stage.CONVERTING, "conversion")):
+        if servers := list_servers(record.stages, stage):
+            return f"the {activity} of {servers[0]}"
+    return None

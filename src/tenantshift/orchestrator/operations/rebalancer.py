@@ -1,0 +1,133 @@
+"""Continuous rebalancing: starts an automatic `rebalance` operation when an imbalance lasts."""
+
+import asyncio
+import contextlib
+
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.operations.context import OperationContext, OperationWorkflow
+from tenantshift.orchestrator.operations.records import (
+    ALLOWANCE,
+    OPERATIONS,
+    AllowanceRecord,
+    OperationRecord,
+)
+from tenantshift.orchestrator.operations.scheduler import MoveOptions
+from tenantshift.orchestrator.operations.snapshot import Snapshot
+from tenantshift.planner.continuous import (
+    has_file_pressure,
+    list_imbalanced_servers,
+    plan_continuous_round,
+)
+from tenantshift.planner.dispatch import Priority
+from tenantshift.planner.fleet import Plan
+from tenantshift.planner.steps import Planning
+from tenantshift.protocol.admin import OperationState, RebalanceSpec
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, RefusedError
+from tenantshift.protocol.types import DriverName
+
+CHECK_INTERVAL_SECONDS = 2.0
+# Other operations leave an imbalance while they run, and usually remove it themselves.
+BUSY_SUSTAIN_FACTOR = 20
+_SECONDS_PER_HOUR = 3600
+_HOURS_PER_DAY = 24
+
+
+def _list_recent_counts(record: AllowanceRecord | None, wall_time: float) -> dict[int, int]:
+    hour = int(wall_time // _SECONDS_PER_HOUR)
+    counts = record.move_counts if record else {}
+    return {other: count for other, count in counts.items() if abs(hour - other) <= _HOURS_PER_DAY}
+
+
+class Rebalancer(OperationWorkflow):
+    """`run` detects imbalances. The workflow runs one round of moves for each detection."""
+
+    spec_types = (RebalanceSpec,)
+
+    def __init__(self, context: OperationContext) -> None:
+        super().__init__(context)
+        self._settings = context.core.settings
+        self._imbalanced_since: dict[DriverName, dict[str, float]] = {}
+
+    def is_open(self, record: OperationRecord) -> bool:
+        return super().is_open(record) and record.is_automatic
+
+    async def run(self) -> None:
+        while self._settings.rebalancer_enabled:
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+            if not self._may_start_operation():
+                self._imbalanced_since.clear()
+                continue
+            with contextlib.suppress(*TRANSIENT_ERRORS):
+                if any([await self._needs_moves(d) for d in self._context.list_drivers()]):
+                    await self._start_operation()
+
+    async def run_step(self, record: OperationRecord) -> None:
+        context = self._context
+        options = MoveOptions(
+            record.id, Priority.REBALANCE, guard_keys=[ALLOWANCE], guard=self._use_allowance
+        )
+        for driver in context.list_drivers():
+            cooldown_seconds = self._settings.rebalancer_cooldown_seconds
+            await context.run_round(driver, self._plan_moves, options, cooldown_seconds)
+        await context.wait_for_open_moves(record.id)
+        await context.set_state(record.id, OperationState.SUCCEEDED)
+
+    def _may_start_operation(self) -> bool:
+        is_rebalancing = any(
+            isinstance(record.spec, RebalanceSpec) for record in self._context.operations.values()
+        )
+        is_paused = self._fleet.region.moves_paused_reason is not None
+        return self._context.is_scheduling() and not (is_rebalancing or is_paused)
+
+    async def _needs_moves(self, driver: DriverName) -> bool:
+        """Whether an imbalance has lasted long enough, and a plan can reduce it."""
+        context, settings, now = self._context, self._settings, asyncio.get_running_loop().time()
+        fleet = context.reader.build_reported_fleet(driver)
+        previous = self._imbalanced_since.get(driver, {})
+        names = list_imbalanced_servers(fleet, settings.rebalancer_dead_band)
+        since = self._imbalanced_since[driver] = {name: previous.get(name, now) for name in names}
+        sustain_seconds = settings.rebalancer_sustain_seconds
+        if has_file_pressure(fleet, settings.rebalancer_dead_band):
+            sustain_seconds = min(sustain_seconds, CHECK_INTERVAL_SECONDS)
+        elif any(record.state is OperationState.RUNNING for record in context.operations.values()):
+            sustain_seconds *= BUSY_SUSTAIN_FACTOR
+        if not since or now - min(since.values()) < sustain_seconds:
+            return False
+        since.clear()
+        snapshot = await context.reader.take_snapshot(driver, settings.rebalancer_cooldown_seconds)
+        return bool((await context.reader.run_planning(snapshot, self._plan_moves(snapshot))).moves)
+
+    def _plan_moves(self, snapshot: Snapshot) -> Planning[Plan]:
+        context = self._context
+        wall_time = context.core.environment.get_wall_time()
+        counts = _list_recent_counts(self._catalog.mirror.get_record(ALLOWANCE), wall_time)
+        snapshot.constraints.cooling_down.update(context.history.list_rolled_back_tenants())
+        return plan_continuous_round(
+            snapshot.fleet,
+            snapshot.constraints,
+            context.get_campaign_stages(),
+            dead_band=self._settings.rebalancer_dead_band,
+            daily_move_allowance=self._settings.daily_move_allowance,
+            used_move_count=sum(counts.values()),
+        )
+
+    async def _start_operation(self) -> None:
+        core = self._context.core
+        record = OperationRecord(
+            id=core.generate_id("auto"),
+            spec=RebalanceSpec(),
+            created_at=core.environment.get_wall_time(),
+            is_automatic=True,
+        )
+        await self._catalog.transact(
+            [], lambda transaction: transaction.put(OPERATIONS[record.id], record)
+        )
+
+    def _use_allowance(self, transaction: RecordTransaction, _: OperationRecord) -> None:
+        allowance = self._settings.daily_move_allowance
+        counts = _list_recent_counts(transaction.get(ALLOWANCE), transaction.wall_time)
+        if sum(counts.values()) >= allowance:
+            raise RefusedError(f"daily_move_allowance={allowance} is used up")
+        hour = int(transaction.wall_time // _SECONDS_PER_HOUR)
+        counts[hour] = counts.get(hour, 0) + 1
+        transaction.put(ALLOWANCE, AllowanceRecord(move_counts=counts))

@@ -1,0 +1,220 @@
+"""Admits queued moves as soon as their slots are free.
+
+Queues are in memory and slot counts come from the mirror, so both may be wrong. The admission
+transaction decides, and it also checks that the move's operation is still running.
+"""
+
+import asyncio
+import contextlib
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+from tenantshift.catalog.admission import (
+    AdmissionError,
+    Constraint,
+    MoveRequest,
+)
+from tenantshift.catalog.keys import LEDGERS, REGION, SERVERS
+from tenantshift.catalog.tables import AnyKey, Table
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.moves import start_move
+from tenantshift.orchestrator.operations.records import (
+    OPERATIONS,
+    OperationRecord,
+    OperationStoppedError,
+    read_running_operation,
+)
+from tenantshift.planner.dispatch import MoveQueue, Priority, ServerSlots, dispatch_moves
+from tenantshift.planner.fleet import PlannedMove
+from tenantshift.protocol.admin import OperationState
+from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.types import Footprint, Strategy
+
+# Heartbeats are not catalog changes, so a server's availability is polled.
+POLL_INTERVAL_SECONDS = 0.5
+
+_TEMPORARY_CONSTRAINTS = (
+    Constraint.INBOUND_MOVES,
+    Constraint.OUTBOUND_MOVES,
+    Constraint.MOVES_PAUSED,
+)
+
+
+@dataclass(frozen=True)
+class MoveOptions:
+    """`guard` runs in the admission transaction, may read `guard_keys`, and may refuse."""
+
+    operation_id: str
+    priority: Priority
+    strategy: Strategy = Strategy.AUTO
+    write_rates: Mapping[str, float] = field(default_factory=dict)
+    guard_keys: Sequence[AnyKey] = ()
+    guard: Callable[[RecordTransaction, OperationRecord], None] = lambda *_: None
+
+
+class OperationQueue(MoveQueue):
+    """The moves of one plan. A move that admission refuses is dropped, and the owner replans."""
+
+    def __init__(self, options: MoveOptions) -> None:
+        super().__init__(options.priority)
+        self.options = options
+        self.admitting: list[PlannedMove] = []
+        self.admitted_tenants: list[str] = []
+        self.last_refusal: TenantshiftError | None = None
+        self.finished = asyncio.Event()
+
+    async def wait_until_finished(self, is_obsolete: Callable[[], bool]) -> None:
+        """Return when each move was admitted or dropped, or when `is_obsolete()`."""
+        while not (self.finished.is_set() or is_obsolete()):
+            await wait_for_event(self.finished, POLL_INTERVAL_SECONDS)
+
+
+async def wait_for_event(event: asyncio.Event, timeout_seconds: float | None) -> None:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout_seconds):
+            await event.wait()
+
+
+class _LazySlots(dict[str, ServerSlots]):
+    def __init__(self, count_slots: Callable[[str], ServerSlots]) -> None:
+        self._count_slots = count_slots
+
+    def __missing__(self, server: str) -> ServerSlots:
+        return self.setdefault(server, self._count_slots(server))
+
+
+class MoveScheduler:
+    def __init__(self, core: Core, remember_rate: Callable[[str, float], None]) -> None:
+        self._core = core
+        self._remember_rate = remember_rate
+        self._operations = core.catalog.mirror.get_records(OPERATIONS)
+        self._admitting_inbound: Counter[str] = Counter()
+        self._admitting_outbound: Counter[str] = Counter()
+        self._has_changes = asyncio.Event()
+        self.queues: dict[OperationQueue, None] = {}
+        tables: list[Table[Any]] = [LEDGERS, SERVERS, OPERATIONS, REGION.table]
+        for table in tables:
+            core.catalog.mirror.subscribe(table, lambda *_: self._has_changes.set())
+
+    @contextlib.contextmanager
+    def enqueue_moves(
+        self, moves: Sequence[PlannedMove], options: MoveOptions
+    ) -> Iterator[OperationQueue]:
+        """Queue `moves`. Those that have not started when the block ends are discarded."""
+        queue = OperationQueue(options)
+        queue.add_moves(moves, asyncio.get_running_loop().time())
+        self.queues[queue] = None
+        self._update_queue(queue)
+        try:
+            yield queue
+        finally:
+            del self.queues[queue]
+
+    def list_queued_moves(self) -> Iterator[PlannedMove]:
+        for queue in self.queues:
+            yield from queue.admitting
+            yield from queue
+
+    def explain_wait(self, operation_id: str, source: str, target: str) -> str | None:
+        """Name what keeps a queued move from starting."""
+        view = self._core.fleet
+        if reason := view.region.moves_paused_reason:
+            return f"the region's moves are paused: {reason}"
+        if not self._is_running(operation_id):
+            return "the operation is paused"
+        for name in (source, target):
+            if name not in view.servers or not view.is_available(view.servers[name]):
+                return f"server {name} is unavailable"
+        if self._count_slots(source).free_outbound_count <= 0:
+            return (
+                f"max_outbound_moves={view.servers[source].limits.max_outbound_moves} on {source}"
+            )
+        if self._count_slots(target).free_inbound_count <= 0:
+            return f"max_inbound_moves={view.servers[target].limits.max_inbound_moves} on {target}"
+        return None
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await wait_for_event(
+                    self._has_changes, POLL_INTERVAL_SECONDS if self.queues else None
+                )
+                self._has_changes.clear()
+                for queue, move in self._select_moves():
+                    queue.admitting.append(move)
+                    self._admitting_outbound[move.source] += 1
+                    self._admitting_inbound[move.target] += 1
+                    tasks.create_task(self._start_move(queue, move))
+
+    def _select_moves(self) -> list[tuple[OperationQueue, PlannedMove]]:
+        if self._core.fleet.region.moves_paused_reason:
+            return []
+        queues = [queue for queue in self.queues if self._is_running(queue.options.operation_id)]
+        now = asyncio.get_running_loop().time()
+        return dispatch_moves(queues, _LazySlots(self._count_slots), now)
+
+    def _is_running(self, operation_id: str) -> bool:
+        record = self._operations.get(operation_id)
+        return record is not None and record.state is OperationState.RUNNING
+
+    def _count_slots(self, name: str) -> ServerSlots:
+        view = self._core.fleet
+        server = view.servers.get(name)
+        if server is None or not view.is_available(server):
+            return ServerSlots(0, 0, 0)
+        ledger, limits = view.get_ledger(name), server.limits
+        return ServerSlots(
+            limits.max_inbound_moves,
+            limits.max_inbound_moves - ledger.inbound_move_count - self._admitting_inbound[name],
+            limits.max_outbound_moves - ledger.outbound_move_count - self._admitting_outbound[name],
+        )
+
+    async def _start_move(self, queue: OperationQueue, move: PlannedMove) -> None:
+        try:
+            await self._admit_move(move, queue.options)
+        except TenantshiftError as error:
+            if is_temporary_refusal(error):
+                queue.add_moves([move], asyncio.get_running_loop().time())
+            else:
+                queue.last_refusal = error
+        else:
+            queue.admitted_tenants.append(move.tenant)
+            self._remember_rate(move.tenant, move.request_rate)
+        queue.admitting.remove(move)
+        self._admitting_outbound[move.source] -= 1
+        self._admitting_inbound[move.target] -= 1
+        self._update_queue(queue)
+
+    def _update_queue(self, queue: OperationQueue) -> None:
+        if not (len(queue) or queue.admitting):
+            queue.finished.set()
+        self._has_changes.set()
+
+    async def _admit_move(self, move: PlannedMove, options: MoveOptions) -> None:
+        def check_operation(transaction: RecordTransaction) -> None:
+            options.guard(transaction, read_running_operation(transaction, options.operation_id))
+
+        keys = [OPERATIONS[options.operation_id], *options.guard_keys]
+        await start_move(self._core, build_move_request(move, options), keys, check_operation)
+
+
+def build_move_request(move: PlannedMove, options: MoveOptions) -> MoveRequest:
+    return MoveRequest(
+        tenant=move.tenant,
+        source=move.source,
+        target=move.target,
+        footprint=Footprint(move.file_count, move.size_bytes),
+        write_rate=options.write_rates.get(move.tenant, 0.0),
+        strategy=options.strategy,
+        operation_id=options.operation_id,
+    )
+
+
+def is_temporary_refusal(error: TenantshiftError) -> bool:
+    """Whether the move may stay queued: the scheduler itself notices when the refusal ends."""
+    if isinstance(error, AdmissionError):
+        return error.constraint in _TEMPORARY_CONSTRAINTS
+    return isinstance(error, OperationStoppedError)

@@ -1,0 +1,104 @@
+"""The transactions by which operations change a server's state.
+
+    active <-> cordoned -> draining -> drained -> rebuilding -> active
+
+`ServerRecord.operation_id` names the one operation that may advance a server past `cordoned`.
+"""
+
+from collections.abc import Callable, Sequence
+
+from tenantshift.catalog.client import Catalog
+from tenantshift.catalog.keys import SERVERS
+from tenantshift.catalog.records import ServerRecord
+from tenantshift.catalog.servers import get_server_keys, read_server, set_server_state
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.operations.records import (
+    OPERATIONS,
+    OperationRecord,
+    read_running_operation,
+    set_stages,
+)
+from tenantshift.planner.campaign import Stage
+from tenantshift.protocol.admin import RebuildSpec
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.types import ServerState
+
+ServerChange = Callable[[RecordTransaction, ServerRecord, OperationRecord | None], None]
+"""Receives a server and the operation that owns it."""
+
+
+async def change_server(
+    catalog: Catalog, name: str, change: ServerChange, operation_ids: Sequence[str] = ()
+) -> None:
+    """Run `change` in a transaction over the server, its owner and `operation_ids`."""
+
+    def apply_change(transaction: RecordTransaction) -> str | None:
+        server = read_server(transaction, name).server
+        if server.operation_id == owner_id:
+            change(transaction, server, transaction.get(OPERATIONS[owner_id]) if owner_id else None)
+        return server.operation_id
+
+    mirrored = catalog.mirror.get_record(SERVERS[name])
+    owner_id = mirrored.operation_id if mirrored else None
+    while True:
+        operation_keys = [OPERATIONS[key] for key in (owner_id, *operation_ids) if key]
+        actual_id = await catalog.transact([*get_server_keys(name), *operation_keys], apply_change)
+        if actual_id == owner_id:
+            return
+        owner_id = actual_id
+
+
+def check_not_quarantined(server: ServerRecord) -> None:
+    if server.state is ServerState.QUARANTINED:
+        raise RefusedError(f"server {server.name} is quarantined: {server.state_reason}")
+
+
+def release_server(
+    transaction: RecordTransaction, server: ServerRecord, owner: OperationRecord | None
+) -> None:
+    """Stop the drain of a server whose operation has finished, or was lost with the catalog."""
+    if owner is not None and not owner.state.is_final:
+        return
+    was_campaign = owner is not None and isinstance(owner.spec, RebuildSpec)
+    if was_campaign and server.state in (ServerState.DRAINING, ServerState.DRAINED):
+        set_server_state(transaction, server.name, ServerState.ACTIVE)
+    elif server.state is ServerState.DRAINING:
+        set_server_state(transaction, server.name, ServerState.CORDONED)
+    elif server.state is ServerState.DRAINED:
+        set_server_state(transaction, server.name, ServerState.DRAINED)
+
+
+async def claim_server(catalog: Catalog, name: str, operation_id: str) -> None:
+    """Start the operation's drain of a pending server, taking it over from a plain drain."""
+
+    def claim(
+        transaction: RecordTransaction, server: ServerRecord, owner: OperationRecord | None
+    ) -> None:
+        record = read_running_operation(transaction, operation_id)
+        if record.stages[name] is not Stage.PENDING:
+            return
+        check_not_quarantined(server)
+        set_stages(transaction, record, {name: Stage.DRAINING})
+        if is_reserved_by_campaign(server, owner):
+            if isinstance(record.spec, RebuildSpec):
+                raise RefusedError(f"operation {server.operation_id} is rebuilding server {name}")
+            return
+        is_empty = server.state in (ServerState.DRAINED, ServerState.REBUILDING)
+        state = server.state if is_empty else ServerState.DRAINING
+        set_server_state(
+            transaction, name, state, reason=server.state_reason, operation_id=operation_id
+        )
+
+    await change_server(catalog, name, claim, [operation_id])
+
+
+def is_reserved_by_campaign(server: ServerRecord, owner: OperationRecord | None) -> bool:
+    """A cancelled campaign keeps a server until its running conversion has ended."""
+    if owner is None or not isinstance(owner.spec, RebuildSpec):
+        return False
+    return not owner.state.is_final or is_converting(server)
+
+
+def is_converting(server: ServerRecord) -> bool:
+    """A rebuilding server with a `state_reason` waits for a retry of its failed hook."""
+    return server.state is ServerState.REBUILDING and server.state_reason is None

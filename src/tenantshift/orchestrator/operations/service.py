@@ -1,0 +1,145 @@
+"""Starts and controls operations. Any orchestrator serves these calls."""
+
+import asyncio
+import contextlib
+from functools import partial
+
+from tenantshift.catalog.keys import REGION
+from tenantshift.catalog.server_lifecycle import uncordon_server
+from tenantshift.catalog.servers import check_not_recovering, get_server_keys
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.handoff.administration import RunHook
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.operations import server_states, submission
+from tenantshift.orchestrator.operations.archive import (
+    ArchiveWorkflow,
+    stop_operation_work,
+)
+from tenantshift.orchestrator.operations.balancing import BalanceOperationWorkflow
+from tenantshift.orchestrator.operations.campaign import CampaignWorkflow, HealthCheckWorkflow
+from tenantshift.orchestrator.operations.context import OperationContext
+from tenantshift.orchestrator.operations.conversion import ConversionWorkflow
+from tenantshift.orchestrator.operations.drain import DrainOperationWorkflow, ServerDrainWorkflow
+from tenantshift.orchestrator.operations.manual_move import ManualMoveWorkflow
+from tenantshift.orchestrator.operations.progress import ProgressPublisher
+from tenantshift.orchestrator.operations.rebalancer import Rebalancer
+from tenantshift.orchestrator.operations.records import (
+    FINISHED_OPERATION_NAMES,
+    OPERATIONS,
+    OperationRecord,
+)
+from tenantshift.orchestrator.operations.views import OperationReader
+from tenantshift.planner.campaign import Stage
+from tenantshift.protocol import admin
+from tenantshift.protocol.admin import OperationState
+from tenantshift.protocol.errors import (
+    TRANSIENT_ERRORS,
+    NotFoundError,
+    RefusedError,
+    TenantshiftError,
+)
+
+MAX_OPEN_OPERATIONS = 10_000
+
+_ACTION_RESULTS = {
+    "pause": (OperationState.PAUSED, "paused by an operator"),
+    "resume": (OperationState.RUNNING, None),
+    "cancel": (OperationState.CANCELLED, "cancelled by an operator"),
+}
+
+
+class OperationService(OperationReader):
+    def __init__(self, core: Core, run_hook: RunHook) -> None:
+        context = OperationContext(core)
+        super().__init__(context)
+        self._rebalancer = Rebalancer(context)
+        core.engine.register(ServerDrainWorkflow(context))
+        core.engine.register(ConversionWorkflow(context))
+        core.engine.register(ManualMoveWorkflow(context))
+        core.engine.register(DrainOperationWorkflow(context))
+        core.engine.register(BalanceOperationWorkflow(context))
+        core.engine.register(CampaignWorkflow(context))
+        core.engine.register(HealthCheckWorkflow(context, run_hook))
+        core.engine.register(ArchiveWorkflow(context))
+        core.engine.register(self._rebalancer)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._context.scheduler.run())
+            tasks.create_task(ProgressPublisher(self._context).run())
+            tasks.create_task(self._rebalancer.run())
+
+    async def submit_operation(
+        self, operation_id: str, spec: admin.OperationSpec
+    ) -> admin.OperationView:
+        """Start an operation. Repeating an unfinished rebuild or rebalance returns that one."""
+        with contextlib.suppress(NotFoundError):
+            existing = await self.get_operation(self._find_duplicate(spec) or operation_id)
+            if existing.spec != spec:
+                raise RefusedError(f"operation {operation_id} exists with other parameters")
+            return existing
+        servers = await self._prepare_operation(spec)
+        record = OperationRecord(
+            id=operation_id,
+            spec=spec,
+            created_at=self._core.environment.get_wall_time(),
+            stages=dict.fromkeys(servers, Stage.PENDING),
+        )
+        await self._create_record(record)
+        if isinstance(spec, admin.DrainSpec):
+            # The workflow does this too. Here it makes the servers cordoned when the call returns.
+            with contextlib.suppress(TenantshiftError):
+                for name in servers:
+                    await server_states.claim_server(self._core.catalog, name, operation_id)
+        return await self.get_operation(operation_id)
+
+    async def preview_operation(self, spec: admin.OperationSpec) -> admin.PlanView:
+        return await submission.preview_operation(self._context, spec)
+
+    async def control_operation(
+        self, operation_id: str, action: admin.ControlAction
+    ) -> admin.OperationView:
+        """Pausing lets open moves finish. Cancelling rolls back those that have not cut over."""
+        state, reason = _ACTION_RESULTS[action]
+        await self._context.set_state(operation_id, state, reason)
+        record = self._context.operations.get(operation_id)
+        if record is not None and record.state is OperationState.CANCELLED:
+            with contextlib.suppress(*TRANSIENT_ERRORS):
+                await stop_operation_work(self._context, record)
+        return await self.get_operation(operation_id)
+
+    def _find_duplicate(self, spec: admin.OperationSpec) -> str | None:
+        if isinstance(spec, admin.RebuildSpec | admin.RebalanceSpec):
+            for record in self._context.operations.values():
+                if record.spec == spec and not (record.state.is_final or record.is_automatic):
+                    return record.id
+        return None
+
+    async def _prepare_operation(self, spec: admin.OperationSpec) -> list[str]:
+        """Refuse `spec` if it cannot succeed. Return the servers that it drains."""
+        if len(self._context.operations) >= MAX_OPEN_OPERATIONS:
+            raise RefusedError(f"{MAX_OPEN_OPERATIONS:,} operations are open; wait or cancel some")
+        servers = await submission.select_servers(self._context, spec)
+        match spec:
+            case admin.MoveSpec():
+                # A move whose source is down now waits for it like any other operation.
+                with contextlib.suppress(*TRANSIENT_ERRORS):
+                    await self.preview_operation(spec)
+            case admin.RebuildSpec():
+                submission.check_no_campaign(self._context, servers)
+            case admin.FillSpec():
+                for name in servers:
+                    uncordon = partial(uncordon_server, name=name)
+                    await self._core.catalog.transact(get_server_keys(name), uncordon)
+                return []
+        return servers
+
+    async def _create_record(self, record: OperationRecord) -> None:
+        key, finished_key = OPERATIONS[record.id], FINISHED_OPERATION_NAMES[record.id]
+
+        def create(transaction: RecordTransaction) -> None:
+            check_not_recovering(transaction.get(REGION))
+            if transaction.get(key) is None and transaction.get(finished_key) is None:
+                transaction.put(key, record)
+
+        await self._core.catalog.transact([REGION, key, finished_key], create)

@@ -1,0 +1,240 @@
+"""Builds the planner's input from the catalog and the servers, and runs planning functions."""
+
+import asyncio
+import statistics
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field, replace
+
+from tenantshift.catalog.admission import CreationRequest
+from tenantshift.catalog.keys import TENANT_INDEX
+from tenantshift.catalog.records import ServerRecord, TenantEntry
+from tenantshift.orchestrator.command_sender import get_recipient
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.fleet import Fleet as FleetView
+from tenantshift.orchestrator.operations.move_history import MoveHistory
+from tenantshift.planner.fleet import Constraints, Fleet, Inventory, PlannedMove, Server
+from tenantshift.planner.placement import place_new_tenants
+from tenantshift.planner.steps import Planning, Result
+from tenantshift.protocol.commands import ListTenantUsage
+from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.types import DriverName, MovePhase, TenantUsage
+
+# Ledgers and heartbeats lag behind moves, so the most recently changed servers are measured.
+MAX_MEASURED_SERVERS = 64
+MAX_MEASURED_TENANTS = 30_000
+MAX_CONCURRENT_READS = 8
+READ_TIMEOUT_SECONDS = 3.0
+
+
+def describe_server(view: FleetView, server: ServerRecord) -> Server:
+    """Return the server's limits, and its reported usage including reservations."""
+    ledger, limits = view.get_ledger(server.name), server.limits
+    footprint = ledger.usage + ledger.reserved
+    return Server(
+        name=server.name,
+        file_budget=limits.file_budget,
+        max_tenants=limits.max_tenants,
+        byte_budget=limits.byte_budget,
+        max_inbound_moves=limits.max_inbound_moves,
+        max_outbound_moves=limits.max_outbound_moves,
+        labels=server.labels,
+        is_active=view.accepts_tenants(server),
+        request_rate=view.get_load(server),
+        file_count=footprint.file_count,
+        size_bytes=footprint.size_bytes,
+        tenant_count=ledger.tenant_count + ledger.reserved_tenant_count,
+    )
+
+
+def choose_servers(view: FleetView, requests: Sequence[CreationRequest]) -> list[str | None]:
+    """Choose a server for each new tenant; None means that no server has room for it."""
+    fleet = Fleet(describe_server(view, server) for server in view.servers.values())
+    tenants = [(r.footprint.file_count, r.footprint.size_bytes, r.selector) for r in requests]
+    return place_new_tenants(fleet, tenants)
+
+
+@dataclass
+class Snapshot:
+    """The servers of one driver as they will be when all queued and open moves have finished.
+
+    `constraints` and `write_rates` cover the tenants of the inventories read so far.
+    """
+
+    fleet: Fleet
+    moving_tenants: set[str]
+    usage_by_server: dict[str, list[TenantUsage]]
+    settled_rates: dict[str, float]
+    cooldown_start: float
+    constraints: Constraints = field(default_factory=Constraints)
+    write_rates: dict[str, float] = field(default_factory=dict)
+
+    def build_inventory(self, usages: Sequence[TenantUsage]) -> Inventory:
+        usages = [usage for usage in usages if usage.tenant not in self.moving_tenants]
+        return Inventory.from_columns(
+            [usage.tenant for usage in usages],
+            [self.settled_rates.get(usage.tenant, usage.request_rate) for usage in usages],
+            [usage.file_count for usage in usages],
+            [usage.size_bytes for usage in usages],
+        )
+
+    def add_tenant(self, usage: TenantUsage, entry: TenantEntry) -> None:
+        if entry.pinned:
+            self.constraints.pinned.add(usage.tenant)
+        if entry.selector:
+            self.constraints.selectors[usage.tenant] = entry.selector
+        if entry.moved_at is not None and entry.moved_at > self.cooldown_start:
+            self.constraints.cooling_down.add(usage.tenant)
+        if usage.write_rate >= 1:
+            self.write_rates[usage.tenant] = usage.write_rate
+
+
+class SnapshotReader:
+    def __init__(
+        self,
+        core: Core,
+        history: MoveHistory,
+        list_queued_moves: Callable[[], Iterable[PlannedMove]],
+    ) -> None:
+        self._core = core
+        self._history = history
+        self._list_queued_moves = list_queued_moves
+        self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_READS)
+        self._overheads: dict[str, tuple[int, int]] = {}
+
+    def build_reported_fleet(self, driver: DriverName) -> Fleet:
+        """Return the fleet as ledgers and heartbeats describe it, without contacting a server.
+
+        A server's own files and bytes, such as its log, count against its budgets instead of as
+        usage, because no move changes them.
+        """
+        view = self._core.fleet
+        known = list(self._overheads.values()) or [(0, 0)]
+        typical_overhead = statistics.median_low(known)
+        servers = []
+        for record in view.servers.values():
+            if record.driver is driver:
+                file_count, size_bytes = self._overheads.get(record.name, typical_overhead)
+                servers.append(
+                    _subtract_overhead(describe_server(view, record), file_count, size_bytes)
+                )
+        return Fleet(servers)
+
+    async def take_snapshot(self, driver: DriverName, cooldown_seconds: float = 0.0) -> Snapshot:
+        # A move that finishes during the reads may appear on both of its servers or on neither.
+        moves = self._list_unfinished_moves()
+        names = self._select_measured_servers(driver)
+        usages = await asyncio.gather(*map(self._read_usage, names))
+        usage_by_server = {
+            n: usage for n, usage in zip(names, usages, strict=True) if usage is not None
+        }
+        moves |= self._list_unfinished_moves()
+        fleet = self.build_reported_fleet(driver)
+        fleet.is_active &= ~fleet.build_mask(name for name in names if name not in usage_by_server)
+        now = self._core.environment.get_wall_time()
+        snapshot = Snapshot(
+            fleet,
+            set(moves),
+            usage_by_server,
+            self._history.get_settled_rates(),
+            cooldown_start=now - cooldown_seconds if cooldown_seconds else float("inf"),
+        )
+        self._project_usage(snapshot, list(moves.values()))
+        return snapshot
+
+    async def run_planning(self, snapshot: Snapshot, planning: Planning[Result]) -> Result:
+        """Run `planning`, yielding to the event loop at each of its steps."""
+        try:
+            names = next(planning)
+            while True:
+                await asyncio.sleep(0)
+                results = await asyncio.gather(*(self._read_inventory(snapshot, n) for n in names))
+                names = planning.send(
+                    {n: result for n, result in zip(names, results, strict=True) if result}
+                )
+        except StopIteration as stop:
+            result: Result = stop.value
+            return result
+
+    def _project_usage(self, snapshot: Snapshot, moves: list[PlannedMove]) -> None:
+        fleet, measured = snapshot.fleet, snapshot.usage_by_server
+        known = fleet.indexes
+        fleet.apply_moves(
+            [
+                move
+                for move in self._list_queued_moves()
+                if move.source in known and move.target in known
+            ]
+        )
+        for name, usages in measured.items():
+            if name in known:
+                fleet.usage[known[name]] = snapshot.build_inventory(usages).demand.sum(axis=0)
+        for move in moves:
+            if move.target in measured and move.target in known:
+                fleet.usage[known[move.target]] += move.demand
+
+    def _list_unfinished_moves(self) -> dict[str, PlannedMove]:
+        rates = self._history.get_settled_rates()
+        moves = {move.tenant: move for move in self._list_queued_moves()}
+        for move in self._core.fleet.open_moves.values():
+            if move.phase in (MovePhase.COPYING, MovePhase.HANDED_OFF):
+                sizes = move.footprint.file_count, move.footprint.size_bytes
+                rate = rates.get(move.tenant, 0.0)
+                moves[move.tenant] = PlannedMove(
+                    move.tenant, move.source, move.target, rate, *sizes
+                )
+        return moves
+
+    def _select_measured_servers(self, driver: DriverName) -> list[str]:
+        view, last_move_times = self._core.fleet, self._history.last_move_times
+        names = [
+            s.name for s in view.servers.values() if s.driver is driver and view.is_available(s)
+        ]
+        names.sort(key=lambda name: (-last_move_times.get(name, 0.0), name))
+        tenant_count = 0
+        for server_count, name in enumerate(names):
+            tenant_count += view.get_ledger(name).placement_count
+            if server_count == MAX_MEASURED_SERVERS or tenant_count > MAX_MEASURED_TENANTS:
+                return names[:server_count]
+        return names
+
+    async def _read_usage(self, name: str) -> list[TenantUsage] | None:
+        view = self._core.fleet
+        async with self._read_slots:
+            ledger = view.get_ledger(name)
+            try:
+                request = ListTenantUsage(**get_recipient(view.get_server(name)))
+                usages = await self._core.commands.send(request, READ_TIMEOUT_SECONDS)
+            except TenantshiftError:
+                return None
+        if ledger is view.get_ledger(name) and not (
+            ledger.reservations or ledger.outbound_move_ids
+        ):
+            self._overheads[name] = (
+                max(ledger.usage.file_count - sum(usage.file_count for usage in usages), 0),
+                max(ledger.usage.size_bytes - sum(usage.size_bytes for usage in usages), 0),
+            )
+        return usages
+
+    async def _read_inventory(self, snapshot: Snapshot, name: str) -> Inventory | None:
+        """Join the server's usage with the catalog's placements, which hold the constraints."""
+        usages = snapshot.usage_by_server.get(name) or await self._read_usage(name)
+        if usages is None:
+            return None
+        async with self._read_slots:
+            entries = await self._core.catalog.read_table(TENANT_INDEX, f"{name}/")
+        placed = []
+        for usage in usages:
+            if entry := entries.get(f"{name}/{usage.tenant}"):
+                snapshot.add_tenant(usage, entry)
+                placed.append(usage)
+        return snapshot.build_inventory(placed)
+
+
+def _subtract_overhead(server: Server, file_count: int, size_bytes: int) -> Server:
+    return replace(
+        server,
+        file_budget=server.file_budget - file_count,
+        byte_budget=server.byte_budget and max(server.byte_budget - size_bytes, 1),
+        file_count=max(server.file_count - file_count, 0),
+        size_bytes=max(server.size_bytes - size_bytes, 0),
+    )

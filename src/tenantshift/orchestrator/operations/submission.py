@@ -1,0 +1,129 @@
+"""Validates a requested operation, and previews it."""
+
+from tenantshift.orchestrator.operations.context import OperationContext
+from tenantshift.orchestrator.operations.manual_move import check_move_fits, plan_manual_move
+from tenantshift.orchestrator.operations.progress import build_queued_move_view
+from tenantshift.orchestrator.operations.scheduler import MoveOptions
+from tenantshift.orchestrator.operations.server_states import (
+    check_not_quarantined,
+)
+from tenantshift.planner.balance import REBALANCE_POLICY, REFILL_POLICY
+from tenantshift.planner.campaign import Stage, order_servers
+from tenantshift.planner.dispatch import Priority
+from tenantshift.planner.fleet import PlannedMove
+from tenantshift.planner.simulation import Simulation, Timing
+from tenantshift.planner.steps import Planning
+from tenantshift.protocol import admin
+from tenantshift.protocol.errors import InvalidRequestError, RefusedError
+
+HEALTH_HOOK_PREFIX = "health"
+MAX_PREVIEW_TENANT_COUNT = 100_000
+
+
+async def select_servers(context: OperationContext, spec: admin.OperationSpec) -> list[str]:
+    """Return the servers that `spec` names, in the order of their drains, or raise."""
+    if isinstance(spec, admin.MoveSpec | admin.RebalanceSpec):
+        return []
+    selector = spec.selector if isinstance(spec, admin.RebuildSpec) else {}
+    if bool(spec.servers) == bool(selector):
+        alternative = " or give a selector, not both" if isinstance(spec, admin.RebuildSpec) else ""
+        raise InvalidRequestError(f"name at least one server{alternative}")
+    await context.core.catalog.synchronize_mirror()
+    names = list(dict.fromkeys(spec.servers)) or _match_servers(context, selector)
+    servers = [context.core.fleet.get_server(name) for name in names]
+    for server in servers:
+        check_not_quarantined(server)
+    if isinstance(spec, admin.RebuildSpec):
+        _check_hooks(context, spec)
+        if len({server.driver for server in servers}) > 1:
+            raise InvalidRequestError("the servers have different drivers; rebuild each separately")
+    return names
+
+
+def check_no_campaign(context: OperationContext, servers: list[str]) -> None:
+    for record in context.operations.values():
+        if isinstance(record.spec, admin.RebuildSpec) and not record.state.is_final:
+            for name in servers:
+                if record.stages.get(name, Stage.DONE) is not Stage.DONE:
+                    raise RefusedError(
+                        f"server {name} is part of the unfinished rebuild {record.id}; "
+                        f"wait for it, or run `tenantshift cancel {record.id}`"
+                    )
+
+
+def _match_servers(context: OperationContext, selector: dict[str, str]) -> list[str]:
+    names = []
+    for driver in context.list_drivers():
+        fleet = context.reader.build_reported_fleet(driver)
+        names += order_servers(fleet, fleet.list_names(fleet.match_selector(selector)))
+    return names
+
+
+def _check_hooks(context: OperationContext, spec: admin.RebuildSpec) -> None:
+    hooks = context.core.settings.hooks
+    for hook in filter(None, (spec.hook, spec.health_hook)):
+        if hook not in hooks:
+            raise InvalidRequestError(
+                f"hook {hook!r} is not under [hooks] in the fleet file; "
+                f"configured hooks: {', '.join(hooks) or 'none'}"
+            )
+    # A conversion hook may erase its server, so it must never run for one that has tenants.
+    if spec.health_hook and not spec.health_hook.startswith(HEALTH_HOOK_PREFIX):
+        raise InvalidRequestError(
+            f"health_hook={spec.health_hook!r} runs while the server has tenants, so its name must "
+            f"start with {HEALTH_HOOK_PREFIX!r} to mark it as safe; rename it under [hooks]"
+        )
+
+
+async def preview_operation(context: OperationContext, spec: admin.OperationSpec) -> admin.PlanView:
+    """Simulate the operation on a snapshot of the fleet."""
+    if isinstance(spec, admin.MoveSpec):
+        return await _preview_move(context, spec)
+    servers = await select_servers(context, spec)
+    tenant_count = sum(context.core.fleet.get_ledger(name).placement_count for name in servers)
+    if tenant_count > MAX_PREVIEW_TENANT_COUNT:
+        raise InvalidRequestError(
+            f"the servers have {tenant_count:,} tenants, and a dry run covers at most "
+            f"{MAX_PREVIEW_TENANT_COUNT:,}; use `tenantshift plan`"
+        )
+    views, blocked_reason, duration_seconds = [], None, 0.0
+    has_work = bool(servers) or isinstance(spec, admin.RebalanceSpec)
+    for driver in context.list_drivers(servers) if has_work else ():
+        snapshot = await context.reader.take_snapshot(driver)
+        moves: list[PlannedMove] = []
+        simulation = Simulation(snapshot.fleet, snapshot.constraints, Timing(), moves.extend)
+        own_servers = [name for name in servers if name in snapshot.fleet.indexes]
+        await context.reader.run_planning(snapshot, _simulate(simulation, spec, own_servers))
+        options = MoveOptions("dry-run", Priority.DRAIN, write_rates=snapshot.write_rates)
+        views += [build_queued_move_view(move, options) for move in moves]
+        blocked_reason = blocked_reason or simulation.outcome.blocked_reason
+        duration_seconds += simulation.outcome.duration_seconds
+    return admin.PlanView(
+        region=context.core.settings.region,
+        servers=servers,
+        moves=views,
+        blocked_reason=blocked_reason,
+        estimated_duration_seconds=duration_seconds,
+    )
+
+
+def _simulate(
+    simulation: Simulation, spec: admin.OperationSpec, servers: list[str]
+) -> Planning[None]:
+    match spec:
+        case admin.DrainSpec():
+            return simulation.run_drain(servers)
+        case admin.FillSpec():
+            return simulation.run_balance(REFILL_POLICY, servers)
+        case admin.RebuildSpec():
+            return simulation.run_campaign(servers, spec.max_unavailable)
+        case _:
+            return simulation.run_balance(REBALANCE_POLICY)
+
+
+async def _preview_move(context: OperationContext, spec: admin.MoveSpec) -> admin.PlanView:
+    moves = []
+    if planned := await plan_manual_move(context.core, "dry-run", spec):
+        await check_move_fits(context.core, *planned)
+        moves.append(build_queued_move_view(*planned))
+    return admin.PlanView(region=context.core.settings.region, moves=moves)

@@ -1,0 +1,118 @@
+"""Reads operations for the admin API."""
+
+import asyncio
+from collections import Counter
+from datetime import UTC, datetime
+
+from tenantshift.catalog.records import MoveTotals
+from tenantshift.orchestrator.operations.archive import read_finished_operation, sum_move_totals
+from tenantshift.orchestrator.operations.context import OperationContext
+from tenantshift.orchestrator.operations.records import (
+    FINISHED_OPERATIONS,
+    OPERATIONS,
+    PROGRESS,
+    OperationRecord,
+    Progress,
+)
+from tenantshift.orchestrator.operations.scheduler import wait_for_event
+from tenantshift.protocol import admin
+from tenantshift.protocol.admin import OperationState
+from tenantshift.protocol.errors import NotFoundError
+
+
+class OperationReader:
+    def __init__(self, context: OperationContext) -> None:
+        self._context = context
+        self._core = context.core
+        self._progress = context.core.catalog.mirror.get_records(PROGRESS)
+        self._state_changes: dict[str, asyncio.Event] = {}
+        context.core.catalog.mirror.subscribe(OPERATIONS, self._notify_waiters)
+
+    async def list_operations(self) -> list[admin.OperationView]:
+        """Return the open operations and one page of the latest finished ones, oldest first."""
+        views = {
+            view.id: view for view in self._build_open_views(*self._context.operations.values())
+        }
+        for finished in (await self._core.catalog.read_page(FINISHED_OPERATIONS)).values():
+            views[finished.record.id] = self._build_view(finished.record, finished.totals, 0)
+        return sorted(views.values(), key=lambda view: view.created_at)
+
+    async def get_operation(self, operation_id: str) -> admin.OperationView:
+        catalog = self._core.catalog
+        record = self._context.operations.get(operation_id)
+        if record := record or await catalog.read_record(OPERATIONS[operation_id]):
+            return self._build_open_views(record)[0]
+        if finished := await read_finished_operation(catalog, operation_id):
+            return self._build_view(finished.record, finished.totals, 0)
+        raise NotFoundError(
+            f"operation {operation_id} does not exist; `tenantshift operations` lists operations"
+        )
+
+    async def wait_for_operation(
+        self, operation_id: str, timeout_seconds: float
+    ) -> admin.OperationView:
+        """Return when the operation finishes, is paused or is resumed, or after the timeout."""
+        view = await self.get_operation(operation_id)
+        if view.state.is_final or not timeout_seconds:
+            return view
+        await self._context.wait_until(
+            lambda: operation_id in self._context.operations, timeout_seconds
+        )
+        record = self._context.operations.get(operation_id)
+        if record is not None and not record.state.is_final:
+            event = self._state_changes.setdefault(operation_id, asyncio.Event())
+            await wait_for_event(event, timeout_seconds)
+        return await self.get_operation(operation_id)
+
+    async def list_queued_moves(self) -> list[admin.QueuedMoveView]:
+        views = self._build_open_views(*self._context.operations.values())
+        return [move for view in views for move in view.queued_moves]
+
+    def _notify_waiters(
+        self, operation_id: str, previous: OperationRecord | None, record: OperationRecord | None
+    ) -> None:
+        has_same_state = previous and record and previous.state is record.state
+        if not has_same_state and (event := self._state_changes.pop(operation_id, None)):
+            event.set()
+
+    def _build_open_views(self, *records: OperationRecord) -> list[admin.OperationView]:
+        running_counts = Counter(move.operation_id for move in self._core.fleet.open_moves.values())
+        return [
+            self._build_view(
+                record, sum_move_totals(self._core, record.id), running_counts[record.id]
+            )
+            for record in records
+        ]
+
+    def _build_view(
+        self, record: OperationRecord, totals: MoveTotals, running_move_count: int
+    ) -> admin.OperationView:
+        state, reason = record.state, record.reason
+        progress = Progress() if state.is_final else self._progress.get(record.id, Progress())
+        if state is OperationState.RUNNING and progress.blocked_reason:
+            state, reason = OperationState.BLOCKED, progress.blocked_reason
+        is_running = state is OperationState.RUNNING
+        return admin.OperationView(
+            id=record.id,
+            region=self._core.settings.region,
+            kind=str(record.spec.__struct_config__.tag),
+            state=state,
+            blocked_reason=reason,
+            spec=record.spec,
+            created_at=datetime.fromtimestamp(record.created_at, UTC),
+            finished_at=_convert_time(record.finished_at),
+            estimated_finish_at=_convert_time(progress.estimated_finish_at if is_running else None),
+            bottleneck=progress.bottleneck,
+            total_move_count=max(
+                totals.succeeded_count + running_move_count, progress.total_move_count
+            ),
+            succeeded_move_count=totals.succeeded_count,
+            running_move_count=running_move_count,
+            rolled_back_move_count=totals.rolled_back_count,
+            server_steps=dict(record.stages) if isinstance(record.spec, admin.RebuildSpec) else {},
+            queued_moves=list(progress.queued_moves),
+        )
+
+
+def _convert_time(unix_time: float | None) -> datetime | None:
+    return None if unix_time is None else datetime.fromtimestamp(unix_time, UTC)

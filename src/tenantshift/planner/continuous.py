@@ -1,0 +1,64 @@
+"""The policy of continuous rebalancing: a dead band, a move allowance and file budget relief."""
+
+from dataclasses import replace
+from math import inf
+
+from tenantshift.planner.balance import REBALANCE_POLICY, BalancePolicy, plan_balance
+from tenantshift.planner.bands import Bands, Tolerance
+from tenantshift.planner.campaign import Stage, Stages, list_servers
+from tenantshift.planner.fleet import FILES, Constraints, Fleet, Plan
+from tenantshift.planner.steps import Planning
+
+# Above this fraction of its file budget, a server that is fuller than the others is urgent.
+FILE_PRESSURE_THRESHOLD = 0.8
+# Only urgent rounds may use this fraction of the daily allowance.
+_RESERVED_ALLOWANCE = 0.1
+_MIN_GAIN = 0.02
+# Imbalances on a smaller scale than this are not worth a move that nobody asked for.
+_MINIMUM_SHARE = (20.0, 1_000.0, float(10 << 30), 20.0)
+
+
+def _build_policy(dead_band: float) -> BalancePolicy:
+    """Bytes and tenant count get wider bands, because they affect tenants only near a limit."""
+    goal = REBALANCE_POLICY.goal
+    band = max(dead_band, REBALANCE_POLICY.trigger.above[FILES])
+    trigger = Tolerance((band, band, 5 * band, 5 * band), (band, band, inf, inf), _MINIMUM_SHARE)
+    return BalancePolicy(trigger, goal, _MIN_GAIN)
+
+
+def list_imbalanced_servers(fleet: Fleet, dead_band: float) -> list[str]:
+    bands = Bands(fleet, fleet.is_active, _build_policy(dead_band).trigger)
+    is_outside = (fleet.usage > bands.upper) | (fleet.usage < bands.lower)
+    return fleet.list_names(is_outside.any(axis=1) & fleet.is_active)
+
+
+def has_file_pressure(fleet: Fleet, dead_band: float) -> bool:
+    """Whether an active server approaches its file budget while others have more room."""
+    bands = Bands(fleet, fleet.is_active, _build_policy(dead_band).trigger)
+    file_counts = fleet.usage[:, FILES]
+    is_nearly_full = file_counts > FILE_PRESSURE_THRESHOLD * fleet.capacity[:, FILES]
+    return bool((is_nearly_full & (file_counts > bands.upper[:, FILES]) & fleet.is_active).any())
+
+
+def plan_continuous_round(
+    fleet: Fleet,
+    constraints: Constraints,
+    stages: Stages,
+    *,
+    dead_band: float,
+    daily_move_allowance: int,
+    used_move_count: int,
+) -> Planning[Plan]:
+    """Plan within the remaining allowance, and add no work to the campaigns in `stages`."""
+    policy, max_move_count = _build_policy(dead_band), daily_move_allowance - used_move_count
+    targets = None
+    if has_file_pressure(fleet, dead_band):
+        policy = replace(policy, min_gain=0.0)
+    else:
+        max_move_count -= int(_RESERVED_ALLOWANCE * daily_move_allowance)
+        fleet.is_active &= ~fleet.build_mask(list_servers(stages, Stage.FILLING))
+        targets = fleet.list_names(~fleet.build_mask(list_servers(stages, Stage.PENDING)))
+    if max_move_count <= 0:
+        return Plan([])
+    plan = yield from plan_balance(fleet, policy, constraints, targets)
+    return Plan(plan.moves[:max_move_count])
