@@ -21,7 +21,8 @@ from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import MoveSpec, Strategy
 
 _CALL_TIMEOUT_SECONDS = POLL_TIMEOUT_SECONDS + 1.0
-_UNTHROTTLED_ROUND_COUNT = 3
+_UNTHROTTLED_ROUND_COUNT = 2
+_MAX_STREAMED_BACKLOG_BYTES = 8 * 1024 * 1024  # More is flushed, and bypasses the target's WAL.
 _MAX_WRITE_INTERVAL_SECONDS = 0.5
 
 
@@ -52,8 +53,8 @@ class Export:
                 return
             started_at, first_lsn, last_lsn = get_time(), self._target_lsn, copy.summary.lsn
             while self._target_lsn < last_lsn:
-                if self._target_lsn < copy.base_lsn:
-                    await self._send_files(move, copy.base_lsn, report)
+                if self._target_lsn < (file_lsn := self._choose_file_lsn()):
+                    await self._send_files(move, file_lsn, report)
                 else:
                     await self._send_changes(move, report)
             sent_count, lag = self._target_lsn - first_lsn, copy.summary.lsn - self._target_lsn
@@ -72,8 +73,15 @@ class Export:
     def _choose_first_lsn(self, strategy: Strategy) -> int:
         """A dump covers the changes in memory too, unless they are few enough for the cutover."""
         copy = self._copy
-        has_many_changes = len(self._peek_batches(copy.base_lsn)) > 1
-        return copy.summary.lsn if strategy is Strategy.DUMP and has_many_changes else copy.base_lsn
+        if strategy is Strategy.DUMP and len(self._peek_batches(copy.base_lsn)) > 1:
+            return copy.summary.lsn
+        return self._choose_file_lsn()
+
+    def _choose_file_lsn(self) -> int:
+        """Return the LSN up to which the target should get files instead of changes."""
+        copy = self._copy
+        is_large = copy.change_bytes > _MAX_STREAMED_BACKLOG_BYTES
+        return copy.summary.lsn if is_large else copy.base_lsn
 
     def _is_nearly_caught_up(self) -> bool:
         lsn = self._target_lsn

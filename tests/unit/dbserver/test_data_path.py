@@ -1,0 +1,139 @@
+import asyncio
+import os
+from random import Random
+
+import pytest
+
+from tenantshift.handoff.seeding import generate_seed_rows, list_seed_tables
+from tenantshift.protocol import commands
+from tenantshift.protocol.data import Precondition, RowOperation, RowResult
+from tenantshift.protocol.errors import (
+    BudgetExceededError,
+    InvalidRequestError,
+    PreconditionFailedError,
+    RowNotFoundError,
+    StaleEpochError,
+)
+from tests.unit.dbserver.storage_harness import FIRST_COPY, TIMEOUT_SECONDS, wait_until
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_rows_match_a_dictionary_across_flushes_checkpoints_and_restarts(create_server, seed):
+    server = await create_server(member_count=2, flush_threshold_bytes=100_000, cached_row_count=20)
+    await server.create_tenant()
+    random, expected = Random(seed), {}
+    for _ in range(1500):
+        row = (random.choice("abc"), random.choice([b"1", b"2", b"3", b"4"]))
+        action = random.random()
+        if action < 0.45:
+            expected[row] = random.randbytes(random.choice([0, 10, 20_000]))
+            await server.put_row(*row, expected[row])
+        elif action < 0.46:
+            await random.choice(server.members).engine.write_checkpoint()
+        elif action < 0.47:
+            await server.restart()
+            server.promote(random.choice(server.members))
+        elif row not in expected:
+            with pytest.raises(RowNotFoundError):
+                await server.execute(random.choice([RowOperation.GET, RowOperation.DELETE]), *row)
+        elif action < 0.55:
+            await server.execute(RowOperation.DELETE, *row)
+            del expected[row]
+        else:
+            assert await server.get_value(*row) == expected[row]
+
+
+async def test_one_of_concurrent_conditional_writes_succeeds(create_server):
+    server = await create_server()
+    await server.create_tenant()
+    precondition = Precondition(True, ((await server.put_row("a", b"1", b"old")).row_lsn,))
+    writes = [server.put_row("a", b"1", bytes([i]), precondition=precondition) for i in range(10)]
+    results = await asyncio.gather(*writes, return_exceptions=True)
+    assert list(map(type, results)) == [RowResult] + [PreconditionFailedError] * 9
+    assert await server.get_value("a", b"1") == bytes([0])
+
+
+async def test_uncommitted_write_is_revealed_by_neither_a_read_nor_a_refusal(create_server):
+    server = await create_server()
+    await server.create_tenant()
+    server.holds_commits = True
+    write = server.put_row("a", b"1", b"first")
+    refused = server.put_row("a", b"1", b"second", precondition=Precondition(exists=False))
+    with pytest.raises(RowNotFoundError):
+        await server.get_value("a", b"1")
+    assert not write.done() and not refused.done()
+    server.release_commits()
+    with pytest.raises(PreconditionFailedError):
+        await refused
+
+
+async def test_request_with_another_epoch_or_an_unsafe_name_is_refused(create_server):
+    server = await create_server()
+    await server.create_tenant()
+    with pytest.raises(StaleEpochError):
+        await server.put_row("a", b"1", b"value", epoch=2)
+    with pytest.raises(InvalidRequestError):
+        await server.put_row("../a", b"1", b"value")
+
+
+async def test_concurrent_table_creations_stay_within_the_file_budget(create_server):
+    server = await create_server(file_budget=31, flush_threshold_bytes=0)
+    await server.create_tenant()
+    writes = [server.put_row(f"table-{index}", b"1", b"value") for index in range(100)]
+    results = await asyncio.gather(*writes, return_exceptions=True)
+    assert list(map(type, results)) == [RowResult] * 20 + [BudgetExceededError] * 80
+    await server.wait_until_flushed()
+    await server.primary.engine.write_checkpoint()
+    await server.restart()
+    await server.put_row("table-0", b"2", b"value")
+    assert 20 < server.primary.count_inodes() <= 31
+
+
+async def test_overwritten_rows_are_compacted_in_the_same_inode(create_server):
+    server = await create_server(flush_threshold_bytes=0)
+    await server.create_tenant()
+    path, inodes = server.primary.get_path(FIRST_COPY, "a"), set()
+    for _ in range(30):
+        await server.put_row("a", b"1", value := os.urandom(50_000))
+        await server.wait_until_flushed()
+        assert await server.get_value("a", b"1") == value
+        assert path.stat().st_size < 200_000
+        inodes.add(path.stat().st_ino)
+    assert len(inodes) == 1
+
+
+@pytest.mark.parametrize(("table_count", "size_bytes"), [(40, 25), (3, 4_000_000)])
+async def test_seeded_rows_are_readable_on_every_member(create_server, table_count, size_bytes):
+    server = await create_server(member_count=2)
+    await server.create_tenant(table_count, size_bytes)
+    await server.restart()
+    for member in server.members:
+        server.promote(member)
+        assert len(os.listdir(member.get_path(FIRST_COPY))) == table_count + 1
+        read_bytes = 0
+        for table, table_bytes in list_seed_tables(table_count, size_bytes):
+            for key, value in generate_seed_rows("acme", table, table_bytes):
+                assert await server.get_value(table, key.encode()) == value
+                read_bytes += len(value)
+        assert read_bytes == size_bytes
+
+
+async def test_deleted_tenant_leaves_no_files_and_a_replay_creates_none(create_server):
+    server = await create_server(member_count=3)
+    empty_report = await server.send(commands.GetUsageReport)
+    await server.create_tenant(table_count=50)
+    await server.put_row("a", b"1", b"value")
+    status = await server.send(commands.DeleteTenant, FIRST_COPY, TIMEOUT_SECONDS)
+    assert (status.role, status.report.file_count) == (None, empty_report.file_count)
+    assert not any(member.get_path(FIRST_COPY).exists() for member in server.members)
+    await server.restart()
+    assert not any(member.get_path(FIRST_COPY).exists() for member in server.members)
+
+
+async def test_idle_changes_are_flushed_after_the_interval(create_server):
+    server = await create_server(flush_interval_seconds=0.01)
+    await server.create_tenant()
+    await server.put_row("a", b"1", b"flushed value")
+    path = server.primary.get_path(FIRST_COPY, "a")
+    await wait_until(lambda: path.stat().st_size > 0)
+    assert path.read_bytes().endswith(b"flushed value")

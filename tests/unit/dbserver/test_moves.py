@@ -1,0 +1,196 @@
+import asyncio
+import itertools
+import os
+
+import pytest
+from msgspec.structs import replace
+
+from tenantshift.dbserver.jobs.messages import ReadTables
+from tenantshift.dbserver.serving.imports import ImportChanges, ImportFiles
+from tenantshift.protocol import commands
+from tenantshift.protocol.commands import ExportState, FreezePoint
+from tenantshift.protocol.data import RowOperation
+from tenantshift.protocol.errors import StaleEpochError, UnavailableError
+from tenantshift.protocol.types import CopyId, Redirect, Strategy
+from tests.unit.dbserver.storage_harness import (
+    FIRST_COPY,
+    TIMEOUT_SECONDS,
+    build_move,
+    move_tenant,
+    wait_until,
+)
+
+MOVED_COPY = CopyId("acme", 2)
+
+
+async def write_until_redirected(source, table, value_bytes):
+    """Return the acknowledged rows."""
+    rows = {}
+    for index in itertools.count():
+        key, value = str(index % 20).encode(), os.urandom(value_bytes)
+        try:
+            reply = await source.put_row(table, key, value)
+        except UnavailableError:
+            await asyncio.sleep(0.01)
+            continue
+        if isinstance(reply, Redirect):
+            break
+        rows[key] = value
+    return rows
+
+
+@pytest.mark.parametrize("strategy", [Strategy.DUMP, Strategy.STREAM])
+@pytest.mark.parametrize("flush_threshold_bytes", [200_000, 1 << 24])
+async def test_every_target_member_has_every_acknowledged_write(
+    create_server, strategy, flush_threshold_bytes
+):
+    source = await create_server(flush_threshold_bytes=flush_threshold_bytes)
+    target = await create_server(member_count=3)
+    await source.create_tenant(table_count=300, size_bytes=3_000_000)
+    seeded_value = await source.get_value("seed-299", b"1")
+    tables = ["seed-0", "new"]
+    writers = [write_until_redirected(source, table, 2000) for table in tables]
+    status, *rows_by_table = await asyncio.gather(move_tenant(source, target, strategy), *writers)
+    assert status.state is ExportState.HANDED_OFF
+    await target.restart()
+    for member in target.members:
+        target.promote(member)
+        assert await target.get_value("seed-299", b"1", epoch=2) == seeded_value
+        for table, rows in zip(tables, rows_by_table, strict=True):
+            assert {key: await target.get_value(table, key, epoch=2) for key in rows} == rows
+
+
+@pytest.mark.parametrize("value_bytes", [100, 400_000])
+async def test_dump_restores_only_live_rows(create_server, value_bytes):
+    source, target = await create_server(flush_threshold_bytes=0), await create_server()
+    await source.create_tenant()
+    for key in (b"1", b"2", b"3", b"3"):
+        await source.put_row("a", key, value := os.urandom(value_bytes))
+        await source.wait_until_flushed()
+    source_bytes = source.primary.get_path(FIRST_COPY, "a").stat().st_size
+    await move_tenant(source, target, Strategy.DUMP)
+    assert target.primary.get_path(MOVED_COPY, "a").stat().st_size == source_bytes * 3 // 4
+    assert await target.get_value("a", b"3", epoch=2) == value
+
+
+async def test_interrupted_transfer_resumes_without_repeating_stored_tables(create_server, network):
+    source, target = await create_server(), await create_server()
+    await source.create_tenant(table_count=10, size_bytes=10_000_000)
+    requested_tables = []
+
+    async def fail_eighth_read(request):
+        if isinstance(request, ReadTables):
+            requested_tables.extend(table_range.table for table_range in request.ranges)
+            if len(requested_tables) == 8:
+                raise UnavailableError("injected failure")
+
+    network.intercept = fail_eighth_read
+    assert (await move_tenant(source, target)).state is ExportState.HANDED_OFF
+    assert [requested_tables.count(f"seed-{index}") for index in range(8)] == [1] * 7 + [2]
+
+
+async def test_changes_flushed_during_a_move_transfer_only_the_file_tail(create_server, network):
+    source, target = await create_server(flush_threshold_bytes=0), await create_server()
+    await source.create_tenant(table_count=1, size_bytes=500_000)
+    range_sizes = []
+
+    async def write_during_first_read(request):
+        if isinstance(request, ReadTables):
+            range_sizes.append(request.ranges[0].size)
+            if len(range_sizes) == 1:
+                await source.put_row("seed-0", b"late", b"value")
+                await source.wait_until_flushed()
+
+    network.intercept = write_during_first_read
+    await move_tenant(source, target)
+    assert len(range_sizes) == 2 and range_sizes[1] < 100
+    assert await target.get_value("seed-0", b"late", epoch=2) == b"value"
+
+
+@pytest.mark.parametrize(
+    ("member_count", "progress_timeout_seconds", "expected_state"),
+    [(1, 2, ExportState.ABORTED), (2, TIMEOUT_SECONDS, ExportState.HANDED_OFF)],
+)
+async def test_corrupt_source_table_is_repaired_or_aborts_the_move(
+    create_server, member_count, progress_timeout_seconds, expected_state
+):
+    source, target = await create_server(member_count), await create_server()
+    await source.create_tenant(table_count=3, size_bytes=300)
+    source.primary.get_path(FIRST_COPY, "seed-1").write_bytes(bytes(125))
+    move = replace(build_move(source, target), progress_timeout_seconds=progress_timeout_seconds)
+    await target.send(commands.StartImport, move)
+    assert (await source.send(commands.RunExport, move, TIMEOUT_SECONDS)).state is expected_state
+
+
+async def test_import_that_outgrows_the_budget_creates_no_table(create_server):
+    source, target = await create_server(), await create_server(file_budget=40)
+    await source.create_tenant(table_count=50)
+    status = await move_tenant(source, target)
+    assert status.state is ExportState.ABORTED and "file_budget=40" in status.reason
+    assert os.listdir(target.primary.get_path(MOVED_COPY)) == []
+    await source.put_row("a", b"1", b"still writable")
+
+
+async def test_tenant_that_outruns_the_stream_is_throttled_until_cutover(create_server, network):
+    source, target = await create_server(), await create_server()
+    await source.create_tenant()
+
+    async def delay_transfer(request):
+        if isinstance(request, ImportChanges | ImportFiles):
+            await asyncio.sleep(0.02)
+
+    network.intercept = delay_transfer
+    rows, status = await asyncio.gather(
+        write_until_redirected(source, "a", 50_000), move_tenant(source, target)
+    )
+    assert status.state is ExportState.HANDED_OFF
+    assert {key: await target.get_value("a", key, epoch=2) for key in rows} == rows
+
+
+async def test_freeze_holds_writes_and_the_handoff_commit_holds_reads(create_server, network):
+    source, target = await create_server(), await create_server()
+    await source.create_tenant()
+    await source.put_row("a", b"1", b"old")
+    held_writes = []
+
+    async def probe_during_prepare(request):
+        if isinstance(request, commands.PrepareImport):
+            held_writes.append(source.put_row("a", b"1", b"new"))
+            assert await source.get_value("a", b"1") == b"old"
+            source.holds_commits = True
+        elif isinstance(request, commands.ActivateImport):
+            raise UnavailableError("injected failure")
+
+    network.intercept = probe_during_prepare
+    move = asyncio.create_task(move_tenant(source, target))
+    await wait_until(lambda: source.holds_commits and source.uncommitted)
+    asyncio.get_running_loop().call_later(0.01, source.release_commits)
+    redirect = await source.execute(RowOperation.GET, "a", b"1")
+    assert redirect == await held_writes[0] == Redirect(target.endpoint, 2, (await move).token)
+    with pytest.raises(StaleEpochError):
+        await target.get_value("a", b"1", epoch=2)
+    assert await target.get_value("a", b"1", epoch=2, token=redirect.token) == b"old"
+
+
+@pytest.mark.parametrize(("lsn", "digest"), [(1, bytes(8)), (0, b"mismatch")])
+async def test_import_that_differs_from_the_source_is_not_prepared(create_server, lsn, digest):
+    source, target = await create_server(), await create_server()
+    await target.send(commands.StartImport, build_move(source, target))
+    no_changes = b"\x90"
+    with pytest.raises(UnavailableError, match="but the source has"):
+        point = FreezePoint(lsn, digest, no_changes)
+        await target.send(commands.PrepareImport, MOVED_COPY, point, b"token hash")
+
+
+async def test_revived_copy_takes_over_the_retired_directory(create_server):
+    source, target = await create_server(member_count=2), await create_server()
+    await source.create_tenant(table_count=3, size_bytes=300)
+    await source.put_row("a", b"1", b"value")
+    await move_tenant(source, target)
+    await source.send(commands.ReviveCopy, FIRST_COPY, 3)
+    await source.restart()
+    for member in source.members:
+        source.promote(member)
+        assert os.listdir(member.directory / "tenants") == ["acme.3"]
+        assert await source.get_value("a", b"1", epoch=3) == b"value"
+        assert len(await source.get_value("seed-2", b"0", epoch=3)) == 100

@@ -1,0 +1,80 @@
+import pytest
+
+from tenantshift.dbserver.envelope import CorruptDataError
+from tenantshift.protocol import commands
+from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.types import CopyId
+from tests.unit.dbserver.storage_harness import FIRST_COPY, Member
+
+CORRUPTIONS = {
+    "flipped": lambda path: path.write_bytes(path.read_bytes()[:-3] + b"xyz"),
+    "truncated": lambda path: path.write_bytes(b""),
+    "missing": lambda path: path.unlink(),
+}
+
+
+@pytest.mark.parametrize("file_name", ["a", "MANIFEST"])
+@pytest.mark.parametrize("corruption", CORRUPTIONS)
+async def test_corrupt_file_is_never_served_and_is_repaired(create_server, file_name, corruption):
+    server = await create_server(member_count=2, flush_threshold_bytes=0)
+    await server.create_tenant()
+    await server.put_row("a", b"1", b"value")
+    await server.wait_until_flushed()
+    CORRUPTIONS[corruption](server.primary.get_path(FIRST_COPY, file_name))
+    with pytest.raises(UnavailableError):
+        await server.get_value("a", b"1")
+    await server.wait_until_complete()
+    assert await server.get_value("a", b"1") == b"value"
+
+
+async def test_corrupt_table_without_a_standby_leaves_other_tables_readable(create_server):
+    server = await create_server()
+    await server.create_tenant(table_count=2, size_bytes=200)
+    await server.get_value("seed-0", b"0")  # The cached index must not hide the damage.
+    CORRUPTIONS["flipped"](server.primary.get_path(FIRST_COPY, "seed-0"))
+    with pytest.raises(UnavailableError, match="seed-0"):
+        await server.get_value("seed-0", b"0")
+    assert len(await server.get_value("seed-1", b"0")) == 100
+    (scan,) = (await server.send(commands.GetInventory, scan_disks=True)).disks
+    assert scan.problems == ["copy acme.1 lacks seed-0"]
+
+
+async def test_member_catches_up_from_a_snapshot_and_deletes_obsolete_copies(
+    create_server, tmp_path
+):
+    server = await create_server()
+    await server.create_tenant(table_count=50, size_bytes=5000)
+    await server.put_row("a", b"1", b"in the snapshot")
+    member = Member(server, "db0-1", tmp_path / "db0-1")
+    obsolete_path = member.get_path(CopyId("obsolete", 1))
+    obsolete_path.mkdir()
+    position = server.entries[-1][0]
+    await member.engine.install_snapshot(position, server.primary.engine.encode_snapshot())
+    server.members.append(member)
+    await server.put_row("a", b"2", b"after the snapshot")
+    assert not member.engine.is_complete()
+    await server.restart()
+    server.promote(member)
+    assert not obsolete_path.exists()
+    assert await server.get_value("a", b"1") == b"in the snapshot"
+    assert await server.get_value("a", b"2") == b"after the snapshot"
+    assert len(await server.get_value("seed-49", b"0")) == 100
+
+
+async def test_disk_scan_reports_missing_files_and_unexpected_entries(create_server):
+    server = await create_server(member_count=2)
+    await server.create_tenant(table_count=5)
+    standby = server.members[1]
+    standby.get_path(FIRST_COPY, "seed-0").unlink()
+    standby.get_path("notes.txt").touch()
+    scans = (await server.send(commands.GetInventory, scan_disks=True)).disks
+    assert [len(scan.problems) for scan in scans] == [0, 2]
+    assert [scan.file_count for scan in scans] == [m.count_inodes() for m in server.members]
+
+
+async def test_corrupt_checkpoint_is_reported_at_start(create_server):
+    server = await create_server()
+    await server.primary.engine.write_checkpoint()
+    CORRUPTIONS["flipped"](server.primary.directory / "checkpoint")
+    with pytest.raises(CorruptDataError, match="checkpoint"):
+        await server.restart()

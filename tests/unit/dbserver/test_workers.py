@@ -1,0 +1,104 @@
+import asyncio
+import os
+
+import msgspec
+import psutil
+import pytest
+
+from tenantshift.dbserver.futures import cancel_tasks
+from tenantshift.dbserver.jobs.messages import DeleteJob, ReadTables, SeedJob, TableRange
+from tenantshift.dbserver.settings import DbServerSettings
+from tenantshift.dbserver.workers.pool import ProcessPool
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, InvalidRequestError, UnreachableError
+from tenantshift.runtime.credentials import Credentials
+from tenantshift.runtime.rpc import TcpNetwork
+from tests.unit.dbserver.storage_harness import FIRST_COPY, TIMEOUT_SECONDS, wait_until
+
+ENDLESS_JOB = SeedJob(FIRST_COPY, table_count=10**9, size_bytes=0)
+
+
+def list_workers(data_directory):
+    children = [child for child in psutil.Process().children() if child.status() != "zombie"]
+    return [child for child in children if f"--data-directory={data_directory}" in child.cmdline()]
+
+
+@pytest.fixture
+async def network():
+    network = TcpNetwork(lambda: "cluster")
+    yield network
+    network.close()
+
+
+@pytest.fixture
+async def pool(tmp_path, network):
+    credentials = Credentials(
+        cluster_tokens=("cluster",),
+        admin_tokens=("admin",),
+        read_only_tokens=("read",),
+        data_tokens=("data",),
+    )
+    (tmp_path / "credentials").write_bytes(msgspec.json.encode(credentials))
+    (tmp_path / "tenants").mkdir()
+    settings = DbServerSettings(
+        name="db-0",
+        server="db",
+        http_address="127.0.0.1:0",
+        rpc_address="127.0.0.1:0",
+        credentials_file=str(tmp_path / "credentials"),
+        data_directory=str(tmp_path),
+        orchestrator_addresses=(),
+    )
+    lock_descriptor = os.open(tmp_path, os.O_RDONLY)
+    yield ProcessPool(settings, network, lock_descriptor)
+    os.close(lock_descriptor)
+    workers = list_workers(tmp_path)
+    for worker in workers:
+        worker.kill()
+    await wait_until(lambda: not any(worker.is_running() for worker in workers))
+    await asyncio.sleep(0.05)  # Lets the event loop close the workers' pipes.
+
+
+async def start_endless_job(pool, tmp_path):
+    task = asyncio.create_task(pool.run_job(ENDLESS_JOB))
+    await wait_until((tmp_path / "tenants/acme.1/seed-0").exists)
+    return task
+
+
+async def test_one_worker_starts_on_demand_and_is_reused(pool, tmp_path):
+    assert list_workers(tmp_path) == []
+    assert (await pool.run_job(SeedJob(FIRST_COPY, 100, 1000))).table_count == 100
+    await pool.run_job(DeleteJob(FIRST_COPY))
+    assert os.listdir(tmp_path / "tenants") == []
+    assert len(list_workers(tmp_path)) == 1
+
+
+async def test_cancelled_job_creates_no_more_files(pool, tmp_path):
+    await cancel_tasks(await start_endless_job(pool, tmp_path))
+    file_count = len(os.listdir(tmp_path / "tenants/acme.1"))
+    await asyncio.sleep(0.2)
+    assert len(os.listdir(tmp_path / "tenants/acme.1")) == file_count
+
+
+async def test_killed_worker_fails_its_job_and_is_replaced(pool, tmp_path):
+    task = await start_endless_job(pool, tmp_path)
+    list_workers(tmp_path)[0].kill()
+    with pytest.raises(TRANSIENT_ERRORS):
+        await task
+    await pool.run_job(DeleteJob(FIRST_COPY))
+    assert os.listdir(tmp_path / "tenants") == []
+
+
+@pytest.mark.parametrize(
+    "table_range",
+    [TableRange("../../credentials", 0, 10), TableRange("a", -1, 10), TableRange("a", 0, 1 << 30)],
+)
+async def test_invalid_read_is_refused(pool, network, table_range):
+    request = ReadTables(FIRST_COPY, [table_range])
+    with pytest.raises(InvalidRequestError):
+        await network.call(await pool.get_read_address(), request, TIMEOUT_SECONDS)
+
+
+async def test_worker_requires_a_token(pool):
+    address = await pool.get_read_address()
+    with pytest.raises(UnreachableError, match="token"):
+        await TcpNetwork(lambda: "wrong").call(address, ReadTables(FIRST_COPY, []), TIMEOUT_SECONDS)
