@@ -6,7 +6,7 @@ from enum import StrEnum
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tenantshift.catalog.keys import CREATIONS, DELETIONS, OPEN_MOVES, PLACEMENTS, REGION
+from tenantshift.catalog.keys import CREATIONS, DELETIONS, OPEN_MOVES, PLACEMENTS
 from tenantshift.catalog.placements import (
     build_unknown_tenant_error,
     read_placement,
@@ -26,6 +26,7 @@ from tenantshift.catalog.servers import (
     ServerRecords,
     check_not_recovering,
     get_server_keys,
+    read_region,
     read_server,
     write_ledger,
 )
@@ -102,7 +103,7 @@ def get_move_keys(move: MoveRequest | MoveRecord) -> list[AnyKey]:
 
 def admit_move(transaction: RecordTransaction, move_id: str, request: MoveRequest) -> MoveRecord:
     """Reserve both servers, issue the next epoch and open the move, or raise `AdmissionError`."""
-    if reason := check_not_recovering(transaction.get(REGION)).moves_paused_reason:
+    if reason := check_not_recovering(read_region(transaction)).moves_paused_reason:
         raise AdmissionError(Constraint.MOVES_PAUSED, f"the region's moves are paused: {reason}")
     placement = _read_idle_placement(transaction, request.tenant, request.source)
     source = read_server(transaction, request.source)

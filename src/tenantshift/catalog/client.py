@@ -7,13 +7,16 @@ from functools import partial
 from typing import TypeVar
 
 from tenantshift.catalog.committer import MAX_KEYS_PER_TRANSACTION, Committer, ResultT
+from tenantshift.catalog.keys import WATCH_BARRIERS
 from tenantshift.catalog.mirror import Mirror
 from tenantshift.catalog.record_cache import RecordCache
 from tenantshift.catalog.store import MAX_READ_KEYS, StoreError, StoreSession
 from tenantshift.catalog.tables import AnyKey, Key, RecordT, Table
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.protocol.environment import Environment
-from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.errors import OutcomeUnknownError, UnavailableError
+
+SYNCHRONIZATION_TIMEOUT_SECONDS = 5.0
 
 ItemT = TypeVar("ItemT")
 
@@ -36,6 +39,7 @@ class Catalog:
     def __init__(self, session: StoreSession, environment: Environment, process_name: str) -> None:
         self.session = session
         self.mirror = Mirror(session)
+        self._barrier = WATCH_BARRIERS[process_name]
         cache = RecordCache(session, self.mirror)
         self._committer = Committer(session, cache, environment, process_name)
 
@@ -56,6 +60,19 @@ class Catalog:
         raised only if the store then stays down for `TRANSACTION_TIMEOUT_SECONDS`.
         """
         return await self._committer.transact(keys, function)
+
+    async def synchronize_mirror(self) -> None:
+        """Wait until the mirror has every commit that finished before this call, by any process.
+
+        A watch reports no progress while its keys are idle, so this writes one and waits for it.
+        """
+        key = self._barrier
+        try:
+            async with asyncio.timeout(SYNCHRONIZATION_TIMEOUT_SECONDS):
+                await self.transact([key], lambda transaction: transaction.put(key, True))
+                await self.mirror.wait_for_revision(self.mirror.get_version(key))
+        except (TimeoutError, OutcomeUnknownError):
+            raise UnavailableError("the catalog did not answer in time") from None
 
     async def delete_records(self, keys: Sequence[AnyKey]) -> None:
         """Delete any number of `keys`, unconditionally and not atomically."""

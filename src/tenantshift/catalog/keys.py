@@ -28,6 +28,7 @@ OPEN_MOVES = Table("fleet/move/", MoveRecord)
 MOVE_TOTALS = Table("fleet/move-totals/", MoveTotals)  # OPERATION_ID/SOURCE
 CREATIONS = Table("fleet/creation/", CreationRecord)
 DELETIONS = Table("fleet/deletion/", DeletionRecord)
+WATCH_BARRIERS = Table("fleet/barrier/", bool)  # by orchestrator; see `synchronize_mirror`
 LEASES = Table("fleet/lease/", LeaseRecord)
 
 PLACEMENTS = Table("placement/", Placement)

@@ -1,6 +1,7 @@
 """An in-memory copy of the mirrored tables, kept current by a watch."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any, Generic
 
@@ -11,6 +12,7 @@ from tenantshift.catalog.store import (
     StoreSession,
 )
 from tenantshift.catalog.tables import MIRRORED_PREFIX, AnyKey, Key, RecordT, Table
+from tenantshift.protocol.errors import UnavailableError
 
 Listener = Callable[[str, RecordT | None, RecordT | None], None]
 
@@ -45,6 +47,8 @@ class Mirror:
         self._deletions_ahead_of_watch: dict[str, int] = {}
         self._tables: dict[str, _DecodedTable[Any]] = {}
         self._changed = asyncio.Event()
+        self._advanced = asyncio.Event()
+        self._is_closed = False
 
     async def load(self) -> None:
         snapshot = await self._session.read_prefix(MIRRORED_PREFIX)
@@ -55,12 +59,16 @@ class Mirror:
 
     async def run(self) -> None:
         """Follow the store after `load`, until it raises `StoreError`."""
-        while True:
-            try:
-                async for batch in self._session.watch(MIRRORED_PREFIX, self._revision):
-                    self._advance(batch.changes, batch.revision)
-            except RevisionCompactedError:
+        try:
+            while True:
+                with contextlib.suppress(RevisionCompactedError):
+                    async for batch in self._session.watch(MIRRORED_PREFIX, self._revision):
+                        self._advance(batch.changes, batch.revision)
                 await self.load()
+        finally:
+            self._is_closed = True
+            self._changed.set()
+            self._advanced.set()
 
     def get_records(self, table: Table[RecordT]) -> Mapping[str, RecordT]:
         """Return a live mapping from name to record. Copy it before awaiting in a loop over it."""
@@ -77,12 +85,22 @@ class Mirror:
         """Call `listener(name, previous, current)` after each change; `None` means absent."""
         self._get_decoded_table(table).listeners.append(listener)
 
-    async def wait_for_change(self) -> None:
-        await self._changed.wait()
-
     async def wait_until(self, predicate: Callable[[], bool]) -> None:
+        """Evaluate `predicate` after each change. Raises `UnavailableError` if the session ends."""
+        await self._wait_for_event(self._changed, predicate)
+
+    async def wait_until_absent(self, key: AnyKey) -> None:
+        await self.wait_until(lambda: self.get_record(key) is None)
+
+    async def wait_for_revision(self, revision: int) -> None:
+        """Wait until the watch has passed `revision`, which must have changed a mirrored key."""
+        await self._wait_for_event(self._advanced, lambda: self._revision >= revision)
+
+    async def _wait_for_event(self, event: asyncio.Event, predicate: Callable[[], bool]) -> None:
         while not predicate():
-            await self._changed.wait()
+            if self._is_closed:
+                raise UnavailableError("the catalog session has ended")
+            await event.wait()
 
     def apply_changes(self, changes: Iterable[Change]) -> None:
         """Apply what a watch, a read or a commit has shown, unless something newer is known."""
@@ -101,6 +119,8 @@ class Mirror:
     def _advance(self, changes: Iterable[Change], revision: int) -> None:
         self.apply_changes(changes)
         self._revision = revision
+        self._advanced.set()
+        self._advanced.clear()
         self._deletions_ahead_of_watch = {
             path: version
             for path, version in self._deletions_ahead_of_watch.items()

@@ -15,7 +15,6 @@ from tenantshift.catalog.keys import (
     LEDGERS,
     MOVE_TOTALS,
     OPEN_MOVES,
-    REGION,
     get_history_name,
 )
 from tenantshift.catalog.placements import read_placement, write_placement
@@ -23,6 +22,7 @@ from tenantshift.catalog.records import Ledger, MoveEvent, MoveRecord, MoveTotal
 from tenantshift.catalog.servers import (
     apply_report,
     check_not_recovering,
+    read_region,
     read_server,
     release_reservations,
     write_ledger,
@@ -60,7 +60,7 @@ class MoveTransitions:
     """Changes one open move within a transaction. `move` is always its latest record."""
 
     def __init__(self, transaction: RecordTransaction, move: MoveRecord) -> None:
-        check_not_recovering(transaction.get(REGION))
+        check_not_recovering(read_region(transaction))
         self._transaction = transaction
         self.move = move
 
@@ -87,14 +87,14 @@ class MoveTransitions:
 
     def release_target(self, report: UsageReport | None) -> None:
         """The import is active or gone. `report` is None if the target's incarnation is gone."""
-        if self._is_decided() and self._holds_target():
+        if self.move.is_decided and self._holds_target():
             copies = [self.move.target_copy]
             release_reservations(self._transaction, self.move.target, copies, report)
         self.finish_if_released()
 
     def release_source(self, report: UsageReport | None) -> None:
         """The export was aborted, or the retired copy is gone. `report` is as for the target."""
-        if self._is_decided() and self._holds_source():
+        if self.move.is_decided and self._holds_source():
             ledger = apply_report(read_server(self._transaction, self.move.source), report)
             remaining = tuple(other for other in ledger.outbound_move_ids if other != self.move.id)
             ledger = replace(ledger, outbound_move_ids=remaining)
@@ -126,9 +126,6 @@ class MoveTransitions:
             self._save(aborted, MovePhase.ABORTED, detail)
             self.release_source(report)
 
-    def _is_decided(self) -> bool:
-        return self.move.phase in (MovePhase.PUBLISHED, MovePhase.ABORTED)
-
     def _holds_target(self) -> bool:
         return str(self.move.target_copy) in self._read_ledger(self.move.target).reservations
 
@@ -147,7 +144,7 @@ class MoveTransitions:
         write_placement(self._transaction, self.move.tenant, placement)
 
     def finish_if_released(self) -> None:
-        if not self._is_decided() or self._holds_source() or self._holds_target():
+        if not self.move.is_decided or self._holds_source() or self._holds_target():
             return
         succeeded = self.move.phase is MovePhase.PUBLISHED
         self._enter_phase(self.move, MovePhase.SUCCEEDED if succeeded else MovePhase.ROLLED_BACK)

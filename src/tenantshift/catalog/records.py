@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from tenantshift.protocol.membership import EMPTY_LOG_POSITION, LogPosition, ReplicaConfiguration
+from tenantshift.protocol.membership import ReplicaConfiguration
 from tenantshift.protocol.types import (
     CopyId,
     DriverName,
@@ -71,7 +71,6 @@ class Ledger(Record, frozen=True, kw_only=True):
     usage: Footprint = Footprint()
     tenant_count: int = 0
     report_order: tuple[int, int, int] = (0, 0, 0)
-    committed_position: LogPosition = EMPTY_LOG_POSITION
     placement_count: int = 0
     reservations: dict[str, Reservation] = {}  # by `str(CopyId)`
     outbound_move_ids: tuple[str, ...] = ()
@@ -91,6 +90,10 @@ class Ledger(Record, frozen=True, kw_only=True):
     @property
     def outbound_move_count(self) -> int:
         return len(self.outbound_move_ids)
+
+    @property
+    def workflow_ids(self) -> list[str]:
+        return [*(r.workflow_id for r in self.reservations.values()), *self.outbound_move_ids]
 
     @property
     def is_empty(self) -> bool:
@@ -161,8 +164,9 @@ class MoveRecord(Record, frozen=True, kw_only=True):
         return self.events[0].time
 
     @property
-    def finished_at(self) -> float | None:
-        return self.events[-1].time if self.is_finished else None
+    def is_decided(self) -> bool:
+        """Whether only cleanup remains, so that the tenant is free for another workflow."""
+        return self.phase in (MovePhase.PUBLISHED, MovePhase.ABORTED)
 
 
 class MoveTotals(Record, frozen=True, kw_only=True):
@@ -196,4 +200,5 @@ class LeaseRecord(Record, frozen=True, kw_only=True):
     """An orchestrator is considered alive while this record keeps changing."""
 
     renewal_count: int
+    rpc_address: str
     unreachable_servers: tuple[str, ...] = ()

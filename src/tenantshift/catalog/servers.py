@@ -31,8 +31,13 @@ def build_unknown_server_error(name: str) -> NotFoundError:
     return NotFoundError(f"server {name} does not exist; `tenantshift servers` lists the servers")
 
 
-def check_not_recovering(region: RegionRecord | None) -> RegionRecord:
+def read_region(transaction: RecordTransaction) -> RegionRecord:
+    region = transaction.get(REGION)
     assert region is not None, "each catalog session starts by creating the region record"
+    return region
+
+
+def check_not_recovering(region: RegionRecord) -> RegionRecord:
     if region.recovery_reason is not None:
         raise UnavailableError(f"the catalog is being rebuilt: {region.recovery_reason}")
     return region
@@ -48,7 +53,7 @@ def check_confirmed(server: ServerRecord, boot_id: str) -> None:
 
 def read_server(transaction: RecordTransaction, name: str) -> ServerRecords:
     """Return records that may be changed. Raises `UnavailableError` while they may be old."""
-    check_not_recovering(transaction.get(REGION))
+    check_not_recovering(read_region(transaction))
     server, ledger = transaction.get(SERVERS[name]), transaction.get(LEDGERS[name])
     if server is None or ledger is None:
         raise build_unknown_server_error(name)

@@ -17,6 +17,7 @@ GROUP_SUMMARIES = {
     "server": "Show, add, change or remove a server.",
     "tenant": "Create, list, show, pin or delete tenants.",
     "region": "Pause or resume all moves in a region.",
+    "catalog": "Back up or restore the catalog.",
     "token": "Show or rotate access tokens.",
 }
 
@@ -68,6 +69,11 @@ COMMAND_SECTIONS = {
         Command("tenant pin", "tenants:pin_tenant", "Restrict where a tenant is placed."),
         Command("tenant unpin", "tenants:unpin_tenant", "Remove that restriction."),
         Command("tenant delete", "tenants:delete_tenant", "Delete a tenant and its data."),
+    ],
+    "Recover": [
+        Command("catalog backup", "recovery:back_up_catalog", "Write the catalog to a file."),
+        Command("catalog restore", "recovery:restore_catalog", "Merge a backup into the catalog."),
+        Command("server declare-lost", "recovery:declare_server_lost", "Give up a dead server."),
     ],
 }
 

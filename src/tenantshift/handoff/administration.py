@@ -6,6 +6,7 @@ from tenantshift.handoff import records
 from tenantshift.handoff.primary import Primary
 from tenantshift.protocol.commands import (
     AdoptCatalog,
+    GetCatalogVersion,
     GetInventory,
     GetUsageReport,
     Inventory,
@@ -15,7 +16,7 @@ from tenantshift.protocol.commands import (
     SetSealed,
 )
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.types import CopyRole, TenantUsage, UsageReport
+from tenantshift.protocol.types import CatalogVersion, CopyRole, TenantUsage, UsageReport
 
 RunHook = Callable[[str, str, int], Awaitable[None]]
 """Takes the hook's name, the server and its incarnation. Raises `RefusedError` on failure."""
@@ -78,6 +79,10 @@ class Administration:
             for copy in (state.copies if request.copies is None else request.copies)
             if state.get_role(copy) is CopyRole.ACTIVE
         ]
+
+    async def get_catalog_version(self, request: GetCatalogVersion) -> CatalogVersion | None:
+        await self._driver.confirm_primary()
+        return self._primary.state.catalog
 
     async def adopt_catalog(self, request: AdoptCatalog) -> Inventory:
         await self._primary.commit(

@@ -30,7 +30,7 @@ class Core:
         self.settings = settings
         self.catalog = catalog
         self.fleet = Fleet(catalog.mirror, heartbeats, catalog.session.boot_id)
-        self.leases = Leases(catalog, self.fleet, settings.name)
+        self.leases = Leases(catalog, self.fleet, settings.name, settings.rpc_address)
         self.engine = WorkflowEngine(environment, catalog.mirror, self.fleet, self.leases)
         self.commands = CommandSender(environment.network, self.fleet)
 

@@ -86,6 +86,8 @@ class Fleet:
         )
 
     def get_assignment_reply(self, server: ServerRecord) -> AssignmentReply:
+        if server.is_lost:
+            raise build_unknown_server_error(server.name)
         version = CatalogVersion(self.identity, server.version)
         assignment = ServerAssignment(
             server=server.name,

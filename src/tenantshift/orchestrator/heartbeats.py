@@ -23,10 +23,17 @@ class HeartbeatTable:
 
     def __init__(self) -> None:
         self._servers: dict[str, dict[str, ReceivedHeartbeat]] = {}
+        self._serving_events: dict[str, asyncio.Event] = {}
 
     def add_heartbeat(self, heartbeat: Heartbeat) -> None:
         received = ReceivedHeartbeat(heartbeat, asyncio.get_running_loop().time())
         self._servers.setdefault(heartbeat.server, {})[heartbeat.member] = received
+        if heartbeat.report.is_serving and heartbeat.server in self._serving_events:
+            self._serving_events.pop(heartbeat.server).set()
+
+    async def wait_until_serving(self, server: str) -> None:
+        if not any(beat.report.is_serving for beat in self.get_recent_heartbeats(server)):
+            await self._serving_events.setdefault(server, asyncio.Event()).wait()
 
     def get_last_heartbeats(self, server: str) -> dict[str, ReceivedHeartbeat]:
         """Return the last heartbeat by member name, however old."""

@@ -23,10 +23,11 @@ LEASE_TIMEOUT_SECONDS = 3.0
 
 
 class Leases:
-    def __init__(self, catalog: Catalog, fleet: Fleet, process_name: str) -> None:
+    def __init__(self, catalog: Catalog, fleet: Fleet, process_name: str, rpc_address: str) -> None:
         self._catalog = catalog
         self._fleet = fleet
         self._process_name = process_name
+        self._rpc_address = rpc_address
         # Each expiry is measured on the local clock, so clocks need not agree.
         self._renewed_at: dict[str, float] = {}
         self._unreachable_servers: dict[str, frozenset[str]] = {process_name: frozenset()}
@@ -70,7 +71,11 @@ class Leases:
         key = LEASES[self._process_name]
         previous = transaction.get(key)
         count = previous.renewal_count + 1 if previous else 0
-        lease = LeaseRecord(renewal_count=count, unreachable_servers=unreachable_servers)
+        lease = LeaseRecord(
+            renewal_count=count,
+            rpc_address=self._rpc_address,
+            unreachable_servers=unreachable_servers,
+        )
         transaction.put(key, lease)
 
     def _observe_lease(self, name: str, _: LeaseRecord | None, lease: LeaseRecord | None) -> None:

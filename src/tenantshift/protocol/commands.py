@@ -214,6 +214,10 @@ class GetInventory(ServerRequest[Inventory], frozen=True):
     scan_disks: bool = False
 
 
+class GetCatalogVersion(ServerRequest[CatalogVersion | None], frozen=True):
+    """The latest decision of a catalog that the server has acted on, if any."""
+
+
 class AdoptCatalog(ServerRequest[Inventory], frozen=True):
     """Catalog recovery: follow `catalog` if the server follows `previous_identity` or none.
 

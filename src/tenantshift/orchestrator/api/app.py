@@ -9,7 +9,12 @@ import aiohttp
 import prometheus_client
 from aiohttp import web
 
-from tenantshift.orchestrator.api import fleet_routes, operation_routes, tenant_routes
+from tenantshift.orchestrator.api import (
+    fleet_routes,
+    operation_routes,
+    recovery_routes,
+    tenant_routes,
+)
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.dashboard_routes import (
     ASSET_DIRECTORY,
@@ -37,6 +42,7 @@ ROUTES = [
     *fleet_routes.routes,
     *tenant_routes.routes,
     *operation_routes.routes,
+    *recovery_routes.routes,
 ]
 
 

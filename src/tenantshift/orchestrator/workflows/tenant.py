@@ -45,7 +45,7 @@ class CreationWorkflow(Workflow[CreationRecord]):
         self, creation: CreationRecord, spec: TenantSpec
     ) -> UsageReport | RefusedError:
         commands = self._core.commands
-        while True:
+        while not self._core.fleet.is_lost(creation.server):
             header = commands.get_header(creation.server, creation.incarnation)
             try:
                 status = await commands.send(CreateTenant(spec, LONG_POLL_SECONDS, **header))
@@ -57,8 +57,11 @@ class CreationWorkflow(Workflow[CreationRecord]):
                 return status.report
             if status.role is not CopyRole.CREATING:
                 return RefusedError(f"copy {spec.copy} is {status.role or 'absent'}")
+        return RefusedError(f"server {creation.server} was declared lost")
 
-    async def _delete_remains(self, creation: CreationRecord, spec: TenantSpec) -> UsageReport:
+    async def _delete_remains(
+        self, creation: CreationRecord, spec: TenantSpec
+    ) -> UsageReport | None:
         return await _delete_copy(self._core, creation, spec.copy, bool(spec.adopted_database))
 
 
@@ -82,10 +85,11 @@ class DeletionWorkflow(Workflow[DeletionRecord]):
 
 async def _delete_copy(
     core: Core, record: CreationRecord | DeletionRecord, copy: CopyId, keep_data: bool
-) -> UsageReport:
-    while True:
+) -> UsageReport | None:
+    while not core.fleet.is_lost(record.server):
         header = core.commands.get_header(record.server, record.incarnation)
         command = DeleteTenant(copy, LONG_POLL_SECONDS, keep_data, **header)
         status = await core.commands.send(command)
         if status.role is None:
             return status.report
+    return None

@@ -1,0 +1,133 @@
+"""The transaction functions behind the commands that add, change and remove servers."""
+
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from tenantshift.catalog.keys import LEDGERS, REGION, REMOVED_SERVERS, SERVERS
+from tenantshift.catalog.records import Ledger, ServerRecord
+from tenantshift.catalog.servers import (
+    build_unknown_server_error,
+    get_server_keys,
+    read_region,
+    read_server,
+    set_server_state,
+    write_server,
+)
+from tenantshift.catalog.tables import AnyKey
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.protocol.admin import ServerSpec, ServerUpdate
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.membership import ReplicaConfiguration
+from tenantshift.protocol.types import ServerLimits, ServerState
+
+
+def get_lifecycle_keys(name: str) -> list[AnyKey]:
+    return [*get_server_keys(name), REMOVED_SERVERS[name]]
+
+
+def build_server_record(spec: ServerSpec) -> ServerRecord:
+    members = tuple(f"{spec.name}-{index}" for index in range(spec.replica_count))
+    return ServerRecord(
+        name=spec.name,
+        driver=spec.driver,
+        members=members,
+        configuration=ReplicaConfiguration(members),
+        limits=override_limits(ServerLimits(), spec),
+        labels=spec.labels,
+    )
+
+
+def override_limits(limits: ServerLimits, request: ServerSpec | ServerUpdate) -> ServerLimits:
+    values = {field: getattr(request, field) for field in ServerLimits.__struct_fields__}
+    return replace(limits, **{field: value for field, value in values.items() if value is not None})
+
+
+def add_server(transaction: RecordTransaction, server: ServerRecord) -> None:
+    """Do nothing if the server exists. A name that was removed continues its incarnations."""
+    if transaction.get(SERVERS[server.name]) is not None:
+        return
+    if removed := transaction.get(REMOVED_SERVERS[server.name]):
+        server = replace(
+            server,
+            incarnation=removed.incarnation + 1,
+            erasable_incarnation=removed.erasable_incarnation,
+            version=removed.version,
+        )
+        transaction.delete(REMOVED_SERVERS[server.name])
+    write_server(transaction, server)
+
+
+def update_server(transaction: RecordTransaction, name: str, update: ServerUpdate) -> None:
+    """Change labels at once. New limits are pending until the server accepts them."""
+    server, ledger = read_server(transaction, name)
+    kept = {key: value for key, value in server.labels.items() if key not in update.remove_labels}
+    updated = replace(server, labels=kept | update.set_labels)
+    requested_limits = server.pending_limits or server.limits
+    if (limits := override_limits(requested_limits, update)) != requested_limits:
+        _check_limits_cover_usage(server, ledger, limits)
+        updated = replace(updated, pending_limits=limits)
+    if updated != server:
+        write_server(transaction, updated)
+
+
+def remove_server(
+    transaction: RecordTransaction, name: str, resolved_move_ids: Collection[str]
+) -> None:
+    """Retire the incarnation. Only aborted and published moves may still hold reservations."""
+    if transaction.get(REMOVED_SERVERS[name]) is not None:
+        return
+    server, ledger = read_server(transaction, name)
+    if ledger.placement_count:
+        raise RefusedError(
+            f"server {name} has {ledger.placement_count} tenants; run `tenantshift drain {name}`, "
+            f"or `tenantshift server declare-lost {name}` if it is gone for good"
+        )
+    for workflow_id in ledger.workflow_ids:
+        if workflow_id not in resolved_move_ids:
+            raise RefusedError(f"server {name} takes part in {workflow_id}; wait for it to finish")
+    is_known_empty = server.confirmed_boot_id is not None and not server.is_lost
+    erasable = server.incarnation if is_known_empty else server.erasable_incarnation
+    removed = replace(server, erasable_incarnation=erasable, version=ledger.version)
+    transaction.put(REMOVED_SERVERS[name], removed)
+    transaction.delete_all([SERVERS[name], LEDGERS[name]])
+
+
+def declare_server_lost(transaction: RecordTransaction, name: str) -> None:
+    """Fence the server and release its reservations. This also works during a catalog recovery."""
+    server, ledger = transaction.get(SERVERS[name]), transaction.get(LEDGERS[name])
+    if server is None or ledger is None:
+        raise build_unknown_server_error(name)
+    transaction.put(LEDGERS[name], replace(ledger, reservations={}, outbound_move_ids=()))
+    write_server(transaction, replace(server, is_lost=True))
+    if (region := read_region(transaction)).recovery_attempt_id:
+        transaction.put(REGION, replace(region, recovery_attempt_id=None))
+
+
+def cordon_server(transaction: RecordTransaction, name: str) -> None:
+    if read_server(transaction, name).server.state is ServerState.ACTIVE:
+        set_server_state(transaction, name, ServerState.CORDONED)
+
+
+def uncordon_server(transaction: RecordTransaction, name: str) -> None:
+    """Also takes the server from the operation that drains it, which then cancels that drain."""
+    server = read_server(transaction, name).server
+    if server.state is ServerState.REBUILDING:
+        raise RefusedError(
+            f"the conversion of server {name} has started; finish it with "
+            f"`tenantshift resume` or `tenantshift rebuild {name}`"
+        )
+    set_server_state(transaction, name, ServerState.ACTIVE)
+
+
+def _check_limits_cover_usage(server: ServerRecord, ledger: Ledger, limits: ServerLimits) -> None:
+    used, current = ledger.usage + ledger.reserved, server.limits
+    for field, budget, current_budget, amount in (
+        ("file_budget", limits.file_budget, current.file_budget, used.file_count),
+        ("byte_budget", limits.byte_budget, current.byte_budget, used.size_bytes),
+    ):
+        if budget is not None and budget < min(amount, current_budget or amount):
+            raise RefusedError(
+                f"{field}={budget} is below the {amount} that server {server.name} uses or has "
+                "reserved; move tenants off it first"
+            )

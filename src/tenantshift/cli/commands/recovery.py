@@ -1,0 +1,157 @@
+"""Commands for a lost catalog or a lost server."""
+
+import os
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from types import NoneType
+from typing import Annotated
+
+import msgspec
+import typer
+
+from tenantshift.cli.commands.membership import stop_local_server
+from tenantshift.cli.parameters import ServerArgument, YesOption
+from tenantshift.cli.session import Session
+from tenantshift.protocol.admin import ServerView, TenantView
+from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, UnavailableError
+from tenantshift.protocol.recovery import BackupPage, LossDeclaration, LossReport
+from tenantshift.runtime.admin_client import AdminClient
+
+BACKUP_HEADER = b'{"format":"tenantshift-catalog-backup","format_version":1}\n'
+BACKUP_TRAILER = b'{"complete":true}\n'
+REMOVAL_TIMEOUT_SECONDS = 60.0
+POLL_INTERVAL_SECONDS = 0.2
+
+FileArgument = Annotated[Path, typer.Argument(metavar="FILE", dir_okay=False)]
+
+
+def back_up_catalog(session: Session, path: FileArgument) -> None:
+    """Write the servers, cordons, placements and pins of every region to FILE, as JSON lines.
+
+    FILE is replaced only by a complete backup. It holds no tenant data and no secret.
+    """
+    server_count = tenant_count = 0
+    with tempfile.TemporaryDirectory(dir=path.parent) as directory:
+        with (partial_path := Path(directory, path.name)).open("wb") as output:
+            output.write(BACKUP_HEADER)
+            for client in session.fleet.regions.values():
+                for page in _fetch_pages(client):
+                    output.write(msgspec.json.encode(page) + b"\n")
+                    server_count += len(page.servers)
+                    tenant_count += sum(tenant.server is not None for tenant in page.tenants)
+            output.write(BACKUP_TRAILER)
+            output.flush()
+            os.fsync(output.fileno())
+        partial_path.replace(path)
+    session.print_result(
+        {"path": str(path), "server_count": server_count, "tenant_count": tenant_count},
+        f"Wrote {server_count} servers and {tenant_count} tenants to {path}.",
+    )
+
+
+def restore_catalog(session: Session, path: FileArgument, yes: YesOption = False) -> None:
+    """Add the cordons, pins, servers and tenants of a backup that the catalog lacks.
+
+    An old backup is safe: where each tenant is comes from the servers, never from FILE.
+    """
+    # The whole file is validated before anything changes.
+    regions = sorted({page.region for page in _read_pages(path)} & session.fleet.regions.keys())
+    if not regions:
+        raise InvalidRequestError(f"{path} has none of the regions {list(session.fleet.regions)}")
+    session.confirm_action(f"Merge {path} into {', '.join(regions)}?", assume_yes=yes)
+    for page in _read_pages(path):
+        if page.region in regions:
+            session.fleet.regions[page.region].call("POST", "/v1/catalog/restore", NoneType, page)
+    session.print_result(
+        {"regions": regions}, "Restored. `tenantshift status` shows whether a recovery is running."
+    )
+
+
+def declare_server_lost(
+    session: Session,
+    name: ServerArgument,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only list the tenants.")] = False,
+    yes: YesOption = False,
+) -> None:
+    """Give up a server that is gone for good, and delete the tenants that only it had.
+
+    A tenant that was moving continues from its copy on the other server, if that is complete.
+    Make sure that no member of the server can run again. A script must pass --yes.
+    """
+    client, _ = session.fleet.find_server(name)
+    report = client.get(f"/v1/servers/{name}/loss", LossReport)
+    if dry_run:
+        session.print_result(report, _format_report(report))
+        return
+    session.print_note(_format_report(report))
+    if not (yes or (sys.stdin.isatty() and sys.stderr.isatty())):
+        raise InvalidRequestError(f"pass --yes to give up server {name} and the data listed above")
+    session.confirm_action(f"Give up server {name}?", assume_yes=yes)
+    names = [tenant.name for tenant in report.tenants]
+    declaration = LossDeclaration(incarnation=report.incarnation, tenants=names)
+    client.call("POST", f"/v1/servers/{name}/loss", NoneType, declaration)
+    stop_local_server(session, name)
+    _wait_for_removal(client, name)
+    surviving = [
+        tenant.name
+        for tenant in report.tenants
+        if tenant.other_server and _has_resource(client, f"/v1/tenants/{tenant.name}", TenantView)
+    ]
+    lost = sorted(set(names).difference(surviving))
+    session.print_result(
+        {"name": name, "lost_tenants": lost, "surviving_tenants": surviving},
+        f"Removed {name}: {len(lost)} tenants were deleted, and {len(surviving)} continue on "
+        "other servers. Delete it from the fleet file too, or `up` adds it again.",
+    )
+
+
+def _fetch_pages(client: AdminClient) -> Iterator[BackupPage]:
+    page = client.get("/v1/catalog/backup", BackupPage)
+    yield page
+    while page.next_cursor:
+        page = client.get("/v1/catalog/backup", BackupPage, after=page.next_cursor)
+        yield page
+
+
+def _read_pages(path: Path) -> Iterator[BackupPage]:
+    try:
+        with path.open("rb") as lines:
+            if lines.readline(2 * len(BACKUP_HEADER)).strip() != BACKUP_HEADER.strip():
+                raise InvalidRequestError(f"{path} is not a catalog backup of format version 1")
+            for line in lines:
+                if line.strip() == BACKUP_TRAILER.strip():
+                    return
+                yield msgspec.json.decode(line, type=BackupPage)
+    except (OSError, UnicodeError, msgspec.DecodeError) as error:
+        raise InvalidRequestError(f"cannot read the backup {path}: {error}") from None
+    raise InvalidRequestError(f"the backup {path} is truncated")
+
+
+def _format_report(report: LossReport) -> str:
+    lines = [f"Server {report.server} affects {len(report.tenants)} tenants."]
+    for tenant in report.tenants:
+        outcome = f"may continue on {tenant.other_server}" if tenant.other_server else "is lost"
+        lines.append(f"  {tenant.name} {outcome}")
+    return "\n".join(lines)
+
+
+def _wait_for_removal(client: AdminClient, name: str) -> None:
+    deadline = time.monotonic() + REMOVAL_TIMEOUT_SECONDS
+    while _has_resource(client, f"/v1/servers/{name}", ServerView):
+        if time.monotonic() > deadline:
+            raise UnavailableError(
+                f"server {name} is declared lost, and is removed once its moves are resolved; "
+                "see `tenantshift status`"
+            )
+        time.sleep(POLL_INTERVAL_SECONDS)
+
+
+def _has_resource(client: AdminClient, path: str, view_type: type) -> bool:
+    try:
+        client.get(path, view_type)
+    except NotFoundError:
+        return False
+    return True

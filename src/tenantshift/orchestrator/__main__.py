@@ -1,0 +1,33 @@
+"""The orchestrator process."""
+
+import asyncio
+
+from tenantshift.catalog.stores.connect import connect_store
+from tenantshift.orchestrator.api.app import serve_admin_api
+from tenantshift.orchestrator.api.context import AdminContext
+from tenantshift.orchestrator.orchestrator import Orchestrator
+from tenantshift.orchestrator.settings import OrchestratorSettings
+from tenantshift.runtime.hooks import HookRunner
+from tenantshift.runtime.process import ProcessContext, run_process
+
+
+async def serve_orchestrator(settings: OrchestratorSettings, process: ProcessContext) -> None:
+    hooks = HookRunner(settings.hooks, settings.hook_timeout_seconds)
+    network = process.environment.network
+    async with connect_store(
+        settings.catalog, settings.catalog_addresses, network, settings.etcd_tls_directory
+    ) as store:
+        orchestrator = Orchestrator(settings, process.environment, store, hooks.run_hook)
+        context = AdminContext(
+            region=settings.region,
+            region_urls=settings.region_urls,
+            webhook_url=settings.webhook_url,
+            store=store,
+            get_services=orchestrator.get_services,
+        )
+        await process.serve_rpc(orchestrator.dispatcher)
+        await asyncio.gather(orchestrator.run(), serve_admin_api(context, process))
+
+
+if __name__ == "__main__":
+    run_process(OrchestratorSettings, serve_orchestrator)

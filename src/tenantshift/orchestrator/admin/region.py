@@ -1,0 +1,79 @@
+"""Shows the state of the region's control plane, and pauses its moves."""
+
+import math
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from tenantshift.catalog.keys import FINISHED_MOVES, REGION
+from tenantshift.catalog.records import MoveRecord
+from tenantshift.catalog.servers import check_not_recovering, read_region
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.admin.audit import run_audit
+from tenantshift.orchestrator.admin.moves import MoveAdmin
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.routing import RoutingService
+from tenantshift.protocol import admin
+
+WRITE_PAUSE_SAMPLE_COUNT = 500
+RECENT_MOVE_COUNT = 20
+MAX_NAMED_SERVERS = 10
+
+
+class RegionAdmin:
+    def __init__(self, core: Core, moves: MoveAdmin, routing: RoutingService) -> None:
+        self._core = core
+        self._moves = moves
+        self._routing = routing
+
+    async def get_region(self) -> admin.RegionView:
+        await self._core.catalog.synchronize_mirror()
+        page = await self._core.catalog.read_page(FINISHED_MOVES, limit=WRITE_PAUSE_SAMPLE_COUNT)
+        moves = list(page.values())
+        return admin.RegionView(
+            region=self._core.settings.region,
+            moves_paused_reason=self._core.fleet.region.moves_paused_reason,
+            recovery_reason=self._describe_recovery(),
+            write_pause=_summarize_write_pauses(moves),
+            app_servers=await self._routing.list_app_servers(),
+            recent_moves=list(map(self._moves.build_view, moves[:RECENT_MOVE_COUNT])),
+        )
+
+    async def update_region(self, update: admin.RegionUpdate) -> admin.RegionView:
+        reason = (update.reason or "an operator paused them") if update.moves_paused else None
+
+        def write_pause(transaction: RecordTransaction) -> None:
+            region = check_not_recovering(read_region(transaction))
+            transaction.put(REGION, replace(region, moves_paused_reason=reason))
+
+        await self._core.catalog.transact([REGION], write_pause)
+        return await self.get_region()
+
+    async def run_audit(self) -> admin.AuditView:
+        return await run_audit(self._core)
+
+    def _describe_recovery(self) -> str | None:
+        fleet = self._core.fleet
+        if (reason := fleet.region.recovery_reason) is None:
+            return None
+        missing = [
+            name
+            for name, server in fleet.servers.items()
+            if not server.is_lost and fleet.heartbeats.get_primary_heartbeat(server) is None
+        ]
+        if not missing:
+            return reason
+        return (
+            f"{reason}; waiting for {', '.join(missing[:MAX_NAMED_SERVERS])}: start each, "
+            "or run `tenantshift server declare-lost`"
+        )
+
+
+def _summarize_write_pauses(moves: Sequence[MoveRecord]) -> admin.WritePauseView | None:
+    pauses = sorted(move.write_pause_ms for move in moves if move.write_pause_ms is not None)
+    if not pauses:
+        return None
+    p50_ms, p99_ms = (pauses[math.ceil(fraction * len(pauses)) - 1] for fraction in (0.5, 0.99))
+    return admin.WritePauseView(
+        move_count=len(pauses), p50_ms=p50_ms, p99_ms=p99_ms, max_ms=pauses[-1]
+    )

@@ -1,0 +1,147 @@
+"""Adds, changes, lists and removes servers."""
+
+import asyncio
+from collections.abc import Callable
+from functools import partial
+
+from msgspec.structs import asdict
+
+from tenantshift.catalog import server_lifecycle
+from tenantshift.catalog.records import ServerRecord
+from tenantshift.catalog.server_lifecycle import (
+    build_server_record,
+    get_lifecycle_keys,
+    override_limits,
+)
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.concurrency import map_concurrently
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.workflows.server_removal import remove_server
+from tenantshift.protocol import admin
+from tenantshift.protocol.errors import OutcomeUnknownError, RefusedError
+from tenantshift.protocol.types import ServerState
+
+SERVER_TIMEOUT_SECONDS = 10.0
+MAX_CONCURRENT_CHANGES = 64
+
+
+class ServerAdmin:
+    def __init__(self, core: Core) -> None:
+        self._core = core
+        self._fleet = core.fleet
+
+    async def list_servers(self) -> list[admin.ServerView]:
+        await self._core.catalog.synchronize_mirror()
+        return [self._build_view(name) for name in sorted(self._fleet.servers)]
+
+    async def get_server(self, name: str) -> admin.ServerView:
+        await self._core.catalog.synchronize_mirror()
+        return self._build_view(name)
+
+    async def add_server(self, spec: admin.ServerSpec) -> admin.ServerView:
+        add = partial(server_lifecycle.add_server, server=build_server_record(spec))
+        await self._core.catalog.transact(get_lifecycle_keys(spec.name), add)
+        return self._build_view(spec.name)
+
+    async def update_server(self, name: str, update: admin.ServerUpdate) -> admin.ServerView:
+        """New limits take effect once the server, which knows its exact usage, accepts them."""
+        request = partial(server_lifecycle.update_server, name=name, update=update)
+        await self._core.catalog.transact(get_lifecycle_keys(name), request)
+        server = await self._wait_for_server(name, lambda server: server.pending_limits is None)
+        if override_limits(server.limits, update) != server.limits:
+            raise RefusedError(f"server {name} refused the limits: its usage exceeds a new budget")
+        return self._build_view(name)
+
+    async def remove_server(self, name: str) -> None:
+        await remove_server(self._core, name)
+
+    async def cordon_servers(self, names: list[str]) -> list[admin.ServerView]:
+        await self._change_servers(names, server_lifecycle.cordon_server)
+        return [self._build_view(name) for name in names]
+
+    async def uncordon_servers(self, names: list[str]) -> list[admin.ServerView]:
+        await self._change_servers(names, server_lifecycle.uncordon_server)
+        for name in names:
+            # A server that is down is unsealed when it returns.
+            server = await self._wait_for_server(
+                name, lambda server: not (server.needs_unseal and self._fleet.is_available(server))
+            )
+            if server.state is ServerState.DRAINED:
+                raise RefusedError(f"server {name} stays drained: {server.state_reason}")
+        return [self._build_view(name) for name in names]
+
+    async def _change_servers(
+        self, names: list[str], change: Callable[[RecordTransaction, str], None]
+    ) -> None:
+        async def change_server(name: str) -> None:
+            keys = get_lifecycle_keys(name)
+            await self._core.catalog.transact(keys, lambda transaction: change(transaction, name))
+
+        await self._core.catalog.synchronize_mirror()
+        for name in names:  # A misspelled name changes no server.
+            self._fleet.get_server(name)
+        await map_concurrently(change_server, names, MAX_CONCURRENT_CHANGES)
+
+    async def _wait_for_server(
+        self, name: str, is_done: Callable[[ServerRecord], bool]
+    ) -> ServerRecord:
+        get_server = partial(self._fleet.get_server, name)
+        try:
+            async with asyncio.timeout(SERVER_TIMEOUT_SECONDS):
+                await self._core.catalog.mirror.wait_until(lambda: is_done(get_server()))
+        except TimeoutError:
+            raise OutcomeUnknownError(
+                f"server {name} has not answered; the change is sent to it when it returns"
+            ) from None
+        return get_server()
+
+    def _build_view(self, name: str) -> admin.ServerView:
+        server, ledger = self._fleet.get_server(name), self._fleet.get_ledger(name)
+        return admin.ServerView(
+            name=name,
+            region=self._core.settings.region,
+            driver=server.driver,
+            state=server.visible_state,
+            state_reason=self._get_state_reason(server),
+            labels=server.labels,
+            incarnation=server.incarnation,
+            tenant_count=ledger.placement_count,
+            file_count=ledger.usage.file_count,
+            reserved_file_count=ledger.reserved.file_count,
+            size_bytes=ledger.usage.size_bytes,
+            load=self._fleet.get_load(server),
+            inbound_move_count=ledger.inbound_move_count,
+            outbound_move_count=ledger.outbound_move_count,
+            healthy=self._fleet.is_available(server),
+            generation=server.configuration.generation,
+            primary=server.configuration.primary,
+            in_sync=list(server.configuration.in_sync),
+            members=self._build_member_views(server),
+            **asdict(server.limits),
+        )
+
+    def _build_member_views(self, server: ServerRecord) -> list[admin.MemberView]:
+        received = self._fleet.heartbeats.get_last_heartbeats(server.name)
+        ready = self._fleet.heartbeats.get_ready_heartbeats(server)
+        urls = {member: last.heartbeat.http_address for member, last in received.items()}
+        scheme = "https" if self._core.settings.tls_directory else "http"
+        return [
+            admin.MemberView(
+                name=member,
+                url=f"{scheme}://{urls[member]}" if member in urls else None,
+                healthy=member in ready,
+            )
+            for member in server.members
+        ]
+
+    def _get_state_reason(self, server: ServerRecord) -> str | None:
+        if server.is_lost:
+            return "declared lost"
+        recent = self._fleet.heartbeats.get_recent_heartbeats(server.name)
+        problems = (
+            f"{beat.member}: {beat.report.problem}" for beat in recent if beat.report.problem
+        )
+        reason = server.quarantine_reason or next(problems, server.state_reason)
+        if reason is None and not self._fleet.is_confirmed(server):
+            return "it has not confirmed its catalog records yet"
+        return reason

@@ -1,0 +1,114 @@
+"""Creates any number of tenants, in batches per server, and reports each one's outcome."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from functools import partial
+
+from tenantshift.catalog.admission import Constraint, CreationRequest, admit_creations
+from tenantshift.catalog.client import split_batches
+from tenantshift.catalog.keys import CREATIONS, PLACEMENTS
+from tenantshift.catalog.records import Placement
+from tenantshift.catalog.servers import get_server_keys
+from tenantshift.catalog.tenants import MAX_TENANTS_PER_CREATION
+from tenantshift.orchestrator.concurrency import map_concurrently
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.operations.snapshot import choose_servers
+from tenantshift.protocol.errors import (
+    RefusedError,
+    TenantshiftError,
+    UnavailableError,
+    build_error,
+)
+
+MAX_CONCURRENT_SERVERS = 64
+MAX_CONCURRENT_BATCHES_PER_SERVER = 2
+
+
+class TenantCreation:
+    """After `run`, each requested tenant is in either `placements` or `errors`.
+
+    A tenant that exists counts as created, unless it is not on the requested server.
+    """
+
+    def __init__(self, core: Core, requests: Sequence[CreationRequest]) -> None:
+        self._core = core
+        self._catalog = core.catalog
+        self._requests = {request.tenant: request for request in requests}
+        self.placements: dict[str, Placement] = {}
+        self.errors: dict[str, TenantshiftError] = {}
+
+    async def run(self) -> None:
+        placements = await self._read_settled_placements()
+        if missing := [self._requests[name] for name, p in placements.items() if not p.server]:
+            await self._catalog.synchronize_mirror()
+            self._core.fleet.check_catalog_complete()
+            groups = self._group_by_server(missing).items()
+            await map_concurrently(self._create_on_server, groups, MAX_CONCURRENT_SERVERS)
+            placements = await self._read_settled_placements()
+        for name, placement in placements.items():
+            if name not in self.errors:
+                self._record_outcome(self._requests[name], placement)
+
+    async def _read_settled_placements(self) -> dict[str, Placement]:
+        """Wait for the creations of an earlier or concurrent request."""
+        while True:
+            found = await self._catalog.read_records(PLACEMENTS, list(self._requests))
+            open_ids = {p.workflow_id for p in found.values() if p.workflow_id and not p.server}
+            if not open_ids:
+                return dict.fromkeys(self._requests, Placement()) | found
+            await self._catalog.synchronize_mirror()
+            for creation_id in sorted(open_ids):
+                await self._catalog.mirror.wait_until_absent(CREATIONS[creation_id])
+
+    def _group_by_server(self, requests: list[CreationRequest]) -> dict[str, list[CreationRequest]]:
+        groups = defaultdict(list)
+        unplaced = [request for request in requests if request.server is None]
+        chosen = iter(choose_servers(self._core.fleet, unplaced) if unplaced else ())
+        for request in requests:
+            if server := request.server or next(chosen):
+                groups[server].append(request)
+            else:
+                self.errors[request.tenant] = RefusedError(
+                    f"no active server has the capacity and labels for tenant {request.tenant}; "
+                    "add or uncordon a server"
+                )
+        return groups
+
+    async def _create_on_server(self, group: tuple[str, list[CreationRequest]]) -> None:
+        server, requests = group
+        batches = split_batches(requests, MAX_TENANTS_PER_CREATION)
+        create_batch = partial(self._create_batch, server)
+        await map_concurrently(create_batch, batches, MAX_CONCURRENT_BATCHES_PER_SERVER)
+
+    async def _create_batch(self, server: str, requests: Sequence[CreationRequest]) -> None:
+        creation_id = self._core.generate_id("creation")
+        keys = [*get_server_keys(server), *(PLACEMENTS[request.tenant] for request in requests)]
+        admit = partial(
+            admit_creations, creation_id=creation_id, server_name=server, requests=requests
+        )
+        try:
+            self._check_reachable(server)
+            refusals = await self._catalog.transact(keys, admit)
+        except RefusedError as error:
+            self.errors |= {request.tenant: error for request in requests}
+            return
+        for name, refusal in refusals.items():
+            if refusal.constraint not in (Constraint.OPEN_WORKFLOW, Constraint.PLACEMENT_CHANGED):
+                self.errors[name] = refusal
+        await self._catalog.mirror.wait_until_absent(CREATIONS[creation_id])
+
+    def _check_reachable(self, name: str) -> None:
+        server = self._core.fleet.get_server(name)
+        if not self._core.fleet.heartbeats.get_recent_heartbeats(server.name):
+            raise UnavailableError(f"server {name} is not running; start it, or choose another")
+
+    def _record_outcome(self, request: CreationRequest, placement: Placement) -> None:
+        name = request.tenant
+        if placement.creation_error:
+            self.errors[name] = build_error(*placement.creation_error)
+        elif placement.server is None:
+            self.errors[name] = RefusedError(f"tenant {name} was deleted during its creation")
+        elif request.server not in (None, placement.server):
+            self.errors[name] = RefusedError(f"tenant {name} exists on server {placement.server}")
+        else:
+            self.placements[name] = placement

@@ -1,0 +1,154 @@
+"""Creates, lists, pins and deletes tenants."""
+
+import contextlib
+from collections.abc import Sequence
+from functools import partial
+
+from msgspec.structs import replace
+
+from tenantshift.catalog.admission import AdmissionError, CreationRequest, admit_deletion
+from tenantshift.catalog.keys import CREATIONS, DELETIONS, PLACEMENTS, TENANT_INDEX
+from tenantshift.catalog.placements import (
+    build_unknown_tenant_error,
+    read_placement,
+    write_placement,
+)
+from tenantshift.catalog.records import Placement
+from tenantshift.catalog.servers import (
+    check_not_recovering,
+    get_server_keys,
+    read_server,
+    write_server,
+)
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.admin.tenant_creation import TenantCreation
+from tenantshift.orchestrator.admin.tenant_views import build_tenant_views
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.moves import cancel_move
+from tenantshift.protocol import admin
+from tenantshift.protocol.errors import TenantNotFoundError
+
+
+class TenantAdmin:
+    def __init__(self, core: Core) -> None:
+        self._core = core
+        self._catalog = core.catalog
+
+    async def list_tenants(self, query: admin.TenantQuery) -> admin.TenantPage:
+        """A page may have fewer items than the limit, because tombstones are omitted."""
+        check_not_recovering(self._core.fleet.region)
+        if query.server is None:
+            placements = await self._catalog.read_page(
+                PLACEMENTS,
+                name_prefix=query.prefix or "",
+                after_name=query.after,
+                limit=query.limit,
+            )
+        else:
+            placements = await self._read_server_page(query.server, query)
+        next_cursor = next(reversed(placements)) if len(placements) == query.limit else None
+        views = await build_tenant_views(self._core, placements)
+        items = [view for view in views if query.server in (None, view.server)]
+        return admin.TenantPage(items=items, next_cursor=next_cursor)
+
+    async def get_tenant(self, name: str) -> admin.TenantView:
+        views = await build_tenant_views(self._core, {name: await self._read_placement(name)})
+        if not views:
+            raise build_unknown_tenant_error(name)
+        return views[0]
+
+    async def create_tenants(self, specs: list[admin.TenantSpec]) -> admin.TenantBatchResult:
+        return await self.create_requested_tenants(list(map(_build_creation_request, specs)))
+
+    async def create_requested_tenants(
+        self, requests: Sequence[CreationRequest]
+    ) -> admin.TenantBatchResult:
+        creation = TenantCreation(self._core, requests)
+        await creation.run()
+        errors = {
+            name: admin.ErrorView(code=error.code, message=str(error), retryable=error.retryable)
+            for name, error in creation.errors.items()
+        }
+        views = await build_tenant_views(self._core, creation.placements)
+        return admin.TenantBatchResult(tenants=views, errors=errors)
+
+    async def update_tenant(self, name: str, update: admin.TenantUpdate) -> admin.TenantView:
+        while server := (await self._read_placement(name)).server:
+            write = partial(_write_constraints, tenant=name, server=server, update=update)
+            if await self._catalog.transact([PLACEMENTS[name], *get_server_keys(server)], write):
+                break
+        return await self.get_tenant(name)
+
+    async def delete_tenant(self, name: str, keep_data: bool = False) -> None:
+        """Return once the tenant's files are gone. An open move is cancelled first."""
+        while (placement := await self._read_placement(name)).server or placement.workflow_id:
+            if placement.workflow_id:
+                await self._end_workflow(placement.workflow_id)
+            elif placement.server:
+                await self._start_deletion(name, placement.server, keep_data)
+        if placement.last_epoch == 0:
+            raise build_unknown_tenant_error(name)
+
+    async def _start_deletion(self, name: str, server: str, keep_data: bool) -> None:
+        deletion_id = self._core.generate_id("deletion")
+        admit = partial(
+            admit_deletion, deletion_id=deletion_id, tenant=name, server=server, keep_data=keep_data
+        )
+        with contextlib.suppress(AdmissionError, TenantNotFoundError):  # The placement changed.
+            await self._catalog.transact([PLACEMENTS[name], *get_server_keys(server)], admit)
+
+    async def _end_workflow(self, workflow_id: str) -> None:
+        """Wait until the workflow no longer excludes others from its tenant."""
+        await self._catalog.synchronize_mirror()
+        check_not_recovering(self._core.fleet.region)
+        mirror, moves = self._catalog.mirror, self._core.fleet.open_moves
+        if move := moves.get(workflow_id):
+            await cancel_move(self._core, move, "the tenant is being deleted")
+            await mirror.wait_until(lambda: move.id not in moves or moves[move.id].is_decided)
+        await mirror.wait_until_absent(CREATIONS[workflow_id])
+        await mirror.wait_until_absent(DELETIONS[workflow_id])
+
+    async def _read_placement(self, name: str) -> Placement:
+        placement = await self._catalog.read_record(PLACEMENTS[name]) or Placement()
+        if placement.server is None:
+            self._core.fleet.check_catalog_complete()
+        return placement
+
+    async def _read_server_page(
+        self, server: str, query: admin.TenantQuery
+    ) -> dict[str, Placement]:
+        self._core.fleet.get_server(server)
+        entries = await self._catalog.read_page(
+            TENANT_INDEX,
+            name_prefix=f"{server}/{query.prefix or ''}",
+            after_name=query.after and f"{server}/{query.after}",
+            limit=query.limit,
+        )
+        names = [name.removeprefix(f"{server}/") for name in entries]
+        return await self._catalog.read_records(PLACEMENTS, names)
+
+
+def _build_creation_request(spec: admin.TenantSpec) -> CreationRequest:
+    return CreationRequest(
+        tenant=spec.name,
+        server=spec.server,
+        seed_file_count=spec.file_count,
+        seed_size_bytes=spec.size_bytes,
+        pinned=spec.pinned,
+        selector=spec.selector,
+    )
+
+
+def _write_constraints(
+    transaction: RecordTransaction, tenant: str, server: str, update: admin.TenantUpdate
+) -> bool:
+    """Return False if the tenant has left `server`."""
+    placement = read_placement(transaction, tenant)
+    if placement.server != server:
+        return False
+    pinned = placement.pinned if update.pinned is None else update.pinned
+    selector = placement.selector if update.selector is None else update.selector
+    write_placement(transaction, tenant, replace(placement, pinned=pinned, selector=selector))
+    # The server learns the new version, and can then detect a catalog that has lost this change.
+    write_server(transaction, read_server(transaction, server).server)
+    return True

@@ -1,0 +1,33 @@
+"""Routes for catalog backups and lost servers."""
+
+from tenantshift.orchestrator.api.context import AdminContext
+from tenantshift.orchestrator.api.routes import RouteTable
+from tenantshift.orchestrator.recovery import backup, lost_server
+from tenantshift.protocol.admin import Name
+from tenantshift.protocol.recovery import BackupPage, BackupQuery, LossDeclaration, LossReport
+
+routes = RouteTable()
+
+
+@routes.add_route("GET", "/v1/catalog/backup")
+async def get_catalog_backup(context: AdminContext, query: BackupQuery) -> BackupPage:
+    """Get a page of a catalog backup."""
+    return await backup.read_backup_page(context.get_services().core, query.after)
+
+
+@routes.add_route("POST", "/v1/catalog/restore")
+async def restore_catalog(context: AdminContext, body: BackupPage) -> None:
+    """Merge a page of a backup into the catalog."""
+    await backup.restore_backup_page(context.get_services().core, body)
+
+
+@routes.add_route("GET", "/v1/servers/{name}/loss")
+async def get_loss_report(context: AdminContext, name: Name) -> LossReport:
+    """List the tenants whose data may be lost with a server."""
+    return await lost_server.build_loss_report(context.get_services().core, name)
+
+
+@routes.add_route("POST", "/v1/servers/{name}/loss")
+async def declare_server_lost(context: AdminContext, name: Name, body: LossDeclaration) -> None:
+    """Give up a server and the data that only it has."""
+    await lost_server.declare_server_lost(context.get_services().core, name, body)

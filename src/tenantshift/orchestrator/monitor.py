@@ -1,0 +1,91 @@
+"""Answers heartbeats, and copies the usage and addresses that they report into the catalog."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from functools import partial
+
+from msgspec.structs import replace
+
+from tenantshift.catalog.keys import LEDGERS, REMOVED_SERVERS, SERVERS
+from tenantshift.catalog.records import Ledger, ServerRecord
+from tenantshift.catalog.server_lifecycle import get_lifecycle_keys
+from tenantshift.catalog.servers import apply_report, get_server_keys, read_server
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.concurrency import gather_all
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.recovery.detection import adopt_assignment, is_assignment_newer
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotFoundError
+from tenantshift.protocol.membership import AssignmentReply, Heartbeat, ServerAssignment
+from tenantshift.protocol.types import UsageReport
+
+FLUSH_INTERVAL_SECONDS = 0.25
+MAX_SERVERS_PER_FLUSH = 10  # bounds the catalog's write rate, whatever the fleet's size
+SIZE_TOLERANCE = 0.01
+
+
+class ServerMonitor:
+    def __init__(self, core: Core, observe_heartbeat: Callable[[Heartbeat], None]) -> None:
+        self._core = core
+        self._fleet = core.fleet
+        self._observe_heartbeat = observe_heartbeat
+        self._outdated_servers: dict[str, None] = {}
+        self._has_outdated_servers = asyncio.Event()
+
+    async def handle_heartbeat(self, heartbeat: Heartbeat) -> AssignmentReply:
+        self._fleet.heartbeats.add_heartbeat(heartbeat)
+        if assignment := heartbeat.report.assignment:
+            await self._check_assignment(assignment)
+        server = self._fleet.get_server(heartbeat.server)
+        reply = self._fleet.get_assignment_reply(server)
+        self._observe_heartbeat(heartbeat)
+        is_outdated = _is_outdated(server, self._fleet.get_ledger(server.name), heartbeat)
+        if is_outdated and self._core.leases.is_owner(server.name, [server.name]):
+            self._outdated_servers[server.name] = None
+            self._has_outdated_servers.set()
+        return reply
+
+    async def run(self) -> None:
+        while await self._has_outdated_servers.wait():
+            self._has_outdated_servers.clear()
+            while names := list(self._outdated_servers)[:MAX_SERVERS_PER_FLUSH]:
+                await gather_all(map(self._flush_server, names))
+                await asyncio.sleep(FLUSH_INTERVAL_SECONDS)
+
+    async def _check_assignment(self, assignment: ServerAssignment) -> None:
+        """The mirror may only be lagging, so a transaction decides whether commits were lost."""
+        name, catalog = assignment.server, self._core.catalog
+        known = self._fleet.servers.get(name) or catalog.mirror.get_record(REMOVED_SERVERS[name])
+        if is_assignment_newer(assignment, known):
+            identity = self._core.generate_id("catalog")
+            adopt = partial(adopt_assignment, assignment=assignment, new_identity=identity)
+            await catalog.transact(get_lifecycle_keys(name), adopt)
+
+    async def _flush_server(self, name: str) -> None:
+        # After a failure, the next heartbeat queues the server again.
+        with contextlib.suppress(NotFoundError, *TRANSIENT_ERRORS):
+            write = partial(self._write_reported_state, name=name)
+            await self._core.catalog.transact(get_server_keys(name), write)
+        del self._outdated_servers[name]
+
+    def _write_reported_state(self, transaction: RecordTransaction, name: str) -> None:
+        """These are observations rather than decisions, so they change no version."""
+        server, ledger = records = read_server(transaction, name)
+        if (addresses := self._fleet.get_member_addresses(server)) != server.member_addresses:
+            transaction.put(SERVERS[name], replace(server, member_addresses=addresses))
+        heartbeat = self._fleet.heartbeats.get_primary_heartbeat(server)
+        if heartbeat and (updated := apply_report(records, heartbeat.report.usage)) is not ledger:
+            transaction.put(LEDGERS[name], updated)
+
+
+def _is_outdated(server: ServerRecord, ledger: Ledger, heartbeat: Heartbeat) -> bool:
+    if server.member_addresses.get(heartbeat.member) != heartbeat.rpc_address:
+        return heartbeat.member in server.members
+    return heartbeat.report.usage is not None and _has_usage_changed(ledger, heartbeat.report.usage)
+
+
+def _has_usage_changed(ledger: Ledger, report: UsageReport) -> bool:
+    return report.order > ledger.report_order and (
+        (report.file_count, report.tenant_count) != (ledger.usage.file_count, ledger.tenant_count)
+        or abs(report.size_bytes - ledger.usage.size_bytes) > SIZE_TOLERANCE * report.size_bytes
+    )

@@ -1,0 +1,88 @@
+"""One orchestrator: a sequence of catalog sessions."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import structlog
+
+from tenantshift.catalog.store import Store, StoreError, open_session
+from tenantshift.handoff.administration import RunHook
+from tenantshift.orchestrator.core import Core, open_catalog
+from tenantshift.orchestrator.heartbeats import HeartbeatTable
+from tenantshift.orchestrator.services import Services
+from tenantshift.orchestrator.settings import OrchestratorSettings
+from tenantshift.protocol.environment import Environment
+from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.network import Dispatcher
+
+RECONNECT_DELAY_SECONDS = 0.1
+
+logger = structlog.get_logger()
+
+
+class _SessionDispatcher(Dispatcher):
+    """Passes each request to the current session."""
+
+    def __init__(self, get_services: Callable[[], Services]) -> None:
+        super().__init__()
+        self._get_services = get_services
+
+    def dispatch(
+        self, method_name: str, body: bytes | memoryview, has_cluster_token: bool = True
+    ) -> Awaitable[Any]:
+        return self._get_services().dispatcher.dispatch(method_name, body, has_cluster_token)
+
+
+class Orchestrator:
+    def __init__(
+        self,
+        settings: OrchestratorSettings,
+        environment: Environment,
+        store: Store,
+        run_hook: RunHook,
+    ) -> None:
+        self._settings = settings
+        self._environment = environment
+        self._store = store
+        self._run_hook = run_hook
+        self._heartbeats = HeartbeatTable()
+        self._services: Services | None = None
+        self._last_failure = "starting"
+        self.dispatcher: Dispatcher = _SessionDispatcher(self.get_services)
+
+    def get_services(self) -> Services:
+        if self._services is None:
+            raise UnavailableError(
+                f"{self._settings.name} is not connected to the catalog: {self._last_failure}"
+            )
+        return self._services
+
+    async def run(self) -> None:
+        while True:
+            try:
+                await self._run_session()
+            except* StoreError as errors:
+                self._log_failure(errors)
+            # A task group drops a cancellation that arrives together with an error.
+            if (task := asyncio.current_task()) and task.cancelling():
+                raise asyncio.CancelledError
+            await asyncio.sleep(RECONNECT_DELAY_SECONDS)
+
+    async def _run_session(self) -> None:
+        session = await open_session(self._store)
+        catalog = await open_catalog(session, self._environment, self._settings.name)
+        core = Core(self._environment, self._settings, catalog, self._heartbeats)
+        self._services = Services(core, self._run_hook)
+        logger.info("catalog_session_started", boot_id=session.boot_id)
+        try:
+            await asyncio.create_task(self._services.run())
+        finally:
+            self._services = None
+
+    def _log_failure(self, error: BaseException) -> None:
+        while isinstance(error, BaseExceptionGroup):
+            error = error.exceptions[0]
+        if str(error) != self._last_failure:
+            self._last_failure = str(error)
+            logger.warning("catalog_session_ended", error=self._last_failure)

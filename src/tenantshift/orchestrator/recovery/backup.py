@@ -1,0 +1,122 @@
+"""Exports and restores what the servers' inventories cannot tell a recovery.
+
+That is cordons, pins, selectors, the epochs of deleted tenants, and which servers and tenants
+should exist. A backup need not be consistent or recent: a restore only adds to the catalog, and
+starts a recovery whenever it adds a server or a route.
+"""
+
+from collections.abc import Sequence
+from functools import partial
+
+from msgspec.structs import asdict, replace
+
+from tenantshift.catalog.client import split_batches
+from tenantshift.catalog.keys import PLACEMENTS, REGION, REMOVED_SERVERS, SERVERS
+from tenantshift.catalog.placements import (
+    MAX_PLACEMENTS_PER_TRANSACTION,
+    read_placement,
+    write_indexed_placement,
+)
+from tenantshift.catalog.records import Placement, ServerRecord
+from tenantshift.catalog.server_lifecycle import build_server_record, get_lifecycle_keys
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.concurrency import gather_all
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.recovery.detection import begin_recovery, restore_server_record
+from tenantshift.protocol.admin import MAX_BATCH_SIZE, ServerSpec
+from tenantshift.protocol.errors import InvalidRequestError
+from tenantshift.protocol.recovery import BackupPage, ServerBackup, TenantBackup
+from tenantshift.protocol.types import ServerState
+
+RECOVERY_REASON = "a backup was restored"
+
+
+async def read_backup_page(core: Core, after_tenant: str | None) -> BackupPage:
+    servers = {} if after_tenant else await core.catalog.read_table(SERVERS)
+    page = await core.catalog.read_page(PLACEMENTS, after_name=after_tenant, limit=MAX_BATCH_SIZE)
+    await core.catalog.synchronize_mirror()
+    core.fleet.check_catalog_complete()  # An incomplete backup could replace a complete one.
+    return BackupPage(
+        region=core.settings.region,
+        servers=[_export_server(server) for server in servers.values() if not server.is_lost],
+        tenants=[_export_tenant(name, placement) for name, placement in page.items()],
+        next_cursor=next(reversed(page)) if len(page) == MAX_BATCH_SIZE else None,
+    )
+
+
+async def restore_backup_page(core: Core, page: BackupPage) -> None:
+    if page.region != core.settings.region:
+        raise InvalidRequestError(
+            f"the backup is of region {page.region}, not {core.settings.region}"
+        )
+    identity, transact = core.generate_id("catalog"), core.catalog.transact
+    await gather_all(
+        transact(
+            get_lifecycle_keys(server.spec.name),
+            partial(_restore_server, backup=server, new_identity=identity),
+        )
+        for server in page.servers
+    )
+    await gather_all(
+        transact(
+            [REGION, *(PLACEMENTS[tenant.name] for tenant in batch)],
+            partial(_restore_tenants, backups=batch, new_identity=identity),
+        )
+        for batch in split_batches(page.tenants, MAX_PLACEMENTS_PER_TRANSACTION)
+    )
+
+
+def _export_server(server: ServerRecord) -> ServerBackup:
+    spec = ServerSpec(
+        name=server.name,
+        driver=server.driver,
+        labels=server.labels,
+        replica_count=len(server.members),
+        **asdict(server.limits),
+    )
+    cordoned = server.state is not ServerState.ACTIVE
+    return ServerBackup(
+        spec=spec, incarnation=server.incarnation, version=server.version, cordoned=cordoned
+    )
+
+
+def _export_tenant(name: str, placement: Placement) -> TenantBackup:
+    return TenantBackup(
+        name=name,
+        server=placement.server,
+        epoch=placement.epoch,
+        last_epoch=placement.last_epoch,
+        pinned=placement.pinned,
+        selector=placement.selector,
+    )
+
+
+def _restore_server(
+    transaction: RecordTransaction, backup: ServerBackup, new_identity: str
+) -> None:
+    name = backup.spec.name
+    server = transaction.get(SERVERS[name])
+    if server is None and transaction.get(REMOVED_SERVERS[name]) is None:
+        server = build_server_record(backup.spec)
+        server = replace(server, incarnation=backup.incarnation, version=backup.version)
+        restore_server_record(transaction, server)
+        begin_recovery(transaction, RECOVERY_REASON, new_identity)
+    lost_cordon = (ServerState.ACTIVE, backup.incarnation)
+    if server and backup.cordoned and (server.state, server.incarnation) == lost_cordon:
+        cordoned = replace(server, state=ServerState.CORDONED, state_reason=RECOVERY_REASON)
+        transaction.put(SERVERS[name], cordoned)
+
+
+def _restore_tenants(
+    transaction: RecordTransaction, backups: Sequence[TenantBackup], new_identity: str
+) -> None:
+    for backup in backups:
+        current = read_placement(transaction, backup.name)
+        restored = replace(current, last_epoch=max(current.last_epoch, backup.last_epoch))
+        if backup.server and current.epoch == 0:  # This catalog has never routed the tenant.
+            restored = replace(restored, server=backup.server, epoch=backup.epoch)
+            begin_recovery(transaction, RECOVERY_REASON, new_identity)
+        if restored.server and not (current.pinned or current.selector):
+            restored = replace(restored, pinned=backup.pinned, selector=backup.selector)
+        if restored != current:
+            write_indexed_placement(transaction, backup.name, restored)

@@ -1,0 +1,93 @@
+"""Transaction functions that compare the catalog with what a server has seen of it.
+
+The evidence must be obtained before the transaction starts. If it is newer than the records that
+the transaction reads, the catalog has lost commits.
+"""
+
+from msgspec.structs import replace
+
+from tenantshift.catalog.keys import LEDGERS, REGION, REMOVED_SERVERS, SERVERS
+from tenantshift.catalog.records import Ledger, ServerRecord
+from tenantshift.catalog.servers import check_not_recovering, read_region
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.protocol.membership import ServerAssignment
+from tenantshift.protocol.types import CatalogVersion
+
+
+def begin_recovery(transaction: RecordTransaction, reason: str, new_identity: str) -> None:
+    """Stop all workflows. A recovery that is already running starts over."""
+    region = read_region(transaction)
+    if region.recovery_reason is None:
+        transaction.put(REGION, replace(region, identity=new_identity, recovery_reason=reason))
+    elif region.recovery_attempt_id is not None:
+        transaction.put(REGION, replace(region, recovery_attempt_id=None))
+
+
+def confirm_server(
+    transaction: RecordTransaction, name: str, seen: CatalogVersion | None, new_identity: str
+) -> None:
+    """Allow changes to the server's records if they include the latest decision it has `seen`."""
+    region = check_not_recovering(read_region(transaction))
+    server, ledger = transaction.get(SERVERS[name]), transaction.get(LEDGERS[name])
+    if server is None or ledger is None or server.confirmed_boot_id == transaction.boot_id:
+        return
+    if seen and seen.identity != region.identity:
+        begin_recovery(transaction, f"server {name} follows {seen.identity}", new_identity)
+    elif seen and seen.revision > ledger.version:
+        reason = (
+            f"server {name} has seen version {seen.revision} of its records, "
+            f"but the catalog had version {ledger.version}"
+        )
+        begin_recovery(transaction, reason, new_identity)
+    else:
+        transaction.put(SERVERS[name], replace(server, confirmed_boot_id=transaction.boot_id))
+
+
+def is_assignment_newer(assignment: ServerAssignment, server: ServerRecord | None) -> bool:
+    version = assignment.catalog.revision if assignment.catalog else 0
+    return not server or (assignment.incarnation, version) > (server.incarnation, server.version)
+
+
+def adopt_assignment(
+    transaction: RecordTransaction, assignment: ServerAssignment, new_identity: str
+) -> None:
+    """Restore a server's record from the copy that a member persisted, if that is newer."""
+    name = assignment.server
+    known = transaction.get(SERVERS[name])
+    if not is_assignment_newer(assignment, known or transaction.get(REMOVED_SERVERS[name])):
+        return
+    server = _build_server_record(assignment)
+    if known and known.incarnation == server.incarnation:
+        server = replace(
+            known,
+            labels=server.labels,
+            limits=server.limits,
+            version=server.version,
+            configuration=max(known.configuration, server.configuration, key=lambda c: c.order),
+        )
+    restore_server_record(transaction, server)
+    problem = "an older record" if known else "no record"
+    begin_recovery(transaction, f"the catalog had {problem} of server {name}", new_identity)
+
+
+def restore_server_record(transaction: RecordTransaction, server: ServerRecord) -> None:
+    ledger = transaction.get(LEDGERS[server.name]) or Ledger()
+    transaction.put(SERVERS[server.name], server)
+    transaction.put(
+        LEDGERS[server.name], replace(ledger, version=max(ledger.version, server.version))
+    )
+    transaction.delete(REMOVED_SERVERS[server.name])
+
+
+def _build_server_record(assignment: ServerAssignment) -> ServerRecord:
+    return ServerRecord(
+        name=assignment.server,
+        driver=assignment.driver,
+        members=assignment.members,
+        configuration=assignment.configuration,
+        limits=assignment.limits,
+        labels=assignment.labels,
+        incarnation=assignment.incarnation,
+        erasable_incarnation=assignment.erasable_incarnation,
+        version=assignment.catalog.revision if assignment.catalog else 0,
+    )

@@ -1,0 +1,209 @@
+"""Derives placements, open workflows and ledgers from the servers' inventories. No I/O.
+
+The inventories must be taken after every server has fenced the previous catalog and ended its
+exports. No handoff can commit after that; a prepared copy can still be activated, and the
+workflows derived here allow for it. A copy is scheduled for deletion only on proof that it is
+obsolete. Any other copy is left alone, and `audit` reports it.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from tenantshift.catalog.records import (
+    CreationRecord,
+    Ledger,
+    MoveEvent,
+    MoveRecord,
+    Placement,
+    Reservation,
+    ServerRecord,
+)
+from tenantshift.catalog.servers import ServerRecords, apply_report
+from tenantshift.protocol.commands import CopyEntry, Inventory
+from tenantshift.protocol.types import (
+    CopyId,
+    CopyRole,
+    DriverName,
+    Footprint,
+    MovePhase,
+    MoveSpec,
+    ServerState,
+    TenantSpec,
+)
+
+ABORT_REASON = "the catalog was rebuilt"
+
+
+class _Location(NamedTuple):
+    epoch: int
+    server: str
+    workflow_id: str = ""
+
+
+class Reconstruction:
+    """`inventories` has every server of `servers` that was not declared lost."""
+
+    def __init__(
+        self,
+        servers: Mapping[str, ServerRecord],
+        inventories: Mapping[str, Inventory],
+        wall_time: float,
+    ) -> None:
+        self._servers = servers
+        self._inventories = inventories
+        self._wall_time = wall_time
+        self._locations: dict[str, _Location] = {}
+        self._inactive: dict[tuple[str, CopyId], CopyEntry] = {}
+        self._reservations: dict[str, dict[str, Reservation]] = defaultdict(dict)
+        self._outbound_move_ids: dict[str, list[str]] = defaultdict(list)
+        self._placement_counts: Counter[str | None] = Counter()
+        self.last_epochs: dict[str, int] = {}
+        self.moves: list[MoveRecord] = []
+        self.creations: list[CreationRecord] = []
+        for name, inventory in inventories.items():
+            self._add_inventory(name, inventory)
+        for (name, _), entry in self._inactive.items():
+            if entry.role is CopyRole.CREATING:
+                self._discard_creation(servers[name], entry)
+            elif entry.move and entry.role is CopyRole.RETIRED:
+                self._resolve_handoff(entry.move)
+            elif entry.move and entry.role is not CopyRole.DELETING:
+                self._resolve_import(entry.move)
+
+    def build_placement(self, tenant: str, previous: Placement) -> Placement:
+        """Call this once for each tenant of the old catalog or of `last_epochs`."""
+        location = self._locations.get(tenant)
+        is_on_lost_server = previous.server is not None and self._is_lost(previous.server)
+        if previous.server and is_on_lost_server and location is None:
+            location = _Location(previous.epoch, previous.server)
+        placement = replace(
+            previous,
+            server=location.server if location else None,
+            epoch=location.epoch if location else previous.epoch,
+            last_epoch=max(previous.last_epoch, self.last_epochs.get(tenant, 0)),
+            workflow_id=(location and location.workflow_id) or None,
+        )
+        self._placement_counts[placement.server] += 1
+        return placement
+
+    def build_server(self, server: ServerRecord, previous_ledger: Ledger) -> ServerRecords:
+        """Call this after the last `build_placement`."""
+        ledger = Ledger(
+            version=previous_ledger.version, placement_count=self._placement_counts[server.name]
+        )
+        inventory = self._inventories.get(server.name)
+        if inventory is None:
+            return ServerRecords(server, ledger)
+        ledger = replace(
+            apply_report(ServerRecords(server, ledger), inventory.report),
+            reservations=self._reservations[server.name],
+            outbound_move_ids=tuple(self._outbound_move_ids[server.name]),
+        )
+        server = replace(server, limits=inventory.limits or server.limits, pending_limits=None)
+        return ServerRecords(_match_seal(server, inventory), ledger)
+
+    def _add_inventory(self, server: str, inventory: Inventory) -> None:
+        for tenant, floor in inventory.epoch_floors.items():
+            self._raise_last_epoch(tenant, floor)
+        for entry in inventory.copies:
+            self._raise_last_epoch(entry.copy.tenant, entry.copy.epoch)
+            if entry.role is CopyRole.ACTIVE:
+                self._add_location(entry.copy.tenant, _Location(entry.copy.epoch, server))
+            else:
+                self._inactive[server, entry.copy] = entry
+
+    def _raise_last_epoch(self, tenant: str, epoch: int) -> None:
+        self.last_epochs[tenant] = max(epoch, self.last_epochs.get(tenant, 0))
+
+    def _add_location(self, tenant: str, location: _Location) -> None:
+        """Two copies are active only if a server that was declared lost has come back."""
+        self._locations[tenant] = max(location, self._locations.get(tenant, location))
+
+    def _is_lost(self, server: str) -> bool:
+        return server in self._servers and server not in self._inventories
+
+    def _has_successor(self, copy: CopyId) -> bool:
+        location = self._locations.get(copy.tenant)
+        return location is not None and location.epoch > copy.epoch
+
+    def _resolve_handoff(self, spec: MoveSpec) -> None:
+        """The source holds the retired copy of `spec`."""
+        target = self._inventories.get(spec.target.name)
+        was_activated = target is not None and target.epoch_floors.get(spec.tenant, 0) >= spec.epoch
+        is_prepared = (spec.target.name, spec.target_copy) in self._inactive
+        if was_activated or self._has_successor(spec.source_copy):
+            self._open_move(spec, MovePhase.PUBLISHED)
+        elif is_prepared or self._is_lost(spec.target.name):
+            self._open_move(spec, MovePhase.COPYING)
+
+    def _resolve_import(self, spec: MoveSpec) -> None:
+        """The target holds the import of `spec`."""
+        source_entry = self._inactive.get((spec.source.name, spec.source_copy))
+        if source_entry and source_entry.move and source_entry.move.move_id == spec.move_id:
+            return  # It was handed off.
+        if spec.source.name in self._inventories or self._has_successor(spec.source_copy):
+            self._open_move(spec, MovePhase.ABORTED)
+        elif self._is_lost(spec.source.name):
+            self._open_move(spec, MovePhase.COPYING)
+
+    def _open_move(self, spec: MoveSpec, phase: MovePhase) -> None:
+        """In `COPYING`, the requested abort makes the saga ask the servers for the outcome."""
+        if phase is MovePhase.COPYING:
+            self._add_location(
+                spec.tenant, _Location(spec.source_epoch, spec.source.name, spec.move_id)
+            )
+        if phase is not MovePhase.ABORTED:
+            self._outbound_move_ids[spec.source.name].append(spec.move_id)
+        if phase is not MovePhase.PUBLISHED:
+            reservation = Reservation(spec.move_id, is_move=True, footprint=spec.footprint)
+            self._reservations[spec.target.name][str(spec.target_copy)] = reservation
+        self.moves.append(
+            MoveRecord(
+                id=spec.move_id,
+                tenant=spec.tenant,
+                source=spec.source.name,
+                source_incarnation=spec.source.incarnation,
+                source_epoch=spec.source_epoch,
+                target=spec.target.name,
+                target_incarnation=spec.target.incarnation,
+                epoch=spec.epoch,
+                strategy=spec.strategy,
+                footprint=spec.footprint,
+                phase=phase,
+                events=(MoveEvent(self._wall_time, phase, ABORT_REASON),),
+                abort_reason=None if phase is MovePhase.PUBLISHED else ABORT_REASON,
+            )
+        )
+
+    def _discard_creation(self, server: ServerRecord, entry: CopyEntry) -> None:
+        """A PostgreSQL database is released rather than dropped, since it may be an adopted one."""
+        creation_id, footprint = f"creation-{entry.copy}", entry.reservation or Footprint()
+        adopted = entry.copy.tenant if server.driver is DriverName.POSTGRES else None
+        self._reservations[server.name][str(entry.copy)] = Reservation(
+            creation_id, is_move=False, footprint=footprint
+        )
+        self.creations.append(
+            CreationRecord(
+                id=creation_id,
+                server=server.name,
+                incarnation=server.incarnation,
+                specs=(TenantSpec(copy=entry.copy, footprint=footprint, adopted_database=adopted),),
+                is_compensating=True,
+            )
+        )
+
+
+def _match_seal(server: ServerRecord, inventory: Inventory) -> ServerRecord:
+    """Correct a state that contradicts the server's seal, since `drained` means safe to erase."""
+    accepts_copies = server.state in (ServerState.ACTIVE, ServerState.CORDONED)
+    was_refilled = server.state is ServerState.REBUILDING and inventory.copies
+    if inventory.sealed and accepts_copies and not server.needs_unseal:
+        state = ServerState.DRAINED
+    elif was_refilled or (server.state is ServerState.DRAINED and not inventory.sealed):
+        state = ServerState.CORDONED
+    else:
+        return server
+    return replace(server, state=state, state_reason=ABORT_REASON, operation_id=None)

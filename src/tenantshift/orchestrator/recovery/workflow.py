@@ -1,0 +1,203 @@
+"""The workflow that rebuilds the catalog. See journal/catalog-recovery.md."""
+
+import asyncio
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
+from typing import Any
+
+import structlog
+from msgspec.structs import replace
+
+from tenantshift.catalog.client import split_batches
+from tenantshift.catalog.committer import MAX_KEYS_PER_TRANSACTION, ResultT
+from tenantshift.catalog.keys import (
+    CREATIONS,
+    DELETIONS,
+    LEDGERS,
+    OPEN_MOVES,
+    PLACEMENTS,
+    REGION,
+    SERVERS,
+)
+from tenantshift.catalog.placements import (
+    MAX_PLACEMENTS_PER_TRANSACTION,
+    write_indexed_placement,
+)
+from tenantshift.catalog.records import Ledger, Placement, RegionRecord, ServerRecord
+from tenantshift.catalog.servers import get_server_keys, read_region, write_server
+from tenantshift.catalog.tables import AnyKey, Table
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS, get_recipient
+from tenantshift.orchestrator.concurrency import gather_all, map_concurrently
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.engine import Workflow
+from tenantshift.orchestrator.heartbeats import HEARTBEAT_TIMEOUT_SECONDS
+from tenantshift.orchestrator.recovery.reconstruction import ABORT_REASON, Reconstruction
+from tenantshift.protocol.commands import (
+    AbortExport,
+    AdoptCatalog,
+    GetCatalogVersion,
+    GetInventory,
+    Inventory,
+)
+from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.types import CatalogVersion
+
+MAX_CONCURRENT_CALLS = 32
+PLACEMENT_SCAN_PAGE_SIZE = 10_000  # etcd takes as long for a small page
+WORKFLOW_TABLES: tuple[Table[Any], ...] = (OPEN_MOVES, CREATIONS, DELETIONS)
+
+logger = structlog.get_logger()
+
+
+class RecoveryWorkflow(Workflow[RegionRecord]):
+    kind = "recovery"
+    table = REGION.table
+
+    def __init__(self, core: Core) -> None:
+        self._core = core
+
+    def is_open(self, record: RegionRecord) -> bool:
+        return record.recovery_reason is not None
+
+    async def run_step(self, record: RegionRecord) -> None:
+        logger.warning("catalog_recovery_started", reason=record.recovery_reason)
+        await asyncio.sleep(HEARTBEAT_TIMEOUT_SECONDS)  # Every live server registers meanwhile.
+        await _Attempt(self._core).run()
+        logger.warning("catalog_recovery_finished")
+
+
+class _Attempt:
+    """An attempt that fails, or that another supersedes, is repeated from the start."""
+
+    def __init__(self, core: Core) -> None:
+        self._core = core
+        self._catalog = core.catalog
+        self._send = core.commands.send
+        self._id = core.generate_id("attempt")
+
+    async def run(self) -> None:
+        await self._catalog.transact([REGION], self._claim_recovery)
+        servers = await self._catalog.read_table(SERVERS)
+        survivors = {name: server for name, server in servers.items() if not server.is_lost}
+        await map_concurrently(self._fence_server, survivors.values(), MAX_CONCURRENT_CALLS)
+        reach_failpoint("orchestrator.after_recovery_fence")
+        replies = await map_concurrently(
+            self._get_inventory, survivors.values(), MAX_CONCURRENT_CALLS
+        )
+        inventories = dict(zip(survivors, replies, strict=True))
+        rebuilt = Reconstruction(servers, inventories, self._core.environment.get_wall_time())
+        await self._replace_placements(rebuilt)
+        reach_failpoint("orchestrator.after_recovery_placements")
+        await self._replace_workflows(rebuilt)
+        await map_concurrently(
+            partial(self._replace_server, rebuilt), servers, MAX_CONCURRENT_CALLS
+        )
+        reach_failpoint("orchestrator.before_finish_recovery")
+        await self._transact([], partial(_finish_recovery, server_count=len(survivors)))
+
+    def _claim_recovery(self, transaction: RecordTransaction) -> None:
+        region = read_region(transaction)
+        if region.recovery_reason is None or region.identity != self._core.fleet.identity:
+            raise UnavailableError("another orchestrator has finished this recovery")
+        transaction.put(REGION, replace(region, recovery_attempt_id=self._id))
+
+    async def _transact(
+        self, keys: Sequence[AnyKey], function: Callable[[RecordTransaction], ResultT]
+    ) -> ResultT:
+        def run_if_current(transaction: RecordTransaction) -> ResultT:
+            if read_region(transaction).recovery_attempt_id != self._id:
+                raise UnavailableError("the recovery attempt was superseded")
+            return function(transaction)
+
+        return await self._catalog.transact([REGION, *keys], run_if_current)
+
+    async def _fence_server(self, server: ServerRecord) -> None:
+        """Make the server refuse the previous catalog's commands, and end its exports."""
+        recipient = get_recipient(server)
+        seen = await self._send(GetCatalogVersion(**recipient))
+
+        def continue_versions(transaction: RecordTransaction) -> int:
+            ledger = transaction.get(LEDGERS[server.name]) or Ledger()
+            revision = max(ledger.version, seen.revision if seen else 0) + 1
+            transaction.put(LEDGERS[server.name], replace(ledger, version=revision))
+            return revision
+
+        # This commit also proves that `seen` is not the identity of a later recovery.
+        revision = await self._transact([LEDGERS[server.name]], continue_versions)
+        version = CatalogVersion(self._core.fleet.identity, revision)
+        adoption = AdoptCatalog(seen.identity if seen else None, version, **recipient)
+        await gather_all(
+            self._send(
+                AbortExport(move, ABORT_REASON, LONG_POLL_SECONDS, catalog=version, **recipient)
+            )
+            for move in (await self._send(adoption)).exports
+        )
+
+    async def _get_inventory(self, server: ServerRecord) -> Inventory:
+        return await self._send(GetInventory(**get_recipient(server)))
+
+    async def _replace_placements(self, rebuilt: Reconstruction) -> None:
+        unseen = dict.fromkeys(rebuilt.last_epochs, Placement())
+        async for page in self._catalog.scan_pages(PLACEMENTS, page_size=PLACEMENT_SCAN_PAGE_SIZE):
+            for tenant in page:
+                unseen.pop(tenant, None)
+            await self._write_changed_placements(rebuilt, page)
+        for tenants in split_batches(list(unseen), PLACEMENT_SCAN_PAGE_SIZE):
+            await self._write_changed_placements(rebuilt, dict.fromkeys(tenants, Placement()))
+
+    async def _write_changed_placements(
+        self, rebuilt: Reconstruction, previous: Mapping[str, Placement]
+    ) -> None:
+        async def write_batch(batch: Sequence[tuple[str, Placement]]) -> None:
+            keys = [PLACEMENTS[tenant] for tenant, _ in batch]
+            await self._transact(keys, partial(_write_placements, placements=batch))
+
+        changed = [
+            (tenant, placement)
+            for tenant, old in previous.items()
+            if (placement := rebuilt.build_placement(tenant, old)) != old
+        ]
+        batches = split_batches(changed, MAX_PLACEMENTS_PER_TRANSACTION)
+        await map_concurrently(write_batch, batches, MAX_CONCURRENT_CALLS)
+
+    async def _replace_workflows(self, rebuilt: Reconstruction) -> None:
+        writes: dict[AnyKey, object] = {}
+        for table in WORKFLOW_TABLES:
+            writes |= {table[name]: None for name in await self._catalog.read_table(table)}
+        writes |= {OPEN_MOVES[move.id]: move for move in rebuilt.moves}
+        writes |= {CREATIONS[creation.id]: creation for creation in rebuilt.creations}
+        for batch in split_batches(list(writes.items()), MAX_KEYS_PER_TRANSACTION):
+            await self._transact([], partial(_write_records, writes=dict(batch)))
+
+    async def _replace_server(self, rebuilt: Reconstruction, name: str) -> None:
+        def write_records(transaction: RecordTransaction) -> None:
+            server, ledger = transaction.get(SERVERS[name]), transaction.get(LEDGERS[name])
+            assert server and ledger, f"server {name} was removed during a recovery"
+            server, ledger = rebuilt.build_server(server, ledger)
+            transaction.put(LEDGERS[name], ledger)
+            write_server(transaction, replace(server, confirmed_boot_id=transaction.boot_id))
+
+        await self._transact(get_server_keys(name), write_records)
+
+
+def _write_placements(
+    transaction: RecordTransaction, placements: Sequence[tuple[str, Placement]]
+) -> None:
+    for tenant, placement in placements:
+        write_indexed_placement(transaction, tenant, placement)
+
+
+def _write_records(transaction: RecordTransaction, writes: Mapping[AnyKey, object]) -> None:
+    transaction.writes.update(writes)
+
+
+def _finish_recovery(transaction: RecordTransaction, server_count: int) -> None:
+    region = read_region(transaction)
+    reason = (
+        f"the catalog was rebuilt from {server_count} servers because {region.recovery_reason}. "
+        "Recent cordons, pins and operations may be lost. Check them, and that no server is "
+        "missing, then run `tenantshift region resume`"
+    )
+    transaction.put(REGION, RegionRecord(identity=region.identity, moves_paused_reason=reason))

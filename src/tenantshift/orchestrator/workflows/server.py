@@ -1,0 +1,91 @@
+"""Brings a server in line with its record: confirmation, new limits, unsealing and removal."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from msgspec.structs import replace
+
+from tenantshift.catalog.keys import SERVERS
+from tenantshift.catalog.records import ServerRecord
+from tenantshift.catalog.servers import get_server_keys, read_server, write_server
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.command_sender import get_recipient, is_final_refusal
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.engine import Workflow
+from tenantshift.orchestrator.recovery.detection import confirm_server
+from tenantshift.orchestrator.workflows.server_removal import remove_lost_server
+from tenantshift.protocol.commands import Command, GetCatalogVersion, SetLimits, SetSealed
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.types import ServerState, UsageReport
+
+
+class ServerWorkflow(Workflow[ServerRecord]):
+    kind = "server"
+    table = SERVERS
+
+    def __init__(self, core: Core) -> None:
+        self._core = core
+
+    def get_servers(self, record: ServerRecord) -> Sequence[str]:
+        return (record.name,)
+
+    def is_open(self, record: ServerRecord) -> bool:
+        has_request = record.is_lost or record.needs_unseal or record.pending_limits is not None
+        return has_request or not self._core.fleet.is_confirmed(record)
+
+    def is_interrupted(self, previous: ServerRecord, current: ServerRecord) -> bool:
+        return previous.is_lost != current.is_lost
+
+    async def run_step(self, record: ServerRecord) -> None:
+        if record.is_lost:
+            await remove_lost_server(self._core, record.name)
+        elif not self._core.fleet.is_confirmed(record):
+            await self._confirm_records(record)
+        elif record.pending_limits is not None:
+            header = self._core.commands.get_state_header(record)
+            await self._apply(record, SetLimits(record.pending_limits, **header), _record_limits)
+        else:
+            header = self._core.commands.get_state_header(record)
+            await self._apply(record, SetSealed(sealed=False, **header), _record_unseal)
+
+    async def _confirm_records(self, server: ServerRecord) -> None:
+        core = self._core
+        await core.fleet.heartbeats.wait_until_serving(server.name)
+        version = await core.commands.send(GetCatalogVersion(**get_recipient(server)))
+        confirm = partial(
+            confirm_server, name=server.name, seen=version, new_identity=core.generate_id("catalog")
+        )
+        await core.catalog.transact(get_server_keys(server.name), confirm)
+
+    async def _apply(
+        self,
+        server: ServerRecord,
+        command: Command[UsageReport],
+        record_outcome: Callable[[ServerRecord, RefusedError | None], ServerRecord],
+    ) -> None:
+        """Send `command`, and record its outcome unless the record has changed meanwhile."""
+        refusal = None
+        try:
+            await self._core.commands.send(command)
+        except RefusedError as error:
+            if not is_final_refusal(error):
+                raise
+            refusal = error
+
+        def write_outcome(transaction: RecordTransaction) -> None:
+            current = read_server(transaction, server.name).server
+            if current.version == server.version:
+                write_server(transaction, record_outcome(current, refusal))
+
+        await self._core.catalog.transact(get_server_keys(server.name), write_outcome)
+
+
+def _record_limits(server: ServerRecord, refusal: RefusedError | None) -> ServerRecord:
+    limits = server.limits if refusal else server.pending_limits
+    return replace(server, limits=limits, pending_limits=None)
+
+
+def _record_unseal(server: ServerRecord, refusal: RefusedError | None) -> ServerRecord:
+    if refusal:
+        server = replace(server, state=ServerState.DRAINED, state_reason=str(refusal))
+    return replace(server, needs_unseal=False)

@@ -1,0 +1,61 @@
+"""Removes a server from the catalog, once no workflow can need it any more."""
+
+from collections.abc import Sequence
+from functools import partial
+
+import structlog
+
+from tenantshift.catalog import server_lifecycle
+from tenantshift.catalog.client import split_batches
+from tenantshift.catalog.keys import CREATIONS, DELETIONS, OPEN_MOVES, PLACEMENTS, TENANT_INDEX
+from tenantshift.catalog.placements import (
+    MAX_PLACEMENTS_PER_TRANSACTION,
+    build_tombstone,
+    read_placement,
+    write_placement,
+)
+from tenantshift.catalog.servers import get_server_keys, read_server
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.core import Core
+from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.types import MovePhase
+
+logger = structlog.get_logger()
+
+
+async def remove_server(core: Core, name: str) -> None:
+    moves = (await core.catalog.read_table(OPEN_MOVES)).values()
+    resolved = {move.id for move in moves if move.is_decided}
+    remove = partial(server_lifecycle.remove_server, name=name, resolved_move_ids=resolved)
+    await core.catalog.transact(server_lifecycle.get_lifecycle_keys(name), remove)
+
+
+async def remove_lost_server(core: Core, name: str) -> None:
+    """Delete the tenants that no move could revive elsewhere, and then the server."""
+    if workflow_ids := await _list_unresolved_workflows(core, name):
+        raise UnavailableError(f"lost server {name} waits for {', '.join(workflow_ids)}")
+    tenants = list(await core.catalog.read_table(TENANT_INDEX, f"{name}/"))
+    for batch in split_batches(tenants, MAX_PLACEMENTS_PER_TRANSACTION):
+        keys = [*get_server_keys(name), *(PLACEMENTS[tenant] for tenant in batch)]
+        await core.catalog.transact(keys, partial(_delete_placements, server=name, tenants=batch))
+        logger.warning("tenants_lost", server=name, tenants=batch)
+    await remove_server(core, name)
+
+
+async def _list_unresolved_workflows(core: Core, server: str) -> list[str]:
+    moves = await core.catalog.read_table(OPEN_MOVES)
+    creations = await core.catalog.read_table(CREATIONS)
+    deletions = await core.catalog.read_table(DELETIONS)
+    return [
+        move.id
+        for move in moves.values()
+        if server in (move.source, move.target) and move.phase is not MovePhase.ABORTED
+    ] + [record.id for record in (creations | deletions).values() if record.server == server]
+
+
+def _delete_placements(transaction: RecordTransaction, server: str, tenants: Sequence[str]) -> None:
+    if not read_server(transaction, server).server.is_lost:
+        return  # Another orchestrator finished, and the name was added again.
+    for tenant in tenants:
+        if (placement := read_placement(transaction, tenant)).server == server:
+            write_placement(transaction, tenant, build_tombstone(placement))

@@ -1,0 +1,73 @@
+"""Admin API types for catalog backups and lost servers."""
+
+from typing import Annotated
+
+from msgspec import Meta, field
+
+from tenantshift.protocol.admin import (
+    MAX_BATCH_SIZE,
+    Count,
+    Input,
+    Labels,
+    Name,
+    PositiveCount,
+    ServerSpec,
+    View,
+)
+
+
+class ServerBackup(Input, frozen=True, kw_only=True):
+    """A server's settings."""
+
+    spec: ServerSpec
+    incarnation: PositiveCount
+    version: Count
+    cordoned: bool
+
+
+class TenantBackup(Input, frozen=True, kw_only=True, omit_defaults=True):
+    """A placement. `server` is null for a deleted tenant, whose epochs are never reused."""
+
+    name: Name
+    server: Name | None
+    epoch: Count
+    last_epoch: Count
+    pinned: bool = False
+    selector: Labels = field(default_factory=dict)
+
+
+class BackupQuery(Input, frozen=True, kw_only=True):
+    """Selects a page of a backup. `after` is the previous page's `next_cursor`."""
+
+    after: Name | None = None
+
+
+class BackupPage(Input, frozen=True, kw_only=True):
+    """Part of a region's catalog. The first page has the servers; the last has no cursor."""
+
+    region: Name
+    servers: Annotated[list[ServerBackup], Meta(max_length=MAX_BATCH_SIZE)]
+    tenants: Annotated[list[TenantBackup], Meta(max_length=MAX_BATCH_SIZE)]
+    next_cursor: Name | None
+
+
+class AffectedTenant(View, frozen=True, kw_only=True):
+    """`other_server` is the peer in an open move. Its copy, if usable, may lack recent writes."""
+
+    name: str
+    other_server: str | None
+
+
+class LossReport(View, frozen=True, kw_only=True):
+    """The tenants whose data may be lost with a server."""
+
+    server: str
+    incarnation: int
+    tenants: list[AffectedTenant]
+
+
+class LossDeclaration(Input, frozen=True, kw_only=True):
+    """Confirms a `LossReport`. It is refused if the server has other tenants by now."""
+
+    incarnation: PositiveCount
+    tenants: list[Name]
