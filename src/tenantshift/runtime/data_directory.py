@@ -21,6 +21,17 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
+def replace_file(path: Path, content: bytes) -> None:
+    """Write `path` atomically and durably."""
+    temporary_path = path.with_suffix(".new")
+    with temporary_path.open("wb") as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())
+    temporary_path.replace(path)
+    sync_directory(path.parent)
+
+
 @contextlib.contextmanager
 def lock_data_directory(directory: Path, timeout_seconds: float = 0.0) -> Iterator[int]:
     """Create `directory` durably if it is missing, and keep other processes out of it.
