@@ -1,6 +1,7 @@
 """A file system in which a power loss drops or tears any change that was not synced."""
 
 import asyncio
+import contextlib
 import copy
 import errno
 import itertools
@@ -173,8 +174,13 @@ class VirtualDisk:
             new_parent.change({new_name: inode})
             parent.change({name: None})
 
-    def remove_file(self, path):
-        self._volume.find_inode(path)
+    async def remove_files(self, paths):
+        for path in paths:
+            with contextlib.suppress(FileNotFoundError):
+                self._remove_entry(path)
+            await asyncio.sleep(0)
+
+    def _remove_entry(self, path):
         parent, name = self._find_parent(path)
         parent.change({name: None})
 
@@ -184,7 +190,7 @@ class VirtualDisk:
     def remove_directory(self, path):
         if self._volume.find_inode(path).contents:
             raise _build_error(errno.ENOTEMPTY, path)
-        self.remove_file(path)
+        self._remove_entry(path)
 
     def list_directory(self, path):
         return list(self._volume.find_inode(path).contents)

@@ -2,9 +2,12 @@
 
 import asyncio
 import collections
+import contextlib
 import contextvars
+import gc
 import heapq
 import itertools
+from unittest import mock
 
 CALLBACK_DURATION_SECONDS = 1e-6
 """Time also advances while callbacks run, so a busy loop cannot stop the clock."""
@@ -96,7 +99,7 @@ class VirtualLoop(asyncio.AbstractEventLoop):
         self.ready_handles = collections.deque()
         self.failures = []
         self._timers = []
-        self._dropped_handles = []
+        self._tasks = []  # Keeps the tasks of killed processes from being finalized.
 
     def time(self):
         return self.now
@@ -111,7 +114,20 @@ class VirtualLoop(asyncio.AbstractEventLoop):
         return _Future(self)
 
     def create_task(self, coro, **options):
-        return _Task(coro, self, **options)
+        self._tasks.append(task := _Task(coro, self, **options))
+        return task
+
+    def close(self):
+        """Unwind the unfinished tasks now, so that their finalizers cannot disturb another run."""
+        asyncio._set_running_loop(self)
+        with mock.patch("sys.unraisablehook"):
+            for task in self._tasks:
+                while not task.done() and task.get_coro().cr_frame is not None:
+                    with contextlib.suppress(BaseException):
+                        task.get_coro().close()
+            self._tasks.clear()
+            gc.collect(0)
+        asyncio._set_running_loop(None)
 
     def call_soon(self, callback, *arguments, context=None):
         handle = _Handle(callback, arguments, context)
@@ -164,5 +180,3 @@ class VirtualLoop(asyncio.AbstractEventLoop):
                     pass
             elif process.is_alive:
                 process.deferred_handles.append(handle)
-            else:
-                self._dropped_handles.append(handle)  # Keeps its task from being finalized.

@@ -29,11 +29,13 @@ class VirtualNetwork:
         self._listeners = {}  # address -> (process, dispatcher)
         self._open_calls = {}  # future -> receiving process
         self.blocked_links = set()  # (sender name, receiver name)
+        self.prints_messages = False
+        self.observe_reply = lambda process, request, outcome: None
         self.latency_seconds = 0.001
         self.loss_probability = 0.0
         self.delay_probability = 0.0
         self.duplication_probability = 0.0
-        self.observe_reply = lambda process, request, outcome: None
+        self.last_delivery_time = 0.0  # of the messages sent so far
 
     def listen(self, address, process, dispatcher):
         self._listeners[address] = (process, dispatcher)
@@ -61,7 +63,8 @@ class VirtualNetwork:
             and self._random.random() < self.duplication_probability
             and not isinstance(request, self._unrepeatable_requests)
         ):
-            delay = self._random.uniform(0, MAX_DELAY_SECONDS)
+            delay = self._random.random() ** 3 * MAX_DELAY_SECONDS
+            self.last_delivery_time = max(self.last_delivery_time, self._loop.time() + delay)
             self._loop.call_later(delay, self._send_duplicate, sender, address, *arguments[1:])
         return future
 
@@ -76,6 +79,7 @@ class VirtualNetwork:
         delay = MIN_LATENCY_SECONDS + random() * self.latency_seconds
         if random() < self.delay_probability:
             delay += random() ** 3 * MAX_DELAY_SECONDS
+        self.last_delivery_time = max(self.last_delivery_time, self._loop.time() + delay)
         self._loop.call_later(delay, callback, *arguments, context=receiver.context)
 
     def _dispatch(self, dispatcher, method_name, body, send_reply):
@@ -100,6 +104,10 @@ class VirtualNetwork:
 
     def _send_reply(self, caller, receiver, request, future, timer, outcome):
         self.observe_reply(receiver, request, outcome)
+        if self.prints_messages:
+            print(
+                f"{self._loop.time():.4f} {caller.name} > {receiver.name} {request} = {outcome!r}"
+            )
         if isinstance(outcome, TenantshiftError):
             outcome = build_error(outcome.code, str(outcome))
         else:

@@ -43,6 +43,7 @@ _ROUTES: dict[type, Callable[[_Handlers], Callable[[Any], Awaitable[Any]]]] = {
     commands.ListTenantUsage: lambda handlers: handlers.administration.list_tenant_usage,
     commands.GetInventory: lambda handlers: handlers.administration.get_inventory,
     commands.AdoptCatalog: lambda handlers: handlers.administration.adopt_catalog,
+    commands.GetCatalogVersion: lambda handlers: handlers.administration.get_catalog_version,
 }
 
 

@@ -1,0 +1,48 @@
+"""Runs many random schedules, or traces one: `python -m tests.simulation --help`."""
+
+import argparse
+import collections
+import multiprocessing
+import sys
+
+from tests.simulation.fleet import Fleet
+from tests.simulation.scenario import run_random_schedule
+
+
+def run_seed(seed):
+    fleet, totals = Fleet(seed), collections.Counter(schedules=1)
+    started_at = fleet.loop.time()
+    try:
+        fleet.run_scenario(run_random_schedule)
+    except Exception as error:
+        print(f"seed={seed} {error!r}"[:400], flush=True)
+        totals["failures"] = 1
+    totals["acknowledged_writes"] = fleet.checker.acknowledged_write_count
+    totals["handoffs"] = fleet.checker.handoff_count
+    totals["virtual_seconds"] = round(fleet.loop.time() - started_at)
+    return totals
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=0, help="the first seed")
+    parser.add_argument("--count", type=int, default=1000)
+    parser.add_argument("--workers", type=int, help="default: one per core")
+    parser.add_argument("--trace", choices=["logs", "messages"], help="print one seed's events")
+    arguments = parser.parse_args()
+    if arguments.trace:
+        fleet = Fleet(arguments.seed)
+        fleet.network.prints_messages = arguments.trace == "messages"
+        fleet.run_scenario(run_random_schedule, prints_trace=True)
+        return 0
+    seeds = range(arguments.seed, arguments.seed + arguments.count)
+    totals = collections.Counter(failures=0)
+    with multiprocessing.Pool(arguments.workers, maxtasksperchild=200) as pool:
+        for result in pool.imap_unordered(run_seed, seeds):
+            totals.update(result)
+    print(" ".join(f"{name}={count}" for name, count in totals.items()))
+    return 1 if totals["failures"] else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

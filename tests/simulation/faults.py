@@ -1,0 +1,153 @@
+"""Random faults, at random times and at failpoints."""
+
+import asyncio
+import contextvars
+
+import structlog
+
+from tests.simulation.nodes import NORMAL_SYNC_SECONDS
+
+logger = structlog.get_logger()
+
+
+class FaultInjector:
+    """Any number of faults may overlap, except that disk loss stays within what is promised.
+
+    A schedule loses either the catalog's disk, or one disk of each server that has standbys.
+    """
+
+    def __init__(self, fleet):
+        self._fleet = fleet
+        self._random = random = fleet.random
+        self._repairs = []
+        self._node_faults = self._choose_subset(
+            [self.kill_node, self.cut_power, self.pause_node, self.isolate_node]
+        )
+        self._fleet_faults = self._choose_subset(
+            [
+                self._partition_network,
+                self._degrade_network,
+                self._slow_disk,
+                self._change_clock,
+                self._cut_all_power,
+            ]
+        )
+        self._failpoint_probability = random.choice([0, 0.01, 0.03])
+        self._mean_gap_seconds = random.choice([0.7, 2, 5])
+
+    def _choose_subset(self, faults):
+        """Schedules that omit some faults get deeper into the others."""
+        return self._random.sample(faults, self._random.randint(1, len(faults)))
+
+    async def run(self):
+        fleet, random = self._fleet, self._random
+        fleet.handle_failpoint = self._handle_failpoint
+        fleet.network.duplication_probability = random.choice([0, 0.02, 0.2])
+        async with asyncio.TaskGroup() as tasks:
+            for node in self._choose_lost_disks():
+                tasks.create_task(self._lose_disk(node))
+            while True:
+                await asyncio.sleep(random.expovariate(1 / self._mean_gap_seconds))
+                if random.random() < 0.6:
+                    self._inject_node_fault(random.choice(fleet.nodes))
+                else:
+                    fault = random.choice(self._fleet_faults)
+                    self._schedule_repair(fault.__name__, fault())
+
+    def repair_all(self):
+        self._fleet.handle_failpoint = lambda node, name: None
+        self._fleet.network.duplication_probability = 0
+        for repair in self._repairs:
+            repair()
+        self._repairs.clear()
+
+    def _schedule_repair(self, description, repair):
+        def repair_once():
+            if repair in self._repairs:
+                logger.info("REPAIR", fault=description)
+                self._repairs.remove(repair)
+                repair()
+
+        seconds = self._random.choice([0.05, 1, 3, 8]) * self._random.random()
+        logger.info("FAULT", fault=description, seconds=seconds)
+        self._repairs.append(repair)
+        self._fleet.loop.call_later(seconds, repair_once, context=contextvars.Context())
+
+    def _inject_node_fault(self, node, failpoint=""):
+        fault = self._random.choice(self._node_faults)
+        self._schedule_repair(f"{fault.__name__} {node.name} {failpoint}", fault(node))
+
+    def _handle_failpoint(self, node, name):
+        is_frequent = name.startswith(("wal.", "catalog."))
+        if self._random.random() < self._failpoint_probability / (50 if is_frequent else 1):
+            self._inject_node_fault(node, name)
+
+    # Each fault returns the function that repairs it.
+
+    def kill_node(self, node):
+        node.kill()
+        return node.start
+
+    def cut_power(self, node):
+        node.cut_power()
+        return node.start
+
+    def pause_node(self, node):
+        node.process.pause()
+        return node.process.resume
+
+    def isolate_node(self, node):
+        return self._block_links([node], is_one_way=False)
+
+    def _partition_network(self):
+        side = self._random.sample(self._fleet.nodes, self._random.randint(1, 5))
+        return self._block_links(side, is_one_way=self._random.random() < 0.5)
+
+    def _block_links(self, side, is_one_way):
+        others = [node for node in self._fleet.nodes if node not in side]
+        outbound = {(inside.name, outside.name) for inside in side for outside in others}
+        inbound = {link[::-1] for link in outbound}
+        links = self._random.choice([inbound, outbound]) if is_one_way else inbound | outbound
+        self._fleet.network.blocked_links |= links
+        return lambda: self._fleet.network.blocked_links.difference_update(links)
+
+    def _degrade_network(self):
+        def set_probability(probability):
+            network.loss_probability = network.delay_probability = probability
+
+        network = self._fleet.network
+        set_probability(self._random.choice([0.01, 0.1]))
+        return lambda: set_probability(0)
+
+    def _slow_disk(self):
+        member = self._random.choice(self._fleet.members)
+        member.max_sync_seconds = self._random.choice([0.05, 0.5, 3])
+        return lambda: setattr(member, "max_sync_seconds", NORMAL_SYNC_SECONDS)
+
+    def _change_clock(self):
+        node = self._random.choice(self._fleet.nodes)
+        node.clock_offset_seconds = self._random.uniform(-1e6, 1e6)
+        return lambda: None
+
+    def _cut_all_power(self):
+        repairs = [self.cut_power(node) for node in self._fleet.nodes]
+        return lambda: [repair() for repair in repairs]
+
+    def _choose_lost_disks(self):
+        fleet, draw = self._fleet, self._random.random()
+        if draw < 0.25:
+            return [fleet.catalog]
+        if draw < 0.7 and fleet.replica_count > 1:
+            return [
+                self._random.choice([node for node in fleet.members if node.server is server])
+                for server in fleet.servers
+            ]
+        return []
+
+    async def _lose_disk(self, node):
+        await asyncio.sleep(self._random.uniform(0, 5))
+        snapshot = node.snapshot_disk() if self._random.random() < 0.6 else None
+        await asyncio.sleep(self._random.uniform(0, 6))
+        repair = self.cut_power(node)
+        node.replace_disk(snapshot)
+        self._schedule_repair(f"{'old' if snapshot else 'empty'}_disk {node.name}", repair)
