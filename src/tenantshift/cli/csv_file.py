@@ -1,20 +1,24 @@
 """Reads CSV inventories as spreadsheets save them."""
 
 import csv
+import difflib
 import itertools
 import re
+import typing
 from collections.abc import Iterator
 from pathlib import Path
 from typing import TextIO, TypeVar
 
 import msgspec
 
+from tenantshift.protocol.admin import describe_validation_error
 from tenantshift.protocol.errors import InvalidRequestError
 
 RowT = TypeVar("RowT", bound=msgspec.Struct)
 
 DELIMITERS = ",;\t|"
 MAX_LINES_BEFORE_HEADER = 50
+_NUMBER_RULE = "write a number without units, thousands separators or a decimal comma"
 
 
 def read_csv_rows(path: Path, row_type: type[RowT]) -> Iterator[RowT]:
@@ -37,6 +41,7 @@ def read_csv_rows(path: Path, row_type: type[RowT]) -> Iterator[RowT]:
 def _parse_rows(file: TextIO, row_type: type[RowT]) -> Iterator[RowT]:
     header_line_number, delimiter, columns = _find_header(file, row_type)
     reader = csv.reader(file, delimiter=delimiter, skipinitialspace=True, strict=True)
+    integer_columns = _list_integer_columns(row_type)
     try:
         for cells in reader:
             values = {
@@ -46,6 +51,9 @@ def _parse_rows(file: TextIO, row_type: type[RowT]) -> Iterator[RowT]:
             }
             if len(cells) > len(columns) and "".join(cells[len(columns) :]).strip():
                 raise csv.Error(f"{len(cells)} cells, but the header has {len(columns)} columns")
+            for column in integer_columns:
+                if values.get(column, "").endswith(".000"):  # msgspec would read 5.000 as 5.
+                    raise csv.Error(f"invalid {column} {values[column]!r}: {_NUMBER_RULE}")
             if values:
                 yield _convert_row(values, row_type)
     except csv.Error as error:
@@ -62,15 +70,31 @@ def _find_header(file: TextIO, row_type: type[RowT]) -> tuple[int, str, list[str
             columns = [_normalize_column(cell, row_type) for cell in cells]
             missing = [name for name in required if name not in columns]
             if not missing:
-                for name in row_type.__struct_fields__:
-                    if columns.count(name) > 1:
-                        raise InvalidRequestError(f"line {line_number}: column {name} is repeated")
+                _check_columns(columns, row_type.__struct_fields__)
                 return line_number, delimiter, columns
             fewest_missing = min(fewest_missing, missing, key=len)
     raise InvalidRequestError(
         f"no header row has the column {' and '.join(fewest_missing)}: "
         f"expected the header {','.join(row_type.__struct_fields__)}"
     )
+
+
+def _check_columns(columns: list[str], fields: tuple[str, ...]) -> None:
+    """A misspelled optional column would otherwise be ignored silently."""
+    unknown = [column for column in columns if column not in fields]
+    for field in fields:
+        if columns.count(field) > 1:
+            raise InvalidRequestError(f"the header repeats the column {field}")
+        if field not in columns and (similar := difflib.get_close_matches(field, unknown, 1, 0.75)):
+            raise InvalidRequestError(f"unknown column {similar[0]}: did you mean {field}?")
+
+
+def _list_integer_columns(row_type: type[RowT]) -> list[str]:
+    return [
+        name
+        for name, field_type in typing.get_type_hints(row_type).items()
+        if int in (field_type, *typing.get_args(field_type))
+    ]
 
 
 def _normalize_column(cell: str, row_type: type[RowT]) -> str:
@@ -83,10 +107,10 @@ def _convert_row(values: dict[str, str], row_type: type[RowT]) -> RowT:
     try:
         return msgspec.convert(values, row_type, strict=False)
     except msgspec.ValidationError as error:
-        reason, _, location = str(error).partition(" - at `$.")
+        reason, _, location = describe_validation_error(error).partition(" - at `$.")
         column = location.rstrip("`")
         if column not in values:
             raise csv.Error(reason.replace("Object missing required field", "empty cell")) from None
         if re.match(r"Expected `(int|float)[^`]*`, got", reason):
-            reason = "write a number without units or thousands separators"
+            reason = _NUMBER_RULE
         raise csv.Error(f"invalid {column} {values[column][:80]!r}: {reason}") from None

@@ -12,6 +12,7 @@ from typing import Any
 import msgspec
 
 from tenantshift.launcher.fleet import Fleet, Section, ServerConfig
+from tenantshift.protocol.admin import describe_validation_error
 from tenantshift.protocol.errors import InvalidRequestError
 
 CATALOG_MEMBER_COUNTS = {"sqlite": 1, "etcd": 3}
@@ -93,7 +94,7 @@ def _check_value(value: object, value_type: Any, key: str) -> None:
         msgspec.convert(value, value_type)
     except msgspec.ValidationError as error:
         choices = _list_choices(value_type)
-        reason = f"use {' or '.join(choices)}" if choices else error
+        reason = f"use {' or '.join(choices)}" if choices else describe_validation_error(error)
         raise InvalidRequestError(f"invalid {_format_key(key, value)}: {reason}") from None
 
 

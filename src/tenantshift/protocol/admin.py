@@ -11,6 +11,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from tenantshift.protocol.names import NAME_PATTERN
 from tenantshift.protocol.types import DriverName, MovePhase, ServerState, Strategy
 
 ACTOR_HEADER = "Tenantshift-Actor"
@@ -18,9 +19,18 @@ MAX_PAGE_SIZE = 10_000
 MAX_BATCH_SIZE = 5_000
 
 # `$` also matches before a final newline in Python; the lookahead excludes that.
-Name = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9_-]{0,47}$(?!\n)")]
-Identifier = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}$(?!\n)")]
-LabelText = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_./-]{0,62}$(?!\n)")]
+_NAME_PATTERN = rf"^{NAME_PATTERN.pattern}$(?!\n)"
+_IDENTIFIER_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}$(?!\n)"
+_LABEL_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_./-]{0,62}$(?!\n)"
+_PATTERN_DESCRIPTIONS = {
+    _NAME_PATTERN: "1 to 48 characters from a-z, 0-9, '_' and '-'",
+    _IDENTIFIER_PATTERN: "1 to 128 letters, digits, '_', '.' and '-'",
+    _LABEL_PATTERN: "1 to 63 letters, digits, '_', '.', '/' and '-'",
+}
+
+Name = Annotated[str, Meta(pattern=_NAME_PATTERN)]
+Identifier = Annotated[str, Meta(pattern=_IDENTIFIER_PATTERN)]
+LabelText = Annotated[str, Meta(pattern=_LABEL_PATTERN)]
 Labels = Annotated[dict[LabelText, LabelText], Meta(max_length=64)]
 Names = Annotated[list[Name], Meta(max_length=MAX_BATCH_SIZE)]
 Count = Annotated[int, Meta(ge=0, le=2**53)]
@@ -29,6 +39,15 @@ PageSize = Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)]
 Cursor = Annotated[str, Meta(pattern=r"^[!-~]{1,256}$(?!\n)")]
 
 ControlAction = Literal["pause", "resume", "cancel"]
+
+
+def describe_validation_error(error: Exception) -> str:
+    """Return msgspec's message, with words in place of this module's regular expressions."""
+    message = str(error)
+    for pattern, description in _PATTERN_DESCRIPTIONS.items():
+        rule = f"use {description}, starting with a letter or digit"
+        message = message.replace(f"Expected `str` matching regex {pattern!r}", rule)
+    return message
 
 
 class OperationState(StrEnum):

@@ -15,7 +15,7 @@ from tenantshift.orchestrator.api.authorization import authorize_request
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.event_log import record_event
 from tenantshift.orchestrator.api.routes import Route
-from tenantshift.protocol.admin import ACTOR_HEADER, ErrorView, EventView
+from tenantshift.protocol.admin import ACTOR_HEADER, ErrorView, EventView, describe_validation_error
 from tenantshift.protocol.errors import (
     InvalidRequestError,
     NotFoundError,
@@ -117,7 +117,9 @@ async def _parse_arguments(route: Route, request: web.Request) -> dict[str, Any]
                 )
             arguments["body"] = msgspec.json.decode(await request.read(), type=route.body_type)
     except (msgspec.DecodeError, UnicodeError, RecursionError, web.RequestPayloadError) as error:
-        raise InvalidRequestError(f"invalid {subject}: {error}") from None
+        raise InvalidRequestError(
+            f"invalid {subject}: {describe_validation_error(error)}"
+        ) from None
     return arguments
 
 

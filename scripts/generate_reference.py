@@ -1,0 +1,152 @@
+"""Writes the reference pages for the CLI, the fleet file and the admin API from the code."""
+
+import inspect
+import json
+import typing
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import typer
+
+from tenantshift.cli.command_table import COMMAND_SECTIONS, COMMANDS
+from tenantshift.cli.common_options import COMMON_PARAMETERS
+from tenantshift.cli.main import build_application
+from tenantshift.launcher.fleet import Fleet, Section
+from tenantshift.orchestrator.api.app import ROUTES
+from tenantshift.orchestrator.api.openapi import build_openapi_document
+
+DOCS_DIRECTORY = Path(__file__).parent.parent / "docs"
+MARKER = "<!-- scripts/generate_reference.py writes the rest of this page. -->"
+
+
+def format_table(headers: Sequence[str], rows: Iterable[Sequence[str]]) -> str:
+    lines = [headers, ["---"] * len(headers), *rows]
+    if len(lines) == 2:
+        return ""
+    return "\n".join(f"| {' | '.join(map(escape_cell, line))} |" for line in lines)
+
+
+def escape_cell(text: str) -> str:
+    return " ".join(text.replace("|", "\\|").split())
+
+
+def format_options(command: Any, *, is_common: bool) -> str:
+    context = typer.Context(command)
+    records = [
+        parameter.get_help_record(context)
+        for parameter in command.params
+        if (parameter.name in COMMON_PARAMETERS) == is_common and parameter.help
+    ]
+    rows = [(f"`{name.removesuffix(' <list[str]>')}`", text) for name, text in records]
+    return format_table(["Option", "Meaning"], rows)
+
+
+def generate_cli_blocks() -> Iterator[str]:
+    root = typer.main.get_command(build_application(COMMANDS))
+    yield "## Options of every command"
+    yield format_options(root, is_common=True)
+    for title, entries in COMMAND_SECTIONS.items():
+        yield f"## {title}"
+        for entry in entries:
+            command: Any = root
+            for word in entry.path.split():
+                command = command.commands[word]
+            _, *arguments = command.collect_usage_pieces(typer.Context(command))
+            usage = " ".join([entry.path, *arguments]).replace("{", "").replace("}", "")
+            yield f"### `{usage}`"
+            yield inspect.cleandoc(command.help)
+            yield format_options(command, is_common=False)
+
+
+def describe_schema(schema: dict[str, Any], definitions: dict[str, Any]) -> str:
+    if "$ref" in schema:
+        name = schema["$ref"].rpartition("/")[2]
+        return describe_schema(definitions[name], {}) if "enum" in definitions[name] else name
+    if "anyOf" in schema:
+        options = (option for option in schema["anyOf"] if option.get("type") != "null")
+        return " or ".join(describe_schema(option, definitions) for option in options)
+    if "enum" in schema:
+        return " or ".join(f"`{value}`" for value in schema["enum"])
+    if "items" in schema:
+        return f"list of {describe_schema(schema['items'], definitions)}"
+    return str(schema["type"])
+
+
+def generate_section_blocks(title: str, section_type: type[Section]) -> Iterator[str]:
+    rows, subsections = [], []
+    for field in msgspec.structs.fields(section_type):
+        is_array = typing.get_origin(field.type) is tuple
+        item_type = typing.get_args(field.type)[0] if is_array else field.type
+        if isinstance(item_type, type) and issubclass(item_type, Section):
+            heading = f"`[[{field.name}]]`" if is_array else f"`[{field.name}]`"
+            subsections += generate_section_blocks(heading, item_type)
+        elif field.name in inspect.get_annotations(section_type):
+            (schema,), definitions = msgspec.json.schema_components([field.type])
+            value_type = describe_schema(schema, definitions).replace("object", "table")
+            meaning = schema["description"]
+            rows.append((f"`{field.name}`", value_type, describe_default(field), meaning))
+    yield f"## {title}"
+    yield inspect.cleandoc(section_type.__doc__ or "")
+    yield format_table(["Key", "Type", "Default", "Meaning"], rows)
+    yield from subsections
+
+
+def describe_default(field: msgspec.structs.FieldInfo) -> str:
+    if field.default in (None, (), msgspec.NODEFAULT):
+        return "required" if field.required else ""
+    return f"`{json.dumps(field.default)}`"
+
+
+def generate_api_blocks() -> Iterator[str]:
+    document = build_openapi_document(ROUTES)
+    definitions = document["components"]["schemas"]
+
+    def describe_body(body: dict[str, Any] | None) -> str:
+        return (
+            describe_schema(body["content"]["application/json"]["schema"], definitions)
+            if body
+            else ""
+        )
+
+    routes = [
+        (
+            f"`{method.upper()} {path}`",
+            operation["summary"],
+            ", ".join(f"`{p['name']}`" for p in operation["parameters"] if p["in"] == "query"),
+            describe_body(operation.get("requestBody")),
+            describe_body(operation["responses"].get("200")),
+        )
+        for path, operations in document["paths"].items()
+        for method, operation in operations.items()
+    ]
+    types = [
+        (name, ", ".join(f"`{key}`" for key in schema["properties"]), schema.get("description", ""))
+        for name, schema in sorted(definitions.items())
+        if "properties" in schema
+    ]
+    yield "## Routes"
+    yield format_table(["Route", "Effect", "Query", "Body", "Reply"], routes)
+    yield "## Types"
+    yield format_table(["Type", "Fields", "Meaning"], types)
+
+
+def generate_pages() -> dict[Path, str]:
+    """Return each page, with its text before `MARKER` unchanged."""
+    blocks_by_path = {
+        DOCS_DIRECTORY / "cli.md": generate_cli_blocks(),
+        DOCS_DIRECTORY / "configuration.md": generate_section_blocks("Top level", Fleet),
+        DOCS_DIRECTORY / "admin-api.md": generate_api_blocks(),
+    }
+    return {
+        path: path.read_text().partition(MARKER)[0]
+        + "\n\n".join([MARKER, *filter(None, blocks)])
+        + "\n"
+        for path, blocks in blocks_by_path.items()
+    }
+
+
+if __name__ == "__main__":
+    for page_path, page in generate_pages().items():
+        page_path.write_text(page)
