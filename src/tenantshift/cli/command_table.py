@@ -48,6 +48,8 @@ COMMAND_SECTIONS = {
         Command("fill", "operations:fill_servers", "Uncordon and refill servers."),
         Command("rebuild", "operations:rebuild_servers", "Drain, convert and refill servers."),
         Command("rebalance", "operations:rebalance_fleet", "Even out load and file use."),
+        Command("plan", "plan:plan_campaign", "Estimate a campaign from CSV inventories."),
+        Command("generate-inventory", "plan:generate_inventory", "Write sample input for `plan`."),
         Command("pause", "control:pause_workflow", "Pause an operation or a move."),
         Command("resume", "control:resume_workflow", "Resume an operation or a move."),
         Command("cancel", "control:cancel_workflow", "Cancel an operation or a move."),

@@ -4,7 +4,7 @@ Every quantity is a vector over four resources, indexed by LOAD, FILES, BYTES an
 """
 
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -93,6 +93,17 @@ class Inventory:
     ) -> "Inventory":
         columns = [request_rates, file_counts, sizes_bytes, np.ones(len(names))]
         return cls(names, np.column_stack(columns))
+
+    def apply_totals(self, server: Server) -> Server:
+        """Return `server` with the totals of these tenants as its usage."""
+        total = self.demand.sum(axis=0)
+        return replace(
+            server,
+            request_rate=float(total[LOAD]),
+            file_count=int(total[FILES]),
+            size_bytes=int(total[BYTES]),
+            tenant_count=len(self.names),
+        )
 
 
 @dataclass(frozen=True, slots=True)

@@ -10,7 +10,7 @@ from tenantshift.planner.fleet import FILES, LOAD, RESOURCE_COUNT, Fleet, Floats
 _RESOURCE_WEIGHTS = np.array([1.0, 1.0, 0.02, 0.02])
 
 # Tenants grow, so a server is filled beyond this fraction of a limit only if no other has room.
-_HEADROOM_THRESHOLD = 0.98
+HEADROOM_THRESHOLD = 0.98
 # A preferred server loses its preference at this multiple of its even share of load or files.
 _PREFERENCE_THRESHOLD = 1.5
 
@@ -36,7 +36,7 @@ class Placer:
         self.usage = (fleet.usage if usage is None else usage).copy()
         self.eligible = eligible
         self._capacity = fleet.capacity
-        self._soft_capacity = fleet.capacity * _HEADROOM_THRESHOLD
+        self._soft_capacity = fleet.capacity * HEADROOM_THRESHOLD
         scale = fleet.compute_scale()
         even_usage = fleet.compute_shares(fleet.is_active) * scale * fleet.is_active.sum()
         self._preference_limit = even_usage * _PREFERENCE_THRESHOLD

@@ -2,14 +2,15 @@
 
 import numpy as np
 
-from tenantshift.planner.fleet import BYTES, FILES, LOAD, Floats, Inventory, Server
+from tenantshift.planner.fleet import FILES, Floats, Inventory, Server
 
 MEAN_FILE_COUNT = 5_000
 MEAN_SIZE_BYTES = 25_000_000
 MEAN_REQUEST_RATE = 10.0
+MAX_TENANTS = 4_000
 
 
-def generate_inventory(random: np.random.Generator, tenant_count: int) -> tuple[Floats, ...]:
+def _generate_columns(random: np.random.Generator, tenant_count: int) -> tuple[Floats, ...]:
     """Return the columns `(request_rates, file_counts, sizes_bytes)` of log-normal tenants.
 
     The three are correlated: a large tenant tends to be busy, which makes it expensive to move
@@ -37,24 +38,31 @@ def generate_region(
     """
     random = np.random.default_rng(seed)
     names = [f"{name_prefix}tenant-{index}" for index in range(tenant_count)]
-    demand = Inventory.from_columns(names, *generate_inventory(random, tenant_count)).demand
+    demand = Inventory.from_columns(names, *_generate_columns(random, tenant_count)).demand
     file_budget = int(demand[:, FILES].sum() / server_count / file_use)
     bounds = np.linspace(0, tenant_count, server_count + 1).astype(int)
     servers, inventories = [], {}
     for index in range(server_count):
         name, rows = f"{name_prefix}db-{index}", slice(bounds[index], bounds[index + 1])
         inventories[name] = Inventory(names[rows], demand[rows])
-        total = demand[rows].sum(axis=0)
-        servers.append(
-            Server(
-                name,
-                file_budget=max(file_budget, int(total[FILES])),
-                max_tenants=4_000,
-                labels={"platform": "old"},
-                request_rate=float(total[LOAD]),
-                file_count=int(total[FILES]),
-                size_bytes=int(total[BYTES]),
-                tenant_count=len(inventories[name].names),
-            )
+        server = Server(
+            name,
+            file_budget=max(file_budget, int(demand[rows, FILES].sum())),
+            max_tenants=max(MAX_TENANTS, 2 * len(inventories[name].names)),
+            labels={"platform": "old"},
         )
+        servers.append(inventories[name].apply_totals(server))
     return servers, inventories
+
+
+def split_fleet(server_count: int, tenant_count: int, region_count: int) -> list[tuple[int, int]]:
+    """Return each region's server and tenant count. The first is the largest; the rest are equal."""
+
+    def split_count(count: int, largest_share: float) -> list[int]:
+        largest_count = int(count * max(largest_share, 1 / region_count))
+        bounds = np.linspace(largest_count, count, region_count).astype(int)
+        return list(np.diff(bounds, prepend=0).tolist())
+
+    return list(
+        zip(split_count(server_count, 1 / 3), split_count(tenant_count, 3 / 8), strict=True)
+    )

@@ -1,0 +1,218 @@
+"""`plan` and `generate-inventory`: campaign planning without a running fleet."""
+
+import contextlib
+import csv
+import dataclasses
+import math
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from tenantshift.cli.formatting import (
+    format_bytes,
+    format_count,
+    format_duration,
+    format_table,
+    join_sections,
+)
+from tenantshift.cli.inventory_files import RegionInventory, read_regions, write_regions
+from tenantshift.cli.parameters import SelectorOption, parse_labels
+from tenantshift.cli.progress import ProgressBar
+from tenantshift.cli.session import Session
+from tenantshift.planner.campaign import order_servers
+from tenantshift.planner.estimate import CampaignEstimate, estimate_campaign
+from tenantshift.planner.fleet import Fleet, PlannedMove
+from tenantshift.planner.simulation import Timing
+from tenantshift.planner.synthetic import generate_region, split_fleet
+from tenantshift.protocol.errors import InvalidRequestError, RefusedError
+
+_DEFAULT_TIMING = Timing()
+
+
+def _check_finite(value: float | None) -> float | None:
+    if value is not None and not math.isfinite(value):
+        raise typer.BadParameter(f"{value} is not a finite number")
+    return value
+
+
+def _build_timing_option(description: str, minimum: float = 1) -> Any:
+    return typer.Option(
+        min=minimum, help=description, callback=_check_finite, rich_help_panel="Measured rates"
+    )
+
+
+def plan_campaign(
+    session: Session,
+    servers_path: Annotated[Path, typer.Argument(metavar="SERVERS.csv")],
+    tenants_path: Annotated[Path, typer.Argument(metavar="TENANTS.csv")],
+    selector: SelectorOption = None,
+    server: Annotated[
+        list[str] | None, typer.Option(metavar="NAME", help="Rebuild these servers, in order.")
+    ] = None,
+    max_unavailable: Annotated[
+        int, typer.Option(min=1, help="Servers of one region that are rebuilt at once.")
+    ] = 1,
+    moves_file: Annotated[
+        Path | None, typer.Option(help="Write every move to a new CSV file.")
+    ] = None,
+    move_files_per_second: Annotated[
+        float, _build_timing_option("Files that one move copies and deletes.")
+    ] = _DEFAULT_TIMING.move_files_per_second,
+    move_bytes_per_second: Annotated[
+        float, _build_timing_option("Bytes that one move copies.")
+    ] = _DEFAULT_TIMING.move_bytes_per_second,
+    server_files_per_second: Annotated[
+        float, _build_timing_option("Files that all moves of one server handle together.")
+    ] = _DEFAULT_TIMING.server_files_per_second,
+    fleet_files_per_second: Annotated[
+        float | None, _build_timing_option("The same for a region whose servers share one disk.")
+    ] = None,
+    conversion_seconds: Annotated[
+        float, _build_timing_option("Duration of one conversion.", minimum=0)
+    ] = _DEFAULT_TIMING.conversion_seconds,
+) -> None:
+    """Estimate a rebuild campaign from CSV inventories. No fleet needs to be running.
+
+    Server columns: name,file_budget and optionally region,labels and the other limits.
+    Tenant columns: name,server,file_count,size_bytes and optionally request_rate,pinned,selector.
+    Without --selector or --server, every server is rebuilt.
+    """
+    timing = Timing(
+        move_files_per_second=move_files_per_second,
+        move_bytes_per_second=move_bytes_per_second,
+        server_files_per_second=server_files_per_second,
+        fleet_files_per_second=fleet_files_per_second or math.inf,
+        conversion_seconds=conversion_seconds,
+    )
+    labels = parse_labels(selector)
+    regions = read_regions(servers_path, tenants_path)
+    campaigns = _select_servers(regions, labels, server or [])
+    tenant_count = sum(
+        len(regions[region].inventories[name].names)
+        for region, names in campaigns.items()
+        for name in names
+    )
+    with _record_moves(moves_file, tenant_count) as on_moves_planned:
+        estimates = {
+            name: estimate_campaign(
+                regions[name].servers,
+                regions[name].inventories,
+                regions[name].constraints,
+                rebuilt=rebuilt,
+                max_unavailable=max_unavailable,
+                timing=timing,
+                on_moves_planned=on_moves_planned,
+            )
+            for name, rebuilt in campaigns.items()
+        }
+    _print_estimates(session, estimates)
+
+
+def _select_servers(
+    regions: dict[str, RegionInventory], selector: dict[str, str], names: list[str]
+) -> dict[str, list[str]]:
+    """Return the servers to rebuild, by region, in the order that a live campaign would use."""
+    if selector and names:
+        raise InvalidRequestError("give --selector or --server, not both")
+    campaigns = {}
+    for region_name, region in regions.items():
+        fleet = Fleet(region.servers)
+        matching = order_servers(fleet, fleet.list_names(fleet.match_selector(selector)))
+        named = [name for name in dict.fromkeys(names) if name in fleet.indexes]
+        if selected := named if names else matching:
+            campaigns[region_name] = selected
+    if unknown := set(names).difference(*campaigns.values()):
+        raise InvalidRequestError(f"server {min(unknown)} is not in the server file")
+    if not campaigns:
+        raise InvalidRequestError("no server's `labels` column matches --selector")
+    return campaigns
+
+
+@contextlib.contextmanager
+def _record_moves(
+    path: Path | None, expected_move_count: int
+) -> Iterator[Callable[[list[PlannedMove]], None]]:
+    """Yield a function that advances a progress bar and appends moves to `path`."""
+    move_count = 0
+
+    def record_moves(moves: list[PlannedMove]) -> None:
+        nonlocal move_count
+        move_count += len(moves)
+        bar.set_progress(move_count, max(move_count, expected_move_count))
+        if file is not None:
+            csv.writer(file).writerows(moves)
+
+    with (
+        path.open("x", newline="") if path else contextlib.nullcontext() as file,
+        ProgressBar("moves") as bar,
+    ):
+        if file is not None:
+            csv.writer(file).writerow(PlannedMove._fields)
+        yield record_moves
+
+
+def _print_estimates(session: Session, estimates: dict[str, CampaignEstimate]) -> None:
+    move_count = sum(estimate.move_count for estimate in estimates.values())
+    tenant_count = sum(estimate.tenant_count for estimate in estimates.values())
+    spare_count = sum(estimate.spare_server_count for estimate in estimates.values())
+    slowest = max(estimates.values(), key=lambda estimate: estimate.duration_seconds)
+    document = {
+        "move_count": move_count,
+        "tenant_count": tenant_count,
+        "duration_seconds": slowest.duration_seconds,
+        "spare_server_count": spare_count,
+        "binding_limit": slowest.binding_limit,
+        "regions": [{"region": name, **dataclasses.asdict(e)} for name, e in estimates.items()],
+    }
+    summary = (
+        f"{format_count(move_count, 'move')} ({move_count / max(tenant_count, 1):.2f} per tenant) "
+        f"in {format_duration(slowest.duration_seconds)}, "
+        f"with {format_count(spare_count, 'spare server')}."
+    )
+    table = format_table((_format_row(*item) for item in estimates.items()), "")
+    session.print_result(document, join_sections(table, summary))
+    for name, estimate in estimates.items():
+        if estimate.blocked_reason:
+            raise RefusedError(f"region {name} cannot finish: {estimate.blocked_reason}")
+
+
+def _format_row(region: str, estimate: CampaignEstimate) -> dict[str, object]:
+    return {
+        "REGION": region,
+        "SERVERS": estimate.server_count,
+        "TENANTS": estimate.tenant_count,
+        "MOVES": estimate.move_count,
+        "DATA": format_bytes(estimate.size_bytes),
+        "DURATION": format_duration(estimate.duration_seconds),
+        "SPARES": estimate.spare_server_count,
+        "BINDING LIMIT": estimate.binding_limit,
+    }
+
+
+def generate_inventory(
+    session: Session,
+    output_directory: Annotated[Path, typer.Argument(metavar="DIRECTORY")],
+    tenant_count: Annotated[int, typer.Option(min=1, max=20_000_000)] = 4_000_000,
+    server_count: Annotated[int, typer.Option(min=2, max=100_000)] = 3_000,
+    region_count: Annotated[int, typer.Option(min=1, max=1_000)] = 13,
+    seed: Annotated[int, typer.Option(min=0)] = 0,
+) -> None:
+    """Write servers.csv and tenants.csv for a generated fleet with heavy-tailed tenants."""
+    if server_count < 2 * region_count or tenant_count < server_count:
+        raise InvalidRequestError("each region needs two servers, and each server one tenant")
+    paths = output_directory / "servers.csv", output_directory / "tenants.csv"
+    if existing := next(filter(Path.exists, paths), None):
+        raise InvalidRequestError(f"{existing} exists; remove it or choose another directory")
+
+    def generate_regions() -> Iterator[tuple[str, RegionInventory]]:
+        for index, counts in enumerate(split_fleet(server_count, tenant_count, region_count)):
+            region = generate_region(seed * region_count + index, *counts, name_prefix=f"r{index}-")
+            yield f"region-{index}", RegionInventory(*region)
+
+    output_directory.mkdir(parents=True, exist_ok=True)
+    write_regions(*paths, generate_regions())
+    session.print_result(
+        {"servers": str(paths[0]), "tenants": str(paths[1])}, f"Wrote {paths[0]} and {paths[1]}."
+    )

@@ -1,0 +1,79 @@
+"""Estimates a campaign in one region from its complete inventory."""
+
+import dataclasses
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from tenantshift.planner.fleet import FILES, Constraints, Fleet, Inventory, PlannedMove, Server
+from tenantshift.planner.placement import HEADROOM_THRESHOLD
+from tenantshift.planner.simulation import Simulation, Timing
+from tenantshift.planner.steps import Inventories, run_planning
+
+MAX_SPARE_SERVER_COUNT = 10_000
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class CampaignEstimate:
+    """The other figures assume that the spare servers have been added."""
+
+    server_count: int
+    tenant_count: int
+    move_count: int
+    file_count: int
+    size_bytes: int
+    duration_seconds: float
+    spare_server_count: int
+    binding_limit: str | None
+    blocked_reason: str | None
+
+
+def estimate_campaign(
+    servers: Sequence[Server],
+    inventories: Inventories,
+    constraints: Constraints,
+    *,
+    rebuilt: Sequence[str],
+    max_unavailable: int,
+    timing: Timing,
+    on_moves_planned: Callable[[list[PlannedMove]], None],
+) -> CampaignEstimate:
+    """Simulate rebuilding the servers named in `rebuilt`, in that order."""
+    spares = _create_spare_servers(Fleet(servers), rebuilt, max_unavailable)
+    empty = Inventory.from_columns([], [], [], [])
+    simulation = Simulation(Fleet([*servers, *spares]), constraints, timing, on_moves_planned)
+    run_planning(
+        simulation.run_campaign(rebuilt, max_unavailable),
+        {**inventories, **{spare.name: empty for spare in spares}},
+    )
+    outcome = simulation.outcome
+    waiting_seconds = outcome.waiting_seconds
+    return CampaignEstimate(
+        server_count=len(rebuilt),
+        tenant_count=sum(len(inventories[name].names) for name in rebuilt),
+        move_count=outcome.move_count,
+        file_count=outcome.file_count,
+        size_bytes=outcome.size_bytes,
+        duration_seconds=round(outcome.duration_seconds, 1),
+        spare_server_count=len(spares),
+        binding_limit=max(waiting_seconds, key=waiting_seconds.__getitem__, default=None),
+        blocked_reason=outcome.blocked_reason,
+    )
+
+
+def _create_spare_servers(
+    fleet: Fleet, rebuilt: Sequence[str], max_unavailable: int
+) -> list[Server]:
+    """Return as many empty copies of the largest server as `max_unavailable` requires."""
+    capacity = fleet.capacity * HEADROOM_THRESHOLD
+    is_rebuilt = fleet.build_mask(rebuilt)
+    available = np.sort(capacity[is_rebuilt], axis=0)[:-max_unavailable].sum(axis=0)
+    available += capacity[~is_rebuilt].sum(axis=0)
+    missing = np.maximum(fleet.usage.sum(axis=0) - available, 0)
+    largest = int(capacity[:, FILES].argmax())
+    spare_count = int(np.ceil(missing / capacity[largest]).max()) if rebuilt else 0
+    template = Inventory.from_columns([], [], [], []).apply_totals(fleet.servers[largest])
+    return [
+        dataclasses.replace(template, name=f"spare.{index}")
+        for index in range(min(spare_count, MAX_SPARE_SERVER_COUNT))
+    ]
