@@ -57,9 +57,8 @@ def read_regions(servers_path: Path, tenants_path: Path) -> dict[str, RegionInve
     inventories = _read_inventories(tenants_path, rows, constraints)
     regions: dict[str, RegionInventory] = {}
     for name, row in rows.items():
-        fields = msgspec.structs.asdict(row) | {
-            "labels": _parse_label_cell(servers_path, row.labels)
-        }
+        fields = msgspec.structs.asdict(row)
+        fields["labels"] = _parse_label_cell(servers_path, row.labels)
         region = regions.setdefault(fields.pop("region"), RegionInventory(constraints=constraints))
         region.servers.append(inventories[name].apply_totals(Server(**fields)))
         region.inventories[name] = inventories[name]

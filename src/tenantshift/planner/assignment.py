@@ -13,6 +13,7 @@ from tenantshift.planner.fleet import (
     PlannedMove,
     matches_selector,
 )
+from tenantshift.planner.steps import Inventories, Planning
 
 # Redirecting a tenant that already moves costs nothing; the value only avoids a division by zero.
 _REDIRECTION_COST = 0.05
@@ -40,7 +41,12 @@ class Assignment:
         self.tenants_by_server: list[Indexes] = [np.empty(0, dtype=np.intp) for _ in fleet.names]
         self.undo_log: list[tuple[int, int]] = []
 
-    def add_inventory(self, server: int, inventory: Inventory) -> None:
+    def add_inventories(self, inventories: Inventories) -> Planning[None]:
+        for name, inventory in inventories.items():
+            self._add_inventory(self._fleet.indexes[name], inventory)
+            yield ()
+
+    def _add_inventory(self, server: int, inventory: Inventory) -> None:
         names, demand = inventory.names, inventory.demand
         if not self._immovable.isdisjoint(names):
             movable = [index for index, name in enumerate(names) if name not in self._immovable]
@@ -57,6 +63,9 @@ class Assignment:
         """Return what reassigning each of `tenants` adds to the plan's cost."""
         is_unmoved = self.locations[tenants] == self.origins[tenants]
         return np.where(is_unmoved, self.demand[tenants] @ self._cost_weights, _REDIRECTION_COST)
+
+    def compute_total_cost(self) -> float:
+        return float((self.demand[self.list_moved_tenants()] @ self._cost_weights).sum())
 
     def check_constraints(self, tenants: Indexes, targets: Indexes, demand: Floats) -> Mask:
         """Return, per row, whether the target has room for `demand` and matches the selector."""

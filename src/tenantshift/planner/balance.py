@@ -7,7 +7,7 @@ from math import inf
 import numpy as np
 
 from tenantshift.planner.assignment import Assignment
-from tenantshift.planner.bands import Bands, Tolerance
+from tenantshift.planner.bands import DEFAULT_OVERLOAD_WEIGHT, Bands, Tolerance
 from tenantshift.planner.fleet import (
     FILES,
     LOAD,
@@ -25,6 +25,7 @@ from tenantshift.planner.steps import Planning
 # Bounds one round to a few seconds. The caller plans again until a round returns no moves.
 _MAX_STEP_COUNT = 2_000
 _DONOR_COUNT = 32
+_MAX_RESTART_TENANT_COUNT = 1_000
 # What an average tenant's files, bytes and write pause each add to the cost of its move.
 _DISRUPTION_COSTS = np.array([0.0, 0.1, 1.0, 3.0])
 
@@ -36,12 +37,16 @@ class BalancePolicy:
     A plan that reduces the penalty against `trigger` by less than `min_gain` is discarded, so
     that noise does not move tenants between servers that whole tenants cannot balance. A plan that
     `is_time_critical` minimizes copy time; any other minimizes write pauses and bytes.
+
+    With few tenants the search often ends in a local minimum. It then runs once for each of
+    `overload_weights`, and the most balanced result wins, or among equals the cheapest.
     """
 
     trigger: Tolerance
     goal: Tolerance
-    min_gain: float = 0.0
+    min_gain: float = 1e-6
     is_time_critical: bool = False
+    overload_weights: tuple[float, ...] = (DEFAULT_OVERLOAD_WEIGHT, 1.0, 3.0, 64.0)
 
 
 REBALANCE_POLICY = BalancePolicy(
@@ -60,35 +65,35 @@ def plan_balance(
     fleet: Fleet,
     policy: BalancePolicy,
     constraints: Constraints,
-    targets: Collection[str] | None = None,
+    filled: Collection[str] | None = None,
 ) -> Planning[Plan]:
-    """Plan one round of moves between active servers, only onto `targets` if those are given."""
+    """Plan one round of moves between active servers, or only those that fill `filled`."""
     trigger = Bands(fleet, fleet.is_active, policy.trigger)
     if not _compute_penalties(fleet, trigger, fleet.usage).any():
         return Plan([])
-    sources = _select_sources(fleet, trigger)
-    inventories = yield fleet.list_names(sources)
-    tenant_count = sum(len(inventory.names) for inventory in inventories.values())
-    assignment = Assignment(fleet, constraints, _compute_cost_weights(fleet, policy), tenant_count)
-    for name, inventory in inventories.items():
-        assignment.add_inventory(fleet.indexes[name], inventory)
-        yield ()
+    inventories = yield fleet.list_names(_select_sources(fleet, trigger))
     largest_demand = fleet.find_largest_demand(inventories)
-    trigger = Bands(fleet, fleet.is_active, policy.trigger, largest_demand)
+    tenant_count = sum(len(inventory.names) for inventory in inventories.values())
+    weights = policy.overload_weights[: None if tenant_count <= _MAX_RESTART_TENANT_COUNT else 1]
+    trigger = Bands(fleet, fleet.is_active, policy.trigger, largest_demand, max(weights))
     penalties = _compute_penalties(fleet, trigger, fleet.usage)
-    search = BalanceSearch(
-        assignment,
-        Bands(fleet, fleet.is_active, policy.goal, largest_demand),
-        sources=fleet.build_mask(inventories),
-        targets=fleet.is_active
-        & fleet.has_inbound_slots
-        & fleet.build_mask(fleet.names if targets is None else targets),
-        max_step_count=_MAX_STEP_COUNT,
-    )
-    yield from search.correct_servers(penalties > 0)
-    yield from search.remove_unnecessary_moves()
-    gain = penalties.sum() - _compute_penalties(fleet, trigger, assignment.usage).sum()
-    return Plan(assignment.build_moves() if gain > policy.min_gain else [])
+    is_selected = fleet.build_mask(fleet.names if filled is None else filled)
+    sources = fleet.build_mask(inventories)
+    targets = fleet.is_active & fleet.has_inbound_slots & is_selected
+    results = []
+    for weight in weights:
+        assignment = Assignment(
+            fleet, constraints, _compute_cost_weights(fleet, policy), tenant_count
+        )
+        yield from assignment.add_inventories(inventories)
+        goal = Bands(fleet, fleet.is_active, policy.goal, largest_demand, weight)
+        search = BalanceSearch(assignment, goal, sources, targets, _MAX_STEP_COUNT)
+        yield from search.correct_servers(is_selected & (penalties > 0))
+        yield from search.remove_unnecessary_moves()
+        penalty = _compute_penalties(fleet, trigger, assignment.usage).sum()
+        results.append((round(penalty, 3), assignment.compute_total_cost(), penalty, assignment))
+    *_, penalty, assignment = min(results, key=lambda result: result[:2])
+    return Plan(assignment.build_moves() if penalties.sum() - penalty > policy.min_gain else [])
 
 
 def _compute_cost_weights(fleet: Fleet, policy: BalancePolicy) -> Floats:

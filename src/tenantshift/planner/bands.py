@@ -6,9 +6,8 @@ import numpy as np
 
 from tenantshift.planner.fleet import FILES, MINIMUM_SCALE, Fleet, Floats, Indexes, Mask
 
-# Overload harms tenants, so it outweighs the file imbalance that its correction causes.
-_EXCESS_WEIGHTS = np.array([8.0, 1.0, 0.1, 0.1])
-_DEFICIT_WEIGHTS = np.array([1.0, 1.0, 0.1, 0.1])
+_RESOURCE_WEIGHTS = np.array([1.0, 1.0, 0.1, 0.1])
+DEFAULT_OVERLOAD_WEIGHT = 8.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,13 +31,16 @@ class Bands:
         members: Mask,
         tolerance: Tolerance,
         largest_demand: Floats | float = 0.0,
+        overload_weight: float = DEFAULT_OVERLOAD_WEIGHT,
     ) -> None:
         """Compute the bands in which the servers in `members` share their total usage.
 
         `largest_demand` is that of each server's largest tenant, where known. A tenant larger than
         the even share raises its server's upper bound, and lowers the other servers' lower bounds,
-        because no move can spread it.
+        because no move can spread it. Overload harms tenants, so it counts `overload_weight` times
+        as much as any other deviation.
         """
+        self._excess_weights = _RESOURCE_WEIGHTS * [overload_weight, 1, 1, 1]
         shares = fleet.compute_shares(members)
         total = fleet.usage[members].sum(axis=0)
         self.even_usage = shares * total
@@ -64,7 +66,8 @@ class Bands:
         excess = np.maximum(usage - self.upper[servers], 0) / self.scale
         deficit = np.maximum(self.lower[servers] - usage, 0) / self.scale
         return np.asarray(
-            (excess * (1 + excess)) @ _EXCESS_WEIGHTS + (deficit * (1 + deficit)) @ _DEFICIT_WEIGHTS
+            (excess * (1 + excess)) @ self._excess_weights
+            + (deficit * (1 + deficit)) @ _RESOURCE_WEIGHTS
         )
 
     def compute_relief(self, server: int, usage: Floats, new_usage: Floats) -> Floats:

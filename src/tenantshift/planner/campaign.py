@@ -39,31 +39,28 @@ def list_servers(stages: Stages, *selected: Stage) -> list[str]:
     return [name for name, stage in stages.items() if stage in selected]
 
 
+def count_unavailable(stages: Stages) -> int:
+    return len(list_servers(stages, Stage.DRAINING, Stage.CONVERTING))
+
+
 def order_servers(fleet: Fleet, names: Collection[str]) -> list[str]:
     """Order a campaign smallest first, because the tenants of its first servers move twice."""
     costs = fleet.usage @ MOVE_COST_WEIGHTS
     return sorted(names, key=lambda name: (costs[fleet.indexes[name]], name))
 
 
-def select_drains(
-    fleet: Fleet, stages: Stages, max_unavailable: int, max_started_count: int | None = None
-) -> DrainSelection:
-    """Select the pending servers whose drains start now.
+def select_drains(fleet: Fleet, stages: Stages, max_count: int) -> DrainSelection:
+    """Select up to `max_count` pending servers whose drains start now.
 
     The free capacity of the remaining active servers must cover each new drain and what the
-    running drains have not placed yet. `max_started_count` limits the servers past `PENDING`.
+    running drains have not placed yet.
     """
-    pending = list_servers(stages, Stage.PENDING)
-    unavailable_count = len(list_servers(stages, Stage.DRAINING, Stage.CONVERTING))
-    slot_count = max_unavailable - unavailable_count
-    if max_started_count is not None:
-        slot_count = min(slot_count, max_started_count - (len(stages) - len(pending)))
     is_draining = fleet.build_mask(list_servers(stages, Stage.DRAINING))
     free_capacity = np.maximum(fleet.capacity - fleet.usage, 0)
     selected: list[str] = []
     blocked_reason = None
-    for name in pending:
-        if len(selected) >= slot_count:
+    for name in list_servers(stages, Stage.PENDING):
+        if len(selected) >= max_count:
             break
         would_drain = is_draining | fleet.build_mask([name])
         needed = fleet.usage[would_drain].sum(axis=0)
@@ -76,4 +73,6 @@ def select_drains(
                 f"cannot drain {name}: the other active servers lack capacity for "
                 f"{describe_resources(missing)}; add or uncordon a server, or raise a limit"
             )
-    return DrainSelection(selected, None if selected or unavailable_count else blocked_reason)
+    return DrainSelection(
+        selected, None if selected or count_unavailable(stages) else blocked_reason
+    )

@@ -4,7 +4,7 @@ from dataclasses import replace
 from math import inf
 
 from tenantshift.planner.balance import REBALANCE_POLICY, BalancePolicy, plan_balance
-from tenantshift.planner.bands import Bands, Tolerance
+from tenantshift.planner.bands import DEFAULT_OVERLOAD_WEIGHT, Bands, Tolerance
 from tenantshift.planner.campaign import Stage, Stages, list_servers
 from tenantshift.planner.fleet import FILES, Constraints, Fleet, Plan
 from tenantshift.planner.steps import Planning
@@ -14,6 +14,8 @@ FILE_PRESSURE_THRESHOLD = 0.8
 # Only urgent rounds may use this fraction of the daily allowance.
 _RESERVED_ALLOWANCE = 0.1
 _MIN_GAIN = 0.02
+# Refused writes are worse than a busy target.
+_URGENT_OVERLOAD_WEIGHT = 0.1
 # Imbalances on a smaller scale than this are not worth a move that nobody asked for.
 _MINIMUM_SHARE = (20.0, 1_000.0, float(10 << 30), 20.0)
 
@@ -23,7 +25,7 @@ def _build_policy(dead_band: float) -> BalancePolicy:
     goal = REBALANCE_POLICY.goal
     band = max(dead_band, REBALANCE_POLICY.trigger.above[FILES])
     trigger = Tolerance((band, band, 5 * band, 5 * band), (band, band, inf, inf), _MINIMUM_SHARE)
-    return BalancePolicy(trigger, goal, _MIN_GAIN)
+    return BalancePolicy(trigger, goal, _MIN_GAIN, overload_weights=(DEFAULT_OVERLOAD_WEIGHT,))
 
 
 def list_imbalanced_servers(fleet: Fleet, dead_band: float) -> list[str]:
@@ -51,14 +53,13 @@ def plan_continuous_round(
 ) -> Planning[Plan]:
     """Plan within the remaining allowance, and add no work to the campaigns in `stages`."""
     policy, max_move_count = _build_policy(dead_band), daily_move_allowance - used_move_count
-    targets = None
     if has_file_pressure(fleet, dead_band):
-        policy = replace(policy, min_gain=0.0)
+        policy = replace(policy, min_gain=0.0, overload_weights=(_URGENT_OVERLOAD_WEIGHT,))
     else:
         max_move_count -= int(_RESERVED_ALLOWANCE * daily_move_allowance)
         fleet.is_active &= ~fleet.build_mask(list_servers(stages, Stage.FILLING))
-        targets = fleet.list_names(~fleet.build_mask(list_servers(stages, Stage.PENDING)))
+        fleet.has_inbound_slots &= ~fleet.build_mask(list_servers(stages, Stage.PENDING))
     if max_move_count <= 0:
         return Plan([])
-    plan = yield from plan_balance(fleet, policy, constraints, targets)
+    plan = yield from plan_balance(fleet, policy, constraints)
     return Plan(plan.moves[:max_move_count])

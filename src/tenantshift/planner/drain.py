@@ -114,18 +114,20 @@ def _refine_targets(
     """Exchange targets between `moves`, which costs nothing, so that less balancing follows."""
     returning = fleet.build_mask(list_servers(stages, Stage.DRAINING, Stage.CONVERTING))
     members = fleet.is_active | returning
-    has_excess = (fleet.usage > Bands(fleet, members, REFILL_POLICY.goal).upper).any(axis=1)
+    projected = fleet.copy_with_usage(fleet.usage.copy())
+    projected.apply_moves(moves)
+    has_excess = (fleet.usage > Bands(projected, members, REFILL_POLICY.goal).upper).any(axis=1)
     inventories = yield fleet.list_names(targets & has_excess)
     drained = Inventory([move.tenant for move in moves], np.array([move.demand for move in moves]))
     selectors = Constraints(selectors=constraints.selectors)
     assignment = Assignment(fleet, selectors, MOVE_COST_WEIGHTS, len(moves))
-    assignment.add_inventory(fleet.indexes[moves[0].source], drained)
+    yield from assignment.add_inventories({moves[0].source: drained})
     largest_demand = fleet.find_largest_demand(inventories)
     for tenant, move in enumerate(moves):
         target = fleet.indexes[move.target]
         assignment.assign_tenant(tenant, target)
         largest_demand[target] = np.maximum(largest_demand[target], move.demand)
-    bands = Bands(fleet, members, REFILL_POLICY.goal, largest_demand)
+    bands = Bands(projected, members, REFILL_POLICY.goal, largest_demand)
     search = BalanceSearch(assignment, bands, targets, targets, _MAX_REFINEMENT_STEP_COUNT)
     yield from search.correct_servers(targets)
     return assignment.build_moves()
@@ -156,7 +158,9 @@ def _evict_tenants(
     constraints: Constraints,
 ) -> Planning[list[PlannedMove]]:
     server_index = fleet.indexes[server]
-    trial = Placer(fleet, placer.eligible & ~fleet.build_mask([server]), usage=placer.usage)
+    trial = Placer(
+        fleet.copy_with_usage(placer.usage), placer.eligible & ~fleet.build_mask([server])
+    )
     shortage = placer.usage[server_index] + demand - fleet.capacity[server_index]
     scarcest = int((shortage / fleet.compute_scale()).argmax())
     order = np.argsort(-inventory.demand[:, scarcest], kind="stable").tolist()

@@ -3,6 +3,7 @@
 Every quantity is a vector over four resources, indexed by LOAD, FILES, BYTES and TENANTS.
 """
 
+import copy
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
@@ -147,6 +148,11 @@ class Fleet:
         self._weights[:, LOAD] = [server.load_weight for server in self.servers]
         if np.isinf(self._weights[:, BYTES]).any():
             self._weights[:, BYTES] = self._weights[:, FILES]
+
+    def copy_with_usage(self, usage: Floats) -> "Fleet":
+        fleet = copy.copy(self)
+        fleet.usage = usage
+        return fleet
 
     def compute_shares(self, members: Mask) -> Floats:
         """Return each server's fraction of each resource when `members` share them evenly."""

@@ -25,15 +25,8 @@ class Placer:
     is linear in `(d, d * d, 1)`, so one matrix-vector product scores every server.
     """
 
-    def __init__(
-        self,
-        fleet: Fleet,
-        eligible: Mask,
-        preferred: Mask | None = None,
-        usage: Floats | None = None,
-    ) -> None:
-        """Start from `usage`, by default the fleet's, which is not modified."""
-        self.usage = (fleet.usage if usage is None else usage).copy()
+    def __init__(self, fleet: Fleet, eligible: Mask, preferred: Mask | None = None) -> None:
+        self.usage = fleet.usage.copy()
         self.eligible = eligible
         self._capacity = fleet.capacity
         self._soft_capacity = fleet.capacity * HEADROOM_THRESHOLD

@@ -10,7 +10,13 @@ from dataclasses import dataclass, field, replace
 from math import inf
 
 from tenantshift.planner.balance import REFILL_POLICY, BalancePolicy, plan_balance
-from tenantshift.planner.campaign import Stage, Stages, list_servers, select_drains
+from tenantshift.planner.campaign import (
+    Stage,
+    Stages,
+    count_unavailable,
+    list_servers,
+    select_drains,
+)
 from tenantshift.planner.dispatch import MoveQueue, Priority, ServerSlots, dispatch_moves
 from tenantshift.planner.drain import plan_drain
 from tenantshift.planner.fleet import Constraints, Fleet, PlannedMove
@@ -109,7 +115,9 @@ class Simulation:
         conversion_deadlines: dict[str, float] = {}
         unplanned: list[str] = []
         while True:
-            selection = select_drains(self._fleet, stages, max_unavailable)
+            selection = select_drains(
+                self._fleet, stages, max_unavailable - count_unavailable(stages)
+            )
             stages |= dict.fromkeys(selection.servers, Stage.DRAINING)
             self._fleet.is_active &= ~self._fleet.build_mask(selection.servers)
             for server in unplanned + selection.servers:

@@ -56,7 +56,7 @@ def generate_region(
 
 
 def split_fleet(server_count: int, tenant_count: int, region_count: int) -> list[tuple[int, int]]:
-    """Return each region's server and tenant count. The first is the largest; the rest are equal."""
+    """Return each region's server and tenant count. All but the first, the largest, are equal."""
 
     def split_count(count: int, largest_share: float) -> list[int]:
         largest_count = int(count * max(largest_share, 1 / region_count))

@@ -30,7 +30,7 @@ from tenantshift.orchestrator.operations.server_states import (
     is_converting,
 )
 from tenantshift.planner.balance import REFILL_POLICY
-from tenantshift.planner.campaign import Stage, list_servers, select_drains
+from tenantshift.planner.campaign import Stage, count_unavailable, list_servers, select_drains
 from tenantshift.planner.dispatch import Priority
 from tenantshift.protocol.admin import OperationState, RebuildSpec
 from tenantshift.protocol.errors import RefusedError
@@ -134,7 +134,7 @@ class CampaignWorkflow(OperationWorkflow):
     async def _start_drains(self, record: OperationRecord) -> bool:
         """Start as many drains as the limits allow, and return whether any started."""
         context, stages, servers = self._context, record.stages, self._fleet.servers
-        unavailable_count = len(list_servers(stages, Stage.DRAINING, Stage.CONVERTING)) + sum(
+        unavailable_count = count_unavailable(stages) + sum(
             not self._fleet.is_available(servers[name])
             for name in list_servers(stages, Stage.FILLING)
         )

@@ -25,7 +25,7 @@ from tenantshift.planner.campaign import Stage
 from tenantshift.planner.fleet import Plan
 from tenantshift.planner.steps import Planning
 from tenantshift.protocol.admin import DrainSpec, OperationState, RebuildSpec
-from tenantshift.protocol.types import DriverName, ServerState
+from tenantshift.protocol.types import DriverName
 
 BLOCKED_RETRY_SECONDS = 2.0
 MAX_PLAN_AGE_SECONDS = 300.0
@@ -125,8 +125,8 @@ class OperationContext:
         """If one of the operation's servers is quarantined, report that, wait and return True."""
         for name, stage in record.stages.items():
             server = self.core.fleet.servers.get(name)
-            if server and server.state is ServerState.QUARANTINED and stage is not Stage.DONE:
-                reason = f"server {name} is quarantined: {server.state_reason}"
+            if server and server.quarantine_reason and stage is not Stage.DONE:
+                reason = f"server {name} is quarantined: {server.quarantine_reason}"
                 await self.wait_while_blocked(record.id, "quarantine", reason)
                 return True
         self.set_blocker(record.id, "quarantine", None)

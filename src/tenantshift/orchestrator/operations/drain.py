@@ -135,7 +135,7 @@ class DrainOperationWorkflow(OperationWorkflow):
     async def _record_outcome(self, record: OperationRecord) -> None:
         """Success tells the operator that the servers may be erased, so the mirror is not used."""
         servers = await self._catalog.read_records(SERVERS, list(record.stages))
-        states = {server.state: name for name, server in servers.items()}
+        states = {server.visible_state: name for name, server in servers.items()}
         if ServerState.DRAINING in states or ServerState.QUARANTINED in states:
             return
         if name := states.get(ServerState.ACTIVE) or states.get(ServerState.CORDONED):

@@ -49,8 +49,8 @@ async def change_server(
 
 
 def check_not_quarantined(server: ServerRecord) -> None:
-    if server.state is ServerState.QUARANTINED:
-        raise RefusedError(f"server {server.name} is quarantined: {server.state_reason}")
+    if server.quarantine_reason:
+        raise RefusedError(f"server {server.name} is quarantined: {server.quarantine_reason}")
 
 
 def release_server(

@@ -6,7 +6,7 @@ from functools import partial
 
 from tenantshift.catalog.keys import REGION
 from tenantshift.catalog.server_lifecycle import uncordon_server
-from tenantshift.catalog.servers import check_not_recovering, get_server_keys
+from tenantshift.catalog.servers import check_not_recovering, get_server_keys, read_region
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.handoff.administration import RunHook
 from tenantshift.orchestrator.core import Core
@@ -138,7 +138,7 @@ class OperationService(OperationReader):
         key, finished_key = OPERATIONS[record.id], FINISHED_OPERATION_NAMES[record.id]
 
         def create(transaction: RecordTransaction) -> None:
-            check_not_recovering(transaction.get(REGION))
+            check_not_recovering(read_region(transaction))
             if transaction.get(key) is None and transaction.get(finished_key) is None:
                 transaction.put(key, record)
 

@@ -1,0 +1,40 @@
+"""Builds small fleets for the planner's tests."""
+
+from tenantshift.planner.fleet import Constraints, Fleet, Inventory, Server
+from tenantshift.planner.simulation import Simulation, Timing
+from tenantshift.planner.steps import run_planning
+
+
+def create_server(name, tenants=(), file_budget=1_000_000, max_tenants=4000, **fields):
+    """`tenants` has a `(request_rate, file_count)` each. They are named `NAME/INDEX`."""
+    file_counts = [file_count for _, file_count in tenants]
+    inventory = Inventory.from_columns(
+        [f"{name}/{index}" for index in range(len(tenants))],
+        [request_rate for request_rate, _ in tenants],
+        file_counts,
+        [1000 * file_count for file_count in file_counts],
+    )
+    return inventory.apply_totals(Server(name, file_budget, max_tenants, **fields)), inventory
+
+
+def create_fleet(*entries):
+    """Returns the fleet and the inventories of results of `create_server`."""
+    inventories = {server.name: inventory for server, inventory in entries}
+    return Fleet(server for server, _ in entries), inventories
+
+
+def simulate_operation(fleet, inventories, start, constraints=None):
+    """Runs `start(simulation)`, which modifies `fleet`. Returns the moves and the outcome."""
+    moves = []
+
+    def record_round(round_moves):
+        # The round's moves may start in any order, so its departures must not be counted on.
+        peak_usage = fleet.usage.copy()
+        for move in round_moves:
+            peak_usage[fleet.indexes[move.target]] += move.demand
+        assert (peak_usage <= fleet.capacity).all()
+        moves.extend(round_moves)
+
+    simulation = Simulation(fleet, constraints or Constraints(), Timing(), record_round)
+    run_planning(start(simulation), inventories)
+    return moves, simulation.outcome

@@ -1,0 +1,126 @@
+import numpy as np
+import pytest
+
+from tenantshift.planner.balance import REBALANCE_POLICY, REFILL_POLICY
+from tenantshift.planner.continuous import plan_continuous_round
+from tenantshift.planner.fleet import FILES, LOAD, Constraints, Fleet, Inventory
+from tenantshift.planner.steps import run_planning
+from tenantshift.planner.synthetic import generate_region
+from tests.unit.planner.fleets import create_fleet, create_server, simulate_operation
+
+
+def rebalance_fleet(fleet, inventories, constraints=None, policy=REBALANCE_POLICY, targets=None):
+    moves, _ = simulate_operation(
+        fleet, inventories, lambda simulation: simulation.run_balance(policy, targets), constraints
+    )
+    return moves
+
+
+def plan_automatic_moves(fleet, inventories, used_move_count=0):
+    planning = plan_continuous_round(
+        fleet,
+        Constraints(),
+        {},
+        dead_band=0.2,
+        daily_move_allowance=1000,
+        used_move_count=used_move_count,
+    )
+    return run_planning(planning, inventories).moves
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize(("server_count", "tenant_count"), [(8, 160), (30, 6000)])
+def test_rebalance_ends_near_the_lower_bound(seed, server_count, tenant_count):
+    servers, inventories = generate_region(seed, server_count, tenant_count)
+    fleet = Fleet(servers)
+    rebalance_fleet(fleet, inventories)
+    loads, file_counts = fleet.usage[:, LOAD], fleet.usage[:, FILES]
+    hottest_load = fleet.find_largest_demand(inventories)[:, LOAD].max()
+    assert loads.max() <= 1.05 * max(loads.mean(), hottest_load)
+    assert np.abs(file_counts / file_counts.mean() - 1).max() <= 0.1
+
+
+def test_balanced_fleet_needs_no_move():
+    fleet, inventories = create_fleet(
+        create_server("a", [(10, 10)] * 21), create_server("b", [(10, 10)] * 20)
+    )
+    assert rebalance_fleet(fleet, inventories) == []
+
+
+def test_indivisible_tenant_does_not_move_between_equal_servers():
+    fleet, inventories = create_fleet(create_server("a", [(500, 100)]), create_server("b"))
+    assert rebalance_fleet(fleet, inventories) == []
+
+
+def test_hot_tenant_stays_and_its_neighbors_leave():
+    fleet, inventories = create_fleet(
+        create_server("a", [(1000, 10)] + [(60, 10)] * 4),
+        *(create_server(name, [(60, 10)] * 5) for name in "bc"),
+    )
+    moves = rebalance_fleet(fleet, inventories)
+    assert {move.tenant for move in moves} == {"a/1", "a/2", "a/3", "a/4"}
+
+
+def test_rebalance_swaps_tenants_when_no_single_move_helps():
+    fleet, inventories = create_fleet(
+        create_server("a", [(600, 10)] * 2), create_server("b", [(400, 10)] * 2)
+    )
+    assert len(rebalance_fleet(fleet, inventories)) == 2
+    assert fleet.usage[:, LOAD].tolist() == [1000, 1000]
+
+
+def test_load_is_shared_by_load_weight():
+    fleet, inventories = create_fleet(
+        create_server("a", [(10, 10)] * 100, file_budget=2000),
+        create_server("b", file_budget=6000, max_tenants=12000, load_weight=3),
+    )
+    rebalance_fleet(fleet, inventories)
+    assert fleet.usage[:, LOAD].tolist() == pytest.approx([250, 750], rel=0.05)
+
+
+def test_rebalance_moves_only_unconstrained_tenants():
+    fleet, inventories = create_fleet(create_server("a", [(10, 10)] * 4), create_server("b"))
+    constraints = Constraints({"a/0"}, {"a/1": {"disk": "ssd"}}, {"a/2"})
+    assert [move.tenant for move in rebalance_fleet(fleet, inventories, constraints)] == ["a/3"]
+
+
+def test_fill_moves_tenants_only_onto_its_server():
+    fleet, inventories = create_fleet(
+        create_server("a", [(0, 10)] * 30), create_server("b"), create_server("c")
+    )
+    moves = rebalance_fleet(fleet, inventories, policy=REFILL_POLICY, targets=["c"])
+    assert [move.target for move in moves] == ["c"] * 10
+
+
+def test_noisy_load_causes_no_move_after_convergence():
+    servers, inventories = generate_region(seed=7, server_count=20, tenant_count=2000)
+    names = np.concatenate([inventory.names for inventory in inventories.values()])
+    demand = np.vstack([inventory.demand for inventory in inventories.values()])
+    locations = np.repeat(list(inventories), 100)
+    random, move_counts = np.random.default_rng(7), []
+    for _ in range(100):
+        noisy_demand = demand.copy()
+        noisy_demand[:, LOAD] *= random.uniform(0.9, 1.1, len(names))
+        observed = {
+            name: Inventory(names[locations == name].tolist(), noisy_demand[locations == name])
+            for name in inventories
+        }
+        fleet = Fleet(observed[server.name].apply_totals(server) for server in servers)
+        moves = plan_automatic_moves(fleet, observed)
+        for move in moves:
+            locations[names == move.tenant] = move.target
+        move_counts.append(len(moves))
+    assert move_counts[0] > 0
+    assert not any(move_counts[10:])
+
+
+def test_end_of_the_allowance_is_reserved_for_file_pressure():
+    def create_imbalanced_fleet(file_budget):
+        tenants = [(0, 100)] * 90
+        return create_fleet(
+            create_server("a", tenants, file_budget), create_server("b", [], file_budget)
+        )
+
+    assert len(plan_automatic_moves(*create_imbalanced_fleet(100_000), used_move_count=897)) == 3
+    assert plan_automatic_moves(*create_imbalanced_fleet(100_000), used_move_count=995) == []
+    assert len(plan_automatic_moves(*create_imbalanced_fleet(10_000), used_move_count=995)) == 5

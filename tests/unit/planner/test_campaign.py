@@ -1,0 +1,37 @@
+import pytest
+
+from tenantshift.planner.campaign import Stage, order_servers, select_drains
+from tenantshift.planner.fleet import FILES, Fleet
+from tenantshift.planner.synthetic import generate_region
+from tests.unit.planner.fleets import create_fleet, create_server, simulate_operation
+
+
+@pytest.mark.parametrize("file_use", [0.7, 0.9])
+@pytest.mark.parametrize("max_unavailable", [1, 3])
+def test_campaign_moves_each_tenant_about_once(file_use, max_unavailable):
+    servers, inventories = generate_region(3, 50, 30_000, file_use)
+    fleet = Fleet(servers)
+    order = order_servers(fleet, fleet.names)
+    moves, outcome = simulate_operation(
+        fleet, inventories, lambda simulation: simulation.run_campaign(order, max_unavailable)
+    )
+    assert outcome.blocked_reason is None
+    assert 30_000 < len(moves) <= 1.1 * 30_000
+    assert fleet.usage[:, FILES] == pytest.approx(fleet.usage[:, FILES].mean(), rel=0.1)
+
+
+def create_equal_fleet(file_count):
+    return create_fleet(*(create_server(name, [(0, file_count)], 100) for name in "abcd"))[0]
+
+
+def test_drain_starts_only_if_capacity_covers_the_running_drains_too():
+    stages = dict.fromkeys("abcd", Stage.PENDING)
+    assert select_drains(create_equal_fleet(40), stages, 3).servers == ["a", "b"]
+    selection = select_drains(create_equal_fleet(60), stages | {"a": Stage.DRAINING}, 2)
+    assert (selection.servers, selection.blocked_reason) == ([], None)
+
+
+def test_campaign_without_capacity_reports_the_missing_files():
+    selection = select_drains(create_equal_fleet(80), dict.fromkeys("abcd", Stage.PENDING), 1)
+    assert selection.servers == []
+    assert "20 files" in selection.blocked_reason
