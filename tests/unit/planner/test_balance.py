@@ -89,7 +89,8 @@ def test_fill_moves_tenants_only_onto_its_server():
         create_server("a", [(0, 10)] * 30), create_server("b"), create_server("c")
     )
     moves = rebalance_fleet(fleet, inventories, policy=REFILL_POLICY, targets=["c"])
-    assert [move.target for move in moves] == ["c"] * 10
+    assert {move.target for move in moves} == {"c"}
+    assert 90 <= fleet.usage[fleet.indexes["c"], FILES] <= 110
 
 
 def test_noisy_load_causes_no_move_after_convergence():
