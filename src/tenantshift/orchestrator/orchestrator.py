@@ -13,7 +13,7 @@ from tenantshift.orchestrator.heartbeats import HeartbeatTable
 from tenantshift.orchestrator.services import Services
 from tenantshift.orchestrator.settings import OrchestratorSettings
 from tenantshift.protocol.environment import Environment
-from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, UnavailableError
 from tenantshift.protocol.network import Dispatcher
 
 RECONNECT_DELAY_SECONDS = 0.1
@@ -62,7 +62,7 @@ class Orchestrator:
         while True:
             try:
                 await self._run_session()
-            except* StoreError as errors:
+            except* (StoreError, *TRANSIENT_ERRORS) as errors:
                 self._log_failure(errors)
             # A task group drops a cancellation that arrives together with an error.
             if (task := asyncio.current_task()) and task.cancelling():
