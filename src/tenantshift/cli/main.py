@@ -48,12 +48,10 @@ def build_application(selected_commands: Collection[Command]) -> typer.Typer:
 
 class _SectionedGroup(TyperGroup):
     def format_commands(self, ctx: Any, formatter: Any) -> None:
+        width = max(len(command.path) for command in COMMANDS)
         for title, commands in COMMAND_SECTIONS.items():
-            summaries = {command.path.split()[0]: command.summary for command in commands}
             with formatter.section(title):
-                formatter.write_dl(
-                    [(name, GROUP_SUMMARIES.get(name, text)) for name, text in summaries.items()]
-                )
+                formatter.write_dl([(entry.path.ljust(width), entry.summary) for entry in commands])
 
 
 def _print_version(is_requested: bool) -> None:

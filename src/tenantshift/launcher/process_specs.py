@@ -84,6 +84,8 @@ def _build_standin_members(layout: Layout, server: ServerConfig) -> list[Process
                 server=server.name,
                 data_directory=str(layout.get_data_directory(identity)),
                 orchestrator_addresses=layout.get_orchestrator_addresses(server.region),
+                hooks=layout.fleet.hooks,
+                hook_timeout_seconds=layout.fleet.hook_timeout_s,
             ),
         )
         for identity in layout.list_members(server)

@@ -43,12 +43,13 @@ def register_server(
 
 def describe_server_problem(server: ServerView) -> str | None:
     """Return None if every member is running and in sync."""
+    reason = f" ({server.state_reason})" if server.state_reason else ""
     if server.state == ServerState.QUARANTINED:
-        return f"{server.name} is quarantined: {server.state_reason}"
+        return f"{server.name} is quarantined{reason}"
     if failed := [member.name for member in server.members if not member.healthy]:
-        return f"{server.name} has members that are not healthy: {', '.join(failed)}"
+        return f"{server.name} has members that are not healthy: {', '.join(failed)}{reason}"
     if not server.healthy:
-        return f"{server.name} has no working primary"
+        return f"{server.name} cannot commit writes{reason}"
     if lagging := [member.name for member in server.members if member.name not in server.in_sync]:
         return f"{server.name} has members that are catching up: {', '.join(lagging)}"
     return None

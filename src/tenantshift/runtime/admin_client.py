@@ -25,7 +25,6 @@ from tenantshift.protocol.errors import (
     TenantshiftError,
     UnauthorizedError,
     UnavailableError,
-    UnreachableError,
     build_error,
 )
 
@@ -131,32 +130,41 @@ class AdminClient:
                 return
 
     def call(self, method: str, path: str, reply_type: type[T], body: object = None) -> T:
-        """Send an idempotent request, and repeat it on each orchestrator in turn while it fails."""
+        """Send an idempotent request, and repeat it for a limited time while it fails."""
         encoded_body = None if body is None else msgspec.json.encode(body)
         retry_seconds = self.read_retry_seconds if method == "GET" else WRITE_RETRY_SECONDS
         deadline: float | None = None  # Counts from the first failure.
         delay_seconds = 0.05
-        candidates = list(self.urls)
         while True:
-            url = None
             try:
-                url = self.find_live_url(candidates)
-                reply = self._send_while_live(method, url, path, encoded_body)
+                reply = self._send_to_any(method, path, encoded_body)
                 return msgspec.json.decode(reply or b"null", type=reply_type)
-            except TRANSIENT_ERRORS as error:
-                if url or len(candidates) == len(self.urls):
-                    cause = error  # Prefer an orchestrator's answer to a later failed probe.
-            deadline = deadline or time.monotonic() + retry_seconds
-            candidates = [candidate for candidate in candidates if url and candidate != url]
-            if not candidates:
+            except UnavailableError:
+                deadline = deadline or time.monotonic() + retry_seconds
                 if time.monotonic() >= deadline:
-                    raise UnreachableError(
-                        f"region {self.region} is unavailable ({cause}); "
-                        "`tenantshift up` starts any process that has stopped"
-                    )
-                time.sleep(delay_seconds)
-                delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
-                candidates = list(self.urls)
+                    raise
+            time.sleep(delay_seconds)
+            delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
+
+    def _send_to_any(self, method: str, path: str, body: bytes | None) -> bytes:
+        """Try each running orchestrator once: one of them may be cut off from the catalog."""
+        untried_urls = list(self.urls)
+        failure = ""
+        while untried_urls:
+            try:
+                url = self.find_live_url(untried_urls)
+            except TRANSIENT_ERRORS as error:
+                failure = failure or (
+                    f"region {self.region} is unavailable: no orchestrator answers ({error}). "
+                    "`tenantshift up` starts any process that has stopped"
+                )
+                break
+            try:
+                return self._send_while_live(method, url, path, body)
+            except TRANSIENT_ERRORS as error:
+                failure = f"region {self.region}: {error}"
+                untried_urls.remove(url)
+        raise UnavailableError(failure)
 
     def find_live_url(self, urls: Sequence[str]) -> str:
         """Return the first to answer, so that no request waits in a paused process's socket."""
