@@ -1,0 +1,91 @@
+"""Measures one region's control plane at up to 1.5 million tenants. See docs/scale.md.
+
+Prints one JSON object for each measurement.
+"""
+
+import argparse
+import itertools
+import json
+import os
+import shutil
+
+from benchmarks.scale import measurements
+from benchmarks.scale.subscribers import SubscriberHost
+from benchmarks.scale.testbed import (
+    FULL_SERVER_COUNT,
+    WORKER_PROCESS_COUNT,
+    Testbed,
+    assign_tenants,
+    start_testbed,
+)
+from benchmarks.scale.workers import start_workers
+from tenantshift.verification.cluster import LocalCluster, create_cluster_directory
+
+MAX_DRAINED_SERVER_COUNT = 10
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--scale", type=float, default=0.01, help="1 is 1,000 servers and routers")
+    parser.add_argument("--tenants-per-server", type=int, default=1500)
+    parser.add_argument("--replica-count", type=int, default=3)
+    parser.add_argument("--orchestrator-count", type=int, default=2)
+    parser.add_argument("--soak-moves", type=int, default=0, help="then drain for this many moves")
+    return parser.parse_args()
+
+
+def print_figures(name: str, figures: measurements.Figures) -> None:
+    figures = {"measure": name, **figures, "load_average": os.getloadavg()[0]}
+    rounded = {key: round(v, 2) if isinstance(v, float) else v for key, v in figures.items()}
+    print(json.dumps(rounded), flush=True)
+
+
+def run_measurements(testbed: Testbed, arguments: argparse.Namespace) -> None:
+    servers = list(testbed.tenants_by_server)
+    group_size = min(MAX_DRAINED_SERVER_COUNT, len(servers) // 3)
+    groups = itertools.cycle(
+        [servers[i : i + group_size] for i in range(1, len(servers), group_size)]
+    )
+    print_figures("creation", measurements.measure_creation(testbed))
+    print_figures("heartbeats", measurements.measure_heartbeats(testbed, arguments.replica_count))
+    names = [f"router-{index}" for index in range(len(servers))]
+    with start_workers(SubscriberHost, testbed.region, names, WORKER_PROCESS_COUNT) as subscribers:
+        print_figures("convergence", measurements.measure_convergence(testbed, subscribers))
+        print_figures("moves", measurements.measure_move_rate(testbed, next(groups)))
+        print_figures("commands", measurements.measure_commands(testbed))
+        print_figures("cold_caches", measurements.measure_cold_caches(testbed, subscribers))
+        print_figures("resources", measurements.measure_resources(testbed))
+        if arguments.orchestrator_count > 1:
+            print_figures("takeover", measurements.measure_takeover(testbed, next(groups)))
+        move_count = 0
+        while move_count < arguments.soak_moves:
+            figures = measurements.measure_move_rate(testbed, next(groups))
+            figures["moves"] = move_count = move_count + figures["moves"]
+            print_figures("soak", figures | measurements.measure_resources(testbed))
+    print_figures("audit", {"seconds": measurements.time_call(testbed.check_consistency)})
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    tenants = assign_tenants(
+        round(FULL_SERVER_COUNT * arguments.scale), arguments.tenants_per_server
+    )
+    fleet = {
+        "catalog": "etcd",
+        "orchestrator_count": arguments.orchestrator_count,
+        "app_server_count": 1,
+        "rebalancer": {"enabled": False},
+        "servers": [{"name": "unused", "replica_count": 1, "max_tenants": 0}],  # `up` needs one
+    }
+    directory = create_cluster_directory("scale")
+    print_figures("start", {"directory": str(directory), **vars(arguments)})
+    with (
+        LocalCluster(directory, fleet) as cluster,
+        start_testbed(cluster, tenants, arguments.replica_count) as testbed,
+    ):
+        run_measurements(testbed, arguments)
+    shutil.rmtree(directory)
+
+
+if __name__ == "__main__":
+    main()
