@@ -180,6 +180,7 @@ class Member:
         replica.attach(
             resources.enter_context(self._directory.open_log(engine)), engine, dispatcher
         )
+        self._control_plane.register_handlers(dispatcher)
         service.register_handlers(dispatcher)
         engine.register_handlers(dispatcher)
         return Incarnation(replica, engine, service, dispatcher)

@@ -88,8 +88,7 @@ def promote_member(
         return server, None
     has_tenants = not (transaction.get(LEDGERS[server.name]) or Ledger()).is_empty
     is_empty = request.log_end == EMPTY_LOG_POSITION
-    is_old = request.log_end < reported or (is_empty and has_tenants)
-    if is_old and server.driver is DriverName.STANDIN:
+    if request.log_end < reported or (is_empty and has_tenants):
         return _refuse_old_log(transaction, server, request, reported, has_tenants)
     promoted = rules.apply_promotion(current, server.members, request.member, request.log_end)
     server = replace(server, configuration=promoted, quarantine_reason=None)
@@ -104,9 +103,11 @@ def _refuse_old_log(
     has_tenants: bool,
 ) -> tuple[ServerRecord, str | None]:
     """Start a server without tenants afresh. Otherwise wait for a disk that has the data."""
-    is_empty, is_only_member = request.log_end == EMPTY_LOG_POSITION, len(server.members) == 1
+    is_empty = request.log_end == EMPTY_LOG_POSITION
+    # The agents of a PostgreSQL server all report on that server's disk.
+    is_only_disk = len(server.members) == 1 or server.driver is DriverName.POSTGRES
     is_confirmed = server.confirmed_boot_id == transaction.boot_id
-    if not has_tenants and (is_empty or (is_only_member and is_confirmed)):
+    if not has_tenants and (is_empty or (is_only_disk and is_confirmed)):
         # An empty disk confirms an empty ledger. The new incarnation fences delayed commands.
         _put_server(transaction, replace(server, confirmed_boot_id=transaction.boot_id))
         return start_next_incarnation(transaction, server.name), None
@@ -116,14 +117,14 @@ def _refuse_old_log(
         else f"is old: its log ends at position {request.log_end}, but {reported} was committed"
     )
     reason = _build_quarantine_reason(server.name, request.member, finding)
-    if is_only_member:
+    if is_only_disk:
         server = _put_server(transaction, replace(server, quarantine_reason=reason))
     return server, reason
 
 
 def _build_quarantine_reason(server: str, member: str, finding: str) -> str:
     return (
-        f"the data directory of {member} {finding}. Restart the member on its latest disk, "
+        f"the disk of {member} {finding}. Restore its latest contents, "
         f"or give up the data with `tenantshift server declare-lost {server}`"
     )
 

@@ -1,4 +1,4 @@
-"""Requests from the members of a server to the orchestrators of its region."""
+"""Requests between the members of a server and the orchestrators of its region."""
 
 from msgspec import Struct
 
@@ -85,6 +85,10 @@ class Heartbeat(Request[AssignmentReply], frozen=True, kw_only=True):
     rpc_address: str
     http_address: str
     report: MemberReport
+
+
+class RefreshAssignment(Request[None], frozen=True):
+    """From an orchestrator to a member: send a heartbeat now. It only saves time."""
 
 
 class ReadAssignment(Request[AssignmentReply], frozen=True):

@@ -11,9 +11,10 @@ from tenantshift.protocol.membership import (
     HEARTBEAT_INTERVAL_SECONDS,
     AssignmentReply,
     Heartbeat,
+    RefreshAssignment,
     ServerAssignment,
 )
-from tenantshift.protocol.network import Network, Request
+from tenantshift.protocol.network import Dispatcher, Network, Request
 from tenantshift.replication.wakeup import Wakeup
 
 REQUEST_TIMEOUT_SECONDS = 2.0
@@ -56,6 +57,12 @@ class ControlPlaneClient:
         self._build_heartbeat = build_heartbeat
         self._receive_assignment = receive_assignment
         self._wakeups = {address: Wakeup() for address in orchestrator_addresses}
+
+    def register_handlers(self, dispatcher: Dispatcher) -> None:
+        async def refresh_assignment(_: RefreshAssignment) -> None:
+            self.report_change()
+
+        dispatcher.register(RefreshAssignment, refresh_assignment)
 
     async def run(self) -> None:
         """Send heartbeats to every orchestrator until cancelled."""

@@ -107,7 +107,9 @@ class Election:
         if self._deferring_since is None:
             self._deferring_since = now
         is_best = max(names, key=get_rank) == self._group.own.name
-        return is_best or now - self._deferring_since >= DEFERENCE_SECONDS
+        # The members of a new incarnation start together, so wait briefly for the last one.
+        is_early = self._group.configuration.primary is None and bool(self.suspects)
+        return (is_best and not is_early) or now - self._deferring_since >= DEFERENCE_SECONDS
 
     async def _request_promotion(self) -> None:
         group = self._group

@@ -194,6 +194,8 @@ class Primary:
             logger.info("serving", position=str(self.generation_record))
             self._state_machine.start_serving(self.generation_record.generation)
             self._on_serving()
+            for link in self._links:
+                link.confirmation_wakeup.notify()
         self._start_entry()
         matched_indexes = [link.matched_index for link in self._links]
         self._log.discard_through(min(matched_indexes, default=self._log.end.index))

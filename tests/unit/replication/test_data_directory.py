@@ -1,0 +1,85 @@
+"""A member serves only its own data, and erases only what the catalog has released."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from tenantshift.dbserver.data_directory import DataDirectory, ForeignDataError
+from tenantshift.dbserver.os_disk import OsDisk
+from tenantshift.protocol.membership import ReplicaConfiguration, ServerAssignment
+from tenantshift.protocol.types import CatalogVersion, DriverName, ServerLimits
+from tenantshift.replication.control_plane import merge_assignment
+from tenantshift.replication.wal import DamagedWalError
+
+ASSIGNMENT = ServerAssignment(
+    server="db",
+    driver=DriverName.STANDIN,
+    incarnation=1,
+    members=("db-0",),
+    labels={},
+    limits=ServerLimits(),
+    configuration=ReplicaConfiguration(("db-0",)),
+    catalog=CatalogVersion("catalog", 5),
+)
+
+
+def open_directory(path, member="db-0"):
+    return DataDirectory(OsDisk(path), member, Random(0), wal_bytes=1 << 16)
+
+
+@pytest.fixture
+async def copy_path(tmp_path):
+    directory = open_directory(tmp_path)
+    await directory.prepare_incarnation(ASSIGNMENT)
+    await directory.write_assignment(ASSIGNMENT)
+    (tmp_path / "tenants/acme.1").mkdir()
+    return tmp_path / "tenants/acme.1"
+
+
+async def test_restart_keeps_the_data_and_the_assignment(tmp_path, copy_path):
+    directory = open_directory(tmp_path)
+    await directory.prepare_incarnation(ASSIGNMENT)
+    assert directory.read_assignment() == ASSIGNMENT
+    assert copy_path.exists()
+
+
+async def test_rebuild_erases_the_released_incarnation(tmp_path, copy_path):
+    directory = open_directory(tmp_path)
+    await directory.prepare_incarnation(replace(ASSIGNMENT, incarnation=2, erasable_incarnation=1))
+    assert directory.read_assignment() is None
+    assert not copy_path.exists()
+
+
+@pytest.mark.parametrize(
+    ("member", "incarnation", "removed_files", "error_type"),
+    [
+        ("db-1", 1, [], ForeignDataError),
+        ("db-0", 2, [], ForeignDataError),
+        ("db-0", 2, ["wal"], ForeignDataError),
+        ("db-0", 1, ["wal", "assignment"], ForeignDataError),
+        ("db-0", 1, ["wal"], DamagedWalError),
+    ],
+)
+async def test_other_data_is_left_alone(
+    tmp_path, copy_path, member, incarnation, removed_files, error_type
+):
+    for name in removed_files:
+        (tmp_path / name).unlink()
+    assignment = replace(ASSIGNMENT, incarnation=incarnation)
+    with pytest.raises(error_type):
+        await open_directory(tmp_path, member).prepare_incarnation(assignment)
+    assert copy_path.exists()
+
+
+def test_stale_assignments_are_ignored():
+    configuration = ReplicaConfiguration(("db-0",), generation=1, version=1)
+    known = replace(ASSIGNMENT, configuration=configuration, labels={"platform": "new"})
+    for stale in (
+        replace(ASSIGNMENT, catalog=CatalogVersion("catalog", 4)),
+        replace(ASSIGNMENT, catalog=None),
+        replace(ASSIGNMENT, incarnation=0),
+    ):
+        assert merge_assignment(known, stale) == known
+    recovered = replace(ASSIGNMENT, catalog=CatalogVersion("recovered", 1))
+    assert merge_assignment(known, recovered) == replace(recovered, configuration=configuration)

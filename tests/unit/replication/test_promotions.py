@@ -1,0 +1,104 @@
+"""The catalog's decisions about promotions, in-sync sets and quarantine."""
+
+import pytest
+from msgspec.structs import replace
+
+from tenantshift.catalog.keys import LEDGERS, REGION, SERVERS
+from tenantshift.catalog.records import Ledger, RegionRecord, ServerRecord
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.failover import change_in_sync, promote_member
+from tenantshift.protocol.membership import (
+    EMPTY_LOG_POSITION,
+    LogPosition,
+    ProposeInSync,
+    ReplicaConfiguration,
+    RequestPromotion,
+)
+from tenantshift.protocol.types import DriverName, ServerLimits
+from tenantshift.replication import rules
+
+MEMBERS = ("db-0", "db-1", "db-2")
+REPORTED = LogPosition(4, 100)
+
+
+def create_transaction(members=MEMBERS, placement_count=1):
+    server = ServerRecord(
+        name="db",
+        driver=DriverName.STANDIN,
+        members=members,
+        configuration=ReplicaConfiguration(members[:2], generation=4, version=9, primary="db-0"),
+        limits=ServerLimits(),
+        confirmed_boot_id="boot",
+    )
+    records = {
+        REGION: RegionRecord(identity="catalog"),
+        SERVERS["db"]: server,
+        LEDGERS["db"]: Ledger(placement_count=placement_count),
+    }
+    return RecordTransaction(records, "boot", 0.0)
+
+
+def request_promotion(transaction, reported=REPORTED, **overrides):
+    expected = transaction.get(SERVERS["db"]).configuration
+    request = RequestPromotion(
+        server="db", incarnation=1, expected=expected, member="db-0", log_end=REPORTED
+    )
+    return promote_member(transaction, replace(request, **overrides), reported)
+
+
+def test_only_the_first_of_two_candidates_is_promoted():
+    transaction = create_transaction()
+    expected = transaction.get(SERVERS["db"]).configuration
+    promoted, _ = request_promotion(transaction, member="db-1")
+    assert (promoted.configuration.primary, promoted.configuration.generation) == ("db-1", 5)
+    assert request_promotion(transaction, expected=expected) == (promoted, None)
+
+
+@pytest.mark.parametrize("overrides", [{"member": "db-2"}, {"incarnation": 2}])
+def test_member_out_of_sync_or_of_another_incarnation_is_not_promoted(overrides):
+    transaction = create_transaction()
+    request_promotion(transaction, **overrides)
+    assert transaction.writes == {}
+
+
+def test_two_members_never_receive_the_same_generation():
+    owners = {}
+    for generation in range(10):
+        for member in MEMBERS:
+            current = ReplicaConfiguration(MEMBERS, generation)
+            promoted = rules.apply_promotion(current, MEMBERS, member, REPORTED)
+            assert promoted.generation > generation
+            assert owners.setdefault(promoted.generation, member) == member
+
+
+def test_old_catalog_takes_over_the_configuration_of_the_primary():
+    known = ReplicaConfiguration(MEMBERS[1:], generation=5, version=12, primary="db-1")
+    request = ProposeInSync(server="db", incarnation=1, expected=known, in_sync=MEMBERS)
+    server = change_in_sync(create_transaction(), request)
+    assert server.configuration == replace(known, version=13, in_sync=MEMBERS)
+
+
+@pytest.mark.parametrize(
+    ("log_end", "reported"),
+    [(LogPosition(4, 99), REPORTED), (EMPTY_LOG_POSITION, EMPTY_LOG_POSITION)],
+)
+def test_single_member_is_quarantined_until_its_latest_disk_returns(log_end, reported):
+    transaction = create_transaction(MEMBERS[:1])
+    server, refusal = request_promotion(transaction, reported, log_end=log_end)
+    assert "declare-lost db" in refusal
+    assert (server.quarantine_reason, server.configuration.generation) == (refusal, 4)
+    server, refusal = request_promotion(transaction)
+    assert (refusal, server.quarantine_reason, server.configuration.generation) == (None, None, 5)
+
+
+def test_two_empty_members_cannot_outvote_the_member_with_the_data():
+    transaction = create_transaction()
+    _, refusal = request_promotion(transaction, log_end=EMPTY_LOG_POSITION)
+    assert refusal is not None
+    assert transaction.writes == {}
+
+
+def test_old_disk_without_tenants_starts_the_next_incarnation():
+    transaction = create_transaction(MEMBERS[:1], placement_count=0)
+    server, refusal = request_promotion(transaction, log_end=LogPosition(1, 1))
+    assert (refusal, server.incarnation, server.erasable_incarnation) == (None, 2, 1)
