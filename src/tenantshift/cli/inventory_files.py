@@ -31,7 +31,7 @@ class ServerRow(msgspec.Struct, frozen=True, kw_only=True):
     max_tenants: admin.PositiveCount = _DEFAULT_LIMITS.max_tenants
     max_inbound_moves: admin.PositiveCount = _DEFAULT_LIMITS.max_inbound_moves
     max_outbound_moves: admin.PositiveCount = _DEFAULT_LIMITS.max_outbound_moves
-    load_weight: Annotated[float, msgspec.Meta(gt=0, le=1e6)] = 1.0
+    load_weight: admin.LoadWeight = _DEFAULT_LIMITS.load_weight
 
 
 class TenantRow(msgspec.Struct, frozen=True, kw_only=True, gc=False):

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from tenantshift.protocol.admin import Count, Labels, Name, PositiveCount
+from tenantshift.protocol.admin import Count, Labels, LoadWeight, Name, PositiveCount
 from tenantshift.protocol.types import DriverName, ServerLimits
 
 DEFAULT_REGION = "default"
@@ -125,6 +125,9 @@ class ServerDefaults(Section, frozen=True, kw_only=True):
     max_outbound_moves: Annotated[
         Count, describe_key("Maximum concurrent moves off the server.")
     ] = _DEFAULT_LIMITS.max_outbound_moves
+    load_weight: Annotated[
+        LoadWeight, describe_key("Share of the request load, relative to other servers.")
+    ] = _DEFAULT_LIMITS.load_weight
     labels: Annotated[
         Labels, describe_key("Matched by selectors. A server's labels extend the defaults.")
     ] = {}

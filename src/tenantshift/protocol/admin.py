@@ -35,6 +35,7 @@ Labels = Annotated[dict[LabelText, LabelText], Meta(max_length=64)]
 Names = Annotated[list[Name], Meta(max_length=MAX_BATCH_SIZE)]
 Count = Annotated[int, Meta(ge=0, le=2**53)]
 PositiveCount = Annotated[int, Meta(ge=1, le=2**53)]
+LoadWeight = Annotated[float, Meta(ge=0.001, le=1000)]
 PageSize = Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)]
 Cursor = Annotated[str, Meta(pattern=r"^[!-~]{1,256}$(?!\n)")]
 
@@ -94,6 +95,7 @@ class ServerSpec(Input, frozen=True, kw_only=True):
     max_tenants: Count = 4000
     max_inbound_moves: Count = 8
     max_outbound_moves: Count = 16
+    load_weight: LoadWeight = 1.0
 
 
 class ServerUpdate(Input, frozen=True, kw_only=True):
@@ -104,6 +106,7 @@ class ServerUpdate(Input, frozen=True, kw_only=True):
     max_tenants: Count | None = None
     max_inbound_moves: Count | None = None
     max_outbound_moves: Count | None = None
+    load_weight: LoadWeight | None = None
     set_labels: Labels = {}
     remove_labels: Annotated[list[LabelText], Meta(max_length=64)] = []
 
@@ -144,6 +147,7 @@ class ServerView(View, frozen=True, kw_only=True):
     max_inbound_moves: int
     outbound_move_count: int
     max_outbound_moves: int
+    load_weight: float = 1.0
     healthy: bool
     generation: int
     primary: str | None
@@ -187,7 +191,8 @@ class TenantQuery(Input, frozen=True, kw_only=True):
     server: Name | None = None
     prefix: Name | None = None
     after: Cursor | None = None
-    limit: PageSize = 1000
+    limit: LoadWeight = Annotated[float, Meta(ge=0.001, le=1000)]
+PageSize = 1000
 
 
 class TenantView(View, frozen=True, kw_only=True):
@@ -231,7 +236,8 @@ class MoveQuery(Input, frozen=True, kw_only=True):
     server: Name | None = None
     operation_id: Identifier | None = None
     after: Cursor | None = None
-    limit: PageSize = 1000
+    limit: LoadWeight = Annotated[float, Meta(ge=0.001, le=1000)]
+PageSize = 1000
 
 
 class TimelineEntry(View, frozen=True, kw_only=True):

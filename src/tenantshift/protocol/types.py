@@ -80,6 +80,7 @@ class ServerLimits(Struct, frozen=True):
     max_tenants: int = 4000
     max_inbound_moves: int = 8
     max_outbound_moves: int = 16
+    load_weight: float = 1.0  # only guides the planner
 
 
 class CatalogVersion(Struct, frozen=True):

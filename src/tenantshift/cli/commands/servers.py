@@ -28,6 +28,9 @@ from tenantshift.protocol.types import ServerState
 FileBudgetOption = Annotated[int | None, typer.Option(metavar="N", min=1, help="Maximum inodes.")]
 ByteBudgetOption = Annotated[int | None, typer.Option(metavar="N", min=1, help="Maximum bytes.")]
 MaxTenantsOption = Annotated[int | None, typer.Option(metavar="N", min=0, help="Maximum tenants.")]
+LoadWeightOption = Annotated[
+    float | None, typer.Option(metavar="WEIGHT", help="Relative share of the request load.")
+]
 MoveLimitOption = Annotated[
     int | None, typer.Option(metavar="N", min=0, help="Maximum concurrent moves.")
 ]
@@ -135,6 +138,7 @@ def update_server(
     max_tenants: MaxTenantsOption = None,
     max_inbound_moves: MoveLimitOption = None,
     max_outbound_moves: MoveLimitOption = None,
+    load_weight: LoadWeightOption = None,
     labels: LabelOption = None,
     remove_label: Annotated[
         list[str] | None, typer.Option(metavar="KEY", help="Remove a label.")
@@ -147,6 +151,7 @@ def update_server(
         max_tenants=max_tenants,
         max_inbound_moves=max_inbound_moves,
         max_outbound_moves=max_outbound_moves,
+        load_weight=load_weight,
         set_labels=parse_labels(labels),
         remove_labels=remove_label or [],
     )

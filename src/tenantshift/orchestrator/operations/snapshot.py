@@ -35,6 +35,7 @@ def describe_server(view: FleetView, server: ServerRecord) -> Server:
         file_budget=limits.file_budget,
         max_tenants=limits.max_tenants,
         byte_budget=limits.byte_budget,
+        load_weight=limits.load_weight,
         max_inbound_moves=limits.max_inbound_moves,
         max_outbound_moves=limits.max_outbound_moves,
         labels=server.labels,
@@ -224,7 +225,7 @@ class SnapshotReader:
             entries = await self._core.catalog.read_table(TENANT_INDEX, f"{name}/")
         placed = []
         for usage in usages:
-            if entry := entries.get(f"{name}/{usage.tenant}"):
+            if entry := entries.get(usage.tenant):
                 snapshot.add_tenant(usage, entry)
                 placed.append(usage)
         return snapshot.build_inventory(placed)
