@@ -152,6 +152,16 @@ async def test_old_disk_and_lagging_member_cannot_lose_a_write_unnoticed(etcd):
             await list_keys(session)
 
 
+@pytest.mark.parametrize("absent_index", [0, 2])  # The last member is the first leader.
+async def test_any_two_members_recover_the_last_acknowledged_write(etcd, absent_index):
+    async with etcd.run_store() as store:
+        session = await connect_session(store)
+        await write_key(session, "key/acknowledged")
+        etcd.kill_processes(etcd.processes)
+        await etcd.start_processes([p for p in etcd.processes if p != etcd.processes[absent_index]])
+        await assert_new_boot(store, session, ["key/acknowledged"])
+
+
 async def test_empty_members_wait_for_the_member_that_has_data(etcd):
     async with etcd.run_store() as store:
         session = await connect_session(store)
@@ -159,7 +169,6 @@ async def test_empty_members_wait_for_the_member_that_has_data(etcd):
         snapshot = restored.snapshot_disk()
         wiped.wipe_disk()
         await write_key(session, "key/acknowledged")
-        await write_key(session, "next")  # A follower learns of a commit from the next append.
         etcd.kill_processes([intact, restored])
         restored.restore_disk(snapshot)
         wiped.start()
@@ -174,7 +183,6 @@ async def test_corrupt_etcd_directory_is_kept_and_replaced(etcd):
     async with etcd.run_store() as store:
         session = await connect_session(store)
         await write_key(session, "key/acknowledged")
-        await write_key(session, "next")
         etcd.kill_processes(etcd.processes)
         directory = etcd.processes[2].data_directory
         for path in directory.glob("*/member/wal/*.wal"):
@@ -182,6 +190,20 @@ async def test_corrupt_etcd_directory_is_kept_and_replaced(etcd):
         await etcd.start_processes(etcd.processes)
         await assert_new_boot(store, session, ["key/acknowledged"])
         assert len(list(directory.glob("unreadable-*"))) == 1
+
+
+async def test_torn_log_write_is_not_mistaken_for_corruption(etcd):
+    async with etcd.run_store() as store:
+        session = await connect_session(store)
+        await write_key(session, "key/acknowledged")
+        etcd.kill_processes(etcd.processes)
+        for member in etcd.processes:
+            (path,) = member.data_directory.glob("*/member/wal/*.wal")
+            frames = path.read_bytes().rstrip(b"\0")
+            frames += bytes(-len(frames) % 8)
+            path.write_bytes(frames + (2048).to_bytes(8, "little") + b"\x08\x02" + bytes(4096))
+        await etcd.start_processes(etcd.processes)
+        await assert_new_boot(store, session, ["key/acknowledged"])
 
 
 @pytest.mark.parametrize("failpoint_name", ["etcd.after_add_learner", "etcd.after_promotion"])

@@ -38,11 +38,11 @@ async def start_boot(gateway: Gateway) -> None:
     await gateway.call("kv/txn", body, TransactionReply)
 
 
-async def end_boot(gateway: Gateway) -> tuple[int, int]:
-    """Delete the boot ID. Return the number of boots that the data has seen, and its revision."""
+async def end_boot(gateway: Gateway) -> int:
+    """Delete the boot ID. Return the number of boots that the data has seen."""
     operations = [
         {"request_delete_range": {"key": BOOT_ID_KEY}},
         {"request_range": {"key": _BOOT_COUNT_KEY}},
     ]
     reply = await gateway.call("kv/txn", {"success": operations}, TransactionReply)
-    return sum(item.version for item in reply.get_key_values()), reply.header.revision
+    return sum(item.version for item in reply.get_key_values())

@@ -1,13 +1,16 @@
 """The etcd data directories of one member: a new one for each time that it joins a cluster."""
 
-import os
 import secrets
 import shutil
 from pathlib import Path
 
-from tenantshift.runtime.data_directory import sync_directory
+import msgspec
+
+from tenantshift.catalog.etcd.wal import LogEnd
+from tenantshift.runtime.data_directory import replace_file, sync_directory
 
 _PREFIX = "data-"
+_LOG_END_FILE_NAME = "log-end.json"
 
 
 class MemberDirectories:
@@ -29,13 +32,20 @@ class MemberDirectories:
         return self._root / f"{_PREFIX}{secrets.token_hex(4)}"
 
     def set_current(self, directory: Path) -> None:
-        temporary_path = self._pointer_file.with_suffix(".new")
-        with temporary_path.open("wb", buffering=0) as file:
-            file.write(directory.name.encode())
-            os.fsync(file.fileno())
-        temporary_path.replace(self._pointer_file)
-        sync_directory(self._root)
+        replace_file(self._pointer_file, directory.name.encode())
         self._delete_obsolete()
+
+    def retain_log_end(self, directory: Path, log_end: LogEnd) -> LogEnd:
+        """Return the first `log_end` given for `directory`. Each inspection appends entries."""
+        path = directory / _LOG_END_FILE_NAME
+        if not path.exists():
+            replace_file(path, msgspec.json.encode(log_end))
+        return msgspec.json.decode(path.read_bytes(), type=LogEnd)
+
+    def discard_log_end(self, directory: Path) -> None:
+        if directory.exists():
+            (directory / _LOG_END_FILE_NAME).unlink(missing_ok=True)
+            sync_directory(directory)
 
     def quarantine_directory(self, directory: Path) -> None:
         """Keep an unreadable directory for the operator. The member then counts as empty."""

@@ -14,9 +14,9 @@ from tenantshift.catalog.etcd.settings import MEMBER_COUNT
 QUORUM_TIMEOUT_SECONDS = 8.0
 ABSENT_MEMBER_TIMEOUT_SECONDS = 5.0
 
-DataPosition = tuple[int, int]
-"""`(boot count, revision)`. Revisions alone do not order the data of different boots."""
-EMPTY_POSITION: DataPosition = (0, 0)
+DataPosition = tuple[int, int, int]
+"""The boot count, then the term and index of the last log entry."""
+EMPTY_POSITION: DataPosition = (0, 0, 0)
 
 
 class MemberState(StrEnum):

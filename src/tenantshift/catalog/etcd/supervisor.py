@@ -15,6 +15,7 @@ import asyncio
 import contextlib
 import secrets
 from collections.abc import Mapping
+from pathlib import Path
 
 import structlog
 
@@ -25,6 +26,7 @@ from tenantshift.catalog.etcd.gateway import Gateway
 from tenantshift.catalog.etcd.process import EtcdExitedError, EtcdProcess, EtcdRunner
 from tenantshift.catalog.etcd.rules import DataPosition, MemberState, MemberStatus
 from tenantshift.catalog.etcd.settings import EtcdSettings
+from tenantshift.catalog.etcd.wal import CorruptLogError, commit_whole_log
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, UnavailableError, UnreachableError
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.network import Network, Request
@@ -98,24 +100,31 @@ class EtcdSupervisor:
         if directory is None:
             return rules.EMPTY_POSITION
         try:
-            async with self._runner.run_isolated(directory) as (process, gateway):
-                while True:
-                    await process.sleep_while_running(POLL_INTERVAL_SECONDS)
-                    with contextlib.suppress(*TRANSIENT_ERRORS):
-                        position = await end_boot(gateway)
-                        (member,) = await membership.list_members(gateway)
-                        await membership.set_peer_url(gateway, member.id, self._member.peer_url)
-                        return position
-        except EtcdExitedError as error:
-            if error.was_killed:
+            log_end = await asyncio.to_thread(commit_whole_log, directory)
+            log_end = self._directories.retain_log_end(directory, log_end)
+            return await self._detach_data(directory), log_end.term, log_end.entry_index
+        except (EtcdExitedError, CorruptLogError) as error:
+            if isinstance(error, EtcdExitedError) and error.was_killed:
                 raise
             logger.error("etcd_data_unreadable", directory=directory, error=str(error))
             self._directories.quarantine_directory(directory)
             return rules.EMPTY_POSITION
 
+    async def _detach_data(self, directory: Path) -> int:
+        """Return the number of boots that the data has seen."""
+        async with self._runner.run_isolated(directory) as (process, gateway):
+            while True:
+                await process.sleep_while_running(POLL_INTERVAL_SECONDS)
+                with contextlib.suppress(*TRANSIENT_ERRORS):
+                    boot_count = await end_boot(gateway)
+                    (member,) = await membership.list_members(gateway)
+                    await membership.set_peer_url(gateway, member.id, self._member.peer_url)
+                    return boot_count
+
     async def _bootstrap_cluster(self) -> None:
         self._set_state(MemberState.BOOTSTRAPPING)
         directory = self._directories.find_current() or self._directories.allocate_directory()
+        self._directories.discard_log_end(directory)
         flags = {"initial-cluster-token": secrets.token_hex(8)}
         try:
             async with self._runner.run_member(directory, flags) as process:
@@ -129,6 +138,9 @@ class EtcdSupervisor:
 
     async def _join_cluster(self, voter: Gateway) -> None:
         await self._remove_dead_members(voter)
+        if any(member.is_learner for member in await membership.list_members(voter)):
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            return
         self._set_state(MemberState.JOINING)
         members = await membership.add_learner(voter, self._member.peer_url)
         reach_failpoint("etcd.after_add_learner")
