@@ -12,8 +12,6 @@ import msgspec
 
 from tenantshift.protocol.membership import LogPosition
 
-MAX_RECORD_BYTES = 4 * 1024 * 1024
-
 
 class Peer(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Another member of the same server."""
@@ -26,13 +24,16 @@ class Peer(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class ReplicatedLog(Protocol):
     """What the state machine may ask of the log."""
 
-    def append_record(self, record: bytes) -> asyncio.Future[None]:
+    def append_record(
+        self, record: bytes, *, may_use_reserve: bool = False
+    ) -> asyncio.Future[None]:
         """Order `record` into the log. Records commit in the order of the calls.
 
         Raises UnavailableError, with nothing appended, unless this member is serving and its
         queue has room. The future completes after the record is committed and applied on this
         member. It fails with OutcomeUnknownError if the member stops serving first. Cancelling
-        the future does not withdraw the record. `len(record)` is at most MAX_RECORD_BYTES.
+        the future does not withdraw the record. `len(record)` is at most 1/8 of the WAL.
+        On a full disk, only records with `may_use_reserve` are accepted.
         """
 
     async def confirm_read(self) -> None:

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 
 import structlog
 
-from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.membership import LogPosition
 from tenantshift.replication.interfaces import StateMachine
@@ -31,6 +31,7 @@ class LocalLog:
         self.base = self.applied = self.end = state_machine.get_checkpoint_position()
         self.retained_bytes = 0
         self.max_batch_bytes = wal.size_bytes // 8
+        self.checkpoint_problem: str | None = None  # set while checkpoints fail
         self.on_durable: Callable[[], None] = lambda: None
         self._wal = wal
         self._state_machine = state_machine
@@ -70,6 +71,13 @@ class LocalLog:
                 break
             entries.append(self._entries[index])
         return Frame(previous, entries)
+
+    def require_space(self) -> None:
+        """While checkpoints fail, keep half of the WAL for the records that free disk space."""
+        if self.checkpoint_problem and self._wal.used_bytes > self._wal.size_bytes // 2:
+            raise UnavailableError(
+                f"the server {self.checkpoint_problem}; free disk space, or move tenants off it"
+            )
 
     def require_uncommitted(self, position: LogPosition) -> None:
         """Refuse to overwrite committed entries, of which this may be the last copy."""
@@ -150,7 +158,11 @@ class LocalLog:
                     async with self._checkpoint_lock:
                         await self._state_machine.write_checkpoint()
             except OSError as error:
-                logger.error("checkpoint_failed", error=str(error))
+                if self.checkpoint_problem is None:
+                    logger.error("checkpoint_failed", error=str(error))
+                self.checkpoint_problem = f"cannot write a checkpoint: {error.strerror}"
                 await asyncio.sleep(CHECKPOINT_RETRY_SECONDS)
                 self._checkpoint_wakeup.notify()
-            self._writer_wakeup.notify()
+            else:
+                self.checkpoint_problem = None
+                self._writer_wakeup.notify()

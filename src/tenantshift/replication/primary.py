@@ -139,7 +139,8 @@ class Primary:
             await future
 
     def is_stalled(self) -> bool:
-        return max(self._blocked_ticks, self._slow_disk_ticks) >= STALL_TICKS
+        is_stuck = max(self._blocked_ticks, self._slow_disk_ticks) >= STALL_TICKS
+        return is_stuck or self._log.checkpoint_problem is not None
 
     def observe_standby(self, state: StandbyState) -> None:
         if state.generation > self.generation_record.generation:

@@ -81,8 +81,13 @@ class Replica:
         finally:
             self._standby.stop()
 
-    def append_record(self, record: bytes) -> asyncio.Future[None]:
-        return self._require_primary().append_record(record)
+    def append_record(
+        self, record: bytes, *, may_use_reserve: bool = False
+    ) -> asyncio.Future[None]:
+        primary = self._require_primary()
+        if not may_use_reserve:
+            self._log.require_space()
+        return primary.append_record(record)
 
     async def confirm_read(self) -> None:
         await self._require_primary().confirm_read()
@@ -104,7 +109,7 @@ class Replica:
             is_serving=self._primary is not None and self._primary.is_serving,
             is_ready=self._standby.is_ready,
             committed=self._log.applied,
-            problem=self._election.quarantine_reason,
+            problem=self._election.quarantine_reason or self._log.checkpoint_problem,
         )
 
     def _require_primary(self) -> Primary:
@@ -215,6 +220,6 @@ class Replica:
             configuration=self.group.configuration,
             has_primary=has_primary and not is_stalled,
             is_stalled=is_stalled,
-            is_complete=self._standby.is_ready and self._state_machine.is_complete(),
+            is_complete=self._standby.is_complete(),
             end=self._log.end,
         )

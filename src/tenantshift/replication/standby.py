@@ -63,6 +63,11 @@ class Standby:
             self.primary = self._catch_up_target = None
             self.observe_progress()
 
+    def is_complete(self) -> bool:
+        """Return whether this member holds the files of every copy, and can keep them current."""
+        is_writable = self._log.checkpoint_problem is None
+        return self.is_ready and is_writable and self._state_machine.is_complete()
+
     def mark_ready(self) -> None:
         self.is_ready = True
         self._on_ready()
@@ -163,8 +168,7 @@ class Standby:
             return False
         self.raise_generation(primary.generation)
         self.primary = primary.envelope.sender
-        can_take_over = self.is_ready and self._log.durable == primary.end
-        if not (primary.is_stalled and can_take_over):
+        if not (primary.is_stalled and self.is_complete()):
             self.last_contact_time = asyncio.get_running_loop().time()
         if primary.recipient_boot_id != self._boot_id:
             return False
@@ -183,5 +187,5 @@ class Standby:
             self._log.applied,
             self.is_caught_up,
             self.is_ready,
-            self.is_ready and self._state_machine.is_complete(),
+            self.is_complete(),
         )

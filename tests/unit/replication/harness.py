@@ -1,6 +1,7 @@
 """Runs real replicas over a trivial state machine and catalog, in virtual time."""
 
 import asyncio
+import errno
 import functools
 import gc
 from random import Random
@@ -39,6 +40,7 @@ class RecordList:
         self.disk = disk
         self.server = server
         self.has_files = True
+        self.is_disk_full = False
         self.snapshot_count = 0
         self.position, self.records = EMPTY_LOG_POSITION, []
         if "checkpoint" in disk.list_directory("."):
@@ -60,6 +62,8 @@ class RecordList:
             self.records.append(record)
 
     async def write_checkpoint(self):
+        if self.is_disk_full:
+            raise OSError(errno.ENOSPC, "No space left on device")
         position = self.position
         await replace_file(self.disk, "checkpoint", self.encode_snapshot())
         self.checkpoint_position = position

@@ -190,3 +190,33 @@ def test_oversized_record_and_full_queue_are_refused():
         assert len(server.applied_records) == len(commits) > 8
 
     run_scenario(scenario, member_count=1)
+
+
+@pytest.mark.parametrize("role_index", range(2))
+def test_member_with_a_full_disk_leaves_before_its_wal_fills(role_index):
+    async def scenario(server):
+        member = server.get_roles()[role_index]
+        member.state_machine.is_disk_full = True
+        while member.get_report().problem is None:
+            await write_records(server, 1)
+        await server.wait_until(lambda: member.name not in server.configuration.in_sync, 5)
+        await write_records(server, 200)
+        member.state_machine.is_disk_full = False
+        await server.wait_until_healthy()
+        await server.wait_until(lambda: member.get_report().problem is None)
+
+    run_scenario(scenario)
+
+
+def test_single_member_with_a_full_disk_still_commits_decisions():
+    async def scenario(server):
+        (member,) = server.members
+        member.state_machine.is_disk_full = True
+        with pytest.raises(UnavailableError, match="No space left"):
+            while True:
+                await member.replica.append_record(bytes(200))
+        await member.replica.append_record(b"decision", may_use_reserve=True)
+        member.state_machine.is_disk_full = False
+        assert await server.measure_write_outage() < 2.0
+
+    run_scenario(scenario, member_count=1)
