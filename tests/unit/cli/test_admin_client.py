@@ -75,5 +75,5 @@ def test_refusal_is_not_repeated(start_orchestrator):
 
 
 def test_outage_error_names_the_region_and_the_cause(start_orchestrator):
-    with pytest.raises(UnavailableError, match=r"region eu .*no catalog"):
+    with pytest.raises(UnavailableError, match="region eu: no catalog"):
         send_request(start_orchestrator(lambda _: UNAVAILABLE))
