@@ -80,6 +80,7 @@ class StorageEngine:
             server=server,
             rpc_address=member.rpc_address,
             store=store,
+            files=self._files,
             cache=cache,
             log=log,
             members=members,

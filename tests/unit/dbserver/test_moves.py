@@ -122,6 +122,16 @@ async def test_corrupt_source_table_is_repaired_or_aborts_the_move(
     assert (await source.send(commands.RunExport, move, TIMEOUT_SECONDS)).state is expected_state
 
 
+async def test_source_that_cannot_flush_still_exports(create_server):
+    source, target = await create_server(), await create_server()
+    await source.create_tenant()
+    source.primary.get_path(FIRST_COPY, "MANIFEST.next").mkdir()  # Fails every manifest write.
+    for key in (b"1", b"2"):
+        await source.put_row("a", key, value := os.urandom(200_000))
+    assert (await move_tenant(source, target, Strategy.DUMP)).state is ExportState.HANDED_OFF
+    assert await target.get_value("a", b"2", epoch=2) == value
+
+
 async def test_import_that_outgrows_the_budget_creates_no_table(create_server):
     source, target = await create_server(), await create_server(file_budget=40)
     await source.create_tenant(table_count=50)

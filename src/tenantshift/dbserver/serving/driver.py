@@ -9,6 +9,7 @@ from tenantshift.dbserver.serving.data_path import DataPath
 from tenantshift.dbserver.serving.exports import Export
 from tenantshift.dbserver.serving.imports import Importer
 from tenantshift.dbserver.serving.members import InSyncMembers
+from tenantshift.dbserver.store.files import FileManager
 from tenantshift.dbserver.store.log_records import Decision, encode_log_record
 from tenantshift.dbserver.store.state import Store
 from tenantshift.dbserver.store.table_cache import TableCache
@@ -39,6 +40,7 @@ class MemberParts:
     server: str
     rpc_address: str
     store: Store
+    files: FileManager
     cache: TableCache
     log: ReplicatedLog
     members: InSyncMembers
@@ -75,10 +77,11 @@ class StandinDriver:
 
     async def _append_decision(self, decision: Decision) -> None:
         """Retry while the log refuses records, because only the end of a generation may fail."""
+        record = encode_log_record(decision)
         while True:
             self.data_path.require_open()
             try:
-                return await self._parts.log.append_record(encode_log_record(decision))
+                return await self._parts.log.append_record(record, may_use_reserve=True)
             except UnavailableError:
                 await asyncio.sleep(_APPEND_RETRY_SECONDS)
 
@@ -156,5 +159,7 @@ class StandinDriver:
             raise StaleEpochError(f"the source has no active copy {move.source_copy}")
         if move.target_copy not in self._exports:
             gate = self._gates.get_gate(copy.id)
-            self._exports[move.target_copy] = Export(copy, gate, parts.client, parts.rpc_address)
+            self._exports[move.target_copy] = Export(
+                copy, gate, parts.files, parts.client, parts.rpc_address
+            )
         return self._exports[move.target_copy]

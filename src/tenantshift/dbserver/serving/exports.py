@@ -13,15 +13,17 @@ from tenantshift.dbserver.serving.imports import (
 )
 from tenantshift.dbserver.serving.members import POLL_TIMEOUT_SECONDS
 from tenantshift.dbserver.store.copy import TenantCopy
+from tenantshift.dbserver.store.files import FileManager
 from tenantshift.dbserver.tables.records import Change
 from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.protocol.commands import FreezePoint
-from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, UnavailableError
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import MoveSpec, Strategy
 
 _CALL_TIMEOUT_SECONDS = POLL_TIMEOUT_SECONDS + 1.0
-_UNTHROTTLED_ROUND_COUNT = 2
+_UNTHROTTLED_ROUND_COUNT = 3
+_MAX_UNDUMPED_BYTES = 128 * 1024
 _MAX_STREAMED_BACKLOG_BYTES = 8 * 1024 * 1024  # More is flushed, and bypasses the target's WAL.
 _MAX_WRITE_INTERVAL_SECONDS = 0.5
 
@@ -34,27 +36,33 @@ class Export:
     """
 
     def __init__(
-        self, copy: TenantCopy, gate: CopyGate, client: ServerClient, own_address: str
+        self,
+        copy: TenantCopy,
+        gate: CopyGate,
+        files: FileManager,
+        client: ServerClient,
+        own_address: str,
     ) -> None:
         self._copy = copy
         self._gate = gate
+        self._files = files
         self._client = client
         self._own_address = own_address
         self._target_lsn = -1  # unknown
         self._reported_bytes = 0
+        self._has_flush_failed = False
 
     async def copy_until_caught_up(self, move: MoveSpec, report: ProgressCallback) -> None:
         """Each round sends what was committed when it began. The lag must halve in each round."""
         copy, get_time = self._copy, asyncio.get_running_loop().time
-        if self._target_lsn < 0:
-            await self._send_files(move, self._choose_first_lsn(move.strategy), report)
         for round_index in itertools.count(1):
             if self._is_nearly_caught_up():
                 return
             started_at, first_lsn, last_lsn = get_time(), self._target_lsn, copy.summary.lsn
             while self._target_lsn < last_lsn:
-                if self._target_lsn < (file_lsn := self._choose_file_lsn()):
-                    await self._send_files(move, file_lsn, report)
+                await self._flush_backlog(move.strategy)
+                if self._target_lsn < copy.base_lsn:
+                    await self._send_files(move, report)
                 else:
                     await self._send_changes(move, report)
             sent_count, lag = self._target_lsn - first_lsn, copy.summary.lsn - self._target_lsn
@@ -70,18 +78,20 @@ class Export:
             raise UnavailableError(f"the changes after lsn={self._target_lsn} have been flushed")
         return build_freeze_point(copy.summary, list(copy.iterate_changes(self._target_lsn)))
 
-    def _choose_first_lsn(self, strategy: Strategy) -> int:
-        """A dump covers the changes in memory too, unless they are few enough for the cutover."""
-        copy = self._copy
-        if strategy is Strategy.DUMP and len(self._peek_batches(copy.base_lsn)) > 1:
-            return copy.summary.lsn
-        return self._choose_file_lsn()
+    async def _flush_backlog(self, strategy: Strategy) -> None:
+        """Move changes into files if they are many, or if a dump should skip overwritten rows.
 
-    def _choose_file_lsn(self) -> int:
-        """Return the LSN up to which the target should get files instead of changes."""
+        If the source's disk is full, they are streamed instead.
+        """
         copy = self._copy
-        is_large = copy.change_bytes > _MAX_STREAMED_BACKLOG_BYTES
-        return copy.summary.lsn if is_large else copy.base_lsn
+        starts_dump = strategy is Strategy.DUMP and self._target_lsn < 0
+        limit_bytes = _MAX_UNDUMPED_BYTES if starts_dump else _MAX_STREAMED_BACKLOG_BYTES
+        if copy.change_bytes <= limit_bytes or self._has_flush_failed:
+            return
+        try:
+            await self._files.flush_through(copy.id, copy.summary.lsn)
+        except TRANSIENT_ERRORS:
+            self._has_flush_failed = True
 
     def _is_nearly_caught_up(self) -> bool:
         lsn = self._target_lsn
@@ -95,8 +105,8 @@ class Export:
         interval_seconds = 2 * max(seconds_per_sent_change, self._gate.write_interval_seconds)
         self._gate.write_interval_seconds = min(interval_seconds, _MAX_WRITE_INTERVAL_SECONDS)
 
-    async def _send_files(self, move: MoveSpec, min_lsn: int, report: ProgressCallback) -> None:
-        target = move.target
+    async def _send_files(self, move: MoveSpec, report: ProgressCallback) -> None:
+        target, min_lsn = move.target, self._copy.base_lsn
         while self._target_lsn < min_lsn:
             job = PullJob(
                 move.target_copy,

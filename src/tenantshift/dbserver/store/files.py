@@ -121,6 +121,16 @@ class FileManager:
         changes = next(split_batches(copy.changes, estimate_change_bytes, _MAX_FLUSH_BYTES))
         await self.join_job(FlushJob(copy.id, changes))
 
+    async def flush_through(self, copy_id: CopyId, lsn: int) -> None:
+        """Return once the copy's durable manifest has reached `lsn`."""
+        while (copy := self._store.get_copy(copy_id)).has_manifest():
+            if copy.file_summary.lsn >= lsn:
+                return
+            if copy.summary.lsn < lsn:
+                break
+            await self.flush_changes(copy)
+        raise UnavailableError(f"this member lacks copy {copy_id} at lsn={lsn}")
+
     async def _run_job(self, job: Job) -> None:
         if self._blocking_releases and not _only_appends(job):
             await asyncio.wait(list(self._blocking_releases.values()))

@@ -20,7 +20,6 @@ from tenantshift.dbserver.tables.manifest import (
     read_encoded_manifest,
 )
 from tenantshift.protocol.commands import DiskScan
-from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.network import Dispatcher, Request
 from tenantshift.protocol.types import CopyId
 
@@ -71,13 +70,8 @@ class PeerService:
         for table in request.mismatched_tables:
             await self._cache.verify_table(copy, table)
         read_address = await self._files.select_executor(copy.summary.footprint).get_read_address()
-        while (copy := self._store.get_copy(request.copy)).has_manifest():
-            if copy.file_summary.lsn >= request.min_lsn:
-                return ManifestOffer(self._read_encoded_manifest(copy), read_address)
-            if copy.summary.lsn < request.min_lsn:
-                break
-            await self._files.flush_changes(copy)
-        raise UnavailableError(f"{self._member} lacks copy {copy.id} at lsn={request.min_lsn}")
+        await self._files.flush_through(copy.id, request.min_lsn)
+        return ManifestOffer(self._read_encoded_manifest(copy), read_address)
 
     def _read_encoded_manifest(self, copy: TenantCopy) -> bytes:
         try:
