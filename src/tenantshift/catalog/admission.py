@@ -163,6 +163,7 @@ def admit_creations(
             continue
         placement = Placement(
             epoch=previous.epoch,
+            first_epoch=copy.epoch,
             last_epoch=copy.epoch,
             workflow_id=creation_id,
             pinned=request.pinned,
@@ -180,13 +181,14 @@ def admit_creations(
 
 
 def admit_deletion(
-    transaction: RecordTransaction, deletion_id: str, tenant: str, server: str, keep_data: bool
+    transaction: RecordTransaction, deletion_id: str, copy: CopyId, server: str, keep_data: bool
 ) -> None:
-    placement = _read_idle_placement(transaction, tenant, server)
+    placement = _read_idle_placement(transaction, copy.tenant, server)
+    if placement.epoch != copy.epoch:
+        raise AdmissionError(Constraint.PLACEMENT_CHANGED, f"copy {copy} was superseded")
     record, ledger = read_server(transaction, server)
     write_ledger(transaction, server, ledger)
-    write_placement(transaction, tenant, replace(placement, workflow_id=deletion_id))
-    copy = CopyId(tenant, placement.epoch)
+    write_placement(transaction, copy.tenant, replace(placement, workflow_id=deletion_id))
     deletion = DeletionRecord(
         id=deletion_id,
         server=server,
@@ -198,9 +200,16 @@ def admit_deletion(
 
 
 def reserve_copy(target: ServerRecords, copy: CopyId, reservation: Reservation) -> Ledger:
-    """Return the target's ledger with `reservation`. Budgets are checked before move slots."""
+    """Return the target's ledger with `reservation`."""
+    _check_accepts_tenants(target.server)
+    _check_capacity(target, copy, reservation)
+    reservations = target.ledger.reservations | {str(copy): reservation}
+    return replace(target.ledger, reservations=reservations)
+
+
+def _check_capacity(target: ServerRecords, copy: CopyId, reservation: Reservation) -> None:
+    """Check the budgets before the move slots, so that a move that cannot fit does not wait."""
     server, ledger = target
-    _check_accepts_tenants(server)
     limits, requested = server.limits, reservation.footprint or Footprint()
     used = ledger.usage + ledger.reserved
     tenant_count = ledger.tenant_count + ledger.reserved_tenant_count
@@ -217,7 +226,6 @@ def reserve_copy(target: ServerRecords, copy: CopyId, reservation: Reservation) 
                 f"tenant {copy.tenant} does not fit on server {server.name}: {constraint} is "
                 f"{limit}, {used_amount} used or reserved, {requested_amount} more needed",
             )
-    return replace(ledger, reservations=ledger.reservations | {str(copy): reservation})
 
 
 def _check_accepts_tenants(server: ServerRecord) -> None:

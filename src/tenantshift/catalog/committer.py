@@ -7,6 +7,7 @@ another orchestrator repeats only the work that shares a key. See journal/admiss
 """
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
@@ -66,6 +67,10 @@ class _Submission:
 class _Batch:
     submissions: list[_Submission] = field(default_factory=list)
     keys: dict[AnyKey, None] = field(default_factory=dict)
+
+    def set_may_have_committed(self, value: bool) -> None:
+        for submission in self.submissions:
+            submission.may_have_committed = value
 
 
 class Committer:
@@ -176,8 +181,6 @@ class Committer:
             except StoreUnavailableError:
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
             cached_records = None
-            for submission in batch.submissions:
-                submission.may_have_committed = False
 
     def _run_functions(self, batch: _Batch, records: Records) -> dict[AnyKey, Any]:
         """Return the merged writes. Requeue the submissions whose writes do not fit."""
@@ -214,21 +217,23 @@ class Committer:
                 for key, record in writes.items()
             },
         )
-        for submission in batch.submissions:
-            submission.may_have_committed = True
+        batch.set_may_have_committed(True)
         try:
-            revision = await self._session.commit(transaction)
-        except CommitOutcomeUnknownError:
-            revision = await self._resolve_unknown_outcome(transaction, marker.path)
+            revision = await self._commit_once(transaction, marker.path)
+        except (ConflictError, StoreUnavailableError):
+            batch.set_may_have_committed(False)
+            raise
         COMMITS.inc()
         self._cache.apply_commit(writes, transaction.writes, revision)
 
-    async def _resolve_unknown_outcome(self, transaction: Transaction, marker_path: str) -> int:
-        """Return the revision at which `transaction` committed, or raise `ConflictError`.
+    async def _commit_once(self, transaction: Transaction, marker_path: str) -> int:
+        """Commit `transaction` and return its revision, resolving an unknown outcome.
 
         It compares and writes its marker, so at most one of its attempts commits. After a
         conflict none can commit any more, and the marker's value says whether one did.
         """
+        with contextlib.suppress(CommitOutcomeUnknownError):
+            return await self._session.commit(transaction)
         while True:
             try:
                 try:

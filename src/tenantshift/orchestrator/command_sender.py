@@ -1,12 +1,14 @@
 """Sends requests to servers, stamped with the fences that the servers check."""
 
-from typing import TypedDict
+import asyncio
+from typing import NamedTuple, TypedDict
 
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.catalog.servers import check_not_recovering
 from tenantshift.orchestrator.fleet import Fleet
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.errors import (
+    TRANSIENT_ERRORS,
     CatalogMismatchError,
     MoveLimitError,
     RefusedError,
@@ -20,6 +22,13 @@ from tenantshift.protocol.types import CatalogVersion
 
 LONG_POLL_SECONDS = 2.0
 REPLY_TIMEOUT_SECONDS = 5.0
+MIN_OUTAGE_SECONDS = 1.5 * REPLY_TIMEOUT_SECONDS  # a failover alone costs one timeout
+OUTAGE_RETENTION_SECONDS = 30.0
+
+
+class _Outage(NamedTuple):
+    start: float
+    last_failure: float
 
 
 class Recipient(TypedDict):
@@ -40,6 +49,7 @@ class CommandSender:
     def __init__(self, network: Network, fleet: Fleet) -> None:
         self._client = ServerClient(network)
         self._fleet = fleet
+        self._outages: dict[str, _Outage] = {}
 
     def get_header(self, server_name: str, incarnation: int) -> CommandHeader:
         """Return the common fields of a command about a copy that was admitted in `incarnation`."""
@@ -59,7 +69,28 @@ class CommandSender:
     ) -> ReplyT:
         """Send `request` to its server's primary, once."""
         endpoint = self._fleet.get_endpoint(self._fleet.get_server(request.server))
-        return await self._client.call(endpoint, request, timeout_seconds)
+        get_time = asyncio.get_running_loop().time
+        sent_at = get_time()
+        try:
+            reply = await self._client.call(endpoint, request, timeout_seconds)
+        except TRANSIENT_ERRORS:
+            earlier = self._outages.get(request.server)
+            self._outages[request.server] = _Outage(
+                earlier.start if earlier else sent_at, get_time()
+            )
+            raise
+        self._outages.pop(request.server, None)
+        return reply
+
+    def list_unreachable_servers(self) -> list[str]:
+        """Return the servers that send this process no heartbeats, or keep failing its calls."""
+        expiry = asyncio.get_running_loop().time() - OUTAGE_RETENTION_SECONDS
+        self._outages = {name: o for name, o in self._outages.items() if o.last_failure > expiry}
+        failing = {
+            n for n, o in self._outages.items() if o.last_failure - o.start > MIN_OUTAGE_SECONDS
+        }
+        get_heartbeats = self._fleet.heartbeats.get_recent_heartbeats
+        return [name for name in self._fleet.servers if name in failing or not get_heartbeats(name)]
 
     def _build_header(self, server: ServerRecord, version: int) -> CommandHeader:
         """Raises `UnavailableError` while the records may be old."""

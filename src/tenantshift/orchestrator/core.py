@@ -41,7 +41,7 @@ class Core:
         retention = Retention(self.environment, self.settings, self.catalog)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.catalog.run())
-            tasks.create_task(self.leases.run())
+            tasks.create_task(self.leases.run(self.commands.list_unreachable_servers))
             tasks.create_task(self.engine.run())
             tasks.create_task(retention.run(self.leases))
 

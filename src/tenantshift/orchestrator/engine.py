@@ -10,7 +10,7 @@ import contextlib
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from functools import partial
-from typing import Any, Generic
+from typing import Any, Generic, NamedTuple
 
 import structlog
 
@@ -25,6 +25,7 @@ from tenantshift.protocol.errors import TenantshiftError
 
 INITIAL_RETRY_DELAY_SECONDS = 0.02
 MAX_RETRY_DELAY_SECONDS = 1.0
+FINAL_STEP_TIMEOUT_SECONDS = 2.0
 
 logger = structlog.get_logger()
 
@@ -59,7 +60,9 @@ class Workflow(ABC, Generic[RecordT]):
         return False
 
 
-_WorkflowKey = tuple[Workflow[Any], str]
+class _WorkflowKey(NamedTuple):
+    workflow: Workflow[Any]
+    name: str
 
 
 class WorkflowEngine:
@@ -93,7 +96,9 @@ class WorkflowEngine:
                 changed_keys, self._changed_keys = self._changed_keys, {}
                 for key in changed_keys:
                     record = self._find_open_record(key)
-                    if record is None or not self._is_runnable(key, record):
+                    if key.name not in self._mirror.get_records(key.workflow.table):
+                        self._cancel_task_later(key)
+                    elif record is None or not self._is_runnable(key, record):
                         self._cancel_task(key)
                     elif key not in self._tasks or self._tasks[key].done():
                         self._tasks[key] = tasks.create_task(self._run_steps(key))
@@ -106,20 +111,24 @@ class WorkflowEngine:
         current: RecordT | None,
     ) -> None:
         if previous and current and workflow.is_interrupted(previous, current):
-            self._cancel_task((workflow, name))
-        self._changed_keys[workflow, name] = None
-        # Deferred, so that a step returns from its own last commit before it is cancelled.
-        asyncio.get_running_loop().call_soon(self._has_changes.set)
+            self._cancel_task(_WorkflowKey(workflow, name))
+        self._changed_keys[_WorkflowKey(workflow, name)] = None
+        self._has_changes.set()
 
     def _mark_all_changed(self) -> None:
         for workflow in self._workflows:
             for name in self._mirror.get_records(workflow.table):
-                self._changed_keys[workflow, name] = None
+                self._changed_keys[_WorkflowKey(workflow, name)] = None
         self._has_changes.set()
 
     def _cancel_task(self, key: _WorkflowKey) -> None:
         if task := self._tasks.pop(key, None):
             task.cancel()
+
+    def _cancel_task_later(self, key: _WorkflowKey) -> None:
+        """The step that deleted its record may still await the reply to that commit."""
+        if task := self._tasks.pop(key, None):
+            asyncio.get_running_loop().call_later(FINAL_STEP_TIMEOUT_SECONDS, task.cancel)
 
     def _find_open_record(self, key: _WorkflowKey) -> Any:
         workflow, name = key
@@ -142,7 +151,7 @@ class WorkflowEngine:
             await asyncio.sleep(0)
 
     async def _retry_step(self, key: _WorkflowKey) -> None:
-        workflow, get_time = key[0], asyncio.get_running_loop().time
+        workflow, get_time = key.workflow, asyncio.get_running_loop().time
         started_at, retry_delay, last_failure = get_time(), INITIAL_RETRY_DELAY_SECONDS, None
         while (record := self._find_open_record(key)) is not None:
             try:

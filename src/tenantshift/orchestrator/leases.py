@@ -43,7 +43,7 @@ class Leases:
     def is_owner(self, shard: str, servers: Sequence[str] = ()) -> bool:
         """Whether this process should do the work of `shard`, which needs to reach `servers`.
 
-        Rendezvous hashing among the orchestrators that receive those servers' heartbeats.
+        Rendezvous hashing among the orchestrators that reach those servers.
         """
 
         def get_rank(name: str) -> tuple[int, bool, int]:
@@ -54,13 +54,13 @@ class Leases:
 
         return min(self._unreachable_servers, key=get_rank) == self._process_name
 
-    async def run(self) -> None:
+    async def run(self, list_unreachable_servers: Callable[[], list[str]]) -> None:
         while True:
-            heartbeats = self._fleet.heartbeats
-            silent = [s for s in self._fleet.servers if not heartbeats.get_recent_heartbeats(s)]
             # While the catalog is down nobody can renew, so no lease expires either.
             with contextlib.suppress(*TRANSIENT_ERRORS):
-                renew = partial(self._renew_lease, unreachable_servers=tuple(silent))
+                renew = partial(
+                    self._renew_lease, unreachable_servers=tuple(list_unreachable_servers())
+                )
                 await self._catalog.transact([LEASES[self._process_name]], renew)
                 self._expire_leases()
             await asyncio.sleep(RENEWAL_INTERVAL_SECONDS)

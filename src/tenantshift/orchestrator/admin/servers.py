@@ -101,7 +101,7 @@ class ServerAdmin:
             name=name,
             region=self._core.settings.region,
             driver=server.driver,
-            state=server.visible_state,
+            state=self._get_state(server),
             state_reason=self._get_state_reason(server),
             labels=server.labels,
             incarnation=server.incarnation,
@@ -133,6 +133,12 @@ class ServerAdmin:
             )
             for member in server.members
         ]
+
+    def _get_state(self, server: ServerRecord) -> ServerState:
+        """`drained` means safe to erase, so it is never reported from a record that may be old."""
+        if server.visible_state is ServerState.DRAINED and not self._fleet.is_confirmed(server):
+            return ServerState.CORDONED
+        return server.visible_state
 
     def _get_state_reason(self, server: ServerRecord) -> str | None:
         if server.is_lost:

@@ -26,7 +26,8 @@ from tenantshift.orchestrator.admin.tenant_views import build_tenant_views
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.moves import cancel_move
 from tenantshift.protocol import admin
-from tenantshift.protocol.errors import TenantNotFoundError
+from tenantshift.protocol.errors import PreconditionFailedError, TenantNotFoundError
+from tenantshift.protocol.types import CopyId
 
 
 class TenantAdmin:
@@ -79,23 +80,36 @@ class TenantAdmin:
                 break
         return await self.get_tenant(name)
 
-    async def delete_tenant(self, name: str, keep_data: bool = False) -> None:
-        """Return once the tenant's files are gone. An open move is cancelled first."""
-        while (placement := await self._read_placement(name)).server or placement.workflow_id:
+    async def delete_tenant(
+        self, name: str, epoch: int | None = None, *, keep_data: bool = False
+    ) -> None:
+        """Return once the tenant's files are gone. An open move is cancelled first.
+
+        `epoch`, by default the current one, is any epoch that the tenant has had. It keeps a
+        delayed request from deleting a later tenant of the same name.
+        """
+        placement = await self._read_placement(name)
+        if placement.last_epoch == 0:
+            raise build_unknown_tenant_error(name)
+        epoch = placement.last_epoch if epoch is None else epoch
+        while placement.server or placement.workflow_id:
+            if placement.first_epoch > epoch:
+                raise PreconditionFailedError(f"tenant {name} was created again after {epoch=}")
             if placement.workflow_id:
                 await self._end_workflow(placement.workflow_id)
             elif placement.server:
-                await self._start_deletion(name, placement.server, keep_data)
-        if placement.last_epoch == 0:
-            raise build_unknown_tenant_error(name)
+                await self._start_deletion(
+                    CopyId(name, placement.epoch), placement.server, keep_data
+                )
+            placement = await self._read_placement(name)
 
-    async def _start_deletion(self, name: str, server: str, keep_data: bool) -> None:
+    async def _start_deletion(self, copy: CopyId, server: str, keep_data: bool) -> None:
         deletion_id = self._core.generate_id("deletion")
         admit = partial(
-            admit_deletion, deletion_id=deletion_id, tenant=name, server=server, keep_data=keep_data
+            admit_deletion, deletion_id=deletion_id, copy=copy, server=server, keep_data=keep_data
         )
         with contextlib.suppress(AdmissionError, TenantNotFoundError):  # The placement changed.
-            await self._catalog.transact([PLACEMENTS[name], *get_server_keys(server)], admit)
+            await self._catalog.transact([PLACEMENTS[copy.tenant], *get_server_keys(server)], admit)
 
     async def _end_workflow(self, workflow_id: str) -> None:
         """Wait until the workflow no longer excludes others from its tenant."""

@@ -40,6 +40,8 @@ def confirm_server(
         )
         begin_recovery(transaction, reason, new_identity)
     else:
+        if seen is None:  # Otherwise a new server gets its limits only with its next heartbeat.
+            server = replace(server, pending_limits=server.pending_limits or server.limits)
         transaction.put(SERVERS[name], replace(server, confirmed_boot_id=transaction.boot_id))
 
 

@@ -86,6 +86,8 @@ class Reconstruction:
             last_epoch=max(previous.last_epoch, self.last_epochs.get(tenant, 0)),
             workflow_id=(location and location.workflow_id) or None,
         )
+        if location and previous.server is None:
+            placement = replace(placement, first_epoch=location.epoch)
         self._placement_counts[placement.server] += 1
         return placement
 
