@@ -105,7 +105,7 @@ class Cluster(LocalCluster):
 
     def assert_operation_reaches(self, operation_id, expected_state):
         operation = self.wait_for_operation(operation_id, expected_state)
-        assert operation["state"] == expected_state, operation
+        assert operation["state"] == expected_state, str(operation)
 
     def wait_for_write(self, tenant, expected_server):
         """Waits until a write through each app server succeeds on `expected_server`."""

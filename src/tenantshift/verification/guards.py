@@ -29,7 +29,7 @@ class Distribution(msgspec.Struct, frozen=True):
 
 
 class MoveImpact(msgspec.Struct, frozen=True):
-    """`goodput` is the fraction of the writes due during a move that were answered during it."""
+    """`goodput` is the fraction of the writes due during a copy that were answered by its end."""
 
     move: Move
     write_pause_seconds: float
@@ -106,7 +106,7 @@ def _measure_move_impact(
     ]
     if not any(item.server and item.epoch < move.epoch for item in probes):
         return None
-    offered = [write for write in writes if interval.first_seen_at <= write.due_at <= window_end]
+    offered = [write for write in writes if interval.first_seen_at <= write.due_at <= cutover_at]
     answered_due_times = {
         write.due_at for write in offered if not write.is_error and write.completed_at <= window_end
     }
