@@ -191,8 +191,7 @@ class TenantQuery(Input, frozen=True, kw_only=True):
     server: Name | None = None
     prefix: Name | None = None
     after: Cursor | None = None
-    limit: LoadWeight = Annotated[float, Meta(ge=0.001, le=1000)]
-PageSize = 1000
+    limit: PageSize = 1000
 
 
 class TenantView(View, frozen=True, kw_only=True):
@@ -236,8 +235,7 @@ class MoveQuery(Input, frozen=True, kw_only=True):
     server: Name | None = None
     operation_id: Identifier | None = None
     after: Cursor | None = None
-    limit: LoadWeight = Annotated[float, Meta(ge=0.001, le=1000)]
-PageSize = 1000
+    limit: PageSize = 1000
 
 
 class TimelineEntry(View, frozen=True, kw_only=True):
