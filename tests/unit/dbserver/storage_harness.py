@@ -98,7 +98,7 @@ class Member:
     def count_inodes(self):
         return len(list(self.directory.rglob("*")))
 
-    def append_record(self, record):
+    def append_record(self, record, may_use_reserve=False):
         future = asyncio.get_running_loop().create_future()
         self.server.uncommitted.append((record, future))
         asyncio.get_running_loop().call_soon(self.server.commit_records)
