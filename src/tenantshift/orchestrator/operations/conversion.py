@@ -22,6 +22,7 @@ from tenantshift.protocol.admin import OperationState, RebuildSpec
 from tenantshift.protocol.commands import RunConversion, SetSealed
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.membership import HEARTBEAT_INTERVAL_SECONDS, RefreshAssignment
 from tenantshift.protocol.types import ServerState
 
 REGISTRATION_TIMEOUT_SECONDS = 10.0
@@ -69,7 +70,13 @@ class ConversionWorkflow(SchedulingWorkflow[ServerRecord]):
             return False
 
     async def _activate_when_healthy(self, server: ServerRecord, operation_id: str) -> None:
-        name = server.name
+        name, network = server.name, self._context.core.environment.network
+        refreshes = [
+            network.call(address, RefreshAssignment(), HEARTBEAT_INTERVAL_SECONDS)
+            for address in self._fleet.get_member_addresses(server).values()
+        ]
+        # A member that misses this request learns the incarnation from its next heartbeat.
+        await asyncio.gather(*refreshes, return_exceptions=True)
         try:
             async with asyncio.timeout(REGISTRATION_TIMEOUT_SECONDS):
                 while not self._fleet.is_healthy(self._fleet.get_server(name)):
