@@ -16,7 +16,7 @@ install-development: $(UV)
 	$(SYNC)
 
 install-programs:
-	scripts/install-packages.sh etcd-server chromium prometheus rsync
+	scripts/install-packages.sh etcd-server chromium nftables prometheus rsync
 	scripts/install-postgres.sh
 
 test: install-development install-programs

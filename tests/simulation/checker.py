@@ -39,7 +39,7 @@ class Checker:
         self._tenant_lsns = collections.Counter()
         self._writes_by_lsn = {}
         self._active_copies = {}  # by tenant
-        self._ended_copies = set()
+        self.ended_copies = set()
         self.acknowledged_write_count = 0
         self.handoff_count = 0
 
@@ -98,12 +98,13 @@ class Checker:
         """A member has applied a record. A lagging member may show a copy that has ended."""
         entries = state.copies.values()
         for entry in entries:
-            if entry.role is CopyRole.RETIRED and entry.copy not in self._ended_copies:
-                self._ended_copies.add(entry.copy)
-                self.handoff_count += 1
-            if entry.role is CopyRole.ACTIVE and entry.copy not in self._ended_copies:
+            is_ended = entry.role in (CopyRole.RETIRED, CopyRole.DELETING)
+            if is_ended and entry.copy not in self.ended_copies:
+                self.ended_copies.add(entry.copy)
+                self.handoff_count += entry.role is CopyRole.RETIRED
+            if entry.role is CopyRole.ACTIVE and entry.copy not in self.ended_copies:
                 previous = self._active_copies.get(entry.copy.tenant, entry.copy)
-                is_single = previous == entry.copy or previous in self._ended_copies
+                is_single = previous == entry.copy or previous in self.ended_copies
                 self.require(is_single, f"two writers: {previous} and {entry.copy} are active")
                 self._active_copies[entry.copy.tenant] = entry.copy
         import_count = sum(e.role in (CopyRole.IMPORTING, CopyRole.PREPARED) for e in entries)

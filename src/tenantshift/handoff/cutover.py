@@ -15,7 +15,8 @@ from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import MoveSpec
 
-MAX_FREEZE_ATTEMPTS = 5
+RETRY_DELAYS_SECONDS = (0.1, 0.4, 1.0, 2.0, 4.0, 8.0, 0.0)
+"""The least wait after each failed freeze. Together they outlast a restart of the target."""
 FREEZE_TIMEOUT_FRACTION = 0.9
 """The part of `max_write_pause` after which a freeze ends. The rest is for the queued writes."""
 UNFROZEN_TO_FROZEN_RATIO = 4
@@ -49,7 +50,7 @@ class Cutover:
     async def hand_off(self) -> None:
         """Return once the handoff has committed. `RefusedError` means that the move must abort."""
         await self.unfreeze()  # A PostgreSQL freeze outlives the primary that began it.
-        for _ in range(MAX_FREEZE_ATTEMPTS):
+        for delay_seconds in RETRY_DELAYS_SECONDS:
             await self._catch_up()
             frozen_at = self._get_time()
             if await self._freeze_and_prepare():
@@ -60,8 +61,9 @@ class Cutover:
                 self.write_pause_ms = (self._get_time() - frozen_at) * 1000
                 return
             await self.unfreeze()
-            await asyncio.sleep((self._get_time() - frozen_at) * UNFROZEN_TO_FROZEN_RATIO)
-        raise RefusedError(f"{MAX_FREEZE_ATTEMPTS} cutover attempts failed: {self.last_error}")
+            frozen_seconds = self._get_time() - frozen_at
+            await asyncio.sleep(max(delay_seconds, frozen_seconds * UNFROZEN_TO_FROZEN_RATIO))
+        raise RefusedError(f"{len(RETRY_DELAYS_SECONDS)} cutover attempts failed: {self.last_error}")
 
     async def unfreeze(self) -> None:
         await retry_transient_errors(lambda: self._driver.unfreeze(self.move), self._record_error)
