@@ -26,6 +26,7 @@ class Credentials(msgspec.Struct, frozen=True, kw_only=True):
     read_only_tokens: Tokens
     data_tokens: Tokens
     passwords: dict[str, str] = {}  # by PostgreSQL role
+    webhook_url: str | None = None  # often contains a secret
 
 
 def contains_token(accepted_tokens: Iterable[str], token: str) -> bool:
