@@ -1,3 +1,5 @@
+import shutil
+
 import pytest
 
 from tenantshift.dbserver.envelope import CorruptDataError
@@ -59,6 +61,17 @@ async def test_member_catches_up_from_a_snapshot_and_deletes_obsolete_copies(
     assert await server.get_value("a", b"1") == b"in the snapshot"
     assert await server.get_value("a", b"2") == b"after the snapshot"
     assert len(await server.get_value("seed-49", b"0")) == 100
+
+
+async def test_unsynced_files_are_recreated_after_obsolete_copies_are_deleted(create_server):
+    server = await create_server()
+    await server.create_tenant()
+    await server.put_row("a", b"1", b"value")
+    await server.primary.engine.write_checkpoint()
+    shutil.rmtree(server.primary.get_path(FIRST_COPY))
+    server.primary.get_path(CopyId("obsolete", 1)).mkdir()
+    await server.restart()
+    assert server.primary.get_path(FIRST_COPY, "a").exists()
 
 
 async def test_disk_scan_reports_missing_files_and_unexpected_entries(create_server):

@@ -47,7 +47,7 @@ class RecordApplier:
         self._store.apply_changes(self._store.copies[copy_id], changes)
         for change in changes:
             if change.creates_table:
-                self._files.create_placeholder(copy_id, change.table)
+                self._files.create_placeholders(copy_id, [change.table])
 
     def _follow_ledger(self, record: records.Record) -> None:
         store = self._store
@@ -68,7 +68,7 @@ class RecordApplier:
 
     def _add_empty_copy(self, copy_id: CopyId) -> None:
         self._store.add_copy(StoredCopy(copy_id))
-        self._files.create_placeholder(copy_id, table=None)
+        self._files.create_placeholders(copy_id)
 
     def _revive_copy(self, copy_id: CopyId, revived: CopyId) -> None:
         store = self._store

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import structlog
@@ -59,6 +60,7 @@ class FileManager:
         self._releases: dict[CopyId, asyncio.Task[None]] = {}
         self._blocking_releases: dict[CopyId, asyncio.Task[None]] = {}
         self._obsolete_copies: list[CopyId] = []
+        self._postponed_copies: dict[CopyId, None] = {}  # that lack placeholders
         self.is_resumed = False
         self.is_primary = False
 
@@ -72,9 +74,12 @@ class FileManager:
         successors = {copy.revived_from: copy.id for copy in self._store.copies.values()}
         for copy in self._obsolete_copies:
             self.release_directory(copy, successor=successors.get(copy))
-        for copy in self._store.copies:
-            if copy not in found:
-                self.create_placeholder(copy, table=None)
+        self._postponed_copies = {
+            copy.id: None
+            for copy in self._store.copies.values()
+            if copy.id not in found or copy.summary.table_count > copy.file_summary.table_count
+        }
+        self._create_postponed_placeholders()
         self._store.repair_needed.set()
 
     async def suspend(self) -> None:
@@ -150,17 +155,24 @@ class FileManager:
         if not task.cancelled() and (error := task.exception()):
             _log_failure(job, error)
 
-    def create_placeholder(self, copy: CopyId, table: str | None) -> None:
-        """Create the copy's directory and an empty table file now, if that is safe.
+    def create_placeholders(self, copy: CopyId, tables: Iterable[str] = ()) -> None:
+        """Create the copy's directory and empty table files, as soon as that is safe.
 
-        Nothing depends on them: the first flush creates what is missing, and syncs it.
+        No data depends on them: the first flush creates what is missing, and syncs it.
         """
-        if self.is_resumed and not self._blocking_releases:
-            directory = get_copy_directory(copy)
-            with contextlib.suppress(OSError):
-                self._disk.create_directory(directory)
-                if table is not None:
-                    self._disk.close_file(self._disk.open_file(f"{directory}/{table}", create=True))
+        if not self.is_resumed or self._blocking_releases:
+            self._postponed_copies[copy] = None
+            return
+        directory = get_copy_directory(copy)
+        with contextlib.suppress(OSError):
+            self._disk.create_directory(directory)
+            for table in tables:
+                self._disk.close_file(self._disk.open_file(f"{directory}/{table}", create=True))
+
+    def _create_postponed_placeholders(self) -> None:
+        postponed, self._postponed_copies = self._postponed_copies, {}
+        for copy in filter(None, map(self._store.copies.get, postponed)):
+            self.create_placeholders(copy.id, copy.latest_changes)
 
     def release_directory(
         self, copy: CopyId, footprint: Footprint | None = None, successor: CopyId | None = None
@@ -189,7 +201,8 @@ class FileManager:
 
     def _finish_release(self, copy: CopyId) -> None:
         del self._releases[copy]
-        self._blocking_releases.pop(copy, None)
+        if self._blocking_releases.pop(copy, None) and not self._blocking_releases:
+            self._create_postponed_placeholders()
 
     async def wait_for_deletion(self, copy: CopyId, wait_seconds: float) -> bool:
         """Return whether the directory of `copy` is durably gone."""
