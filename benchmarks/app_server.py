@@ -104,7 +104,9 @@ def main() -> None:
         product_argv = app_server.find_process().cmdline()
         app_server.kill()
         for module in arguments.module * arguments.repeats:
-            argv = [module if item == PRODUCT_MODULE else item for item in product_argv]
+            argv = [
+                module if item == PRODUCT_MODULE else item for item in product_argv if item != "-P"
+            ]
             print(f"{module}: {measure_app_server(cluster, argv, arguments.seconds)}", flush=True)
     shutil.rmtree(cluster.directory)
 
