@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import structlog
 from msgspec.structs import replace
 
-from tenantshift.dbserver.data_directory import DataDirectory, ForeignDataError
+from tenantshift.dbserver.data_directory import DataDirectory
 from tenantshift.dbserver.disk import Disk
 from tenantshift.dbserver.engine import StorageEngine
 from tenantshift.dbserver.envelope import CorruptDataError
@@ -19,7 +19,7 @@ from tenantshift.handoff.administration import RunHook
 from tenantshift.handoff.service import ServerService
 from tenantshift.protocol.data import RowRequest, RowResult
 from tenantshift.protocol.environment import Environment
-from tenantshift.protocol.errors import InvalidRequestError, NotPrimaryError, TenantshiftError
+from tenantshift.protocol.errors import NotPrimaryError, RefusedError, TenantshiftError
 from tenantshift.protocol.membership import (
     AssignmentReply,
     Heartbeat,
@@ -141,15 +141,10 @@ class Member:
 
     async def _run_incarnation(self, assignment: ServerAssignment) -> None:
         """Serve until the incarnation ends, or report for a while why that is impossible."""
-        if self._settings.name not in assignment.members:
-            raise InvalidRequestError(
-                f"server {assignment.server} has no member {self._settings.name}; "
-                f"--name must be one of {', '.join(assignment.members)}"
-            )
         with contextlib.ExitStack() as resources:
             try:
                 incarnation = await self._open_incarnation(assignment, resources)
-            except (ForeignDataError, OSError) as error:
+            except (RefusedError, OSError) as error:
                 await self._report_problem(MemberReport(problem=str(error)))
             except (DamagedWalError, CorruptDataError) as error:
                 await self._handle_damage(assignment, error)
@@ -159,6 +154,11 @@ class Member:
     async def _open_incarnation(
         self, assignment: ServerAssignment, resources: contextlib.ExitStack
     ) -> Incarnation:
+        if self._settings.name not in assignment.members:
+            raise RefusedError(
+                f"server {assignment.server} has no member {self._settings.name}; "
+                f"--name must be one of {', '.join(assignment.members)}"
+            )
         await self._directory.prepare_incarnation(assignment)
         if self._directory.read_assignment() is None:
             await self._store_assignment(assignment)
@@ -194,7 +194,7 @@ class Member:
 
     async def _report_problem(self, report: MemberReport) -> None:
         if report != self._closed_report:
-            logger.error("data_directory_unusable", problem=report.problem)
+            logger.error("member_cannot_serve", problem=report.problem)
             self._closed_report = report
             self._control_plane.report_change()
         await asyncio.sleep(REOPEN_INTERVAL_SECONDS)

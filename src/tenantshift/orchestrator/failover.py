@@ -86,10 +86,10 @@ def promote_member(
     is_current = (server.incarnation, current) == (request.incarnation, request.expected)
     if not is_current or request.member not in current.in_sync or server.is_lost:
         return server, None
-    has_tenants = not (transaction.get(LEDGERS[server.name]) or Ledger()).is_empty
+    ledger = transaction.get(LEDGERS[server.name]) or Ledger()
     is_empty = request.log_end == EMPTY_LOG_POSITION
-    if request.log_end < reported or (is_empty and has_tenants):
-        return _refuse_old_log(transaction, server, request, reported, has_tenants)
+    if request.log_end < reported or (is_empty and ledger.placement_count):
+        return _refuse_old_log(transaction, server, request, reported, not ledger.is_empty)
     promoted = rules.apply_promotion(current, server.members, request.member, request.log_end)
     server = replace(server, configuration=promoted, quarantine_reason=None)
     return _put_server(transaction, server), None

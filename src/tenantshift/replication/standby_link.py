@@ -5,6 +5,8 @@ from collections import Counter
 from enum import Enum, auto
 from typing import Protocol
 
+import structlog
+
 from tenantshift.protocol.errors import TenantshiftError, UnreachableError
 from tenantshift.protocol.membership import LogPosition
 from tenantshift.protocol.network import Request
@@ -28,6 +30,9 @@ REQUEST_TIMEOUT_SECONDS = 1.0
 RETRY_SECONDS = 0.05
 MIN_BYTES_PER_SECOND = 1 << 19
 SNAPSHOT_TIMEOUT_SECONDS = 15.0
+SNAPSHOT_RETRY_SECONDS = 2.0
+
+logger = structlog.get_logger()
 
 
 class Symptom(Enum):
@@ -151,6 +156,8 @@ class StandbyLink:
                 continue
             try:
                 await self._send_next_entries(self.state)
+            except LogMismatchError:
+                await self._try_snapshot()
             except TenantshiftError:
                 await asyncio.sleep(RETRY_SECONDS)
 
@@ -164,11 +171,16 @@ class StandbyLink:
             self._build_primary_state(),
         )
         transfer_seconds = sum(entry.get_size() for entry in frame.entries) / MIN_BYTES_PER_SECOND
+        request = AppendEntries(primary, frame)
+        await self._call(request, primary, REQUEST_TIMEOUT_SECONDS + transfer_seconds)
+
+    async def _try_snapshot(self) -> None:
+        """Pause after a failure, because encoding a snapshot blocks the primary's event loop."""
         try:
-            request = AppendEntries(primary, frame)
-            await self._call(request, primary, REQUEST_TIMEOUT_SECONDS + transfer_seconds)
-        except LogMismatchError:
             await self._send_snapshot()
+        except TenantshiftError as error:
+            logger.warning("snapshot_not_installed", standby=self.name, error=str(error))
+            await asyncio.sleep(SNAPSHOT_RETRY_SECONDS)
 
     async def _send_snapshot(self) -> None:
         position, snapshot = self._log.applied, self._state_machine.encode_snapshot()
