@@ -87,6 +87,7 @@ class Volume:
 
     def __init__(self):
         self.root = _Directory()
+        self.is_full = False  # Overwriting still works, but nothing can grow.
 
     def iterate_inodes(self, directory=None):
         for inode in (directory or self.root).contents.values():
@@ -112,9 +113,19 @@ class Volume:
         for inode in self.iterate_inodes():
             inode.lose_power(random, survival_probability)
 
+    def corrupt_file(self, random):
+        """Invert one byte of one file, outside its trailing zeros."""
+        files = [i for i in self.iterate_inodes() if isinstance(i, _File) and any(i.contents)]
+        if files:
+            file = random.choice(files)
+            offset = random.randrange(len(file.contents.rstrip(b"\0")))
+            file.change((offset, bytes([file.contents[offset] ^ 0xFF])))
+            file.sync(file.get_change_count())
+
     def take_snapshot(self, random):
         snapshot = copy.deepcopy(self)
         snapshot.lose_power(random)
+        snapshot.is_full = False
         return snapshot
 
 
@@ -138,8 +149,13 @@ class VirtualDisk:
     def _create_inode(self, path, inode_type):
         parent, name = self._find_parent(path)
         if name not in parent.contents:
+            self._check_space()
             parent.change({name: inode_type()})
             self._observe_creation()
+
+    def _check_space(self):
+        if self._volume.is_full:
+            raise _build_error(errno.ENOSPC, ".")
 
     def open_file(self, path, *, create=False):
         if create:
@@ -156,6 +172,8 @@ class VirtualDisk:
 
     def write_at(self, descriptor, offset, data):
         self._process.check_alive()
+        if offset + len(data) > self.get_file_size(descriptor):
+            self._check_space()
         self._open_files[descriptor].change((offset, bytes(data)))
 
     def get_file_size(self, descriptor):

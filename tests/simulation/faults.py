@@ -28,6 +28,7 @@ class FaultInjector:
                 self._partition_network,
                 self._degrade_network,
                 self._slow_disk,
+                self._fill_disk,
                 self._change_clock,
                 self._cut_all_power,
             ]
@@ -124,6 +125,11 @@ class FaultInjector:
         member.max_sync_seconds = self._random.choice([0.05, 0.5, 3])
         return lambda: setattr(member, "max_sync_seconds", NORMAL_SYNC_SECONDS)
 
+    def _fill_disk(self):
+        volume = self._random.choice(self._fleet.members).volume
+        volume.is_full = True
+        return lambda: setattr(volume, "is_full", False)
+
     def _change_clock(self):
         node = self._random.choice(self._fleet.nodes)
         node.clock_offset_seconds = self._random.uniform(-1e6, 1e6)
@@ -149,5 +155,9 @@ class FaultInjector:
         snapshot = node.snapshot_disk() if self._random.random() < 0.6 else None
         await asyncio.sleep(self._random.uniform(0, 6))
         repair = self.cut_power(node)
-        node.replace_disk(snapshot)
-        self._schedule_repair(f"{'old' if snapshot else 'empty'}_disk {node.name}", repair)
+        if node in self._fleet.members and self._random.random() < 0.3:
+            node.volume.corrupt_file(self._random)
+            self._schedule_repair(f"corrupt_file {node.name}", repair)
+        else:
+            node.replace_disk(snapshot)
+            self._schedule_repair(f"{'old' if snapshot else 'empty'}_disk {node.name}", repair)
