@@ -1,9 +1,10 @@
 """Empties and seals draining servers, for `drain` operations and for campaigns."""
 
 from tenantshift.catalog.keys import SERVERS
-from tenantshift.catalog.records import MoveRecord, ServerRecord
+from tenantshift.catalog.records import ServerRecord
 from tenantshift.catalog.servers import set_server_state
 from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.fleet import Fleet
 from tenantshift.orchestrator.operations.context import (
     BLOCKED_RETRY_SECONDS,
     OperationWorkflow,
@@ -16,7 +17,7 @@ from tenantshift.orchestrator.operations.server_states import (
     claim_server,
     release_server,
 )
-from tenantshift.orchestrator.operations.snapshot import Snapshot
+from tenantshift.orchestrator.operations.snapshot import UNPUBLISHED_PHASES, Snapshot
 from tenantshift.planner.campaign import Stage, list_servers
 from tenantshift.planner.dispatch import Priority
 from tenantshift.planner.drain import plan_drain
@@ -26,7 +27,7 @@ from tenantshift.protocol.admin import DrainSpec, OperationState
 from tenantshift.protocol.commands import SetSealed
 from tenantshift.protocol.errors import TenantshiftError, UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
-from tenantshift.protocol.types import MovePhase, ServerState
+from tenantshift.protocol.types import ServerState
 
 
 class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
@@ -59,20 +60,16 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
         if self._fleet.get_ledger(name).is_empty:
             await self._seal_server(server)
             self._context.set_blocker(operation.id, name, None)
-        elif self._count_unmoved_tenants(name) > 0:
+        elif count_unmoved_tenants(self._fleet, name) > 0:
             await self._move_tenants(server, operation)
         else:
             self._context.set_blocker(operation.id, name, None)
             await self._catalog.mirror.wait_until(
                 lambda: (
-                    self._fleet.get_ledger(name).is_empty or self._count_unmoved_tenants(name) > 0
+                    self._fleet.get_ledger(name).is_empty
+                    or count_unmoved_tenants(self._fleet, name) > 0
                 )
             )
-
-    def _count_unmoved_tenants(self, name: str) -> int:
-        ledger = self._fleet.get_ledger(name)
-        moves = map(self._fleet.open_moves.get, ledger.outbound_move_ids)
-        return ledger.placement_count - sum(map(_holds_placement, moves))
 
     async def _move_tenants(self, server: ServerRecord, operation: OperationRecord) -> None:
         context = self._context
@@ -107,8 +104,11 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
         reach_failpoint("orchestrator.after_drained")
 
 
-def _holds_placement(move: MoveRecord | None) -> bool:
-    return move is not None and move.phase in (MovePhase.COPYING, MovePhase.HANDED_OFF)
+def count_unmoved_tenants(fleet: Fleet, server: str) -> int:
+    """Count the tenants that are placed on `server` and have no open move."""
+    ledger = fleet.get_ledger(server)
+    moves = filter(None, map(fleet.open_moves.get, ledger.outbound_move_ids))
+    return ledger.placement_count - sum(move.phase in UNPUBLISHED_PHASES for move in moves)
 
 
 class DrainOperationWorkflow(OperationWorkflow):

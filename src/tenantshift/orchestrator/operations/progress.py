@@ -12,6 +12,7 @@ from tenantshift.catalog.records import MoveRecord
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.operations.archive import sum_move_totals
 from tenantshift.orchestrator.operations.context import OperationContext
+from tenantshift.orchestrator.operations.drain import count_unmoved_tenants
 from tenantshift.orchestrator.operations.records import (
     OPERATIONS,
     PROGRESS,
@@ -110,6 +111,7 @@ class ProgressPublisher:
             is_idle = not (self._core.fleet.open_moves or any(q.admitting for q in work.queues))
             blocked_reason = self._context.get_blocker(record.id) or (limit if is_idle else None)
         unplanned_count, remaining_cost = self._estimate_unplanned_work(record)
+        waiting_count = max(len(queued), self._count_undrained_tenants(record))
         remaining_cost += sum(move.cost for move, _ in queued)
         remaining_cost += sum(
             compute_cost(1, move.footprint.file_count, move.footprint.size_bytes) / 2
@@ -122,12 +124,19 @@ class ProgressPublisher:
             blocked_reason=blocked_reason,
             bottleneck=limit or _describe_running_work(record, work.open_moves),
             estimated_finish_at=self._estimate_finish_time(record.id, remaining_cost),
-            total_move_count=succeeded_count + len(work.open_moves) + len(queued) + unplanned_count,
+            total_move_count=succeeded_count
+            + len(work.open_moves)
+            + waiting_count
+            + unplanned_count,
             queued_moves=tuple(
                 build_queued_move_view(move, options, explain_wait(move.source, move.target))
                 for move, options in queued[:MAX_PUBLISHED_MOVES]
             ),
         )
+
+    def _count_undrained_tenants(self, record: OperationRecord) -> int:
+        draining = list_servers(record.stages, Stage.DRAINING)
+        return sum(count_unmoved_tenants(self._core.fleet, name) for name in draining)
 
     def _find_unavailable_server(self, open_moves: Sequence[MoveRecord]) -> str | None:
         """Name a server that is down, if every one of `open_moves` waits for such a server."""

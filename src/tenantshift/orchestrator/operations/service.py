@@ -29,7 +29,7 @@ from tenantshift.orchestrator.operations.records import (
     OperationRecord,
 )
 from tenantshift.orchestrator.operations.views import OperationReader
-from tenantshift.planner.campaign import Stage
+from tenantshift.planner.campaign import Stage, list_servers
 from tenantshift.protocol import admin
 from tenantshift.protocol.admin import OperationState
 from tenantshift.protocol.errors import (
@@ -72,7 +72,9 @@ class OperationService(OperationReader):
     async def submit_operation(
         self, operation_id: str, spec: admin.OperationSpec
     ) -> admin.OperationView:
-        """Start an operation. Repeating an unfinished rebuild or rebalance returns that one."""
+        """Start an operation. Repeating an open drain, rebuild or rebalance returns that one."""
+        if not isinstance(spec, admin.MoveSpec):
+            await self._core.catalog.synchronize_mirror()
         with contextlib.suppress(NotFoundError):
             existing = await self.get_operation(self._find_duplicate(spec) or operation_id)
             if existing.spec != spec:
@@ -109,9 +111,16 @@ class OperationService(OperationReader):
         return await self.get_operation(operation_id)
 
     def _find_duplicate(self, spec: admin.OperationSpec) -> str | None:
-        if isinstance(spec, admin.RebuildSpec | admin.RebalanceSpec):
-            for record in self._context.operations.values():
-                if record.spec == spec and not (record.state.is_final or record.is_automatic):
+        if isinstance(spec, admin.MoveSpec | admin.FillSpec):
+            return None
+        servers = self._core.fleet.servers
+        for record in self._context.operations.values():
+            if record.spec == spec and not (record.state.is_final or record.is_automatic):
+                # An operation that has lost a server to `uncordon` is about to be cancelled.
+                claimed = filter(
+                    None, map(servers.get, list_servers(record.stages, Stage.DRAINING))
+                )
+                if all(server.operation_id == record.id for server in claimed):
                     return record.id
         return None
 

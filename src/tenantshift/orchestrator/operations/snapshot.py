@@ -25,6 +25,9 @@ MAX_MEASURED_TENANTS = 30_000
 MAX_CONCURRENT_READS = 8
 READ_TIMEOUT_SECONDS = 3.0
 
+# In these phases the catalog still places the tenant on the source.
+UNPUBLISHED_PHASES = (MovePhase.COPYING, MovePhase.HANDED_OFF)
+
 
 def describe_server(view: FleetView, server: ServerRecord) -> Server:
     """Return the server's limits, and its reported usage including reservations."""
@@ -177,7 +180,7 @@ class SnapshotReader:
         rates = self._history.get_settled_rates()
         moves = {move.tenant: move for move in self._list_queued_moves()}
         for move in self._core.fleet.open_moves.values():
-            if move.phase in (MovePhase.COPYING, MovePhase.HANDED_OFF):
+            if move.phase in UNPUBLISHED_PHASES:
                 sizes = move.footprint.file_count, move.footprint.size_bytes
                 rate = rates.get(move.tenant, 0.0)
                 moves[move.tenant] = PlannedMove(

@@ -1,0 +1,123 @@
+import asyncio
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from tenantshift.handoff.records import ImportStarted
+from tenantshift.protocol.admin import RebuildSpec
+from tenantshift.protocol.errors import InvalidRequestError, RefusedError
+from tests.simulation.operations.region import simulate_region
+
+OLD, NEW = {"platform": "old"}, {"platform": "new"}
+CAMPAIGN = RebuildSpec(selector=OLD, set_labels=NEW, hook="convert")
+
+
+@simulate_region([20] * 50, file_count=19, file_budget=496)
+async def test_full_fleet_converts_across_restarts_of_every_orchestrator(region):
+    assert min(await region.get_server_fields("file_count")) >= 0.9 * 496
+    operation_id = await region.submit_operation(replace(CAMPAIGN, max_unavailable=2))
+    for _ in range(3):
+        await asyncio.sleep(8)
+        states = await region.get_server_fields("state")
+        assert 48 <= states.count("active") < 50
+        for node in region.orchestrators:
+            node.kill()
+            node.start()
+    view = await region.wait_for_state(operation_id, "succeeded")
+    assert view.succeeded_move_count <= 1.1 * 1000
+    assert await region.get_server_fields("labels") == [NEW] * 50
+    assert await region.get_server_fields("incarnation") == [2] * 50
+    assert await region.get_server_fields("tenant_count") == pytest.approx([20] * 50, abs=2)
+
+
+@simulate_region([6] * 4)
+async def test_campaign_pauses_after_its_canary_and_resumes(region):
+    spec = replace(CAMPAIGN, pause_after=1, health_hook="health")
+    view = await region.run_operation(spec, "paused")
+    assert region.hook_calls == [("convert", "db-0"), ("health", "db-0")]
+    assert await region.get_server_fields("labels") == [NEW, OLD, OLD, OLD]
+    assert (await region.get_server_fields("tenant_count"))[0] == 6
+    assert await region.submit_operation(spec) == view.id
+    with pytest.raises(RefusedError, match=view.id):
+        await region.submit_operation(RebuildSpec(servers=["db-2"]))
+    await region.control_operation(view.id, "resume")
+    await region.wait_for_state(view.id, "succeeded")
+    assert len(region.hook_calls) == len(set(region.hook_calls)) == 8
+    assert (await region.run_operation(spec)).succeeded_move_count == 0
+
+
+@simulate_region([6] * 4)
+async def test_half_finished_campaign_can_be_reversed(region):
+    view = await region.run_operation(replace(CAMPAIGN, pause_after=2), "paused")
+    await region.control_operation(view.id, "cancel")
+    await region.run_operation(replace(CAMPAIGN, selector=NEW, set_labels=OLD))
+    assert await region.get_server_fields("labels") == [OLD] * 4
+    assert await region.get_server_fields("incarnation") == [3, 3, 1, 1]
+
+
+@simulate_region([4] * 3)
+async def test_failed_conversion_pauses_and_is_retried(region):
+    region.failing_hooks = {"convert"}
+    view = await region.run_operation(CAMPAIGN, "paused")
+    assert "hook convert failed on db-0" in view.blocked_reason
+    await asyncio.sleep(30)
+    assert region.hook_calls == [("convert", "db-0")]
+    with pytest.raises(RefusedError):
+        await region.call_admin(lambda api: api.servers.uncordon_servers(["db-0"]))
+    region.failing_hooks = set()
+    await region.control_operation(view.id, "resume")
+    await region.wait_for_state(view.id, "succeeded")
+
+
+@simulate_region([4] * 3)
+async def test_new_rebuild_finishes_the_failed_conversion_of_a_cancelled_one(region):
+    region.failing_hooks = {"convert"}
+    view = await region.run_operation(CAMPAIGN, "paused")
+    await region.control_operation(view.id, "cancel")
+    await region.run_operation(RebuildSpec(servers=["db-0"]))
+    assert await region.get_server_fields("tenant_count") == [4] * 3
+
+
+@simulate_region([4] * 3)
+async def test_running_conversion_completes_after_a_cancel(region):
+    operation_id = await region.submit_operation(CAMPAIGN)
+    while not region.hook_calls:
+        await asyncio.sleep(0.05)
+    await region.control_operation(operation_id, "cancel")
+    await asyncio.sleep(10)
+    assert await region.get_server_fields("state") == ["active"] * 3
+    assert await region.get_server_fields("labels") == [NEW, OLD, OLD]
+
+
+@simulate_region([4] * 4)
+async def test_failed_health_hook_pauses_before_another_drain_starts(region):
+    region.failing_hooks = {"health"}
+    view = await region.run_operation(replace(CAMPAIGN, health_hook="health"), "paused")
+    assert "hook health failed on db-0" in view.blocked_reason
+    await asyncio.sleep(30)
+    assert await region.get_server_fields("labels") == [NEW, NEW, OLD, OLD]
+    assert await region.get_server_fields("state") == ["active"] * 4
+
+
+@simulate_region([2] * 3)
+async def test_burst_of_rollbacks_pauses_the_campaign(region):
+    with mock.patch.object(ImportStarted, "check", side_effect=RefusedError("injected failure")):
+        view = await region.run_operation(CAMPAIGN, "paused")
+    assert "injected failure" in view.blocked_reason
+    await region.control_operation(view.id, "resume")
+    await region.wait_for_state(view.id, "succeeded")
+
+
+@simulate_region([4] * 3, max_tenants=5)
+async def test_campaign_without_capacity_drains_nothing(region):
+    view = await region.run_operation(CAMPAIGN, "blocked")
+    assert "2 tenants" in view.blocked_reason
+    assert await region.get_server_fields("state") == ["active"] * 3
+
+
+@simulate_region([1, 1])
+async def test_invalid_campaigns_are_refused(region):
+    for changes in ({"hook": "unknown"}, {"health_hook": "convert"}, {"servers": ["db-0"]}):
+        with pytest.raises(InvalidRequestError):
+            await region.submit_operation(replace(CAMPAIGN, **changes))
