@@ -18,9 +18,10 @@ async def test_full_fleet_converts_across_restarts_of_every_orchestrator(region)
     assert min(await region.get_server_fields("file_count")) >= 0.9 * 496
     operation_id = await region.submit_operation(replace(CAMPAIGN, max_unavailable=2))
     for _ in range(3):
-        await asyncio.sleep(8)
+        await asyncio.sleep(4)
         states = await region.get_server_fields("state")
-        assert 48 <= states.count("active") < 50
+        assert states.count("active") >= 48
+        assert not (await region.get_operation(operation_id)).state.is_final
         for node in region.orchestrators:
             node.kill()
             node.start()

@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 
+from tenantshift.catalog.keys import CREATIONS
+from tenantshift.catalog.records import CreationRecord
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.operations.context import OperationContext, OperationWorkflow
 from tenantshift.orchestrator.operations.records import (
@@ -38,6 +40,11 @@ def _list_recent_counts(record: AllowanceRecord | None, wall_time: float) -> dic
     return {other: count for other, count in counts.items() if abs(hour - other) <= _HOURS_PER_DAY}
 
 
+def _is_seeding(creation: CreationRecord) -> bool:
+    """A partly seeded fleet is unbalanced, but not for long."""
+    return any(spec.seed_file_count for spec in creation.specs)
+
+
 class Rebalancer(OperationWorkflow):
     """`run` detects imbalances. The workflow runs one round of moves for each detection."""
 
@@ -47,6 +54,7 @@ class Rebalancer(OperationWorkflow):
         super().__init__(context)
         self._settings = context.core.settings
         self._imbalanced_since: dict[DriverName, dict[str, float]] = {}
+        self._catalog.mirror.subscribe(CREATIONS, self._observe_creation)
 
     def is_open(self, record: OperationRecord) -> bool:
         return super().is_open(record) and record.is_automatic
@@ -72,12 +80,17 @@ class Rebalancer(OperationWorkflow):
         await context.wait_for_open_moves(record.id)
         await context.set_state(record.id, OperationState.SUCCEEDED)
 
+    def _observe_creation(self, _: str, previous: CreationRecord | None, __: object) -> None:
+        if previous is not None and _is_seeding(previous):
+            self._imbalanced_since.clear()
+
     def _may_start_operation(self) -> bool:
         is_rebalancing = any(
             isinstance(record.spec, RebalanceSpec) for record in self._context.operations.values()
         )
         is_paused = self._fleet.region.moves_paused_reason is not None
-        return self._context.is_scheduling() and not (is_rebalancing or is_paused)
+        is_seeding = any(map(_is_seeding, self._catalog.mirror.get_records(CREATIONS).values()))
+        return self._context.is_scheduling() and not (is_rebalancing or is_paused or is_seeding)
 
     async def _needs_moves(self, driver: DriverName) -> bool:
         """Whether an imbalance has lasted long enough, and a plan can reduce it."""
