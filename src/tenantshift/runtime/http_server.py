@@ -20,6 +20,7 @@ from tenantshift.protocol.errors import (
     UnavailableError,
 )
 
+MAX_CONNECTIONS = 10_000
 MAX_HEADER_BYTES = 16 * 1024
 IDLE_TIMEOUT_SECONDS = 300.0
 JSON_HEADER_LINE = b"Content-Type: application/json\r\n"
@@ -165,6 +166,10 @@ class _HttpConnection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
         self._connections.add(self)
+        if len(self._connections) > MAX_CONNECTIONS:
+            error = UnavailableError(f"connection limit={MAX_CONNECTIONS} reached")
+            self._write_response(_build_error_response(error), keep_alive=False, has_body=True)
+            self.transport.close()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._connections.discard(self)

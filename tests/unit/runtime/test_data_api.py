@@ -231,3 +231,14 @@ async def test_truncated_body_is_not_written(connection):
     connection.writer.write_eof()
     assert await connection.reader.read() == b""
     assert connection.requests == []
+
+
+async def test_connection_past_the_limit_is_refused(connection, monkeypatch):
+    await connection.send_request()
+    monkeypatch.setattr("tenantshift.runtime.http_server.MAX_CONNECTIONS", 1)
+    refused = Connection()
+    address = connection.writer.get_extra_info("peername")
+    refused.reader, refused.writer = await asyncio.open_connection(*address)
+    assert (await refused.read_response()).error == (503, "unavailable")
+    refused.writer.close()
+    assert (await connection.send_request()).status == 204
