@@ -41,8 +41,7 @@ async def session(store, monkeypatch):
     """These tests inject no faults, so a slow machine must not cause an unknown outcome."""
     for name in (
         "stores.remote.REQUEST_TIMEOUT_SECONDS",
-        "etcd.gateway.REQUEST_TIMEOUT_SECONDS",
-        "etcd.gateway.CONNECT_TIMEOUT_SECONDS",
+        "etcd.client.REQUEST_TIMEOUT_SECONDS",
         "etcd.member_selector.SELECTION_TIMEOUT_SECONDS",
     ):
         monkeypatch.setattr(f"tenantshift.catalog.{name}", 60)

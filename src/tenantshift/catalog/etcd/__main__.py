@@ -5,8 +5,8 @@ from pathlib import Path
 
 from prometheus_client import Gauge
 
+from tenantshift.catalog.etcd.client import connect_members
 from tenantshift.catalog.etcd.directories import MemberDirectories
-from tenantshift.catalog.etcd.gateway import connect_gateways
 from tenantshift.catalog.etcd.quota import QuotaMonitor
 from tenantshift.catalog.etcd.rules import MemberState
 from tenantshift.catalog.etcd.settings import EtcdSettings
@@ -15,19 +15,18 @@ from tenantshift.protocol.network import Dispatcher
 from tenantshift.runtime.data_directory import lock_data_directory
 from tenantshift.runtime.http_endpoints import serve_process_http
 from tenantshift.runtime.process import ProcessContext, run_process
-from tenantshift.runtime.tls import create_client_context
 
 
 async def serve_member(settings: EtcdSettings, context: ProcessContext) -> None:
     root = Path(settings.data_directory).absolute()
     addresses = {member.name: member.client_address for member in settings.members}
-    tls = create_client_context(Path(settings.etcd_tls_directory))
+    tls_directory = Path(settings.etcd_tls_directory)
     with lock_data_directory(root):
-        async with connect_gateways(list(addresses.values()), tls) as gateway_list:
-            gateways = dict(zip(addresses, gateway_list, strict=True))
+        async with connect_members(list(addresses.values()), tls_directory) as client_list:
+            clients = dict(zip(addresses, client_list, strict=True))
             network = context.environment.network
-            supervisor = EtcdSupervisor(settings, network, gateways, MemberDirectories(root))
-            quota_monitor = QuotaMonitor(gateways[settings.name], settings.quota_bytes)
+            supervisor = EtcdSupervisor(settings, network, clients, MemberDirectories(root))
+            quota_monitor = QuotaMonitor(clients[settings.name], settings.quota_bytes)
             _register_metrics(supervisor, quota_monitor)
             dispatcher = Dispatcher()
             dispatcher.register(GetEtcdMemberStatus, supervisor.report_status)

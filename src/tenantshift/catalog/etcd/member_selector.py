@@ -4,9 +4,10 @@ import asyncio
 import contextlib
 from collections.abc import Sequence
 
+from aetcd import rpc
+
 from tenantshift.catalog.etcd.boot_id import has_boot_id
-from tenantshift.catalog.etcd.gateway import Gateway
-from tenantshift.catalog.etcd.messages import StatusReply
+from tenantshift.catalog.etcd.client import EtcdClient
 from tenantshift.catalog.etcd.versions import check_etcd_version
 from tenantshift.catalog.store import StoreUnavailableError
 from tenantshift.protocol.errors import TRANSIENT_ERRORS
@@ -20,13 +21,13 @@ FOLLOWER_DELAY_SECONDS = 0.05
 class MemberSelector:
     """Probes all members at once: trying them in turn would wait out each one that is paused."""
 
-    def __init__(self, gateways: Sequence[Gateway]) -> None:
-        self.selected: Gateway | None = None
-        self._gateways = gateways
+    def __init__(self, clients: Sequence[EtcdClient]) -> None:
+        self.selected: EtcdClient | None = None
+        self._clients = clients
         self._lock = asyncio.Lock()
         self._last_failure = "no member replied"
 
-    async def select_member(self) -> Gateway:
+    async def select_member(self) -> EtcdClient:
         """Return the selected member, or find one that is serving with a quorum."""
         if self.selected is not None:
             return self.selected
@@ -36,12 +37,12 @@ class MemberSelector:
                 return self.selected
         raise StoreUnavailableError(f"no etcd member is serving: {self._last_failure}")
 
-    def report_failure(self, gateway: Gateway) -> None:
-        if gateway is self.selected:
+    def report_failure(self, client: EtcdClient) -> None:
+        if client is self.selected:
             self.selected = None
 
-    async def _probe_members(self) -> Gateway:
-        probes = [asyncio.create_task(self._wait_until_serving(g)) for g in self._gateways]
+    async def _probe_members(self) -> EtcdClient:
+        probes = [asyncio.create_task(self._wait_until_serving(client)) for client in self._clients]
         try:
             finished, _ = await asyncio.wait(probes, return_when=asyncio.FIRST_COMPLETED)
             return finished.pop().result()
@@ -49,15 +50,15 @@ class MemberSelector:
             for probe in probes:
                 probe.cancel()
 
-    async def _wait_until_serving(self, gateway: Gateway) -> Gateway:
+    async def _wait_until_serving(self, client: EtcdClient) -> EtcdClient:
         while True:
             try:
-                status = await gateway.call("maintenance/status", {}, StatusReply)
+                status = await client.call("Status", rpc.StatusRequest())
                 check_etcd_version(status.version)
-                if await has_boot_id(gateway):
+                if await has_boot_id(client):
                     if status.leader != status.header.member_id:
                         await asyncio.sleep(FOLLOWER_DELAY_SECONDS)
-                    return gateway
+                    return client
                 self._last_failure = "the cluster has no boot ID; its supervisors assign one"
             except TRANSIENT_ERRORS as error:
                 self._last_failure = str(error)

@@ -1,28 +1,28 @@
 """Changes the membership of a running etcd cluster through one of its voters."""
 
-from tenantshift.catalog.etcd.gateway import Gateway
-from tenantshift.catalog.etcd.messages import ClusterMember, MembersReply
+from aetcd import rpc
+
+from tenantshift.catalog.etcd.client import EtcdClient
 
 
-async def list_members(gateway: Gateway) -> list[ClusterMember]:
-    return (await gateway.call("cluster/member/list", {}, MembersReply)).members
+async def list_members(client: EtcdClient) -> list[rpc.Member]:
+    return list((await client.call("MemberList", rpc.MemberListRequest())).members)
 
 
-async def add_learner(gateway: Gateway, peer_url: str) -> list[ClusterMember]:
+async def add_learner(client: EtcdClient, peer_url: str) -> list[rpc.Member]:
     """Return all members, the new one included."""
-    body = {"peerURLs": [peer_url], "isLearner": True}
-    return (await gateway.call("cluster/member/add", body, MembersReply)).members
+    request = rpc.MemberAddRequest(peerURLs=[peer_url], isLearner=True)
+    return list((await client.call("MemberAdd", request)).members)
 
 
-async def promote_learner(gateway: Gateway, member_id: int) -> None:
+async def promote_learner(client: EtcdClient, member_id: int) -> None:
     """etcd refuses until the learner has caught up."""
-    await gateway.call("cluster/member/promote", {"ID": str(member_id)}, MembersReply)
+    await client.call("MemberPromote", rpc.MemberPromoteRequest(ID=member_id))
 
 
-async def remove_member(gateway: Gateway, member_id: int) -> None:
-    await gateway.call("cluster/member/remove", {"ID": str(member_id)}, MembersReply)
+async def remove_member(client: EtcdClient, member_id: int) -> None:
+    await client.call("MemberRemove", rpc.MemberRemoveRequest(ID=member_id))
 
 
-async def set_peer_url(gateway: Gateway, member_id: int, peer_url: str) -> None:
-    body = {"ID": str(member_id), "peerURLs": [peer_url]}
-    await gateway.call("cluster/member/update", body, MembersReply)
+async def set_peer_url(client: EtcdClient, member_id: int, peer_url: str) -> None:
+    await client.call("MemberUpdate", rpc.MemberUpdateRequest(ID=member_id, peerURLs=[peer_url]))

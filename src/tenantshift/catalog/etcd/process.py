@@ -11,9 +11,7 @@ from collections.abc import AsyncIterator, Mapping
 from contextlib import AbstractAsyncContextManager
 from pathlib import Path
 
-import aiohttp
-
-from tenantshift.catalog.etcd.gateway import Gateway
+from tenantshift.catalog.etcd.client import EtcdClient, connect_unix_socket
 from tenantshift.catalog.etcd.settings import EtcdSettings
 from tenantshift.catalog.etcd.versions import check_etcd_version
 from tenantshift.catalog.store import MAX_TRANSACTION_KEYS
@@ -80,8 +78,8 @@ class EtcdRunner:
         return self._run_etcd(directory, {**flags, **cluster_flags})
 
     @contextlib.asynccontextmanager
-    async def run_isolated(self, directory: Path) -> AsyncIterator[tuple[EtcdProcess, Gateway]]:
-        """Turn `directory` into a single-member cluster that only the returned gateway reaches.
+    async def run_isolated(self, directory: Path) -> AsyncIterator[tuple[EtcdProcess, EtcdClient]]:
+        """Turn `directory` into a single-member cluster that only the returned client reaches.
 
         Without certificates, it cannot contact its former peers while it replays their membership.
         """
@@ -96,13 +94,12 @@ class EtcdRunner:
         }
         # The descriptor keeps the socket's path under the limit of 108 bytes.
         descriptor = os.open(self._settings.data_directory, os.O_DIRECTORY)
-        connector = aiohttp.UnixConnector(f"/proc/self/fd/{descriptor}/{_CLIENT_SOCKET}")
         try:
             async with (
                 self._run_etcd(directory, flags) as process,
-                aiohttp.ClientSession(connector=connector) as session,
+                connect_unix_socket(f"/proc/self/fd/{descriptor}/{_CLIENT_SOCKET}") as client,
             ):
-                yield process, Gateway(session, "http://localhost")
+                yield process, client
         finally:
             os.close(descriptor)
             for name in (_CLIENT_SOCKET, _PEER_SOCKET):

@@ -4,9 +4,9 @@ import asyncio
 import contextlib
 
 import structlog
+from aetcd import rpc
 
-from tenantshift.catalog.etcd.gateway import Gateway
-from tenantshift.catalog.etcd.messages import AlarmsReply, Reply, StatusReply
+from tenantshift.catalog.etcd.client import EtcdClient
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, OutcomeUnknownError
 
 CHECK_INTERVAL_SECONDS = 1.0
@@ -18,8 +18,8 @@ logger = structlog.get_logger()
 
 
 class QuotaMonitor:
-    def __init__(self, gateway: Gateway, quota_bytes: int) -> None:
-        self._gateway = gateway
+    def __init__(self, client: EtcdClient, quota_bytes: int) -> None:
+        self._client = client
         self._quota_bytes = quota_bytes
         self.size_bytes = 0
 
@@ -31,17 +31,17 @@ class QuotaMonitor:
                 if any("NOSPACE" in error for error in status.errors):
                     await self._reclaim_space(status.header.revision)
 
-    async def _read_status(self) -> StatusReply:
-        status = await self._gateway.call("maintenance/status", {}, StatusReply)
-        self.size_bytes = status.db_size
+    async def _read_status(self) -> rpc.StatusResponse:
+        status = await self._client.call("Status", rpc.StatusRequest())
+        self.size_bytes = status.dbSize
         return status
 
     async def _reclaim_space(self, revision: int) -> None:
-        call = self._gateway.call
+        call = self._client.call
         with contextlib.suppress(OutcomeUnknownError):  # Another member may have compacted.
-            body = {"revision": revision, "physical": True}
-            await call("kv/compaction", body, Reply, MAINTENANCE_TIMEOUT_SECONDS)
-        await call("maintenance/defragment", {}, Reply, MAINTENANCE_TIMEOUT_SECONDS)
+            request = rpc.CompactionRequest(revision=revision, physical=True)
+            await call("Compact", request, MAINTENANCE_TIMEOUT_SECONDS)
+        await call("Defragment", rpc.DefragmentRequest(), MAINTENANCE_TIMEOUT_SECONDS)
         await self._read_status()
         if self.size_bytes > MAX_QUOTA_FRACTION * self._quota_bytes:
             logger.error(
@@ -49,7 +49,9 @@ class QuotaMonitor:
             )
             await asyncio.sleep(FULL_RETRY_INTERVAL_SECONDS)
             return
-        for alarm in (await call("maintenance/alarm", {"alarm": "NOSPACE"}, AlarmsReply)).alarms:
-            request = {"action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": str(alarm.member_id)}
-            await call("maintenance/alarm", request, Reply)
+        for alarm in (await call("Alarm", rpc.AlarmRequest(alarm="NOSPACE"))).alarms:
+            request = rpc.AlarmRequest(
+                action="DEACTIVATE", alarm="NOSPACE", memberID=alarm.memberID
+            )
+            await call("Alarm", request)
         logger.warning("etcd_space_reclaimed", size_bytes=self.size_bytes)

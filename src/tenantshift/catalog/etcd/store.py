@@ -5,10 +5,11 @@ import contextlib
 from collections.abc import AsyncGenerator, Sequence
 from typing import Any
 
+from aetcd import rpc
+
 from tenantshift.catalog.etcd.boot_id import BOOT_ID_KEY, READ_BOOT_ID, parse_boot_id
-from tenantshift.catalog.etcd.gateway import Gateway
+from tenantshift.catalog.etcd.client import EtcdClient
 from tenantshift.catalog.etcd.member_selector import MemberSelector
-from tenantshift.catalog.etcd.messages import TransactionReply, WatchEvent, WatchReply
 from tenantshift.catalog.store import (
     Change,
     ChangeBatch,
@@ -32,13 +33,15 @@ RECONNECT_DELAY_SECONDS = 0.1
 
 
 class EtcdStore:
-    """Implements `Store`, with one gateway for each member."""
+    """Implements `Store`, with one client for each member."""
 
-    def __init__(self, gateways: Sequence[Gateway]) -> None:
-        self._members = MemberSelector(gateways)
+    def __init__(self, clients: Sequence[EtcdClient]) -> None:
+        self._members = MemberSelector(clients)
 
     async def get_status(self) -> StoreStatus:
-        reply = await self._send_transaction({"success": [READ_BOOT_ID]}, is_read_only=True)
+        reply = await self._send_transaction(
+            rpc.TxnRequest(success=[READ_BOOT_ID]), is_read_only=True
+        )
         return StoreStatus(parse_boot_id(reply), reply.header.revision)
 
     async def read_keys(self, boot_id: str, keys: Sequence[str]) -> Snapshot:
@@ -55,12 +58,12 @@ class EtcdStore:
         ]
         conditions.append({"key": BOOT_ID_KEY, "target": "VALUE", "value": boot_id.encode()})
         writes = [_encode_write(key, value) for key, value in transaction.writes.items()]
-        body = {"compare": conditions, "success": writes, "failure": [READ_BOOT_ID]}
-        reply = await self._send_transaction(body, is_read_only=False)
+        request = rpc.TxnRequest(compare=conditions, success=writes, failure=[READ_BOOT_ID])
+        reply = await self._send_transaction(request, is_read_only=False)
         if not reply.succeeded:
             check_boot_id(boot_id, parse_boot_id(reply))
             raise ConflictError(f"a key changed before revision={reply.header.revision + 1}")
-        return reply.header.revision
+        return int(reply.header.revision)
 
     async def watch(
         self, boot_id: str, prefix: str, after_revision: int
@@ -78,11 +81,11 @@ class EtcdStore:
     async def _watch_selected_member(
         self, boot_id: str, prefix: str, after_revision: int
     ) -> AsyncGenerator[ChangeBatch, None]:
-        gateway = await self._members.select_member()
-        replies: asyncio.Queue[WatchReply] = asyncio.Queue(WATCH_QUEUE_SIZE)
-        stream = asyncio.create_task(_stream_replies(gateway, prefix, after_revision, replies))
+        client = await self._members.select_member()
+        replies: asyncio.Queue[rpc.WatchResponse] = asyncio.Queue(WATCH_QUEUE_SIZE)
+        stream = asyncio.create_task(_stream_replies(client, prefix, after_revision, replies))
         try:
-            while gateway is self._members.selected:
+            while client is self._members.selected:
                 reply = await _wait_for_reply(replies)
                 if reply is None or reply.created or reply.canceled:
                     # Detects a restart, and a paused member, whose stream would stay silent.
@@ -101,20 +104,22 @@ class EtcdStore:
 
     async def _read_ranges(self, boot_id: str, key_ranges: list[dict[str, Any]]) -> Snapshot:
         reads = [READ_BOOT_ID, *({"request_range": key_range} for key_range in key_ranges)]
-        reply = await self._send_transaction({"success": reads}, is_read_only=True)
+        reply = await self._send_transaction(rpc.TxnRequest(success=reads), is_read_only=True)
         check_boot_id(boot_id, parse_boot_id(reply))
-        key_values = reply.get_key_values()[1:]
+        key_values = (item for read in reply.responses[1:] for item in read.response_range.kvs)
         entries = [Entry(item.key.decode(), item.value, item.mod_revision) for item in key_values]
         return Snapshot(entries, reply.header.revision)
 
-    async def _send_transaction(self, body: dict[str, Any], is_read_only: bool) -> TransactionReply:
+    async def _send_transaction(
+        self, request: rpc.TxnRequest, is_read_only: bool
+    ) -> rpc.TxnResponse:
         failures = []
         for _ in range(ATTEMPT_COUNT):
-            gateway = await self._members.select_member()
+            client = await self._members.select_member()
             try:
-                return await gateway.call("kv/txn", body, TransactionReply)
+                return await client.call("Txn", request)
             except TRANSIENT_ERRORS as error:
-                self._members.report_failure(gateway)
+                self._members.report_failure(client)
                 if isinstance(error, OutcomeUnknownError) and not is_read_only:
                     raise CommitOutcomeUnknownError(str(error)) from None
                 failures.append(str(error))
@@ -128,22 +133,21 @@ def _encode_write(key: str, value: bytes | None) -> dict[str, Any]:
 
 
 async def _stream_replies(
-    gateway: Gateway, prefix: str, after_revision: int, replies: asyncio.Queue[WatchReply]
+    client: EtcdClient, prefix: str, after_revision: int, replies: asyncio.Queue[rpc.WatchResponse]
 ) -> None:
-    request = {
-        "key": prefix.encode(),
-        "range_end": get_prefix_end(prefix).encode(),
+    request = rpc.WatchCreateRequest(
+        key=prefix.encode(),
+        range_end=get_prefix_end(prefix).encode(),
         # One revision early, because a compaction at the start revision drops its deletions
         # without failing the watch.
-        "start_revision": max(after_revision, 1),
-        "progress_notify": True,
-    }
-    with contextlib.suppress(*TRANSIENT_ERRORS):
-        await gateway.stream_watch(request, replies.put)
-    await replies.put(WatchReply(canceled=True))
+        start_revision=max(after_revision, 1),
+        progress_notify=True,
+    )
+    await client.stream_watch(request, replies.put)
+    await replies.put(rpc.WatchResponse(canceled=True))
 
 
-async def _wait_for_reply(replies: asyncio.Queue[WatchReply]) -> WatchReply | None:
+async def _wait_for_reply(replies: asyncio.Queue[rpc.WatchResponse]) -> rpc.WatchResponse | None:
     if not replies.empty():
         return replies.get_nowait()
     try:
@@ -153,13 +157,14 @@ async def _wait_for_reply(replies: asyncio.Queue[WatchReply]) -> WatchReply | No
         return None
 
 
-def _decode_batch(reply: WatchReply, after_revision: int) -> ChangeBatch:
+def _decode_batch(reply: rpc.WatchResponse, after_revision: int) -> ChangeBatch:
+    changes = list(map(_decode_change, reply.events))
     # While a watch catches up, the header's revision is ahead of the events that it has received.
-    revision = reply.events[-1].kv.mod_revision if reply.events else reply.header.revision
-    events = (event for event in reply.events if event.kv.mod_revision > after_revision)
-    return ChangeBatch(list(map(_decode_change, events)), revision)
+    revision = changes[-1].version if changes else reply.header.revision
+    return ChangeBatch([change for change in changes if change.version > after_revision], revision)
 
 
-def _decode_change(event: WatchEvent) -> Change:
-    value = None if event.type == "DELETE" else event.kv.value
-    return Change(event.kv.key.decode(), value, event.kv.mod_revision)
+def _decode_change(event: rpc.Event) -> Change:
+    item = event.kv
+    value = None if event.type == rpc.Event.DELETE else item.value
+    return Change(item.key.decode(), value, item.mod_revision)

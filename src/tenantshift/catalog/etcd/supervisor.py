@@ -21,8 +21,8 @@ import structlog
 
 from tenantshift.catalog.etcd import membership, rules
 from tenantshift.catalog.etcd.boot_id import end_boot, has_boot_id, start_boot
+from tenantshift.catalog.etcd.client import EtcdClient
 from tenantshift.catalog.etcd.directories import MemberDirectories
-from tenantshift.catalog.etcd.gateway import Gateway
 from tenantshift.catalog.etcd.process import EtcdExitedError, EtcdProcess, EtcdRunner
 from tenantshift.catalog.etcd.rules import DataPosition, MemberState, MemberStatus
 from tenantshift.catalog.etcd.settings import EtcdSettings
@@ -48,14 +48,14 @@ class EtcdSupervisor:
         self,
         settings: EtcdSettings,
         network: Network,
-        gateways: Mapping[str, Gateway],
+        clients: Mapping[str, EtcdClient],
         directories: MemberDirectories,
     ) -> None:
         self._member = settings.get_own_member()
         self._peers = [member for member in settings.members if member != self._member]
         self._network = network
-        self._gateways = gateways
-        self._own_gateway = gateways[settings.name]
+        self._clients = clients
+        self._own_client = clients[settings.name]
         self._directories = directories
         self._runner = EtcdRunner(settings)
         self._get_time = asyncio.get_running_loop().time
@@ -86,7 +86,7 @@ class EtcdSupervisor:
     async def _take_next_step(self) -> None:
         peers = await self._read_peer_statuses()
         if peer_name := rules.find_member_to_join(self.status, peers):
-            await self._join_cluster(self._gateways[peer_name])
+            await self._join_cluster(self._clients[peer_name])
         elif rules.should_inspect_data(self.status, peers):
             self._position = await self._inspect_data()
         elif rules.should_bootstrap(self.status, peers, self._get_time() - self._state_since):
@@ -112,13 +112,13 @@ class EtcdSupervisor:
 
     async def _detach_data(self, directory: Path) -> int:
         """Return the number of boots that the data has seen."""
-        async with self._runner.run_isolated(directory) as (process, gateway):
+        async with self._runner.run_isolated(directory) as (process, client):
             while True:
                 await process.sleep_while_running(POLL_INTERVAL_SECONDS)
                 with contextlib.suppress(*TRANSIENT_ERRORS):
-                    boot_count = await end_boot(gateway)
-                    (member,) = await membership.list_members(gateway)
-                    await membership.set_peer_url(gateway, member.id, self._member.peer_url)
+                    boot_count = await end_boot(client)
+                    (member,) = await membership.list_members(client)
+                    await membership.set_peer_url(client, member.ID, self._member.peer_url)
                     return boot_count
 
     async def _bootstrap_cluster(self) -> None:
@@ -136,15 +136,15 @@ class EtcdSupervisor:
         finally:
             self._position = None
 
-    async def _join_cluster(self, voter: Gateway) -> None:
+    async def _join_cluster(self, voter: EtcdClient) -> None:
         await self._remove_dead_members(voter)
-        if any(member.is_learner for member in await membership.list_members(voter)):
+        if any(member.isLearner for member in await membership.list_members(voter)):
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             return
         self._set_state(MemberState.JOINING)
         members = await membership.add_learner(voter, self._member.peer_url)
         reach_failpoint("etcd.after_add_learner")
-        member_ids = {member.peer_urls[0]: member.id for member in members}
+        member_ids = {member.peerURLs[0]: member.ID for member in members}
         names = {url: str(member_id) for url, member_id in member_ids.items()}
         names[self._member.peer_url] = self._member.name
         flags = {
@@ -159,16 +159,16 @@ class EtcdSupervisor:
             self._directories.set_current(directory)
             await self._monitor_voter(process)
 
-    async def _remove_dead_members(self, voter: Gateway) -> None:
+    async def _remove_dead_members(self, voter: EtcdClient) -> None:
         """Remove this member's old identity, and a dead learner: etcd allows only one learner."""
         members = await membership.list_members(voter)
         statuses = await self._read_peer_statuses()
         running = {status.name for status in statuses if status.state is not MemberState.STOPPED}
         running_urls = {peer.peer_url for peer in self._peers if peer.name in running}
         for member in members:
-            url = member.peer_urls[0]
-            if url == self._member.peer_url or (member.is_learner and url not in running_urls):
-                await membership.remove_member(voter, member.id)
+            url = member.peerURLs[0]
+            if url == self._member.peer_url or (member.isLearner and url not in running_urls):
+                await membership.remove_member(voter, member.ID)
 
     async def _wait_until_promoted(self, process: EtcdProcess, member_id: int) -> None:
         quorum_seen_at = self._get_time()
@@ -178,7 +178,7 @@ class EtcdSupervisor:
             if peer_name := rules.find_member_to_join(self.status, peers):
                 quorum_seen_at = self._get_time()
                 with contextlib.suppress(*TRANSIENT_ERRORS):
-                    await membership.promote_learner(self._gateways[peer_name], member_id)
+                    await membership.promote_learner(self._clients[peer_name], member_id)
             elif self._get_time() - quorum_seen_at > rules.QUORUM_TIMEOUT_SECONDS:
                 raise UnavailableError("the cluster lost its quorum while this member was joining")
 
@@ -195,19 +195,19 @@ class EtcdSupervisor:
             await process.sleep_while_running(CHECK_INTERVAL_SECONDS)
 
     async def _start_boot_if_replicated(self) -> None:
-        members = await membership.list_members(self._own_gateway)
-        if sum(not member.is_learner for member in members) > 1:
-            await start_boot(self._own_gateway)
+        members = await membership.list_members(self._own_client)
+        if sum(not member.isLearner for member in members) > 1:
+            await start_boot(self._own_client)
 
     async def _is_answering(self) -> bool:
         try:
-            return bool(await membership.list_members(self._own_gateway))
+            return bool(await membership.list_members(self._own_client))
         except TRANSIENT_ERRORS as error:
             return not isinstance(error, UnreachableError)
 
     async def _read_voter_state(self) -> MemberState:
         try:
-            is_serving = await has_boot_id(self._own_gateway)
+            is_serving = await has_boot_id(self._own_client)
         except TRANSIENT_ERRORS:
             return MemberState.WITHOUT_QUORUM
         return MemberState.SERVING if is_serving else MemberState.BOOTSTRAPPING

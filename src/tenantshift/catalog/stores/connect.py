@@ -5,13 +5,12 @@ from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 from typing import Literal
 
-from tenantshift.catalog.etcd.gateway import connect_gateways
+from tenantshift.catalog.etcd.client import connect_members
 from tenantshift.catalog.etcd.store import EtcdStore
 from tenantshift.catalog.store import Store
 from tenantshift.catalog.stores.remote import RemoteStore
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.network import Network
-from tenantshift.runtime.tls import create_client_context
 
 
 @contextlib.asynccontextmanager
@@ -29,6 +28,5 @@ async def connect_store(
         return
     if not addresses or etcd_tls_directory is None:
         raise InvalidRequestError("an etcd catalog requires its addresses and a TLS directory")
-    tls = create_client_context(Path(etcd_tls_directory))
-    async with connect_gateways(addresses, tls) as gateways:
-        yield EtcdStore(gateways)
+    async with connect_members(addresses, Path(etcd_tls_directory)) as clients:
+        yield EtcdStore(clients)
