@@ -54,7 +54,7 @@ async def _execute_shard(
     async def execute_with_retries(operation: Operation) -> None:
         operation.due_at = time.monotonic()
         await client.execute_operation(operation)
-        while operation.is_error and time.monotonic() < deadline:
+        while operation.is_retryable and time.monotonic() < deadline:
             operation = await client.retry_operation(operation)
 
     with contextlib.closing(writer), contextlib.closing(client):

@@ -77,6 +77,15 @@ class Operation(_Record):
     def is_error(self) -> bool:
         return self.outcome not in (Outcome.SUCCEEDED, Outcome.PRECONDITION_FAILED)
 
+    @property
+    def is_over_budget(self) -> bool:
+        """A live tenant on a full server refuses new tables. That is not an outage."""
+        return self.error == "507 file_budget_exceeded"
+
+    @property
+    def is_retryable(self) -> bool:
+        return self.outcome in (Outcome.REFUSED, Outcome.UNKNOWN) and not self.is_over_budget
+
 
 class Move(msgspec.Struct, frozen=True):
     """A move as the admin API lists it."""

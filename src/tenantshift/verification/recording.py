@@ -30,6 +30,8 @@ from tenantshift.verification.workload import Workload
 
 # Far below a process's capacity, so that queueing in the generator adds little latency.
 _REQUESTS_PER_SECOND_PER_PROCESS = 1000
+# Lets the first requests start, so that even an empty `with` block records some.
+_START_DELAY_SECONDS = 0.05
 
 _Activity = type[LoadGenerator | PauseProbe | SamplingLoop]
 
@@ -131,6 +133,7 @@ def _run_worker(
         async with asyncio.TaskGroup() as tasks:
             session = Session(name, settings, writer, tasks)
             tasks.create_task(activity(session).run())
+            await asyncio.sleep(_START_DELAY_SECONDS)
             loop.add_reader(parent.fileno(), stop_session)
             parent.send_bytes(b"ready")
 

@@ -74,7 +74,7 @@ class Session:
         etag = await self._client.execute_operation(operation, headers)
         self._observe_route(operation)
         if (
-            operation.is_error
+            operation.is_retryable
             and operation.method is Method.PUT
             and operation.tenant not in self._retrying_tenants
         ):
@@ -84,7 +84,7 @@ class Session:
 
     async def _retry_write(self, operation: Operation) -> None:
         """Finds the end of an outage. One retry loop for each tenant keeps the load open-loop."""
-        while operation.is_error and not self.is_stopping:
+        while operation.is_retryable and not self.is_stopping:
             operation = await self._client.retry_operation(operation)
         self._retrying_tenants.remove(operation.tenant)
 

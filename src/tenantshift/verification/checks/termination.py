@@ -7,8 +7,6 @@ from tenantshift.verification.checks.violation import Promise, Violation, group_
 from tenantshift.verification.history import History, Method, Operation, Origin
 
 MAX_WRITE_OUTAGE_SECONDS = 180.0
-# A live tenant on a full server refuses new tables. That is not an outage.
-_BUDGET_ERROR = "507 file_budget_exceeded"
 
 
 def find_longest_outages(operations: Iterable[Operation]) -> list[tuple[float, Operation]]:
@@ -22,7 +20,7 @@ def find_longest_outages(operations: Iterable[Operation]) -> list[tuple[float, O
         for operation in operations
         if operation.method is Method.PUT
         and operation.origin in (Origin.LOAD, Origin.PAUSE_PROBE)
-        and operation.error != _BUDGET_ERROR
+        and not operation.is_over_budget
     )
     return [
         max(_measure_outages(tenant_writes), key=lambda outage: outage[0])
@@ -61,7 +59,7 @@ def check_final_availability(history: History) -> Iterator[Violation]:
             continue
         if operation.method is Method.GET:
             yield Violation(Promise.DURABILITY, "a written row is unreadable", (operation,))
-        elif operation.error != _BUDGET_ERROR:
+        elif not operation.is_over_budget:
             yield Violation(Promise.TERMINATION, "a tenant is live nowhere", (operation,))
 
 
