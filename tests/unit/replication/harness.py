@@ -306,4 +306,5 @@ def run_scenario(scenario, seed=0, member_count=3):
     try:
         return loop.run_until_complete(run())
     finally:
+        loop.close()
         gc.enable()
