@@ -10,12 +10,9 @@ ResultT = TypeVar("ResultT")
 
 async def gather_all(awaitables: Iterable[Awaitable[ResultT]]) -> list[ResultT]:
     """Let every awaitable finish, even if another fails, and then raise the first error."""
-    results = []
-    for result in await asyncio.gather(*awaitables, return_exceptions=True):
-        if isinstance(result, BaseException):
-            raise result
-        results.append(result)
-    return results
+    tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+    await asyncio.gather(*tasks, return_exceptions=True)
+    return [task.result() for task in tasks]
 
 
 async def map_concurrently(

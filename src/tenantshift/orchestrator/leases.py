@@ -9,6 +9,7 @@ import contextlib
 from collections.abc import Callable, Sequence
 from functools import partial
 
+import structlog
 import xxhash
 
 from tenantshift.catalog.client import Catalog
@@ -20,6 +21,8 @@ from tenantshift.protocol.errors import TRANSIENT_ERRORS
 
 RENEWAL_INTERVAL_SECONDS = 1.0
 LEASE_TIMEOUT_SECONDS = 3.0
+
+logger = structlog.get_logger()
 
 
 class Leases:
@@ -91,6 +94,7 @@ class Leases:
     def _expire_leases(self) -> None:
         deadline = asyncio.get_running_loop().time() - LEASE_TIMEOUT_SECONDS
         for name in [name for name, time in self._renewed_at.items() if time < deadline]:
+            logger.warning("lease_expired", orchestrator=name)
             del self._renewed_at[name], self._unreachable_servers[name]
             self._notify_listeners()
 

@@ -63,7 +63,7 @@ class Orchestrator:
             try:
                 await self._run_session()
             except* (StoreError, *TRANSIENT_ERRORS) as errors:
-                self._log_failure(errors)
+                self._log_failure(errors.subgroup(StoreError) or errors)
             # A task group drops a cancellation that arrives together with an error.
             if (task := asyncio.current_task()) and task.cancelling():
                 raise asyncio.CancelledError

@@ -5,6 +5,7 @@ import contextlib
 
 from tenantshift.catalog.client import Catalog
 from tenantshift.catalog.keys import FINISHED_MOVES, generate_id, get_history_name
+from tenantshift.catalog.store import MAX_READ_KEYS
 from tenantshift.orchestrator.leases import Leases
 from tenantshift.orchestrator.settings import OrchestratorSettings
 from tenantshift.protocol.environment import Environment
@@ -47,7 +48,8 @@ class Retention:
 
     async def _count_new_records(self) -> None:
         counted_name, newest_name, pages = self._newest_counted_name, None, []
-        async for page in self._catalog.scan_pages(FINISHED_MOVES):
+        page_size = min(MAX_READ_KEYS, self._settings.history_max_count)
+        async for page in self._catalog.scan_pages(FINISHED_MOVES, page_size=page_size):
             names = [name for name in page if counted_name is None or name < counted_name]
             if names:
                 newest_name = newest_name or names[0]

@@ -34,6 +34,7 @@ class TenantCreation:
         self._core = core
         self._catalog = core.catalog
         self._requests = {request.tenant: request for request in requests}
+        self._admitted: set[str] = set()  # These may have moved before the last batch ends.
         self.placements: dict[str, Placement] = {}
         self.errors: dict[str, TenantshiftError] = {}
 
@@ -92,6 +93,7 @@ class TenantCreation:
         except RefusedError as error:
             self.errors |= {request.tenant: error for request in requests}
             return
+        self._admitted |= {request.tenant for request in requests} - refusals.keys()
         for name, refusal in refusals.items():
             if refusal.constraint not in (Constraint.OPEN_WORKFLOW, Constraint.PLACEMENT_CHANGED):
                 self.errors[name] = refusal
@@ -108,7 +110,7 @@ class TenantCreation:
             self.errors[name] = build_error(*placement.creation_error)
         elif placement.server is None:
             self.errors[name] = RefusedError(f"tenant {name} was deleted during its creation")
-        elif request.server not in (None, placement.server):
+        elif request.server not in (None, placement.server) and name not in self._admitted:
             self.errors[name] = RefusedError(f"tenant {name} exists on server {placement.server}")
         else:
             self.placements[name] = placement

@@ -11,7 +11,7 @@ from tenantshift.catalog.records import Ledger, ServerRecord
 from tenantshift.catalog.servers import check_not_recovering, read_region
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.protocol.membership import ServerAssignment
-from tenantshift.protocol.types import CatalogVersion
+from tenantshift.protocol.types import CatalogVersion, ServerState
 
 
 def begin_recovery(transaction: RecordTransaction, reason: str, new_identity: str) -> None:
@@ -67,6 +67,9 @@ def adopt_assignment(
             version=server.version,
             configuration=max(known.configuration, server.configuration, key=lambda c: c.order),
         )
+    elif known and known.state is ServerState.REBUILDING and known.state_reason is None:
+        # The operation sees the new incarnation, and finishes the conversion again.
+        server = replace(server, state=known.state, operation_id=known.operation_id)
     restore_server_record(transaction, server)
     problem = "an older record" if known else "no record"
     begin_recovery(transaction, f"the catalog had {problem} of server {name}", new_identity)

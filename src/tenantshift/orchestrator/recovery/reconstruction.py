@@ -201,7 +201,8 @@ class Reconstruction:
 def _match_seal(server: ServerRecord, inventory: Inventory) -> ServerRecord:
     """Correct a state that contradicts the server's seal, since `drained` means safe to erase."""
     accepts_copies = server.state in (ServerState.ACTIVE, ServerState.CORDONED)
-    was_refilled = server.state is ServerState.REBUILDING and inventory.copies
+    had_failed = server.state is ServerState.REBUILDING and server.state_reason is not None
+    was_refilled = had_failed and bool(inventory.copies)
     if inventory.sealed and accepts_copies and not server.needs_unseal:
         state = ServerState.DRAINED
     elif was_refilled or (server.state is ServerState.DRAINED and not inventory.sealed):
