@@ -9,6 +9,7 @@ import os
 import shutil
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from benchmarks.reference_fleet import (
@@ -162,9 +163,11 @@ def main() -> None:
     print(report.format_summary())
     if report.violations:
         sys.exit("the correctness check failed, so this run has no rebuild time")
-    shutil.rmtree(directory)
     print_guards(report)
-    print(f"rebuild time: {rebuild_seconds:.2f} s")
+    print(f"rebuild time: {rebuild_seconds:.2f} s", flush=True)
+    with ThreadPoolExecutor() as executor:  # One thread needs minutes for 800,000 files.
+        list(executor.map(shutil.rmtree, directory.glob("state/data/*/tenants/*")))
+    shutil.rmtree(directory)
 
 
 if __name__ == "__main__":

@@ -6,24 +6,30 @@ import functools
 import hashlib
 from collections.abc import Iterator, Sequence
 
+from tenantshift.verification.admin_client import AdminClient
 from tenantshift.verification.checks.violation import Promise, Violation
 from tenantshift.verification.cluster import SeededTenant
 from tenantshift.verification.data_client import AppServerPool, format_row_path
 from tenantshift.verification.endpoints import Endpoints
 from tenantshift.verification.http_client import NoResponseError, RequestNotSentError
 from tenantshift.verification.parallel import apply_concurrently, map_shards
-from tenantshift.verification.polling import DEFAULT_TIMEOUT_SECONDS
+from tenantshift.verification.polling import DEFAULT_TIMEOUT_SECONDS, retry_while_unavailable
 
 SEED_ROW_BYTES = 8192
+_POSTGRES_CATALOG_FILES = 305
+_POSTGRES_FILES_PER_TABLE = 5
 _RETRY_DELAY_SECONDS = 0.2
 
 _SeededRow = tuple[str, str, str, int]
 """Tenant, table, key and length."""
 
 
-def list_seeded_rows(tenant: SeededTenant) -> Iterator[_SeededRow]:
-    for table_index in range(tenant.file_count):
-        table_bytes = len(range(table_index, tenant.size_bytes, tenant.file_count))
+def list_seeded_rows(tenant: SeededTenant, driver: str) -> Iterator[_SeededRow]:
+    table_count = tenant.file_count
+    if driver == "postgres" and table_count > 0:
+        table_count = max(1, (table_count - _POSTGRES_CATALOG_FILES) // _POSTGRES_FILES_PER_TABLE)
+    for table_index in range(table_count):
+        table_bytes = len(range(table_index, tenant.size_bytes, table_count))
         for row_index, offset in enumerate(range(0, table_bytes, SEED_ROW_BYTES)):
             length = min(SEED_ROW_BYTES, table_bytes - offset)
             yield tenant.name, f"seed-{table_index}", str(row_index), length
@@ -31,7 +37,9 @@ def list_seeded_rows(tenant: SeededTenant) -> Iterator[_SeededRow]:
 
 def check_seeded_rows(endpoints: Endpoints, tenants: Sequence[SeededTenant]) -> list[Violation]:
     """Raises `TimeoutError` if a row stays unavailable."""
-    rows = [row for tenant in tenants for row in list_seeded_rows(tenant)]
+    servers = retry_while_unavailable(AdminClient(endpoints).list_servers)
+    drivers = {server["name"]: server["driver"] for server in servers}
+    rows = [row for tenant in tenants for row in list_seeded_rows(tenant, drivers[tenant.server])]
     results = map_shards(functools.partial(_check_shard, endpoints), rows)
     return [violation for violations in results for violation in violations]
 

@@ -15,6 +15,7 @@ FORMAT_VERSION = 1
 
 
 class Origin(StrEnum):
+    SETUP = "setup"
     LOAD = "load"
     PAUSE_PROBE = "pause_probe"
     OLD_COPY_PROBE = "old_copy_probe"

@@ -14,6 +14,8 @@ import httptools
 import msgspec
 
 MAX_CONNECTIONS_PER_URL = 512
+# After an outage, hundreds of simultaneous TLS handshakes would make each other time out.
+MAX_CONCURRENT_HANDSHAKES = 4
 
 
 class RequestNotSentError(Exception):
@@ -80,6 +82,7 @@ class HttpClient:
         self._common_headers = f"Host: {self._url.netloc}\r\nAuthorization: Bearer {token}\r\n"
         self._idle_connections: list[_Connection] = []
         self._connection_slots = asyncio.Semaphore(MAX_CONNECTIONS_PER_URL)
+        self._handshake_slots = asyncio.Semaphore(MAX_CONCURRENT_HANDSHAKES)
 
     async def send_request(
         self,
@@ -98,7 +101,7 @@ class HttpClient:
         connection = None
         try:
             async with asyncio.timeout(timeout_seconds), self._connection_slots:
-                connection = await self._acquire_connection()
+                connection = self._pop_idle_connection() or await self._acquire_connection()
                 response = await connection.send_request(head.encode() + body)
         except OSError as error:
             if connection is None:
@@ -115,14 +118,20 @@ class HttpClient:
         while self._idle_connections:
             self._idle_connections.pop().transport.abort()
 
-    async def _acquire_connection(self) -> _Connection:
+    def _pop_idle_connection(self) -> _Connection | None:
         while self._idle_connections:
             connection = self._idle_connections.pop()
             if not connection.transport.is_closing():
                 return connection
-        _, connection = await asyncio.get_running_loop().create_connection(
-            _Connection, self._url.hostname or "", self._url.port or 0, ssl=self._tls_context
-        )
+        return None
+
+    async def _acquire_connection(self) -> _Connection:
+        async with self._handshake_slots:
+            if connection := self._pop_idle_connection():
+                return connection
+            _, connection = await asyncio.get_running_loop().create_connection(
+                _Connection, self._url.hostname or "", self._url.port or 0, ssl=self._tls_context
+            )
         if connection.transport.is_closing():
             raise ConnectionResetError(f"{self._url.netloc} closed a new connection")
         return connection

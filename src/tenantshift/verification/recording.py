@@ -17,12 +17,16 @@ import msgspec
 import uvloop
 
 from tenantshift.verification.admin_client import AdminClient
+from tenantshift.verification.batches import create_tables, run_final_check
 from tenantshift.verification.endpoints import Endpoints
-from tenantshift.verification.final_check import run_final_check
 from tenantshift.verification.history import History, HistoryWriter, Move, MoveResult, read_records
 from tenantshift.verification.load import LoadGenerator
 from tenantshift.verification.pause_probe import PauseProbe
-from tenantshift.verification.polling import retry_while_unavailable, wait_until
+from tenantshift.verification.polling import (
+    DEFAULT_TIMEOUT_SECONDS,
+    retry_while_unavailable,
+    wait_until,
+)
 from tenantshift.verification.report import Report, build_report
 from tenantshift.verification.sampling import SamplingLoop
 from tenantshift.verification.session import Session, SessionSettings
@@ -48,9 +52,11 @@ class Recording:
     def __init__(self, endpoints: Endpoints, workload: Workload, directory: Path) -> None:
         self._directory = directory
         self._admin = AdminClient(endpoints)
+        servers = retry_while_unavailable(self._admin.list_servers)
+        self._uses_postgres = any(server["driver"] == "postgres" for server in servers)
         member_urls = {
             server["name"]: [member["url"] for member in server["members"] if member["url"]]
-            for server in retry_while_unavailable(self._admin.list_servers)
+            for server in servers
             if server["driver"] == "standin"
         }
         self._settings = SessionSettings(endpoints, workload, secrets.token_hex(4), member_urls)
@@ -58,13 +64,15 @@ class Recording:
         self._workers: list[tuple[BaseProcess, Connection]] = []
 
     def __enter__(self) -> Self:
+        if self._uses_postgres:  # There, a schema change during a move rolls the move back.
+            create_tables(self._directory, self._settings)
         workload = self._settings.workload
         process_count = math.ceil(workload.requests_per_second / _REQUESTS_PER_SECOND_PER_PROCESS)
         for index in range(process_count):
             rate = workload.requests_per_second / process_count
             share = msgspec.structs.replace(workload, requests_per_second=rate)
             self._start_worker(f"load{index}", LoadGenerator, share)
-        if workload.tenants or workload.probed_tenants:
+        if workload.list_all_tenants():
             self._start_worker("probe", PauseProbe, workload)
         self._start_worker("sampler", SamplingLoop, workload)
         for _, connection in self._workers:
@@ -82,7 +90,7 @@ class Recording:
         if exception_type is None and any(exit_codes.values()):
             raise RuntimeError(f"a recording process failed: {exit_codes=}")
 
-    def verify(self, timeout_seconds: float = 180.0) -> Report:
+    def verify(self, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> Report:
         """Waits for the open moves, reads back every written row and checks the history."""
         self._record_move_results(timeout_seconds)
         self.history = History(read_records(self._directory))

@@ -25,6 +25,9 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     sample_interval_seconds: float = 0.1
     seed: int = 0
 
+    def list_all_tenants(self) -> list[str]:
+        return sorted({*self.tenants, *self.probed_tenants})
+
 
 def format_table_name(table_index: int) -> str:
     return f"load-{table_index}"

@@ -6,7 +6,6 @@ import random
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
 
 import msgspec
 
@@ -16,14 +15,14 @@ from tenantshift.verification.cluster import LocalCluster, SeededTenant
 from tenantshift.verification.contents import check_seeded_rows
 from tenantshift.verification.faults.injector import Fault, FaultInjector, Role, is_applicable
 from tenantshift.verification.faults.isolation import Isolation, enter_private_namespaces
-from tenantshift.verification.polling import retry_while_unavailable, wait_until
+from tenantshift.verification.faults.rolling_rebuild import RollingRebuild
+from tenantshift.verification.polling import wait_until
 from tenantshift.verification.recording import Recording
 from tenantshift.verification.report import Report
 from tenantshift.verification.workload import Workload
 
 SERVERS = ("db-0", "db-1", "db-2", "db-3")
 _SECONDS_BETWEEN_FAULTS = 1.5
-_REBUILD_TIMEOUT_SECONDS = 600
 # Like a load balancer, a client retries on another app server after this time.
 _REQUEST_TIMEOUT_SECONDS = 1.0
 
@@ -50,39 +49,6 @@ class FaultResult(msgspec.Struct):
     injected_at: float
     recovered_at: float
     longest_write_outage_seconds: float = 0.0
-
-
-class _RollingRebuild:
-    """Keeps a rebuild of all servers running, and reports each one that needs an operator."""
-
-    def __init__(self, cluster: LocalCluster) -> None:
-        self._cluster = cluster
-        self._admin = cluster.create_admin_client()
-
-    def start_unless_running(self) -> None:
-        # Catalog recovery pauses moves, because the operator's intent may have been lost.
-        resume_moves = {"moves_paused": False}
-        retry_while_unavailable(
-            lambda: self._admin.send_request("PATCH", "/v1/region", resume_moves)
-        )
-        if not self._list_unsuccessful_operations():
-            self._cluster.run_json("rebuild", *SERVERS, "--detach")
-
-    def wait_for_completion(self) -> list[Violation]:
-        with contextlib.suppress(TimeoutError):
-            wait_until(
-                lambda: not self._list_unsuccessful_operations(),
-                "the rebuild has succeeded",
-                _REBUILD_TIMEOUT_SECONDS,
-            )
-        return [
-            Violation(Promise.TERMINATION, f"an operation did not succeed unattended: {operation}")
-            for operation in self._list_unsuccessful_operations()
-        ]
-
-    def _list_unsuccessful_operations(self) -> list[dict[str, Any]]:
-        operations = retry_while_unavailable(lambda: self._admin.list_items("/v1/operations"))
-        return [operation for operation in operations if operation["state"] != "succeeded"]
 
 
 class FaultHarness:
@@ -169,17 +135,18 @@ class FaultHarness:
             if is_applicable(fault, role, settings.driver)
         ] * settings.round_count
         self._random.shuffle(cases)
-        rebuild = _RollingRebuild(cluster)
-        results: list[FaultResult] = []
-        with Recording(
-            cluster.get_endpoints(), workload, cluster.directory / "history"
-        ) as recording:
-            for fault, role in cases:
-                rebuild.start_unless_running()
-                self._print_progress(f"fault {len(results) + 1} of {len(cases)}: {fault} {role}")
-                results.append(self._run_fault(injector, fault, role))
-            rebuild.start_unless_running()
+        rebuild = RollingRebuild(cluster.create_admin_client(), SERVERS)
+        recording = Recording(cluster.get_endpoints(), workload, cluster.directory / "history")
+        results = []
+        with recording:
+            with rebuild.keep_running():
+                for number, (fault, role) in enumerate(cases, start=1):
+                    self._print_progress(f"fault {number} of {len(cases)}: {fault} {role}")
+                    results.append(self._run_fault(injector, fault, role))
             self._violations += rebuild.wait_for_completion()
+        if rebuild.catalog_recovery_count and settings.catalog == "etcd":
+            message = "moves were paused for an operator although etcd never lost its quorum"
+            self._violations.append(Violation(Promise.TERMINATION, message))
         return recording, results
 
     def _run_fault(self, injector: FaultInjector, fault: Fault, role: Role) -> FaultResult:
@@ -187,6 +154,7 @@ class FaultHarness:
         injector.prepare_fault(fault, process)
         time.sleep(self._random.uniform(0.5, 1.5) * _SECONDS_BETWEEN_FAULTS)
         self._cluster.wait_until_in_sync()
+        self._wait_for_move(process.server)
         injected_at = time.monotonic()
         with injector.inject_fault(fault, process):
             time.sleep(self._settings.fault_seconds)
@@ -198,3 +166,8 @@ class FaultHarness:
         self._cluster.start()  # Waits until every process is healthy.
         self._cluster.wait_until_in_sync()
         return FaultResult(fault, role, process.name, injected_at, time.monotonic())
+
+    def _wait_for_move(self, server: str | None) -> None:
+        """Waits until `server`, or any server if it is None, takes part in a move."""
+        admin, query = self._cluster.create_admin_client(), {"server": server} if server else {}
+        wait_until(lambda: admin.list_items("/v1/moves", **query), f"{server=} has an open move")

@@ -29,19 +29,31 @@ class Fault(StrEnum):
 
 
 class Role(StrEnum):
+    """With the PostgreSQL driver, a server's primary and standby are its agents."""
+
     PRIMARY = "primary"
     STANDBY = "standby"
     CATALOG = "catalog"
     ORCHESTRATOR = "orchestrator"
     APP_SERVER = "app_server"
+    POSTGRES = "postgres"
+    PGBOUNCER = "pgbouncer"
+
+
+_SERVER_ROLES = (Role.PRIMARY, Role.STANDBY, Role.POSTGRES)
 
 
 def is_applicable(fault: Fault, role: Role, driver: str) -> bool:
+    """Recovering a PostgreSQL server's disk is the job of PostgreSQL's own tools."""
+    if role in (Role.POSTGRES, Role.PGBOUNCER) and driver != "postgres":
+        return False
+    is_standin_member = driver == "standin" and role in _SERVER_ROLES
     if fault is Fault.CORRUPT_FILE:
-        return role is Role.PRIMARY and driver == "standin"
+        return is_standin_member and role is Role.PRIMARY
     if fault in (Fault.WIPE, Fault.OLD_DISK, Fault.FULL_DISK):
-        return role in (Role.PRIMARY, Role.STANDBY, Role.CATALOG)
-    return True
+        return is_standin_member or role is Role.CATALOG
+    # These change their group ID, which is what a partition selects by.
+    return not (fault.requires_isolation and role in (Role.POSTGRES, Role.PGBOUNCER))
 
 
 class FaultInjector:
@@ -62,17 +74,19 @@ class FaultInjector:
         self.violations: list[Violation] = []
 
     def choose_process(self, role: Role) -> ClusterProcess:
-        """Prefers the members of servers that take part in a move."""
-        if role not in (Role.PRIMARY, Role.STANDBY):
+        if role not in _SERVER_ROLES:
             return self._random.choice(self._cluster.get_processes(role))
-        servers = list(self._cluster.get_servers().values())
-        busy = [
-            item for item in servers if item["inbound_move_count"] + item["outbound_move_count"]
-        ]
-        server = self._random.choice(busy or servers)["name"]
-        primary = self._cluster.get_primary(server)
-        standbys = [item for item in self._cluster.get_processes(server=server) if item != primary]
-        return primary if role is Role.PRIMARY else self._random.choice(standbys)
+        server = self._random.choice(list(self._cluster.get_servers().values()))
+        primary = self._cluster.get_primary(server["name"])
+        member_names = {member["name"] for member in server["members"]}
+
+        def get_role(process: ClusterProcess) -> Role:
+            if process.name not in member_names:
+                return Role.POSTGRES
+            return Role.PRIMARY if process is primary else Role.STANDBY
+
+        processes = self._cluster.get_processes(server=server["name"])
+        return self._random.choice([item for item in processes if get_role(item) is role])
 
     def prepare_fault(self, fault: Fault, process: ClusterProcess) -> None:
         """Call this some time before `inject_fault`, so that an old disk lacks recent writes."""

@@ -1,4 +1,4 @@
-"""After the traffic stops: reads back every written row, and writes once to every tenant."""
+"""The batches of requests that precede and follow the traffic."""
 
 import contextlib
 import functools
@@ -16,14 +16,26 @@ from tenantshift.verification.history import (
     read_records,
 )
 from tenantshift.verification.parallel import apply_concurrently, map_shards
+from tenantshift.verification.polling import DEFAULT_TIMEOUT_SECONDS
 from tenantshift.verification.session import SessionSettings
 from tenantshift.verification.workload import format_table_name
+
+
+def create_tables(directory: Path, settings: SessionSettings) -> None:
+    """Writes once to each table that the traffic will use."""
+    workload, key = settings.workload, f"{settings.key_prefix}-setup"
+    operations = [
+        Operation(Origin.SETUP, Method.PUT, tenant, format_table_name(index), key, 0.0)
+        for index in range(workload.table_count)
+        for tenant in workload.list_all_tenants()
+    ]
+    _execute_batch("setup", operations, directory, settings, DEFAULT_TIMEOUT_SECONDS)
 
 
 def run_final_check(
     history: History, directory: Path, settings: SessionSettings, timeout_seconds: float
 ) -> None:
-    """Adds the operations to `history` and `directory`. Retries errors for `timeout_seconds`."""
+    """Reads back every written row and writes once to every tenant. Extends `history`."""
     written_rows = {
         (operation.tenant, operation.table, operation.key)
         for operation in history.operations
@@ -33,21 +45,34 @@ def run_final_check(
     key = f"{settings.key_prefix}-final"
     operations += [
         Operation(Origin.FINAL_CHECK, Method.PUT, tenant, format_table_name(0), key, 0.0)
-        for tenant in {*settings.workload.tenants, *settings.workload.probed_tenants}
+        for tenant in settings.workload.list_all_tenants()
     ]
-    deadline = time.monotonic() + timeout_seconds
-    map_shards(functools.partial(_execute_shard, directory, settings, deadline), operations)
+    _execute_batch("final", operations, directory, settings, timeout_seconds)
     history.add_records(read_records(directory, "final-*"))
 
 
+def _execute_batch(
+    batch_name: str,
+    operations: list[Operation],
+    directory: Path,
+    settings: SessionSettings,
+    timeout_seconds: float,
+) -> None:
+    """Retries each failed operation until `timeout_seconds` after the start of the batch."""
+    deadline = time.monotonic() + timeout_seconds
+    execute_shard = functools.partial(_execute_shard, batch_name, directory, settings, deadline)
+    map_shards(execute_shard, operations)
+
+
 async def _execute_shard(
+    batch_name: str,
     directory: Path,
     settings: SessionSettings,
     deadline: float,
     shard_index: int,
     operations: Sequence[Operation],
 ) -> None:
-    name = f"final-{shard_index}"
+    name = f"{batch_name}-{shard_index}"
     writer = HistoryWriter(directory, name)
     client = DataClient(name, settings.endpoints, writer, settings.workload.request_timeout_seconds)
 

@@ -1,0 +1,71 @@
+"""Keeps moves in progress, so that faults interrupt them."""
+
+import contextlib
+import secrets
+import threading
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from tenantshift.verification.admin_client import AdminClient, ControlPlaneUnavailableError
+from tenantshift.verification.checks.violation import Promise, Violation
+from tenantshift.verification.polling import retry_while_unavailable, wait_until
+
+_POLL_INTERVAL_SECONDS = 0.1
+_COMPLETION_TIMEOUT_SECONDS = 600
+
+
+class RollingRebuild:
+    """Rebuilds `servers` one at a time, and starts again after each success."""
+
+    def __init__(self, admin: AdminClient, servers: Sequence[str]) -> None:
+        self._admin = admin
+        self._specification = {"kind": "rebuild", "servers": servers}
+        self.catalog_recovery_count = 0
+
+    @contextlib.contextmanager
+    def keep_running(self) -> Iterator[None]:
+        is_stopped = threading.Event()
+
+        def restart_until_stopped() -> None:
+            while not is_stopped.wait(_POLL_INTERVAL_SECONDS):
+                with contextlib.suppress(ControlPlaneUnavailableError):
+                    self._start_unless_running()
+            retry_while_unavailable(self._start_unless_running)
+
+        with ThreadPoolExecutor(1) as executor:
+            future = executor.submit(restart_until_stopped)
+            try:
+                yield
+            finally:
+                is_stopped.set()
+            future.result()
+
+    def wait_for_completion(self) -> list[Violation]:
+        """Reports each operation that needs an operator."""
+        with contextlib.suppress(TimeoutError):
+            wait_until(
+                lambda: not self._list_unsuccessful_operations(),
+                "the rebuild has succeeded",
+                _COMPLETION_TIMEOUT_SECONDS,
+            )
+        return [
+            Violation(Promise.TERMINATION, f"an operation did not succeed unattended: {operation}")
+            for operation in retry_while_unavailable(self._list_unsuccessful_operations)
+        ]
+
+    def _start_unless_running(self) -> None:
+        # Catalog recovery pauses moves by design, because an operator's intent may have been lost.
+        region = self._admin.send_request("GET", "/v1/region")
+        if region["recovery_reason"]:
+            raise ControlPlaneUnavailableError(region["recovery_reason"])
+        if region["moves_paused_reason"]:
+            self._admin.send_request("PATCH", "/v1/region", {"moves_paused": False})
+            self.catalog_recovery_count += 1
+        if not self._list_unsuccessful_operations():
+            path = f"/v1/operations/rebuild-{secrets.token_hex(6)}"
+            self._admin.send_request("PUT", path, self._specification)
+
+    def _list_unsuccessful_operations(self) -> list[dict[str, Any]]:
+        operations = self._admin.list_items("/v1/operations")
+        return [operation for operation in operations if operation["state"] != "succeeded"]
