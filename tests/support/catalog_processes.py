@@ -48,7 +48,7 @@ class CatalogProcesses:
         self._directory = directory
         self._kind = kind
         self._token = generate_token()
-        self._tls_directory = directory / "tls"
+        self.tls_directory = directory / "tls"
         credentials = Credentials(
             cluster_tokens=(self._token,),
             admin_tokens=(generate_token(),),
@@ -59,8 +59,8 @@ class CatalogProcesses:
         if kind == "etcd":
             self._create_etcd_processes(etcd_options)
         else:
-            self._addresses = [allocate_address()]
-            self.processes = [self._create_process(CatalogSettings, "catalog", *self._addresses)]
+            self.addresses = [allocate_address()]
+            self.processes = [self._create_process(CatalogSettings, "catalog", *self.addresses)]
 
     @contextlib.asynccontextmanager
     async def run_store(self):
@@ -68,8 +68,8 @@ class CatalogProcesses:
         network = TcpNetwork(lambda: self._token)
         try:
             await self.start_processes(self.processes)
-            tls_directory = str(self._tls_directory)
-            async with connect_store(self._kind, self._addresses, network, tls_directory) as store:
+            tls_directory = str(self.tls_directory)
+            async with connect_store(self._kind, self.addresses, network, tls_directory) as store:
                 yield store
         finally:
             network.close()
@@ -94,7 +94,7 @@ class CatalogProcesses:
             process.kill()
 
     def _create_etcd_processes(self, options):
-        CertificateAuthority(self._tls_directory).issue_certificate([], self._tls_directory)
+        CertificateAuthority(self.tls_directory).issue_certificate([], self.tls_directory)
         members = [
             EtcdMember(
                 name=f"catalog-{index}",
@@ -104,8 +104,8 @@ class CatalogProcesses:
             )
             for index in range(MEMBER_COUNT)
         ]
-        options |= {"members": members, "etcd_tls_directory": str(self._tls_directory)}
-        self._addresses = [member.client_address for member in members]
+        options |= {"members": members, "etcd_tls_directory": str(self.tls_directory)}
+        self.addresses = [member.client_address for member in members]
         self.processes = [
             self._create_process(EtcdSettings, member.name, member.rpc_address, **options)
             for member in members
