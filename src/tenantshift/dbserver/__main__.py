@@ -19,7 +19,10 @@ LOCK_TIMEOUT_SECONDS = 5.0
 """The workers of a killed member hold its lock until they have exited too."""
 
 
-def register_metrics(member: Member) -> None:
+def register_metrics(member: Member, workers: ProcessPool) -> None:
+    Gauge("tenantshift_pacing_window", "Batches of bulk disk work allowed in flight").set_function(
+        workers.get_window
+    )
     Gauge("tenantshift_member_serving", "1 if this member is the primary").set_function(
         lambda: member.build_report().is_serving
     )
@@ -37,15 +40,17 @@ def register_metrics(member: Member) -> None:
 async def serve_member(settings: DbServerSettings, context: ProcessContext) -> None:
     directory = Path(settings.data_directory)
     with lock_data_directory(directory, LOCK_TIMEOUT_SECONDS) as lock_descriptor:
+        disk = OsDisk(directory)
+        workers = ProcessPool(settings, context.environment.network, disk, lock_descriptor)
         member = Member(
             settings,
             context.environment,
-            OsDisk(directory),
+            disk,
             run_hook=HookRunner(settings.hooks, settings.hook_timeout_seconds).run_hook,
             limits=StorageLimits(),
-            workers=ProcessPool(settings, context.environment.network, lock_descriptor),
+            workers=workers,
         )
-        register_metrics(member)
+        register_metrics(member, workers)
         data_api = DataApi(context.get_credentials, member.execute_row_request, requires_epoch=True)
         await context.serve_rpc(member.dispatcher)
         async with serve_process_http(context, data_api.handle_request):

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from tenantshift.dbserver.disk import Disk
 from tenantshift.dbserver.envelope import decode_envelope, encode_envelope
-from tenantshift.dbserver.jobs.context import JobContext, Pacer
 from tenantshift.dbserver.jobs.delete import delete_directory
 from tenantshift.dbserver.jobs.messages import ReadTables
+from tenantshift.dbserver.jobs.pacer import MAX_SHARE, Pacer
 from tenantshift.dbserver.jobs.runner import JobExecutor, JobRunner
 from tenantshift.dbserver.serving.driver import MemberParts, StandinDriver
 from tenantshift.dbserver.serving.imports import ImportChanges, Importer, ImportFiles
@@ -18,7 +18,12 @@ from tenantshift.dbserver.serving.members import InSyncMembers
 from tenantshift.dbserver.store.applier import RecordApplier
 from tenantshift.dbserver.store.checkpoints import CHECKPOINT_PATH, CheckpointFile
 from tenantshift.dbserver.store.files import FileManager
-from tenantshift.dbserver.store.log_records import Decision, FilesInstalled, decode_log_record
+from tenantshift.dbserver.store.log_records import (
+    Decision,
+    FilesInstalled,
+    RowWritten,
+    decode_log_record,
+)
 from tenantshift.dbserver.store.maintenance import Flusher, Repairer
 from tenantshift.dbserver.store.peer_service import PeerService
 from tenantshift.dbserver.store.state import Snapshot, StorageLimits, Store
@@ -48,7 +53,7 @@ async def initialize_store(disk: Disk) -> None:
     await disk.remove_files([CHECKPOINT_PATH])
     await disk.sync_paths(["."])
     for copy in list_copy_directories(disk):
-        await delete_directory(disk, Pacer(), get_copy_directory(copy))
+        await delete_directory(disk, Pacer(MAX_SHARE), get_copy_directory(copy))
 
 
 class StorageEngine:
@@ -70,8 +75,9 @@ class StorageEngine:
         """Without `workers`, every job runs in this process."""
         self.store = store = Store(limits)
         self._incarnation = incarnation
-        self._runner = JobRunner(JobContext(disk, network), member.rpc_address)
-        self._files = FileManager(store, disk, self._runner, workers or self._runner)
+        self._runner = JobRunner(disk, network, member.rpc_address)
+        self._workers = workers or self._runner
+        self._files = FileManager(store, disk, self._runner, self._workers)
         self._applier = RecordApplier(store, self._files)
         cache = TableCache(store, disk)
         self._peer_service = PeerService(member.name, disk, store, self._files, cache)
@@ -117,6 +123,7 @@ class StorageEngine:
     def execute_row_request(self, request: RowRequest) -> Awaitable[RowResult | Redirect]:
         if self._driver is None:
             raise NotPrimaryError(f"this member is not the primary of server {self._parts.server}")
+        self._workers.observe_traffic()
         return self._driver.data_path.execute(request)
 
     def get_checkpoint_position(self) -> LogPosition:
@@ -125,7 +132,9 @@ class StorageEngine:
     def apply_entry(self, position: LogPosition, records: Sequence[bytes]) -> None:
         for record in map(decode_log_record, records):
             refusal = self._applier.apply_record(record)
-            if self._driver and isinstance(record, Decision):
+            if isinstance(record, RowWritten):
+                self._workers.observe_traffic()
+            elif self._driver and isinstance(record, Decision):
                 self._driver.observe_decision(record, refusal)
             elif isinstance(record, FilesInstalled):
                 self._install_count += 1

@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import ctypes
+import functools
 import os
 import sys
+import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any, NoReturn
 
 # Above this number of paths, one syncfs is cheaper than one fsync each.
 _MAX_FSYNC_COUNT = 16
@@ -20,13 +22,13 @@ _libc = ctypes.CDLL(None, use_errno=True)
 class OsDisk:
     """Implements `Disk` with system calls relative to `data_directory`, which must exist.
 
-    Syncs run in threads. A failed sync ends the process: the kernel may have marked the unwritten
-    pages clean, so a second sync could succeed without writing them.
+    A failed sync ends the process: the kernel may have marked the unwritten pages clean, so
+    a second sync could succeed without writing them.
     """
 
     def __init__(self, data_directory: Path) -> None:
         self._root = os.open(data_directory, os.O_RDONLY | os.O_DIRECTORY)
-        self._commit_executor = ThreadPoolExecutor(max_workers=1)
+        self.observe_commit: Callable[[float], None] = lambda latency_seconds: None
 
     def open_file(self, path: str, *, create: bool = False) -> int:
         flags = os.O_RDWR | os.O_NOATIME | (os.O_CREAT if create else 0)
@@ -71,10 +73,20 @@ class OsDisk:
             os.close(descriptor)
 
     async def write_durably(self, descriptor: int, offset: int, data: bytes) -> None:
-        # The thread owns a duplicate, because a cancelled caller may close `descriptor`.
-        await asyncio.get_running_loop().run_in_executor(
-            self._commit_executor, self._write_durably, os.dup(descriptor), offset, data
-        )
+        """The kernel runs the sync. A thread would starve for the GIL while the loop is busy."""
+        sync_context, started_at = self._sync_context, time.perf_counter()
+        self.write_at(descriptor, offset, data)
+        try:
+            await sync_context.fdsync(descriptor)
+        except (OSError, SystemError, ValueError) as error:
+            _exit_after_failed_sync(error)
+        self.observe_commit(time.perf_counter() - started_at)
+
+    @functools.cached_property
+    def _sync_context(self) -> Any:
+        from caio.linux_aio_asyncio import AsyncioContext  # Workers start faster without it.
+
+        return AsyncioContext(max_requests=4)  # type: ignore[no-untyped-call]
 
     async def sync_paths(self, paths: Sequence[str]) -> None:
         await _run_in_thread(self._sync_paths, paths)
@@ -86,10 +98,6 @@ class OsDisk:
         for path in paths:
             with contextlib.suppress(FileNotFoundError):
                 os.unlink(path, dir_fd=self._root)
-
-    def _write_durably(self, descriptor: int, offset: int, data: bytes) -> None:
-        self.write_at(descriptor, offset, data)
-        _sync_and_close(os.fdatasync, descriptor)
 
     def _sync_paths(self, paths: Sequence[str]) -> None:
         if len(paths) > _MAX_FSYNC_COUNT:
@@ -107,9 +115,14 @@ def _sync_and_close(sync: Callable[[int], None], descriptor: int) -> None:
     try:
         sync(descriptor)
     except OSError as error:
-        print(f"fatal: disk sync failed: {error}", file=sys.stderr, flush=True)
-        os._exit(os.EX_IOERR)
+        _exit_after_failed_sync(error)
     os.close(descriptor)
+
+
+def _exit_after_failed_sync(error: Exception) -> NoReturn:
+    with contextlib.suppress(OSError):
+        print(f"fatal: disk sync failed: {error}", file=sys.stderr, flush=True)
+    os._exit(os.EX_IOERR)
 
 
 def _sync_file_system(descriptor: int) -> None:

@@ -20,3 +20,6 @@ class DbServerSettings(ProcessSettings, frozen=True, kw_only=True):
         dict[str, tuple[str, ...]], Meta(description="JSON object of argv lists by hook name")
     ] = field(default_factory=dict)
     hook_timeout_seconds: Annotated[float, Meta(gt=0)] = 3600.0
+    pacing: Annotated[
+        bool, Meta(description="false: copy and delete at full speed, whatever tenants' latency")
+    ] = True

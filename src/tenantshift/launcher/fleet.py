@@ -58,6 +58,9 @@ class MovesConfig(Section, frozen=True, kw_only=True):
         Annotated[int, Meta(ge=1, le=180_000)] | None,
         describe_key("The source unfreezes after this. Default: 1000, or 5000 on PostgreSQL."),
     ] = None
+    pacing: Annotated[
+        bool, describe_key("Stand-in servers slow copies and deletions to protect live latency.")
+    ] = True
 
 
 class WebhookConfig(Section, frozen=True, kw_only=True):

@@ -86,6 +86,7 @@ def _build_standin_members(layout: Layout, server: ServerConfig) -> list[Process
                 orchestrator_addresses=layout.get_orchestrator_addresses(server.region),
                 hooks=layout.fleet.hooks,
                 hook_timeout_seconds=layout.fleet.hook_timeout_s,
+                pacing=layout.fleet.moves.pacing,
             ),
         )
         for identity in layout.list_members(server)

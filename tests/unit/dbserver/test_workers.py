@@ -7,6 +7,7 @@ import pytest
 
 from tenantshift.dbserver.futures import cancel_tasks
 from tenantshift.dbserver.jobs.messages import DeleteJob, ReadTables, SeedJob, TableRange
+from tenantshift.dbserver.os_disk import OsDisk
 from tenantshift.dbserver.settings import DbServerSettings
 from tenantshift.dbserver.workers.pool import ProcessPool
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, InvalidRequestError, UnreachableError
@@ -49,7 +50,7 @@ async def pool(tmp_path, network):
         orchestrator_addresses=(),
     )
     lock_descriptor = os.open(tmp_path, os.O_RDONLY)
-    yield ProcessPool(settings, network, lock_descriptor)
+    yield ProcessPool(settings, network, OsDisk(tmp_path), lock_descriptor)
     os.close(lock_descriptor)
     workers = list_workers(tmp_path)
     for worker in workers:

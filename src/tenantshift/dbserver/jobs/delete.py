@@ -1,7 +1,11 @@
 """Removes a copy's directory."""
 
+import asyncio
+import itertools
+
+from tenantshift.dbserver.batching import split_batches
 from tenantshift.dbserver.disk import Disk
-from tenantshift.dbserver.jobs.context import Pacer
+from tenantshift.dbserver.jobs.pacer import Pacer
 from tenantshift.dbserver.tables.manifest import TENANTS_DIRECTORY
 from tenantshift.protocol.failpoints import reach_failpoint
 
@@ -15,10 +19,16 @@ async def delete_directory(disk: Disk, pacer: Pacer, directory: str) -> None:
     except FileNotFoundError:
         pass
     else:
-        for start in range(0, len(paths), _BATCH_FILE_COUNT):
-            async with pacer.admit_batch():
-                await disk.remove_files(paths[start : start + _BATCH_FILE_COUNT])
+        await _remove_files(disk, pacer, paths)
         reach_failpoint("storage.before_remove_directory")
         disk.remove_directory(directory)
     await disk.sync_paths([TENANTS_DIRECTORY])
     reach_failpoint("storage.after_remove_directory")
+
+
+async def _remove_files(disk: Disk, pacer: Pacer, paths: list[str]) -> None:
+    """An unlink may wait for the device to discard its blocks, so batches run concurrently."""
+    batches = split_batches(paths, lambda _: 1, _BATCH_FILE_COUNT)
+    while concurrent := list(itertools.islice(batches, round(pacer.get_batch_scale()))):
+        await asyncio.gather(*map(disk.remove_files, concurrent))
+        await pacer.finish_batch()

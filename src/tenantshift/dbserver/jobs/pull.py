@@ -58,12 +58,9 @@ async def pull_tables(context: JobContext, job: PullJob) -> CopySummary:
         manifest = read_manifest(context.disk, job.copy)
     except CorruptDataError:
         manifest = Manifest()
-    context.copied_bytes[job.copy] = sum(entry.live_size for entry in manifest.tables.values())
-    try:
-        with TableWriter(context, job.copy) as writer:
-            await _Pull(context, job, writer, manifest).run()
-    finally:
-        del context.copied_bytes[job.copy]
+    context.copied_bytes = sum(entry.live_size for entry in manifest.tables.values())
+    with TableWriter(context, job.copy) as writer:
+        await _Pull(context, job, writer, manifest).run()
     return manifest.summary
 
 
@@ -188,7 +185,7 @@ class _Pull:
                     transfer.remote, offset=transfer.offset, size=transfer.size, crc=transfer.crc
                 )
                 del self._missing_tables[transfer.table]
-        self._context.copied_bytes[self._job.copy] += sum(map(len, chunks))
+        self._context.copied_bytes += sum(map(len, chunks)) or 1  # Empty tables are progress too.
         reach_failpoint("storage.after_copy_batch")
         if self._get_time() - self._committed_at >= RESUME_POINT_INTERVAL_SECONDS:
             await self._writer.commit_manifest(self._manifest)

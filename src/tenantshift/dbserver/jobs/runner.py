@@ -2,6 +2,7 @@
 
 from typing import Protocol
 
+from tenantshift.dbserver.disk import Disk
 from tenantshift.dbserver.jobs.context import JobContext
 from tenantshift.dbserver.jobs.delete import delete_directory
 from tenantshift.dbserver.jobs.flush import flush_changes
@@ -14,11 +15,13 @@ from tenantshift.dbserver.jobs.messages import (
     ReadTables,
     SeedJob,
 )
+from tenantshift.dbserver.jobs.pacer import MAX_SHARE, Pacer
 from tenantshift.dbserver.jobs.pull import pull_tables
 from tenantshift.dbserver.jobs.seed import seed_tables
 from tenantshift.dbserver.jobs.send import read_tables
 from tenantshift.dbserver.tables.manifest import CopySummary, get_copy_directory, read_manifest
 from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.network import Network
 from tenantshift.protocol.types import CopyId
 
 
@@ -35,46 +38,62 @@ class JobExecutor(Protocol):
     def get_copied_bytes(self, copy: CopyId) -> int:
         """Return how many bytes the running pull of `copy` has stored, or 0."""
 
+    def observe_traffic(self) -> None:
+        """Note that tenants are using the server, so that jobs must yield to them."""
+
 
 class JobRunner:
     """The `JobExecutor` of the process that serves RPC at `address`."""
 
-    def __init__(self, context: JobContext, address: str) -> None:
-        self._context = context
+    def __init__(self, disk: Disk, network: Network, address: str) -> None:
+        self._disk = disk
+        self._network = network
         self._address = address
+        self._contexts: dict[CopyId, JobContext] = {}
 
-    async def run_job(self, job: Job) -> CopySummary:
+    async def run_job(self, job: Job, share: float = MAX_SHARE) -> CopySummary:
+        context = self._contexts[job.copy] = JobContext(self._disk, self._network, Pacer(share))
         try:
-            return await self._dispatch_job(job)
+            return await _dispatch_job(context, job)
         except OSError as error:
             raise UnavailableError(f"{type(job).__name__} of {job.copy} failed: {error}") from error
+        finally:
+            del self._contexts[job.copy]
 
-    async def _dispatch_job(self, job: Job) -> CopySummary:
-        context = self._context
-        match job:
-            case FlushJob():
-                return await flush_changes(context, job)
-            case PullJob():
-                return await pull_tables(context, job)
-            case SeedJob():
-                return await seed_tables(context, job)
-            case InspectJob():
-                return await self._inspect_files(job.copy)
-            case DeleteJob():
-                await delete_directory(context.disk, context.pacer, get_copy_directory(job.copy))
-                return CopySummary()
-
-    async def _inspect_files(self, copy: CopyId) -> CopySummary:
-        summary = read_manifest(self._context.disk, copy).summary
-        if summary.lsn > 0:  # A crash may have come between the manifest's rename and its sync.
-            await self._context.disk.sync_paths([get_copy_directory(copy)])
-        return summary
+    def set_share(self, copy: CopyId, share: float) -> None:
+        if copy in self._contexts:
+            self._contexts[copy].pacer.set_share(share)
 
     async def read_tables(self, request: ReadTables) -> list[bytes]:
-        return read_tables(self._context.disk, request)
+        return read_tables(self._disk, request)
 
     async def get_read_address(self) -> str:
         return self._address
 
     def get_copied_bytes(self, copy: CopyId) -> int:
-        return self._context.copied_bytes.get(copy, 0)
+        return self._contexts[copy].copied_bytes if copy in self._contexts else 0
+
+    def observe_traffic(self) -> None:
+        """The caller of `run_job` and `set_share` does the pacing."""
+
+
+async def _dispatch_job(context: JobContext, job: Job) -> CopySummary:
+    match job:
+        case FlushJob():
+            return await flush_changes(context, job)
+        case PullJob():
+            return await pull_tables(context, job)
+        case SeedJob():
+            return await seed_tables(context, job)
+        case InspectJob():
+            return await _inspect_files(context.disk, job.copy)
+        case DeleteJob():
+            await delete_directory(context.disk, context.pacer, get_copy_directory(job.copy))
+            return CopySummary()
+
+
+async def _inspect_files(disk: Disk, copy: CopyId) -> CopySummary:
+    summary = read_manifest(disk, copy).summary
+    if summary.lsn > 0:  # A crash may have come between the manifest's rename and its sync.
+        await disk.sync_paths([get_copy_directory(copy)])
+    return summary

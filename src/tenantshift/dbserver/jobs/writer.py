@@ -14,8 +14,8 @@ from tenantshift.dbserver.tables.manifest import (
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.types import CopyId
 
-_BATCH_FILE_COUNT = 32
-_BATCH_BYTES = 1024 * 1024
+_BATCH_COST_BYTES = 256 * 1024
+_REQUEST_COST_BYTES = 28 * 1024  # A write request occupies the device as long as these bytes do.
 
 
 class TableWriter:
@@ -26,7 +26,7 @@ class TableWriter:
         self._pacer = context.pacer
         self._directory = get_copy_directory(copy)
         self._descriptors: list[int] = []
-        self._dirty_bytes = 0
+        self._batch_cost = 0
         self._unsynced_paths: dict[str, None] = {}
 
     def __enter__(self) -> Self:
@@ -42,15 +42,16 @@ class TableWriter:
     async def write_table(self, table: str, offset: int, data: bytes) -> None:
         """Write to a range that the durable manifest does not cover. Creates a missing file."""
         path = self.get_path(table)
-        descriptor = self.disk.open_file(path, create=True)
-        self._descriptors.append(descriptor)
         self._unsynced_paths[path] = None
-        self.disk.write_at(descriptor, offset, data)
-        self._dirty_bytes += len(data)
-        if len(self._descriptors) >= _BATCH_FILE_COUNT or self._dirty_bytes >= _BATCH_BYTES:
-            async with self._pacer.admit_batch():
+        for start in range(0, len(data), _BATCH_COST_BYTES) or [0]:
+            chunk = memoryview(data)[start : start + _BATCH_COST_BYTES]
+            self._descriptors.append(self.disk.open_file(path, create=True))
+            self.disk.write_at(self._descriptors[-1], offset + start, chunk)
+            self._batch_cost += _REQUEST_COST_BYTES + len(chunk)
+            if self._batch_cost >= _BATCH_COST_BYTES * self._pacer.get_batch_scale():
                 await self.disk.write_back(self._descriptors)
-            self._close_files()
+                self._close_files()
+                await self._pacer.finish_batch()
 
     async def commit_manifest(self, manifest: Manifest) -> None:
         """Make the writes so far durable, and then `manifest`."""
@@ -66,6 +67,6 @@ class TableWriter:
         self._unsynced_paths.clear()
 
     def _close_files(self) -> None:
-        descriptors, self._descriptors, self._dirty_bytes = self._descriptors, [], 0
+        descriptors, self._descriptors, self._batch_cost = self._descriptors, [], 0
         for descriptor in descriptors:
             self.disk.close_file(descriptor)

@@ -6,7 +6,6 @@ import sys
 from pathlib import Path
 
 from tenantshift.dbserver.futures import cancel_tasks
-from tenantshift.dbserver.jobs.context import JobContext
 from tenantshift.dbserver.jobs.messages import ReadTables
 from tenantshift.dbserver.jobs.runner import JobRunner
 from tenantshift.dbserver.os_disk import OsDisk
@@ -14,8 +13,8 @@ from tenantshift.dbserver.tables.manifest import CopySummary
 from tenantshift.dbserver.workers.messages import (
     IDLE_TIMEOUT_SECONDS,
     CancelJob,
-    PollWorker,
     RunJob,
+    SetShare,
     WorkerSettings,
 )
 from tenantshift.protocol.network import Dispatcher
@@ -24,9 +23,8 @@ from tenantshift.runtime.process import ProcessContext, run_process
 
 
 class Worker:
-    def __init__(self, context: JobContext, address: str) -> None:
-        self._context = context
-        self._runner = JobRunner(context, address)
+    def __init__(self, runner: JobRunner) -> None:
+        self._runner = runner
         self._jobs: dict[CopyId, asyncio.Task[CopySummary]] = {}
         self._get_time = asyncio.get_running_loop().time
         self._active_at = self._get_time()
@@ -34,7 +32,7 @@ class Worker:
     def register_handlers(self, dispatcher: Dispatcher) -> None:
         dispatcher.register(RunJob, self._start_job)
         dispatcher.register(CancelJob, self._cancel_job)
-        dispatcher.register(PollWorker, self._report_progress)
+        dispatcher.register(SetShare, self._set_share)
         dispatcher.register(ReadTables, self._read_tables)
 
     async def wait_until_idle(self) -> None:
@@ -43,7 +41,9 @@ class Worker:
 
     def _start_job(self, request: RunJob) -> asyncio.Task[CopySummary]:
         copy = request.job.copy
-        task = self._jobs[copy] = asyncio.create_task(self._runner.run_job(request.job))
+        task = self._jobs[copy] = asyncio.create_task(
+            self._runner.run_job(request.job, request.share)
+        )
         task.add_done_callback(lambda _: self._finish_job(copy))
         return task
 
@@ -55,8 +55,9 @@ class Worker:
         if task := self._jobs.get(request.copy):
             await cancel_tasks(task)
 
-    async def _report_progress(self, request: PollWorker) -> dict[CopyId, int]:
-        return self._context.copied_bytes
+    async def _set_share(self, request: SetShare) -> int:
+        self._runner.set_share(request.copy, request.share)
+        return self._runner.get_copied_bytes(request.copy)
 
     async def _read_tables(self, request: ReadTables) -> list[bytes]:
         self._active_at = self._get_time()
@@ -67,7 +68,7 @@ async def serve(settings: WorkerSettings, context: ProcessContext) -> None:
     # Standard input becomes readable when the member dies, however it dies.
     asyncio.get_running_loop().add_reader(sys.stdin.fileno(), os._exit, 0)
     disk = OsDisk(Path(settings.data_directory))
-    worker = Worker(JobContext(disk, context.environment.network), settings.rpc_address)
+    worker = Worker(JobRunner(disk, context.environment.network, settings.rpc_address))
     dispatcher = Dispatcher()
     worker.register_handlers(dispatcher)
     print(await context.serve_rpc(dispatcher), flush=True)

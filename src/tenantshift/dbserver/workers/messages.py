@@ -18,6 +18,7 @@ class WorkerSettings(ProcessSettings, frozen=True, kw_only=True):
 
 class RunJob(Request[CopySummary], frozen=True):
     job: Job
+    share: float
 
 
 class CancelJob(Request[None], frozen=True):
@@ -26,5 +27,8 @@ class CancelJob(Request[None], frozen=True):
     copy: CopyId
 
 
-class PollWorker(Request[dict[CopyId, int]], frozen=True):
-    """The reply has the bytes that each running pull has stored."""
+class SetShare(Request[int], frozen=True):
+    """Pace the job that runs on `copy`. The reply is the number of bytes that it has pulled."""
+
+    copy: CopyId
+    share: float

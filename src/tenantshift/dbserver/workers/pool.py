@@ -1,112 +1,121 @@
-"""Starts a member's worker processes on demand, and gives them jobs."""
+"""Starts a member's worker processes on demand, gives them jobs and paces them."""
 
 import asyncio
 import contextlib
+import math
 import os
-import sys
+import tempfile
 import time
+from dataclasses import dataclass, field
 
 import msgspec
 
 from tenantshift.dbserver.futures import discard_future
-from tenantshift.dbserver.jobs.messages import Job
+from tenantshift.dbserver.jobs.messages import DeleteJob, FlushJob, Job
+from tenantshift.dbserver.os_disk import OsDisk
 from tenantshift.dbserver.settings import DbServerSettings
 from tenantshift.dbserver.tables.manifest import CopySummary
-from tenantshift.dbserver.workers.messages import (
-    IDLE_TIMEOUT_SECONDS,
-    CancelJob,
-    PollWorker,
-    RunJob,
-    WorkerSettings,
-)
-from tenantshift.protocol.errors import (
-    OutcomeUnknownError,
-    TenantshiftError,
-    UnavailableError,
-    UnreachableError,
-)
+from tenantshift.dbserver.workers.messages import CancelJob, RunJob, SetShare, WorkerSettings
+from tenantshift.dbserver.workers.pacing import MAX_WINDOW, PacingController, divide_window
+from tenantshift.dbserver.workers.process import WorkerProcess
+from tenantshift.protocol.errors import OutcomeUnknownError, TenantshiftError, UnreachableError
 from tenantshift.protocol.network import Network
 from tenantshift.protocol.types import CopyId
-from tenantshift.runtime.settings import build_flags
+from tenantshift.replication.wakeup import Wakeup
 
 _MAX_WORKER_COUNT = 8
-_POLL_INTERVAL_SECONDS = 0.25
+_DELETIONS_PER_WORKER = 16  # A deletion runs in threads, and mostly waits for the device.
+_POLL_INTERVAL_SECONDS = 0.5
+_SHARE_TOLERANCE = 0.1
 _RESPONSE_TIMEOUT_SECONDS = 30.0
 _JOB_TIMEOUT_SECONDS = 86_400.0  # Polling detects a worker that hangs.
+_PROBE_INTERVAL_SECONDS = 0.01
+_TRAFFIC_TIMEOUT_SECONDS = 60.0
 
 
-class _WorkerProcess:
-    def __init__(self, process: asyncio.subprocess.Process, host: str) -> None:
-        self.process = process
-        self.job_count = 0
-        self.selected_at = self.confirmed_at = time.monotonic()
-        self._address = asyncio.create_task(self._read_address(host))
-
-    async def _read_address(self, host: str) -> str | None:
-        assert self.process.stdout is not None
-        with contextlib.suppress(TimeoutError, ValueError):
-            async with asyncio.timeout(_RESPONSE_TIMEOUT_SECONDS):
-                return f"{host}:{int(await self.process.stdout.readline())}"
-        await self.kill()
-        return None
-
-    async def get_address(self) -> str:
-        address = await asyncio.shield(self._address)
-        if address is None:
-            raise UnavailableError(f"worker process {self.process.pid} did not start")
-        return address
-
-    def is_usable(self) -> bool:
-        """A worker that may be about to exit for idleness gets no new work."""
-        is_recent = time.monotonic() - self.confirmed_at < IDLE_TIMEOUT_SECONDS * 0.9
-        return self.process.returncode is None and (is_recent or self.job_count > 0)
-
-    async def kill(self) -> None:
-        with contextlib.suppress(ProcessLookupError):
-            self.process.kill()
-        await self.process.wait()
+@dataclass
+class _RunningJob:
+    job: Job
+    share: float = 0.0
+    copied_bytes: int = 0
+    wakeup: Wakeup = field(default_factory=Wakeup)
 
 
 class ProcessPool:
     """A `JobExecutor` with no process while the member has no bulk work."""
 
-    def __init__(self, settings: DbServerSettings, network: Network, lock_descriptor: int) -> None:
+    def __init__(
+        self, settings: DbServerSettings, network: Network, disk: OsDisk, lock_descriptor: int
+    ) -> None:
         """Workers inherit `lock_descriptor`, so the data directory is locked until all are gone."""
         self._network = network
+        self._disk = disk
         self._lock_descriptor = lock_descriptor
-        self._host = settings.rpc_address.rpartition(":")[0]
-        overrides = {"name": f"{settings.name}-worker", "rpc_address": f"{self._host}:0"}
+        self._is_paced = settings.pacing
+        host = settings.rpc_address.rpartition(":")[0]
+        overrides = {"name": f"{settings.name}-worker", "rpc_address": f"{host}:0"}
         self._settings = msgspec.convert(msgspec.to_builtins(settings) | overrides, WorkerSettings)
         core_count = len(os.sched_getaffinity(0))
         self._max_worker_count = min(_MAX_WORKER_COUNT, max(1, core_count // 2))
-        self._workers: list[_WorkerProcess] = []
-        self._selection_lock = asyncio.Lock()
-        self._copied_bytes: dict[CopyId, int] = {}
+        self._workers: list[WorkerProcess] = []
+        self._jobs: dict[CopyId, _RunningJob] = {}
+        self._controller = PacingController()
+        self._probe: asyncio.Task[None] | None = None
+        self._committed_at = self._traffic_at = -math.inf
+        disk.observe_commit = self._observe_commit
 
     async def run_job(self, job: Job) -> CopySummary:
-        worker = await self._select_worker()
-        worker.job_count += 1
+        load = 1 if isinstance(job, DeleteJob) else _DELETIONS_PER_WORKER
+        worker = self._select_worker(load)
+        worker.load += load
+        self._jobs[job.copy] = _RunningJob(job)
+        self._assign_shares()
+        if self._probe is None or self._probe.done():
+            self._probe = asyncio.create_task(self._probe_disk())
         try:
-            return await self._supervise_job(worker, await worker.get_address(), job)
+            return await self._supervise_job(worker, self._jobs[job.copy])
         finally:
-            worker.job_count -= 1
-            worker.confirmed_at = time.monotonic()
-            self._copied_bytes.pop(job.copy, None)
+            worker.load -= load
+            worker.last_job_at = time.monotonic()
+            del self._jobs[job.copy]
+            self._assign_shares()
 
     async def get_read_address(self) -> str:
-        return await (await self._select_worker()).get_address()
+        return await self._select_worker(load=1).get_address()
 
     def get_copied_bytes(self, copy: CopyId) -> int:
-        return self._copied_bytes.get(copy, 0)
+        return self._jobs[copy].copied_bytes if copy in self._jobs else 0
 
-    async def _supervise_job(self, worker: _WorkerProcess, address: str, job: Job) -> CopySummary:
-        call = self._network.call
-        result = call(address, RunJob(job), _JOB_TIMEOUT_SECONDS)
+    def observe_traffic(self) -> None:
+        self._traffic_at = time.monotonic()
+
+    def get_window(self) -> float:
+        if not self._is_paced:
+            return math.inf
+        return self._controller.window if self._has_traffic() else MAX_WINDOW
+
+    def _has_traffic(self) -> bool:
+        return time.monotonic() - self._traffic_at < _TRAFFIC_TIMEOUT_SECONDS
+
+    def _assign_shares(self) -> None:
+        """A flush goes before moves, because writes wait for it."""
+        jobs = sorted(self._jobs.values(), key=lambda item: not isinstance(item.job, FlushJob))
+        for running, share in zip(jobs, divide_window(self.get_window(), len(jobs)), strict=True):
+            if not math.isclose(share, running.share, rel_tol=_SHARE_TOLERANCE):
+                running.share = share
+                running.wakeup.notify()
+
+    async def _supervise_job(self, worker: WorkerProcess, running: _RunningJob) -> CopySummary:
+        address, call, job = await worker.get_address(), self._network.call, running.job
+        result = call(address, RunJob(job, running.share), _JOB_TIMEOUT_SECONDS)
+        result.add_done_callback(lambda _: running.wakeup.notify())
         try:
-            while not (await asyncio.wait([result], timeout=_POLL_INTERVAL_SECONDS))[0]:
-                copied_bytes = await call(address, PollWorker(), _RESPONSE_TIMEOUT_SECONDS)
-                self._copied_bytes[job.copy] = copied_bytes.get(job.copy, 0)
-            return result.result()
+            while True:
+                await running.wakeup.wait(_POLL_INTERVAL_SECONDS)
+                if result.done():
+                    return result.result()
+                request = SetShare(job.copy, running.share)
+                running.copied_bytes = await call(address, request, _RESPONSE_TIMEOUT_SECONDS)
         except (asyncio.CancelledError, OutcomeUnknownError, UnreachableError):
             discard_future(result)
             try:
@@ -115,27 +124,30 @@ class ProcessPool:
                 await worker.kill()
             raise
 
-    async def _select_worker(self) -> _WorkerProcess:
-        """Return the least busy worker, or a new one if all are busy and the limit allows it."""
-        async with self._selection_lock:
-            self._workers = [w for w in self._workers if w.process.returncode is None]
-            usable = [worker for worker in self._workers if worker.is_usable()]
-            if len(usable) < self._max_worker_count and all(w.job_count for w in usable):
-                return await self._start_worker()
-            worker = min(usable, key=lambda worker: (worker.job_count, worker.selected_at))
-            worker.selected_at = time.monotonic()
-            return worker
+    def _select_worker(self, load: int) -> WorkerProcess:
+        """Return the least busy worker, or a new one if none has room and the limit allows it."""
+        self._workers = [worker for worker in self._workers if not worker.has_exited()]
+        usable = [worker for worker in self._workers if worker.is_usable()]
+        is_full = all(worker.load + load > _DELETIONS_PER_WORKER for worker in usable)
+        if is_full and len(usable) < self._max_worker_count:
+            self._workers.append(WorkerProcess(self._settings, self._lock_descriptor))
+            return self._workers[-1]
+        worker = min(usable, key=lambda worker: (worker.load, worker.selected_at))
+        worker.selected_at = time.monotonic()
+        return worker
 
-    async def _start_worker(self) -> _WorkerProcess:
-        try:
-            process = await asyncio.create_subprocess_exec(
-                *(sys.executable, "-m", "tenantshift.dbserver.workers"),
-                *build_flags(self._settings),
-                stdin=asyncio.subprocess.PIPE,
-                stdout=asyncio.subprocess.PIPE,
-                pass_fds=[self._lock_descriptor],
-            )
-        except OSError as error:
-            raise UnavailableError(f"cannot start a worker process: {error}") from error
-        self._workers.append(_WorkerProcess(process, self._host))
-        return self._workers[-1]
+    def _observe_commit(self, latency_seconds: float) -> None:
+        self._committed_at = time.monotonic()
+        if self._has_traffic():
+            self._controller.observe_commit(latency_seconds, len(self._jobs))
+            self._assign_shares()
+
+    async def _probe_disk(self) -> None:
+        """While jobs run, imitate commits whenever the WAL has too few to measure."""
+        directory = self._settings.data_directory
+        with contextlib.suppress(OSError), tempfile.TemporaryFile(dir=directory) as file:
+            while self._jobs:
+                await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
+                is_quiet = time.monotonic() - self._committed_at > _PROBE_INTERVAL_SECONDS / 2
+                if is_quiet and self._is_paced and self._has_traffic():
+                    await self._disk.write_durably(file.fileno(), 0, b"\0")

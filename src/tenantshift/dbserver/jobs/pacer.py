@@ -1,0 +1,43 @@
+"""Limits how much disk work one job has in flight."""
+
+import asyncio
+
+from tenantshift.replication.wakeup import Wakeup
+
+MAX_SHARE = 4.0
+_MIN_SLEEP_SECONDS = 0.002
+_MAX_CHARGED_SECONDS = 0.05  # A longer batch has waited for something other than the disk.
+
+
+class Pacer:
+    """A `share` of 1 is one small batch in flight at all times.
+
+    Above 1 a job's batches grow. Below 1 it works for that fraction of the time, so the limit
+    scales with the speed of the disk.
+    """
+
+    def __init__(self, share: float) -> None:
+        self._share = share
+        self._share_changed = Wakeup()
+        self._get_time = asyncio.get_running_loop().time
+        self._resumed_at = self._get_time()
+
+    def get_batch_scale(self) -> float:
+        return max(1.0, self._share)
+
+    def set_share(self, share: float) -> None:
+        if self._share >= 1:
+            self._resumed_at = self._get_time()
+        self._share = share
+        self._share_changed.notify()
+
+    async def finish_batch(self) -> None:
+        """Sleep in proportion to the time worked since the last sleep."""
+        paused_at = self._get_time()
+        busy_seconds = min(paused_at - self._resumed_at, _MAX_CHARGED_SECONDS)
+        while True:
+            resume_at = paused_at + busy_seconds * (1 / self._share - 1)
+            if resume_at - self._get_time() < _MIN_SLEEP_SECONDS:
+                return
+            await self._share_changed.wait(resume_at - self._get_time())
+            self._resumed_at = self._get_time()
