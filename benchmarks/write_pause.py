@@ -1,0 +1,68 @@
+"""Moves one tenant back and forth on a quiet fleet, and reports its write pauses.
+
+Run `python -m benchmarks.write_pause`. A probe writes through an app server every 5 ms. Latency
+counts from the time at which a write was due, so it includes up to 1 ms of timer resolution.
+"""
+
+import time
+
+from benchmarks.common import create_parser, start_cluster, verify_recording
+from tenantshift.verification.cluster import SeededTenant
+from tenantshift.verification.guards import get_latency, summarize_durations
+from tenantshift.verification.history import History, Origin
+from tenantshift.verification.recording import Recording
+from tenantshift.verification.workload import Workload
+
+TENANT = "moving"
+SETTLE_SECONDS = 0.3
+NEIGHBOUR_COUNT = 2
+
+
+def measure_cutover_writes(history: History) -> list[float]:
+    """Returns, for each move, the slowest of the probe writes next to its change of epoch."""
+    probes = [item for item in history.operations if item.origin is Origin.PAUSE_PROBE]
+    probes.sort(key=lambda item: item.due_at)
+    epochs = [item.epoch for item in probes]
+    indexes = [epochs.index(move.epoch) for move in history.moves]
+    return [
+        max(map(get_latency, probes[index - NEIGHBOUR_COUNT : index + NEIGHBOUR_COUNT]))
+        for index in indexes
+    ]
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument("--file-count", type=int, default=5000)
+    parser.add_argument("--size-bytes", type=int, default=25_000_000)
+    parser.add_argument("--writes-per-second", type=float, default=0, help="besides the probe's")
+    parser.add_argument("--move-count", type=int, default=20)
+    parser.add_argument("--strategy", choices=["dump", "stream"], default="stream")
+    arguments = parser.parse_args()
+    tenant = SeededTenant(TENANT, "db-0", arguments.file_count, arguments.size_bytes)
+    workload = Workload(
+        tenants=[TENANT],
+        probed_tenants=[TENANT],
+        requests_per_second=arguments.writes_per_second,
+        write_fraction=1.0,
+    )
+    with start_cluster(arguments, 2, [tenant]) as cluster:
+        with Recording(
+            cluster.get_endpoints(), workload, cluster.directory / "history"
+        ) as recording:
+            time.sleep(SETTLE_SECONDS)
+            for index in range(1, arguments.move_count + 1):
+                target = f"db-{index % 2}"
+                cluster.run_json("move", TENANT, "--to", target, "--strategy", arguments.strategy)
+            time.sleep(SETTLE_SECONDS)
+        report = verify_recording(recording)
+        freezes = [move["write_pause_ms"] / 1000 for move in cluster.run_json("moves", "--all")]
+    history = recording.history
+    probes = (item for item in history.operations if item.origin is Origin.PAUSE_PROBE)
+    print(f"all probe writes: {summarize_durations(map(get_latency, probes))}")
+    print(f"freeze to activation, on the source: {summarize_durations(freezes)}")
+    print(f"slowest write at a cutover: {summarize_durations(measure_cutover_writes(history))}")
+    print(f"slowest write within 1 s of a cutover: {report.write_pauses[arguments.strategy]}")
+
+
+if __name__ == "__main__":
+    main()
