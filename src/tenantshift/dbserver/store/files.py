@@ -79,7 +79,7 @@ class FileManager:
             for copy in self._store.copies.values()
             if copy.id not in found or copy.summary.table_count > copy.file_summary.table_count
         }
-        self._create_postponed_placeholders()
+        self.create_postponed_placeholders()
         self._store.repair_needed.set()
 
     async def suspend(self) -> None:
@@ -164,15 +164,20 @@ class FileManager:
             self._postponed_copies[copy] = None
             return
         directory = get_copy_directory(copy)
-        with contextlib.suppress(OSError):
+        try:
             self._disk.create_directory(directory)
             for table in tables:
                 self._disk.close_file(self._disk.open_file(f"{directory}/{table}", create=True))
+        except OSError:
+            self._postponed_copies[copy] = None
+            self._store.repair_needed.set()
 
-    def _create_postponed_placeholders(self) -> None:
+    def create_postponed_placeholders(self) -> bool:
+        """Return whether none is left."""
         postponed, self._postponed_copies = self._postponed_copies, {}
         for copy in filter(None, map(self._store.copies.get, postponed)):
             self.create_placeholders(copy.id, copy.latest_changes)
+        return not self._postponed_copies
 
     def release_directory(
         self, copy: CopyId, footprint: Footprint | None = None, successor: CopyId | None = None
@@ -202,7 +207,7 @@ class FileManager:
     def _finish_release(self, copy: CopyId) -> None:
         del self._releases[copy]
         if self._blocking_releases.pop(copy, None) and not self._blocking_releases:
-            self._create_postponed_placeholders()
+            self.create_postponed_placeholders()
 
     async def wait_for_deletion(self, copy: CopyId, wait_seconds: float) -> bool:
         """Return whether the directory of `copy` is durably gone."""

@@ -89,7 +89,7 @@ class Repairer:
             await asyncio.gather(
                 *(self._repair_copies(queue, round_index) for _ in range(_CONCURRENT_JOB_COUNT))
             )
-            if store.incomplete_copies:
+            if not self._files.create_postponed_placeholders() or store.incomplete_copies:
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
                 store.repair_needed.set()
 
