@@ -25,8 +25,9 @@ async def flush_changes(context: JobContext, job: FlushJob) -> CopySummary:
             manifest.tables[table] = await _append_changes(writer, table, entry, changes)
         manifest.advance_summary(manifest.summary.add_changes(job.changes))
         await writer.commit_manifest(manifest)
-        tables = [table for table in changes_by_table if needs_compaction(manifest.tables[table])]
-        await compact_tables(writer, manifest, tables)
+        if job.may_compact:
+            tables = [name for name in changes_by_table if needs_compaction(manifest.tables[name])]
+            await compact_tables(writer, manifest, tables)
     return manifest.summary
 
 

@@ -1,14 +1,14 @@
 """Reads and writes rows on the primary."""
 
 import asyncio
-import functools
 from collections.abc import Awaitable, Callable
+from typing import NoReturn
 
 from tenantshift.dbserver.serving.gates import CopyGate, Gates, UncommittedWrite
 from tenantshift.dbserver.store.copy import TenantCopy
 from tenantshift.dbserver.store.log_records import RowWritten, encode_log_record
 from tenantshift.dbserver.store.state import Store
-from tenantshift.dbserver.store.table_cache import LoadedTable, TableCache
+from tenantshift.dbserver.store.table_cache import ABSENT_TABLE, LoadedTable, TableCache
 from tenantshift.dbserver.tables.index import RowLocation
 from tenantshift.dbserver.tables.records import Change, encode_record, get_record_checksum
 from tenantshift.protocol.data import RowOperation, RowRequest, RowResult
@@ -69,9 +69,21 @@ class DataPath:
         is_active = self._store.ledger.state.get_role(copy_id) is CopyRole.ACTIVE
         return self._store.copies[copy_id] if is_active else None
 
-    async def execute(self, request: RowRequest) -> RowResult | Redirect:
+    def execute(self, request: RowRequest) -> Awaitable[RowResult | Redirect]:
+        """A write that need not wait is appended at once, which saves the cost of a task."""
         request.validate()
         copy_id = CopyId(request.tenant, request.epoch)
+        if request.operation is not RowOperation.GET and (copy := self.find_active_copy(copy_id)):
+            gate = self.gates.get_gate(copy.id)
+            must_wait = gate.unfrozen or gate.write_interval_seconds
+            can_append = not must_wait and self._store.memory_available.is_set()
+            if can_append and (loaded := self._find_table(copy, request)):
+                return self._write_row(copy, gate, loaded, request)
+        return self._execute_with_waits(copy_id, request)
+
+    async def _execute_with_waits(
+        self, copy_id: CopyId, request: RowRequest
+    ) -> RowResult | Redirect:
         attempt = self._try_read if request.operation is RowOperation.GET else self._try_write
         while True:
             if copy := self.find_active_copy(copy_id):
@@ -89,7 +101,9 @@ class DataPath:
     ) -> RowResult | None:
         """Return None if the request must start over."""
         await self._log.confirm_read()
-        loaded = await self._load_unless_changed(copy, request)
+        loaded = self._find_table(copy, request) or await self._cache.load_table(
+            copy, request.table
+        )
         if gate.unfrozen and gate.holds_reads:
             await _hold_request(gate.unfrozen.wait(), "a cutover")
             return None
@@ -99,11 +113,7 @@ class DataPath:
         row = _find_committed_row(copy, loaded, request)
         if row is None:
             raise _build_not_found_error(request)
-        if isinstance(row, Change):
-            value = row.value
-        else:
-            assert loaded is not None
-            value = self._cache.read_value(copy, loaded, row)
+        value = row.value if isinstance(row, Change) else self._cache.read_value(copy, loaded, row)
         if value is None:
             return None
         return RowResult(self._server, copy.id.epoch, copy.summary.lsn, row.lsn, value)
@@ -116,80 +126,88 @@ class DataPath:
             await gate.throttle_write()
         if not self._store.memory_available.is_set():
             await _hold_request(self._store.memory_available.wait(), "a flush to the table files")
-        loaded = await self._load_unless_changed(copy, request)
+        loaded = self._find_table(copy, request) or await self._cache.load_table(
+            copy, request.table
+        )
         if gate.unfrozen:
             await _hold_request(gate.unfrozen.wait(), "a cutover")
             return None
         if not self.find_active_copy(copy.id):
             return None
+        return await self._write_row(copy, gate, loaded, request)
+
+    def _find_table(self, copy: TenantCopy, request: RowRequest) -> LoadedTable | None:
+        """The file is not needed for a row that has a change in memory."""
+        if request.key in copy.latest_changes.get(request.table, ()):
+            return ABSENT_TABLE
+        return self._cache.find_table(copy, request.table)
+
+    def _write_row(
+        self, copy: TenantCopy, gate: CopyGate, loaded: LoadedTable, request: RowRequest
+    ) -> Awaitable[RowResult]:
         gate.requests.count += 1
-        pending = gate.uncommitted_writes.get((request.table, request.key))
+        table, key = request.table, request.key
+        pending = gate.uncommitted_writes.get((table, key))
         previous = pending or _get_version(_find_committed_row(copy, loaded, request))
         if refusal := _check_row_state(request, previous.lsn if previous.size else None):
-            # A refusal reveals the row's state, which must therefore be committed and current.
-            confirmed = asyncio.shield(pending.committed) if pending else self._log.confirm_read()
-            await _hold_request(confirmed, "a commit")
-            raise refusal
-        table = request.table
-        is_new = not (loaded or table in copy.latest_changes or table in gate.uncommitted_tables)
-        write = self._append_write(copy, gate, request, previous, creates_table=is_new)
-        await asyncio.shield(write.committed)
-        return RowResult(self._server, copy.id.epoch, write.lsn, write.lsn if write.size else None)
-
-    async def _load_unless_changed(
-        self, copy: TenantCopy, request: RowRequest
-    ) -> LoadedTable | None:
-        if request.key in copy.latest_changes.get(request.table, ()):
-            return None
-        return await self._cache.load_table(copy, request.table)
-
-    def _append_write(
-        self,
-        copy: TenantCopy,
-        gate: CopyGate,
-        request: RowRequest,
-        previous: UncommittedWrite | RowLocation,
-        *,
-        creates_table: bool,
-    ) -> UncommittedWrite:
-        table, key = request.table, request.key
+            return self._refuse_write(refusal, pending)
+        creates_table = loaded is ABSENT_TABLE and not (
+            table in copy.latest_changes or table in gate.uncommitted_tables
+        )
         lsn = (gate.last_write or copy.summary).lsn + 1
         value = request.value if request.operation is RowOperation.PUT else None
         size, checksum = _measure_row(table, key, value, lsn)
         hash_delta, size_delta = checksum ^ previous.checksum, size - previous.size
         change = Change(lsn, table, key, value, creates_table, hash_delta, size_delta)
-        growth = Footprint(int(creates_table), max(0, size_delta))
-        if size_delta > 0:
-            self._store.ledger.check_capacity(self.get_usage() + growth)
+        growth = self._check_growth(change)
         committed = self._log.append_record(encode_log_record(RowWritten(copy.id, change)))
-        write = UncommittedWrite(lsn, size, checksum, committed)
-        gate.last_write = gate.uncommitted_writes[table, key] = write
-        if creates_table:
-            gate.uncommitted_tables.add(table)
-        gate.writes.count += 1
-        self._uncommitted_growth += growth
-        committed.add_done_callback(functools.partial(self._finish_write, gate, change, growth))
-        return write
+        gate.add_write(change, UncommittedWrite(lsn, size, checksum, committed))
+        if growth:
+            self._uncommitted_growth += growth
+        reply: asyncio.Future[RowResult] = committed.get_loop().create_future()
 
-    def _finish_write(self, gate: CopyGate, change: Change, growth: Footprint, _: object) -> None:
-        self._uncommitted_growth -= growth
-        gate.uncommitted_tables.discard(change.table)
-        if gate.uncommitted_writes[change.table, change.key].lsn == change.lsn:
-            del gate.uncommitted_writes[change.table, change.key]
-        if not gate.uncommitted_writes:
-            gate.last_write = None
+        def finish_write(_: object) -> None:
+            gate.remove_write(change)
+            if growth:
+                self._uncommitted_growth -= growth
+            error = committed.exception()
+            if reply.cancelled():
+                return
+            if error:
+                reply.set_exception(error)
+            else:
+                reply.set_result(RowResult(self._server, copy.id.epoch, lsn, lsn if size else None))
+
+        committed.add_done_callback(finish_write)
+        return reply
+
+    def _check_growth(self, change: Change) -> Footprint | None:
+        """Return what `change` adds to the usage, if anything, after checking the budgets."""
+        if change.size_delta <= 0:
+            return None
+        growth = Footprint(int(change.creates_table), change.size_delta)
+        self._store.ledger.check_capacity(self.get_usage() + growth)
+        return growth
+
+    async def _refuse_write(
+        self, error: RefusedError, pending: UncommittedWrite | None
+    ) -> NoReturn:
+        """A refusal reveals the row's state, which must therefore be committed and current."""
+        confirmed = asyncio.shield(pending.committed) if pending else self._log.confirm_read()
+        await _hold_request(confirmed, "a commit")
+        raise error
 
 
 _ABSENT_ROW = RowLocation(offset=0, size=0, lsn=0, checksum=0)
 
 
 def _find_committed_row(
-    copy: TenantCopy, loaded: LoadedTable | None, request: RowRequest
+    copy: TenantCopy, loaded: LoadedTable, request: RowRequest
 ) -> Change | RowLocation | None:
     table_changes = copy.latest_changes.get(request.table)
     if table_changes and (change := table_changes.get(request.key)):
         return None if change.value is None else change
-    return loaded.table_index.rows.get(request.key) if loaded else None
+    return loaded.table_index.rows.get(request.key)
 
 
 def _get_version(row: Change | RowLocation | None) -> RowLocation:

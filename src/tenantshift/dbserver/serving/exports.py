@@ -25,6 +25,8 @@ _CALL_TIMEOUT_SECONDS = POLL_TIMEOUT_SECONDS + 1.0
 _UNTHROTTLED_ROUND_COUNT = 3
 _MAX_UNDUMPED_BYTES = 128 * 1024
 _MAX_STREAMED_BACKLOG_BYTES = 8 * 1024 * 1024  # More is flushed, and bypasses the target's WAL.
+_MAX_LAG_RATIO = 0.5
+_MAX_SLOWDOWN_PER_ROUND = 8
 _MAX_WRITE_INTERVAL_SECONDS = 0.5
 
 
@@ -54,20 +56,28 @@ class Export:
 
     async def copy_until_caught_up(self, move: MoveSpec, report: ProgressCallback) -> None:
         """Each round sends what was committed when it began. The lag must halve in each round."""
-        copy, get_time = self._copy, asyncio.get_running_loop().time
-        for round_index in itertools.count(1):
+        copy, gate, get_time = self._copy, self._gate, asyncio.get_running_loop().time
+        lag_bytes = copy.summary.size_bytes + copy.change_bytes
+        for round_number in itertools.count(1):
+            started_at, last_lsn, gate.written_bytes = get_time(), copy.summary.lsn, 0
+            try:
+                await self._send_through(last_lsn, move, report)
+            except TRANSIENT_ERRORS:
+                gate.write_interval_seconds = 0.0  # A failed target must not slow the tenant.
+                raise
             if self._is_nearly_caught_up():
                 return
-            started_at, first_lsn, last_lsn = get_time(), self._target_lsn, copy.summary.lsn
-            while self._target_lsn < last_lsn:
-                await self._flush_backlog(move.strategy)
-                if self._target_lsn < copy.base_lsn:
-                    await self._send_files(move, report)
-                else:
-                    await self._send_changes(move, report)
-            sent_count, lag = self._target_lsn - first_lsn, copy.summary.lsn - self._target_lsn
-            if round_index >= _UNTHROTTLED_ROUND_COUNT and 2 * lag > sent_count:
-                self._slow_writes((get_time() - started_at) / sent_count)
+            lag_ratio, lag_bytes = gate.written_bytes / max(1, lag_bytes), gate.written_bytes
+            is_urgent = lag_bytes > _MAX_STREAMED_BACKLOG_BYTES
+            if is_urgent or round_number >= _UNTHROTTLED_ROUND_COUNT:
+                write_count = max(1, copy.summary.lsn - last_lsn)
+                self._slow_writes((get_time() - started_at) / write_count, lag_ratio)
+
+    def _slow_writes(self, observed_interval_seconds: float, lag_ratio: float) -> None:
+        factor = min(lag_ratio / _MAX_LAG_RATIO, _MAX_SLOWDOWN_PER_ROUND)
+        if factor > 1:
+            interval_seconds = min(factor * observed_interval_seconds, _MAX_WRITE_INTERVAL_SECONDS)
+            self._gate.write_interval_seconds = interval_seconds
 
     async def freeze(self) -> FreezePoint:
         copy, gate = self._copy, self._gate
@@ -101,9 +111,13 @@ class Export:
         batches = split_change_batches(self._copy.iterate_changes(after_lsn))
         return list(itertools.islice(batches, 2))
 
-    def _slow_writes(self, seconds_per_sent_change: float) -> None:
-        interval_seconds = 2 * max(seconds_per_sent_change, self._gate.write_interval_seconds)
-        self._gate.write_interval_seconds = min(interval_seconds, _MAX_WRITE_INTERVAL_SECONDS)
+    async def _send_through(self, last_lsn: int, move: MoveSpec, report: ProgressCallback) -> None:
+        await self._flush_backlog(move.strategy)
+        while self._target_lsn < last_lsn:
+            if self._target_lsn < self._copy.base_lsn:
+                await self._send_files(move, report)
+            else:
+                await self._send_changes(move, report)
 
     async def _send_files(self, move: MoveSpec, report: ProgressCallback) -> None:
         target, min_lsn = move.target, self._copy.base_lsn

@@ -4,6 +4,8 @@ import asyncio
 
 from msgspec import Struct
 
+from tenantshift.dbserver.store.copy import estimate_change_bytes
+from tenantshift.dbserver.tables.records import Change
 from tenantshift.handoff.load import RateMeter
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.types import CopyId
@@ -29,9 +31,25 @@ class CopyGate:
         self.unfrozen: asyncio.Event | None = None  # None unless writes are frozen
         self.holds_reads = False
         self.write_interval_seconds = 0.0  # Above 0 while the tenant outruns its export.
+        self.written_bytes = 0  # in the export's current round
         self.requests = RateMeter(observed_since)
         self.writes = RateMeter(observed_since)
         self._next_write_at = 0.0
+
+    def add_write(self, change: Change, write: UncommittedWrite) -> None:
+        self.last_write = self.uncommitted_writes[change.table, change.key] = write
+        if change.creates_table:
+            self.uncommitted_tables.add(change.table)
+        self.writes.count += 1
+        self.written_bytes += estimate_change_bytes(change)
+
+    def remove_write(self, change: Change) -> None:
+        """Call this in log order, once the outcome of the commit is known."""
+        self.uncommitted_tables.discard(change.table)
+        if self.uncommitted_writes[change.table, change.key].lsn == change.lsn:
+            del self.uncommitted_writes[change.table, change.key]
+        if not self.uncommitted_writes:
+            self.last_write = None
 
     def freeze(self, *, holds_reads: bool) -> None:
         self.unfrozen = self.unfrozen or asyncio.Event()

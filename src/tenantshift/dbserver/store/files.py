@@ -124,7 +124,8 @@ class FileManager:
     async def flush_changes(self, copy: TenantCopy) -> None:
         """Write the oldest changes of `copy`, which has some, to its files. See `join_job`."""
         changes = next(split_batches(copy.changes, estimate_change_bytes, _MAX_FLUSH_BYTES))
-        await self.join_job(FlushJob(copy.id, changes))
+        may_compact = copy.id.tenant not in self._store.ledger.state.exports
+        await self.join_job(FlushJob(copy.id, changes, may_compact))
 
     async def flush_through(self, copy_id: CopyId, lsn: int) -> None:
         """Return once the copy's durable manifest has reached `lsn`."""

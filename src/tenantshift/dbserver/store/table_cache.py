@@ -67,6 +67,9 @@ class LoadedTable(NamedTuple):
     table_index: TableIndex
 
 
+ABSENT_TABLE = LoadedTable("", TableEntry(0, 0, 0, 0, 0, 0), TableIndex(""))
+
+
 class TableCache:
     def __init__(self, store: Store, disk: Disk) -> None:
         self._store = store
@@ -91,24 +94,29 @@ class TableCache:
     def evict_manifest(self, copy_id: CopyId) -> None:
         self._manifests.pop(copy_id)
 
-    async def load_table(self, copy: TenantCopy, table: str) -> LoadedTable | None:
-        """Return the table as of the moment of return, or None if the files do not have it."""
+    def find_table(self, copy: TenantCopy, table: str) -> LoadedTable | None:
+        """Return None if the table must be loaded, and `ABSENT_TABLE` if the files lack it."""
+        entry = self.get_manifest(copy).tables.get(table)
+        if entry is None:
+            return ABSENT_TABLE
+        if table in copy.corrupt_files:
+            raise _build_repair_error(copy, table)
+        loaded = self._tables.get((copy.id, table))
+        return loaded if loaded and loaded.entry == entry else None
+
+    async def load_table(self, copy: TenantCopy, table: str) -> LoadedTable:
+        """Return the table as of the moment of return."""
         key = (copy.id, table)
-        while entry := self.get_manifest(copy).tables.get(table):
-            if table in copy.corrupt_files:
-                raise _build_repair_error(copy, table)
-            loaded = self._tables.get(key)
-            if loaded and loaded.entry == entry:
-                return loaded
+        while (loaded := self.find_table(copy, table)) is None:
             if key in self._loads:
                 await self._loads[key].wait()
                 continue
             self._loads[key] = asyncio.Event()
             try:
-                await self._scan_table(copy, table, entry)
+                await self._scan_table(copy, table, self.get_manifest(copy).tables[table])
             finally:
                 self._loads.pop(key).set()
-        return None
+        return loaded
 
     async def verify_table(self, copy: TenantCopy, table: str) -> None:
         """Read the whole file again, and have it repaired if it is corrupt."""
