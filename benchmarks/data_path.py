@@ -11,6 +11,7 @@ import json
 import random
 import time
 from concurrent.futures import ProcessPoolExecutor
+from typing import AnyStr
 
 import uvloop
 
@@ -26,14 +27,14 @@ CLIENTS_PER_PROCESS = 64
 VALUE_BYTES = 100
 
 
-def choose_skewed(items: list[str], count: int) -> list[str]:
+def choose_skewed(items: list[AnyStr], count: int) -> list[AnyStr]:
     return random.choices(items, [1 / rank for rank in range(1, len(items) + 1)], k=count)
 
 
 async def run_client(client: RowClient, deadline: float) -> int:
     """Writes its own keys until `deadline`, checks them, and returns the number of writes."""
     table, prefix = f"load-{random.randrange(TABLE_COUNT)}", random.randbytes(6).hex()
-    keys = [f"{prefix}-{index}" for index in range(KEYS_PER_CLIENT)]
+    keys = [f"{prefix}-{index}".encode() for index in range(KEYS_PER_CLIENT)]
     rows = itertools.cycle(
         zip(choose_skewed(TENANTS, 1000), choose_skewed(keys, 1000), strict=True)
     )
@@ -45,7 +46,7 @@ async def run_client(client: RowClient, deadline: float) -> int:
         write_count += 1
     for (tenant, key), value in expected.items():
         if (await client.get_row(tenant, table, key)).value != value:
-            raise AssertionError(f"row {key} of {tenant} lost its last write")
+            raise AssertionError(f"row {key!r} of {tenant} lost its last write")
     return write_count
 
 

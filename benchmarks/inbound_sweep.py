@@ -6,6 +6,7 @@ of two servers to the other, while each server's stationary tenants receive skew
 
 import argparse
 import json
+import secrets
 import time
 from pathlib import Path
 from typing import NamedTuple
@@ -37,7 +38,8 @@ def move_all_tenants(cluster: LocalCluster, target: str) -> float:
     paths = []
     for tenant in MOVING_TENANTS:
         spec = {"kind": "move", "tenant": tenant, "target": target}
-        paths.append(f"/v1/operations/{admin.send_request('POST', '/v1/operations', spec)['id']}")
+        paths.append(f"/v1/operations/op-{secrets.token_hex(6)}")
+        admin.send_request("PUT", paths[-1], spec)
     for path in paths:
         wait_until(
             lambda path=path: admin.send_request("GET", path)["state"] == "succeeded", path, 600
