@@ -69,7 +69,7 @@ class _Connection(FrameProtocol):
                     socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MS
                 )
                 hello = Hello(PROTOCOL_VERSION, token)
-                self.transport.writelines(encode_frame(CONNECTION_REQUEST_ID, "Hello", hello))
+                self.send_frame(encode_frame(CONNECTION_REQUEST_ID, "Hello", hello))
                 await self._accepted.wait()
         except (OSError, InvalidRequestError) as error:
             self.close(str(error) or f"no handshake within {CONNECT_TIMEOUT_SECONDS:g} s")
@@ -85,7 +85,7 @@ class _Connection(FrameProtocol):
         timer = self._loop.call_later(timeout_seconds, self._fail_call, request_id, "timed out")
         self._calls[request_id] = _Call(future, type(request), timer)
         if self._accepted.is_set():
-            self.transport.writelines(frame)
+            self.send_frame(frame)
         else:
             self._unsent[request_id] = frame
         return future
@@ -117,7 +117,7 @@ class _Connection(FrameProtocol):
         unsent, self._unsent = self._unsent, {}
         for request_id, frame in unsent.items():
             if not self._calls[request_id].future.cancelled():
-                self.transport.writelines(frame)
+                self.send_frame(frame)
 
     def _complete_call(self, request_id: int, error_code: str, body: memoryview) -> None:
         call = self._calls.get(request_id)

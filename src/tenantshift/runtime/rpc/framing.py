@@ -53,6 +53,18 @@ class FrameProtocol(asyncio.Protocol):
         self.max_frame_bytes = max_frame_bytes
         self._chunks: list[bytes] = []
         self._missing_bytes = 0
+        self._outgoing: list[bytes] = []
+
+    def send_frame(self, frame: tuple[bytes, bytes]) -> None:
+        """The frames of one event loop iteration share one system call."""
+        if not self._outgoing:
+            asyncio.get_running_loop().call_soon(self.flush_frames)
+        self._outgoing += frame
+
+    def flush_frames(self) -> None:
+        outgoing, self._outgoing = self._outgoing, []
+        if outgoing and not self.transport.is_closing():
+            self.transport.writelines(outgoing)
 
     def receive_frame(self, request_id: int, label: str, body: memoryview) -> None:
         raise NotImplementedError

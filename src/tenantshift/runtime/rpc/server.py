@@ -87,6 +87,7 @@ class _Connection(FrameProtocol):
 
     def reject_stream(self, error: TenantshiftError) -> None:
         self._send_error(CONNECTION_REQUEST_ID, error)
+        self.flush_frames()
         self.transport.close()
 
     def receive_frame(self, request_id: int, label: str, body: memoryview) -> None:
@@ -123,7 +124,7 @@ class _Connection(FrameProtocol):
             self._token = hello.token
             self.max_frame_bytes = MAX_FRAME_BYTES
             self._hello_timer.cancel()
-            self._send_frame(CONNECTION_REQUEST_ID, "", None)
+            self._send_message(CONNECTION_REQUEST_ID, "", None)
 
     def _authenticate(self, token: str) -> None:
         """Check `token` whenever the credentials were reloaded, so that revocation applies."""
@@ -142,17 +143,16 @@ class _Connection(FrameProtocol):
             self._send_error(request_id, error)
         else:
             try:
-                self._send_frame(request_id, "", future.result())
+                self._send_message(request_id, "", future.result())
             except InvalidRequestError as error:
                 self._send_error(request_id, OutcomeUnknownError(f"reply not sent: {error}"))
 
     def _send_error(self, request_id: int, error: BaseException) -> None:
         if isinstance(error, TenantshiftError):
-            self._send_frame(request_id, error.code, str(error))
+            self._send_message(request_id, error.code, str(error))
         else:
             structlog.get_logger().error("rpc_handler_failed", exc_info=error)
-            self._send_frame(request_id, OutcomeUnknownError.code, f"internal error: {error!r}")
+            self._send_message(request_id, OutcomeUnknownError.code, f"internal error: {error!r}")
 
-    def _send_frame(self, request_id: int, label: str, message: object) -> None:
-        if not self.transport.is_closing():
-            self.transport.writelines(encode_frame(request_id, label, message))
+    def _send_message(self, request_id: int, label: str, message: object) -> None:
+        self.send_frame(encode_frame(request_id, label, message))
