@@ -2,8 +2,8 @@
 
 Usage: bulk_io.py DIRECTORY SYNC_METHOD:DELETE_ORDER:BATCH_SIZE:PROCESS_COUNT...
 
-Each case creates 5,000 files of 5 KiB in each process, and then deletes them with as many
-processes. Meanwhile an open-loop probe overwrites and syncs one block 500 times a second, as a WAL
+Each case creates 5,000 files of 5 KiB in each process, reuses their inodes, and deletes
+them. Meanwhile an open-loop probe overwrites and syncs one block 500 times a second, as a WAL
 does. The results are in journal/bulk-io.md.
 """
 
@@ -50,11 +50,26 @@ def create_files(directory, method, batch_size):
         for index in range(start, min(start + batch_size, FILE_COUNT)):
             descriptors.append(os.open(f"{directory}/{index}", os.O_WRONLY | os.O_CREAT))
             os.write(descriptors[-1], FILE_CONTENTS)
-        BATCH_METHODS[method](descriptors)
-        if start + batch_size >= FILE_COUNT:
-            libc.syncfs(descriptors[0])
-        for descriptor in descriptors:
-            os.close(descriptor)
+        finish_batch(descriptors, method, is_last=start + batch_size >= FILE_COUNT)
+
+
+def reuse_files(directory, method, batch_size):
+    """Give each existing inode a new name and new contents, instead of deleting and creating."""
+    for start in range(0, FILE_COUNT, batch_size):
+        descriptors = []
+        for index in range(start, min(start + batch_size, FILE_COUNT)):
+            os.rename(f"{directory}/{index}", f"{directory}/reused-{index}")
+            descriptors.append(os.open(f"{directory}/reused-{index}", os.O_WRONLY))
+            os.write(descriptors[-1], FILE_CONTENTS)
+        finish_batch(descriptors, method, is_last=start + batch_size >= FILE_COUNT)
+
+
+def finish_batch(descriptors, method, is_last):
+    BATCH_METHODS[method](descriptors)
+    if is_last:
+        libc.syncfs(descriptors[0])
+    for descriptor in descriptors:
+        os.close(descriptor)
 
 
 DELETE_ORDERS = {
@@ -101,9 +116,10 @@ def main():
         directories = [root / f"{time.time_ns()}-{index}" for index in range(int(process_count))]
         arguments = [(directory, sync_method, int(batch_size)) for directory in directories]
         created = measure_phase(probe_path, create_files, arguments)
+        reused = measure_phase(probe_path, reuse_files, arguments)
         arguments = [(directory, delete_order) for directory in directories]
         deleted = measure_phase(probe_path, delete_files, arguments)
-        print(f"{case} create {created}; delete {deleted}", flush=True)
+        print(f"{case} create {created}; reuse {reused}; delete {deleted}", flush=True)
         os.sync()
 
 

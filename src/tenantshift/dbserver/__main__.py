@@ -1,5 +1,6 @@
 """The process of one member of a stand-in database server."""
 
+import gc
 from pathlib import Path
 
 from prometheus_client import Gauge
@@ -17,6 +18,9 @@ from tenantshift.runtime.process import ProcessContext, run_process
 
 LOCK_TIMEOUT_SECONDS = 5.0
 """The workers of a killed member hold its lock until they have exited too."""
+
+YOUNG_COLLECTION_THRESHOLD = 10_000
+"""Above the objects of one group commit, so that they are freed before a collection visits them."""
 
 
 def register_metrics(member: Member, workers: ProcessPool) -> None:
@@ -58,4 +62,5 @@ async def serve_member(settings: DbServerSettings, context: ProcessContext) -> N
 
 
 if __name__ == "__main__":
+    gc.set_threshold(YOUNG_COLLECTION_THRESHOLD)
     run_process(DbServerSettings, serve_member)

@@ -1,0 +1,72 @@
+import asyncio
+from random import Random
+
+import pytest
+
+from tenantshift.dbserver.jobs.pacer import MAX_SHARE, Pacer
+from tenantshift.dbserver.workers.pacing import MIN_WINDOW, PacingController, divide_window
+from tests.simulation.loop import VirtualLoop
+
+
+def run_controller(controller, get_latency_seconds, sample_count, job_count=8):
+    latencies = []
+    for _ in range(sample_count):
+        latencies.append(get_latency_seconds(controller.window if job_count else 0))
+        controller.observe_commit(latencies[-1], job_count)
+    return latencies
+
+
+@pytest.mark.parametrize("base_seconds", [0.003, 0.03])
+def test_window_settles_where_most_commits_take_under_twice_the_base(base_seconds):
+    random, controller = Random(0), PacingController()
+
+    def get_latency_seconds(window):
+        return base_seconds * (1 + random.random() * window / 3)
+
+    run_controller(controller, get_latency_seconds, 100, job_count=0)
+    latencies = sorted(run_controller(controller, get_latency_seconds, 50_000))
+    assert latencies[len(latencies) * 94 // 100] <= 2 * base_seconds
+    assert 1.5 < controller.window < 5
+
+
+def test_window_recovers_when_commits_are_slow_for_another_reason():
+    controller = PacingController()
+    run_controller(controller, lambda window: 0.001, 100, job_count=0)
+    run_controller(controller, lambda window: 0.02, 100)
+    assert controller.window == MIN_WINDOW
+    run_controller(controller, lambda window: 0.02, 5000)
+    assert controller.window > 4
+
+
+def test_oldest_jobs_get_the_window_and_no_job_stops():
+    assert divide_window(2.5, 5) == [1, 1, 0.5, 0.01, 0.01]
+    assert divide_window(3, 2) == [1.5, 1.5]
+    assert divide_window(float("inf"), 1) == [MAX_SHARE]
+
+
+@pytest.mark.parametrize(("share", "expected_seconds"), [(0.1, 10), (0.5, 2), (1, 1), (4, 1)])
+def test_share_below_one_is_the_fraction_of_time_worked(share, expected_seconds):
+    loop = VirtualLoop()
+
+    async def work_for_one_second():
+        pacer, started_at = Pacer(share), loop.time()
+        for _ in range(1000):
+            await asyncio.sleep(0.001)
+            await pacer.finish_batch()
+        return loop.time() - started_at
+
+    assert loop.run_until_complete(work_for_one_second()) == pytest.approx(expected_seconds, 0.05)
+
+
+def test_larger_share_wakes_a_sleeping_job():
+    loop = VirtualLoop()
+
+    async def measure_sleep():
+        pacer = Pacer(0.01)
+        await asyncio.sleep(0.05)
+        started_at = loop.time()
+        loop.call_later(0.1, pacer.set_share, 1)
+        await pacer.finish_batch()
+        return loop.time() - started_at
+
+    assert loop.run_until_complete(measure_sleep()) == pytest.approx(0.1, 0.05)
