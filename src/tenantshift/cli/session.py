@@ -14,6 +14,8 @@ import typer
 
 from tenantshift.cli.common_options import CommonOptions
 from tenantshift.cli.fleet_client import FleetClient, discover_regions
+from tenantshift.cli.formatting import format_names
+from tenantshift.launcher.processes import find_processes
 from tenantshift.launcher.state import StateDirectory
 from tenantshift.protocol.admin import ErrorView
 from tenantshift.protocol.errors import (
@@ -79,6 +81,18 @@ class Session:
     def print_warning(self, message: str) -> None:
         self.print_note(f"{typer.style('warning:', fg='yellow', bold=True)} {message}")
 
+    def describe_stopped_processes(self) -> str | None:
+        """Name the processes of a local cluster that are not running."""
+        if self.api_url or not self.state.cluster_file.exists():
+            return None
+        running = find_processes(self.state)
+        names = [
+            record.name
+            for record in self.state.read_cluster_file().processes
+            if record.name not in running and self.options.region in (None, record.region)
+        ]
+        return f"not running: {format_names(names)}; run `tenantshift up` again" if names else None
+
     def confirm_action(self, question: str, *, assume_yes: bool) -> None:
         """On a terminal, abort unless the user agrees. A script is never asked."""
         if not assume_yes and sys.stdin.isatty() and sys.stderr.isatty():
@@ -111,6 +125,8 @@ class Session:
                 raise
             error = _convert_error(cause)
             self.print_note(f"{typer.style('error:', fg='red', bold=True)} {error}")
+            if isinstance(error, UnavailableError) and (hint := self.describe_stopped_processes()):
+                self.print_note(hint)
             if self.options.json and not self._has_printed_result:
                 view = ErrorView(code=error.code, message=str(error), retryable=error.retryable)
                 self.print_result(view, "")

@@ -185,6 +185,12 @@ class TenantUpdate(Input, frozen=True, kw_only=True):
     selector: Labels | None = None
 
 
+class TenantDeletion(Input, frozen=True, kw_only=True):
+    """With any `epoch` of the tenant, a delayed request cannot delete a later one of that name."""
+
+    epoch: PositiveCount | None = None
+
+
 class TenantQuery(Input, frozen=True, kw_only=True):
     """Selects a page of tenants, in name order. `after` is the previous `next_cursor`."""
 

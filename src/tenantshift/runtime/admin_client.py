@@ -132,15 +132,15 @@ class AdminClient:
     def call(self, method: str, path: str, reply_type: type[T], body: object = None) -> T:
         """Send an idempotent request, and repeat it for a limited time while it fails."""
         encoded_body = None if body is None else msgspec.json.encode(body)
-        retry_seconds = self.read_retry_seconds if method == "GET" else WRITE_RETRY_SECONDS
-        deadline: float | None = None  # Counts from the first failure.
+        # A change such as seeding can run for minutes, so its time counts from the first failure.
+        deadline = time.monotonic() + self.read_retry_seconds if method == "GET" else None
         delay_seconds = 0.05
         while True:
             try:
                 reply = self._send_to_any(method, path, encoded_body)
                 return msgspec.json.decode(reply or b"null", type=reply_type)
             except UnavailableError:
-                deadline = deadline or time.monotonic() + retry_seconds
+                deadline = deadline or time.monotonic() + WRITE_RETRY_SECONDS
                 if time.monotonic() >= deadline:
                     raise
             time.sleep(delay_seconds)
@@ -154,10 +154,7 @@ class AdminClient:
             try:
                 url = self.find_live_url(untried_urls)
             except TRANSIENT_ERRORS as error:
-                failure = failure or (
-                    f"region {self.region} is unavailable: no orchestrator answers ({error}). "
-                    "`tenantshift up` starts any process that has stopped"
-                )
+                failure = failure or f"region {self.region} is unavailable ({error})"
                 break
             try:
                 return self._send_while_live(method, url, path, body)

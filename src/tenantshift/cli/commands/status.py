@@ -1,5 +1,6 @@
 """Commands that report on the whole fleet."""
 
+from collections.abc import Iterator
 from typing import Annotated
 
 import msgspec
@@ -39,16 +40,20 @@ def show_status(session: Session, watch: WatchOption = False) -> None:
     """Summarize each region, its open operations and its problems."""
 
     def print_status() -> None:
+        stopped = start_thread(session.describe_stopped_processes)
         regions = list(session.fleet.call_regions(_read_region_status).values())
         for name, message in session.fleet.failures.items():
             regions.append(RegionStatus(name=name, available=False, problems=[message]))
+        problems = [problem for region in regions for problem in region.problems]
+        problems[:0] = filter(None, [stopped.result()])
         document = {
-            "healthy": not any(region.problems for region in regions),
+            "healthy": not problems,
+            "problems": problems,
             "server_count": sum(region.server_count for region in regions),
             "tenant_count": sum(region.tenant_count for region in regions),
             "regions": regions,
         }
-        session.print_result(document, lambda: _format_status(session, regions))
+        session.print_result(document, lambda: _format_status(session, regions, problems))
 
     session.run_view(print_status, watch=watch)
 
@@ -59,20 +64,14 @@ def _read_region_status(client: AdminClient) -> RegionStatus:
     servers = client.get("/v1/servers", list[admin.ServerView])
     operations = client.get("/v1/operations", list[admin.OperationView])
     problems = [
-        region.recovery_reason,
         *(f"the orchestrator at {url} does not answer" for url in probe.result()),
-        *map(describe_server_problem, servers),
-        *(
-            f"app server {app.name} is stopped or has old routes "
-            f"(lag {formatting.format_duration(app.lag_seconds)})"
-            for app in region.app_servers
-            if not app.healthy
-        ),
+        *_list_region_problems(region, operations),
+        *filter(None, map(describe_server_problem, servers)),
     ]
     return RegionStatus(
         name=client.region,
         available=True,
-        problems=[problem for problem in problems if problem],
+        problems=problems,
         server_count=len(servers),
         healthy_server_count=sum(server.healthy for server in servers),
         tenant_count=sum(server.tenant_count for server in servers),
@@ -88,16 +87,25 @@ def _read_region_status(client: AdminClient) -> RegionStatus:
     )
 
 
-def _format_status(session: Session, regions: list[RegionStatus]) -> str:
-    problems = [
-        f"moves in region {region.name} are paused ({region.moves_paused_reason}): "
-        "`tenantshift region resume` starts them again"
-        for region in regions
-        if region.moves_paused_reason is not None
-    ]
-    problems += [problem for region in regions for problem in region.problems]
+def _list_region_problems(
+    region: admin.RegionView, operations: list[admin.OperationView]
+) -> Iterator[str]:
+    if region.recovery_reason:
+        yield f"the catalog of region {region.region} is being rebuilt: {region.recovery_reason}"
+    if region.moves_paused_reason:
+        yield f"moves in region {region.region} are paused: {region.moves_paused_reason}"
+    for operation in operations:
+        if operation.state == admin.OperationState.BLOCKED:
+            yield f"{operation.id} is blocked; run `tenantshift show {operation.id}`"
+    for app in region.app_servers:
+        if not app.healthy:
+            lag = formatting.format_duration(app.lag_seconds)
+            yield f"app server {app.name} is stopped or has old routes (lag {lag})"
+
+
+def _format_status(session: Session, regions: list[RegionStatus], problems: list[str]) -> str:
     if len(problems) > MAX_PRINTED_PROBLEMS:
-        problems[MAX_PRINTED_PROBLEMS:] = ["`tenantshift status --json` lists the others"]
+        problems = [*problems[:MAX_PRINTED_PROBLEMS], "`status --json` lists the others"]
     operations = [operation for region in regions for operation in region.open_operations]
     return formatting.join_sections(
         formatting.format_table((_build_row(r) for r in regions if r.available), ""),

@@ -145,5 +145,5 @@ def delete_tenant(session: Session, name: TenantArgument, yes: YesOption = False
         return session.print_result({"name": name}, f"Tenant {name} does not exist.")
     question = f"Permanently delete {name} ({format_bytes(tenant.size_bytes)} on {tenant.server})?"
     session.confirm_action(question, assume_yes=yes)
-    client.delete(f"/v1/tenants/{name}")
+    client.delete(f"/v1/tenants/{name}?epoch={tenant.epoch}")
     return session.print_result({"name": name}, f"Deleted tenant {name}.")

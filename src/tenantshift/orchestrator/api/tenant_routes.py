@@ -34,6 +34,8 @@ async def update_tenant(
 
 
 @routes.add_route("DELETE", "/v1/tenants/{name}")
-async def delete_tenant(context: AdminContext, name: admin.Name) -> None:
+async def delete_tenant(
+    context: AdminContext, name: admin.Name, query: admin.TenantDeletion
+) -> None:
     """Delete a tenant and its data."""
-    await context.get_services().tenants.delete_tenant(name)
+    await context.get_services().tenants.delete_tenant(name, epoch=query.epoch)

@@ -1,0 +1,45 @@
+"""Regions are independent cells behind one command line."""
+
+import json
+
+import pytest
+
+SERVERS = [{"name": f"{r}-{index}", "region": r} for r in ("eu", "us") for index in range(2)]
+
+
+@pytest.fixture(scope="module")
+def cluster(create_shared_cluster):
+    return create_shared_cluster(servers=SERVERS, orchestrator_count=1, app_server_count=0)
+
+
+def test_one_url_reaches_every_region(cluster):
+    endpoints = cluster.get_endpoints("us")
+    remote = ("--api-url", endpoints.orchestrator_urls[0], "--token", endpoints.admin_token)
+    servers = cluster.run_json("servers", *remote)
+    assert [{"name": server["name"], "region": server["region"]} for server in servers] == SERVERS
+
+
+def test_move_across_regions_is_refused(cluster):
+    (tenant,) = cluster.create_tenants("eu-1")
+    result = cluster.run_command("move", tenant, "--to", "us-1")
+    assert result.returncode == 1
+    assert "never leaves its region" in result.stderr
+
+
+def test_one_operation_drains_servers_of_two_regions(cluster):
+    cluster.create_tenants("eu-0")
+    cluster.create_tenants("us-0")
+    cluster.run_json("wait", cluster.start_operation("drain", "eu-0", "us-0"))
+    drained = cluster.run_json("servers", "--state", "drained")
+    assert [server["name"] for server in drained] == ["eu-0", "us-0"]
+
+
+def test_commands_report_a_region_that_is_down_and_work_on_the_others(cluster):
+    with cluster.get_process("orchestrator-eu-0").keep_paused():
+        (tenant,) = cluster.create_tenants("us-1")
+        assert cluster.run_json("tenant", "show", tenant)["region"] == "us"
+        listing = cluster.run_command("servers", "--json")
+        assert cluster.run_command("audit").returncode == 1
+    assert listing.returncode == 0
+    assert "region eu is unavailable" in listing.stderr
+    assert {server["region"] for server in json.loads(listing.stdout)} == {"us"}
