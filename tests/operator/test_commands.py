@@ -11,6 +11,7 @@ import subprocess
 import pytest
 
 from tenantshift.verification.cluster import DEFAULT_EXECUTABLE, write_fleet_file
+from tenantshift.verification.polling import wait_until
 from tests.support.cluster import create_fleet
 
 
@@ -123,6 +124,30 @@ def test_rebuild_runs_a_hook_that_is_relative_to_the_fleet_file(create_cluster):
     script.chmod(0o755)
     cluster.run_json("rebuild", "db-1", "--hook", "convert")
     assert (cluster.directory / "converted").read_text() == "db-1\n"
+
+
+def test_supervisor_restarts_a_killed_process_and_stops_all_on_sigterm(create_cluster):
+    cluster = create_cluster(1, app_server_count=0, start=False)
+    with cluster.start_command("supervise", cluster.fleet_file) as supervisor:
+        try:
+            assert supervisor.stdout.readline().startswith("Started")
+            wait_until(lambda: cluster.get_servers().get("db-0", {}).get("healthy"), "db-0 is up")
+            cluster.get_process("db-0-0").kill()
+            wait_until(cluster.get_process("db-0-0").is_running, "db-0-0 was restarted")
+        finally:
+            supervisor.terminate()
+            supervisor.communicate()
+    assert supervisor.returncode == 0
+    assert not any(process.is_running() for process in cluster.get_processes())
+
+
+def test_demo_loses_no_write_and_removes_its_fleet(tmp_path):
+    environment = os.environ | {"TMPDIR": str(tmp_path)}
+    output = subprocess.check_output([DEFAULT_EXECUTABLE, "demo", "--json"], env=environment)
+    report = json.loads(output)
+    assert report["move_count"] > 0 and report["acknowledged_write_count"] > 0
+    assert (report["lost_write_count"], report["violations"]) == (0, [])
+    assert list(tmp_path.glob("tenantshift-*")) == []
 
 
 def test_up_reports_a_process_that_exits(create_cluster):

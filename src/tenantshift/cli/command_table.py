@@ -26,6 +26,9 @@ COMMAND_SECTIONS = {
         Command("demo", "demo:run_demo", "Rebuild a server under traffic, in a temporary fleet."),
         Command("up", "cluster:start_fleet", "Start the processes of a fleet file."),
         Command("down", "cluster:stop_fleet", "Stop the processes and keep the data."),
+        Command(
+            "supervise", "cluster:supervise_fleet", "Run `up`, and restart processes that exit."
+        ),
         Command("restart", "cluster:restart_fleet", "Restart processes, one at a time."),
         Command("certificates", "security:issue_secrets", "Issue each host's TLS key and tokens."),
         Command("token show", "security:show_token", "Print a token."),

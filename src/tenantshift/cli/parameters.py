@@ -1,6 +1,7 @@
 """Arguments and options that several commands share."""
 
 from collections.abc import Iterable
+from pathlib import Path
 from typing import Annotated
 
 import msgspec
@@ -47,6 +48,7 @@ def parse_labels(values: Iterable[str] | None) -> dict[str, str]:
     return labels
 
 
+FleetArgument = Annotated[Path, typer.Argument(metavar="FLEET.toml")]
 ServerArgument = Annotated[str, typer.Argument(metavar="SERVER", parser=parse_server_name)]
 ServersArgument = Annotated[list[str], typer.Argument(metavar="SERVER", parser=parse_server_name)]
 OptionalServersArgument = Annotated[

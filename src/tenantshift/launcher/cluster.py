@@ -56,6 +56,7 @@ class Cluster:
         self.file = _build_cluster_file(state, deployment)
         self._processes: dict[str, psutil.Process] = {}
         self._started_names: set[str] = set()
+        self._recovery_deadline = math.inf
         self._transport = HttpTransport(self.file.admin_token, self.file.ca_file)
         self._clients = {
             region: AdminClient(region, urls, self._transport)
@@ -71,15 +72,17 @@ class Cluster:
         write_json_file(self._state.deployment_file, self._deployment)
         write_json_file(self._state.cluster_file, self.file)
 
-    def start_processes(self, names: Collection[str]) -> list[str]:
-        """Start those of `names` that are not running, and return them."""
+    def start_processes(self, names: Collection[str] | None = None) -> list[str]:
+        """Start those of `names` (default: all) that are not running, and return them."""
         write_json_file(self._state.deployment_file, self._deployment)
         running = find_processes(self._state)
         started_names = []
         for record in self.file.processes:
-            if record.name in names and record.name in running:
+            if names is not None and record.name not in names:
+                continue
+            if record.name in running:
                 self._processes[record.name] = running[record.name]
-            elif record.name in names:
+            else:
                 self._start_process(record)
                 started_names.append(record.name)
         self.save_files()

@@ -58,7 +58,6 @@ def _build_orchestrator(layout: Layout, identity: ProcessIdentity) -> ProcessSpe
         daily_move_allowance=fleet.rebalancer.daily_move_allowance,
         hooks=fleet.hooks,
         hook_timeout_seconds=fleet.hook_timeout_s,
-        webhook_url=fleet.webhook.url,
         region_urls=layout.region_urls,
     )
     return ProcessSpec(identity, "tenantshift.orchestrator", settings)

@@ -86,6 +86,13 @@ def install_host_secrets(secrets_directory: Path, host: str, state: StateDirecto
         write_private_file(state.tls_directory / name, (host_directory / name).read_bytes())
 
 
+def store_webhook_url(fleet: Fleet, state: StateDirectory) -> None:
+    """The URL often contains a secret, so it is not a command-line flag."""
+    credentials = read_credentials(state.credentials_file)
+    credentials = msgspec.structs.replace(credentials, webhook_url=fleet.webhook.url)
+    write_json_file(state.credentials_file, credentials)
+
+
 def apply_rotation_step(directory: Path, kind: TokenKind, step: RotationStep) -> None:
     """Change the credentials in a state directory or a secrets directory.
 

@@ -66,6 +66,8 @@ class ClusterFile(msgspec.Struct, kw_only=True):
 
 def write_private_file(path: Path, contents: bytes) -> None:
     """Replace `path` atomically and durably, with mode 0600."""
+    if path.exists() and path.read_bytes() == contents:
+        return  # A full disk must not prevent `up` from restarting a process.
     path.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.NamedTemporaryFile(dir=path.parent, prefix=".", delete=False) as file:
         file.write(contents)

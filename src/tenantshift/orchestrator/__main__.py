@@ -21,7 +21,6 @@ async def serve_orchestrator(settings: OrchestratorSettings, process: ProcessCon
         context = AdminContext(
             region=settings.region,
             region_urls=settings.region_urls,
-            webhook_url=settings.webhook_url,
             store=store,
             get_services=orchestrator.get_services,
         )

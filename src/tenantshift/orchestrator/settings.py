@@ -40,9 +40,6 @@ class OrchestratorSettings(ProcessSettings, frozen=True, kw_only=True):
         dict[str, tuple[str, ...]], Meta(description="JSON object of argv lists by hook name")
     ] = field(default_factory=dict)
     hook_timeout_seconds: Annotated[float, Meta(gt=0)] = 3600.0
-    webhook_url: Annotated[
-        str | None, Meta(description="receives a POST when an operation finishes or blocks")
-    ] = None
     region_urls: Annotated[
         dict[str, tuple[str, ...]],
         Meta(description="JSON object of orchestrator URLs by region, for the dashboard"),

@@ -1,12 +1,14 @@
 """Commands that start and stop this host's processes."""
 
+import signal
+import time
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from tenantshift.cli.formatting import format_count, format_names
-from tenantshift.cli.parameters import TimeoutOption
+from tenantshift.cli.parameters import FleetArgument, TimeoutOption
 from tenantshift.cli.session import Session
 from tenantshift.launcher.cluster import Cluster
 from tenantshift.launcher.deployment import apply_fleet, check_host, read_deployment
@@ -16,11 +18,21 @@ from tenantshift.launcher.secret_files import (
     create_local_secrets,
     get_default_secrets_directory,
     install_host_secrets,
+    store_webhook_url,
 )
-from tenantshift.protocol.errors import NotFoundError
+from tenantshift.protocol.errors import NotFoundError, TenantshiftError
 
 START_TIMEOUT_SECONDS = 300
+SUPERVISOR_INTERVAL_SECONDS = 1.0
+SUPERVISOR_WAIT_SECONDS = 30  # Other commands cannot start processes during this wait.
 
+HostOption = Annotated[
+    str | None, typer.Option(metavar="NAME", help="This machine's name under [[hosts]].")
+]
+SecretsOption = Annotated[
+    Path | None,
+    typer.Option(metavar="DIR", help="With --host. Default: secrets/ beside the fleet file."),
+]
 ProcessesArgument = Annotated[
     list[str] | None,
     typer.Argument(metavar="NAME", help="Processes, servers or roles. Default: all on this host."),
@@ -29,14 +41,9 @@ ProcessesArgument = Annotated[
 
 def start_fleet(
     session: Session,
-    fleet_path: Annotated[Path, typer.Argument(metavar="FLEET.toml")],
-    host: Annotated[
-        str | None, typer.Option(metavar="NAME", help="This machine's name under [[hosts]].")
-    ] = None,
-    secrets_dir: Annotated[
-        Path | None,
-        typer.Option(metavar="DIR", help="With --host. Default: secrets/ beside the fleet file."),
-    ] = None,
+    fleet_path: FleetArgument,
+    host: HostOption = None,
+    secrets_dir: SecretsOption = None,
     wait: Annotated[
         bool, typer.Option(help="Register the servers and wait until they are healthy.")
     ] = True,
@@ -55,9 +62,9 @@ def start_fleet(
         else:
             secrets_directory = secrets_dir or get_default_secrets_directory(fleet_path)
             install_host_secrets(secrets_directory, host, session.state)
+        store_webhook_url(fleet, session.state)
         cluster = Cluster(session.state, deployment)
-        names = [record.name for record in cluster.file.processes]
-        started_names = cluster.start_processes(names)
+        started_names = cluster.start_processes()
         if wait:
             cluster.wait_until_healthy(timeout, session.print_note)
     if outdated_names := cluster.list_outdated_processes():
@@ -67,9 +74,45 @@ def start_fleet(
         )
     session.print_result(
         {"started": started_names, "cluster_file": str(session.state.cluster_file)},
-        f"Started {len(started_names)} of {format_count(len(names), 'process')}"
+        f"Started {len(started_names)} of {format_count(len(cluster.file.processes), 'process')}"
         f"{'; all are healthy' if wait else ''}. State and logs are in {session.state.path}.",
     )
+
+
+def supervise_fleet(
+    session: Session,
+    fleet_path: FleetArgument,
+    host: HostOption = None,
+    secrets_dir: SecretsOption = None,
+) -> None:
+    """Run `up`, then stay in the foreground and restart each process that exits.
+
+    For a service manager. SIGTERM or SIGINT stops the processes.
+    """
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        start_fleet(session, fleet_path, host, secrets_dir, wait=False)
+        is_healthy = False
+        while True:
+            if not is_healthy or session.describe_stopped_processes():
+                is_healthy = _start_stopped_processes(session)
+            time.sleep(SUPERVISOR_INTERVAL_SECONDS)
+    except KeyboardInterrupt:
+        stop_processes(find_processes(session.state).values())
+
+
+def _start_stopped_processes(session: Session) -> bool:
+    """Use the settings of the last `up`: a half-edited fleet file must not prevent a restart."""
+    try:
+        with session.state.acquire_lock():
+            cluster = Cluster(session.state, read_deployment(session.state))
+            for name in cluster.start_processes():
+                session.print_warning(f"{name} had exited and was restarted")
+            cluster.wait_until_healthy(SUPERVISOR_WAIT_SECONDS, session.print_note)
+    except (TenantshiftError, OSError) as error:
+        session.print_warning(str(error))
+        return False
+    return True
 
 
 def stop_fleet(session: Session, selection: ProcessesArgument = None) -> None:

@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 import typer
 
 from tenantshift.cli.formatting import format_count
-from tenantshift.cli.parameters import YesOption
+from tenantshift.cli.parameters import FleetArgument, YesOption
 from tenantshift.cli.session import Session
 from tenantshift.launcher.cluster import Cluster
 from tenantshift.launcher.deployment import read_deployment
@@ -32,7 +32,7 @@ SecretsOption = Annotated[
 
 def issue_secrets(
     session: Session,
-    fleet_path: Annotated[Path, typer.Argument(metavar="FLEET.toml")],
+    fleet_path: FleetArgument,
     secrets_dir: Annotated[
         Path | None, typer.Option(metavar="DIR", help="Default: secrets/ beside the fleet file.")
     ] = None,

@@ -71,9 +71,7 @@ async def serve_admin_api(context: AdminContext, process: ProcessContext) -> Non
         webhook_http = await stack.enter_async_context(aiohttp.ClientSession())
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(run_event_retention(context.store))
-            if url := context.webhook_url:
-                notifier = WebhookNotifier(url, context, webhook_http)
-                tasks.create_task(notifier.run())
+            tasks.create_task(WebhookNotifier(context, webhook_http).run(process.get_credentials))
 
 
 def _build_application(

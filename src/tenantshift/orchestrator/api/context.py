@@ -11,6 +11,5 @@ from tenantshift.orchestrator.api.services import AdminServices
 class AdminContext:
     region: str
     region_urls: Mapping[str, Sequence[str]]  # orchestrator URLs of every region
-    webhook_url: str | None
     store: Store
     get_services: Callable[[], AdminServices]  # raises `UnavailableError` between catalog sessions

@@ -6,6 +6,7 @@ catalog lets one of them at a time deliver each state.
 
 import asyncio
 import time
+from collections.abc import Callable
 
 import aiohttp
 import msgspec
@@ -22,6 +23,7 @@ from tenantshift.catalog.store import (
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.protocol.admin import OperationState, OperationView
 from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.runtime.credentials import Credentials
 
 DELIVERY_PREFIX = "webhook/"
 POLL_INTERVAL_SECONDS = 2.0
@@ -36,15 +38,15 @@ class DeliveryRecord(msgspec.Struct, frozen=True):
 
 
 class WebhookNotifier:
-    def __init__(self, url: str, context: AdminContext, http: aiohttp.ClientSession) -> None:
-        self._url = url
+    def __init__(self, context: AdminContext, http: aiohttp.ClientSession) -> None:
         self._context = context
         self._http = http
 
-    async def run(self) -> None:
+    async def run(self, get_credentials: Callable[[], Credentials]) -> None:
         while True:
             try:
-                await self.deliver_changes()
+                if url := get_credentials().webhook_url:
+                    await self.deliver_changes(url)
             except ConflictError:
                 pass  # Another orchestrator is delivering.
             except (TenantshiftError, aiohttp.ClientError, TimeoutError) as error:
@@ -55,24 +57,27 @@ class WebhookNotifier:
                 )
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
-    async def deliver_changes(self) -> None:
+    async def deliver_changes(self, url: str) -> None:
         session = await open_session(self._context.store)
         snapshot = await session.read_prefix(DELIVERY_PREFIX)
         entries = {entry.key: entry for entry in snapshot.entries}
         for operation in await self._context.get_services().operations.list_operations():
             entry = entries.pop(DELIVERY_PREFIX + operation.id, None)
             if entry is None or _is_delivery_due(entry, operation.state):
-                await self._deliver(session, operation, entry.version if entry else ABSENT_VERSION)
+                version = entry.version if entry else ABSENT_VERSION
+                await self._deliver_state(url, session, operation, version)
         for key, entry in entries.items():  # Their operations have expired.
             await session.commit(Transaction({key: entry.version}, {key: None}))
 
-    async def _deliver(self, session: StoreSession, operation: OperationView, version: int) -> None:
+    async def _deliver_state(
+        self, url: str, session: StoreSession, operation: OperationView, version: int
+    ) -> None:
         if operation.state != OperationState.RUNNING:
             version = await _write_record(session, operation, version, attempted_at=time.time())
             reason = f": {operation.blocked_reason}" if operation.blocked_reason else ""
             text = f"{operation.kind} {operation.id} in {operation.region}: {operation.state}"
             payload = {"text": text + reason, "operation": msgspec.to_builtins(operation)}
-            async with self._http.post(self._url, json=payload, timeout=POST_TIMEOUT) as response:
+            async with self._http.post(url, json=payload, timeout=POST_TIMEOUT) as response:
                 response.raise_for_status()
         await _write_record(session, operation, version, attempted_at=None)
 
