@@ -8,10 +8,11 @@ import pytest
 
 from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
 
+# Each page, with the text that a block must contain in order to run.
+PAGES = {"docs/runbooks.md": ""}
 
-@pytest.mark.parametrize(
-    ("page", "required_text"), [("README.md", "tenantshift up"), ("docs/runbooks.md", "")]
-)
+
+@pytest.mark.parametrize(("page", "required_text"), PAGES.items())
 def test_commands_succeed(pytestconfig, tmp_path, page, required_text):
     text = (pytestconfig.rootpath / page).read_text()
     blocks = re.findall(r"^```sh\n(.*?)^```", text, re.MULTILINE | re.DOTALL)

@@ -14,9 +14,18 @@ from tenantshift.cli.command_table import COMMAND_SECTIONS, COMMANDS, GROUP_SUMM
 from tenantshift.cli.common_options import COMMON_PARAMETERS, CommonOptions
 
 COMPLETION_VARIABLE = "_TENANTSHIFT_COMPLETE"
+_CONTEXT_SETTINGS = {"help_option_names": ["-h", "--help"], "max_content_width": 100}
 
 
 def main() -> None:
+    for command in COMMANDS:
+        words = command.path.split()
+        if sys.argv[1 : len(words) + 1] == words:
+            # With no option before the command, its groups need not be built or parsed.
+            application = typer.Typer(add_completion=False, rich_markup_mode=None)
+            application.command(context_settings=_CONTEXT_SETTINGS)(_load_command(command, {}))
+            application(sys.argv[len(words) + 1 :], prog_name=f"tenantshift {command.path}")
+            return
     is_completing = COMPLETION_VARIABLE in os.environ
     selected = [c for c in COMMANDS if is_completing or set(c.path.split()) <= set(sys.argv)]
     build_application(selected)(prog_name="tenantshift")
@@ -31,7 +40,7 @@ def build_application(selected_commands: Collection[Command]) -> typer.Typer:
         callback=_add_common_options(_configure_root, option_values),
         no_args_is_help=True,
         rich_markup_mode=None,  # Importing rich would double the time of --help.
-        context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
+        context_settings=_CONTEXT_SETTINGS,
     )
     groups = {"": root}
     for name, summary in GROUP_SUMMARIES.items():

@@ -88,11 +88,12 @@ def _describe_activity(parts: Sequence[OperationView]) -> str:
         if step not in _IDLE_STEPS
     ]
     running_count = sum(part.running_move_count for part in open_parts)
-    finish_times = [part.estimated_finish_at for part in open_parts if part.estimated_finish_at]
+    now = datetime.now(UTC)
+    finish_time = max((part.estimated_finish_at or now for part in open_parts), default=now)
     details = [
         format_names(steps, max_count=3),
         f"{running_count} running" if running_count else "",
-        f"{format_elapsed(datetime.now(UTC), max(finish_times))} left" if finish_times else "",
+        f"{format_elapsed(now, finish_time)} left" if finish_time > now else "",
     ]
     return " | ".join(filter(None, details))
 
