@@ -203,6 +203,7 @@ def reserve_copy(target: ServerRecords, copy: CopyId, reservation: Reservation) 
     """Return the target's ledger with `reservation`."""
     _check_accepts_tenants(target.server)
     _check_capacity(target, copy, reservation)
+    reservation = replace(reservation, previous_version=target.ledger.version)
     reservations = target.ledger.reservations | {str(copy): reservation}
     return replace(target.ledger, reservations=reservations)
 

@@ -23,6 +23,7 @@ class RegionRecord(Record, frozen=True, kw_only=True):
     identity: str  # replaced by each recovery, which fences the commands sent before it
     recovery_reason: str | None = None  # set while the catalog is rebuilt from the servers
     recovery_attempt_id: str | None = None  # only this attempt may write; new evidence clears it
+    expected_server_count: int = 0  # as remembered by members; cleared when moves are resumed
     moves_paused_reason: str | None = None
 
 
@@ -60,6 +61,7 @@ class Reservation(Struct, frozen=True, array_like=True, gc=False):
     workflow_id: str
     is_move: bool
     footprint: Footprint | None  # None once the ledger's usage includes the copy
+    previous_version: int = 0  # `Ledger.version` before the admission
 
 
 class Ledger(Record, frozen=True, kw_only=True):
@@ -90,6 +92,11 @@ class Ledger(Record, frozen=True, kw_only=True):
     @property
     def outbound_move_count(self) -> int:
         return len(self.outbound_move_ids)
+
+    @property
+    def released_version(self) -> int:
+        """Every reservation made up to this version has been released."""
+        return min((r.previous_version for r in self.reservations.values()), default=self.version)
 
     @property
     def workflow_ids(self) -> list[str]:

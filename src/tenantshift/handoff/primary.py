@@ -1,12 +1,12 @@
 """What the parts of the protocol share while a member is the primary in one generation."""
 
 import asyncio
-import collections
 import contextlib
 import functools
 import itertools
 import re
 
+from tenantshift.handoff.activations import RecentActivations
 from tenantshift.handoff.driver import Driver
 from tenantshift.handoff.jobs import Jobs
 from tenantshift.handoff.records import AlreadyAppliedError, Record
@@ -15,8 +15,6 @@ from tenantshift.protocol.commands import CopyStatus
 from tenantshift.protocol.errors import NotPrimaryError, RefusedError
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.types import CopyId, Footprint, UsageReport
-
-REPORTED_ACTIVATION_COUNT = 32
 
 
 @functools.cache
@@ -34,9 +32,7 @@ class Primary:
         self.jobs = Jobs()
         self.is_closed = False
         self._report_sequence = itertools.count(1)
-        self._activations: collections.deque[CopyId] = collections.deque(
-            maxlen=REPORTED_ACTIVATION_COUNT
-        )
+        self.activations = RecentActivations()
 
     @property
     def state(self) -> LedgerState:
@@ -78,8 +74,7 @@ class Primary:
     async def commit_activation(self, record: Record, copy: CopyId) -> None:
         """Commit a record that turns the reservation of `copy` into usage."""
         await self.commit(record)
-        if copy not in self._activations:
-            self._activations.append(copy)
+        self.activations.add_copy(copy, self.state.catalog.revision if self.state.catalog else 0)
 
     def build_report(self) -> UsageReport:
         usage = self.driver.get_usage()
@@ -91,7 +86,7 @@ class Primary:
             size_bytes=usage.size_bytes,
             tenant_count=len(self.state.copies) - self.state.reserved_copy_count,
             request_rate=self.driver.get_request_rate(),
-            activated=tuple(self._activations),
+            activated=self.activations.list_copies(),
         )
 
     def get_copy_status(self, copy: CopyId) -> CopyStatus:

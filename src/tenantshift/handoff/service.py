@@ -91,6 +91,7 @@ class ServerService:
             )
         if isinstance(request, commands.Command):
             primary.driver.ledger.check_catalog(request.catalog)
+            primary.activations.observe_release(request.released_revision)
 
     async def handle_request(self, request: commands.ServerRequest[Any]) -> Any:
         self.check_request(request)

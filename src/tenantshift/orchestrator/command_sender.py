@@ -38,6 +38,7 @@ class Recipient(TypedDict):
 
 class CommandHeader(Recipient):
     catalog: CatalogVersion
+    released_revision: int
 
 
 def get_recipient(server: ServerRecord) -> Recipient:
@@ -53,9 +54,9 @@ class CommandSender:
 
     def get_header(self, server_name: str, incarnation: int) -> CommandHeader:
         """Return the common fields of a command about a copy that was admitted in `incarnation`."""
-        version = self._fleet.get_ledger(server_name).version
-        header = self._build_header(self._fleet.get_server(server_name), version)
-        return {**header, "incarnation": incarnation}
+        ledger = self._fleet.get_ledger(server_name)
+        header = self._build_header(self._fleet.get_server(server_name), ledger.version)
+        return {**header, "incarnation": incarnation, "released_revision": ledger.released_version}
 
     def get_state_header(self, server: ServerRecord) -> CommandHeader:
         """Return the common fields of a command that this very `server` record authorizes.
@@ -97,7 +98,8 @@ class CommandSender:
         check_not_recovering(self._fleet.region)
         if not self._fleet.is_confirmed(server):
             raise UnavailableError(f"server {server.name} has not confirmed its records yet")
-        return {**get_recipient(server), "catalog": CatalogVersion(self._fleet.identity, version)}
+        catalog = CatalogVersion(self._fleet.identity, version)
+        return {**get_recipient(server), "catalog": catalog, "released_revision": 0}
 
 
 def is_final_refusal(error: BaseException) -> bool:

@@ -98,6 +98,7 @@ class Fleet:
             limits=server.limits,
             configuration=server.configuration,
             erasable_incarnation=server.erasable_incarnation,
+            server_count=max(len(self.servers), self.region.expected_server_count),
             catalog=version if self.is_confirmed(server) else None,
         )
         return AssignmentReply(assignment, self.get_member_addresses(server))
@@ -112,5 +113,10 @@ class Fleet:
         check_not_recovering(self.region)
         for server in self.servers.values():
             check_confirmed(server, self.boot_id)
+        if len(self.servers) < (expected_count := self.region.expected_server_count):
+            raise UnavailableError(
+                f"the catalog was rebuilt from {len(self.servers)} of {expected_count} servers; "
+                "start the others, or continue without them with `tenantshift region resume`"
+            )
         if not any(map(self.is_confirmed, self.servers.values())):
             raise UnavailableError("no server has registered with this catalog yet")

@@ -39,6 +39,7 @@ class Command(ServerRequest[ReplyT], frozen=True, kw_only=True):
     """
 
     catalog: CatalogVersion
+    released_revision: int = 0  # the catalog holds no reservation made up to this revision
 
 
 class CopyStatus(Struct, frozen=True):

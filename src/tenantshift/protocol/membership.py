@@ -58,6 +58,7 @@ class ServerAssignment(Struct, frozen=True, kw_only=True):
     """The last incarnation that ended without tenants. A member may erase it and earlier ones."""
     catalog: CatalogVersion | None = None
     """The version of the server's record. None while it is unconfirmed after a catalog restart."""
+    server_count: int = 0  # of the region; tells an emptied catalog that it lacks a server
 
 
 class AssignmentReply(Struct, frozen=True):

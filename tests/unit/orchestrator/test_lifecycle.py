@@ -1,12 +1,10 @@
 import asyncio
-import contextlib
 
 import pytest
 
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import (
     NotFoundError,
-    OutcomeUnknownError,
     PreconditionFailedError,
     RefusedError,
     TenantNotFoundError,
@@ -28,6 +26,14 @@ async def test_bulk_creation_stops_at_the_budget_and_can_be_repeated(region):
         assert len(result.tenants) == free_file_count // 10
         assert len(result.tenants) + len(result.errors) == len(specs)
     await region.wait_until_consistent()
+
+
+@simulate
+async def test_server_can_be_filled_to_its_tenant_limit(region):
+    await region.call("servers.update_server", "db-2", admin.ServerUpdate(max_tenants=241))
+    specs = [admin.TenantSpec(name=f"n{index}", server="db-2") for index in range(240)]
+    assert (await region.call("tenants.create_tenants", specs)).errors == {}
+    assert "extra" in (await region.create_tenant("extra", server="db-2")).errors
 
 
 @simulate
@@ -118,8 +124,8 @@ async def test_budget_below_the_unreported_usage_is_refused_by_the_server(region
 @simulate
 async def test_limits_reach_a_server_when_it_returns(region):
     region.kill("db-0")
-    with contextlib.suppress(OutcomeUnknownError):
-        await region.call("servers.update_server", "db-0", admin.ServerUpdate(file_budget=500))
+    view = await region.call("servers.update_server", "db-0", admin.ServerUpdate(file_budget=500))
+    assert view.file_budget == 1000
     region.start("db-0")
     await region.wait_for_server("db-0", file_budget=500)
 

@@ -155,9 +155,14 @@ async def test_servers_registered_again_in_an_empty_catalog_are_recovered(region
 @simulate
 async def test_server_that_missed_a_recovery_causes_another(region):
     expected_routes = await region.list_routes()
+    await asyncio.sleep(2)
     region.kill("db-2", "orchestrator")
     region.restart_catalog(None)
     region.start("orchestrator")
+    await asyncio.sleep(20)
+    await region.wait_for_tenant("t0")
+    with pytest.raises(UnavailableError, match="2 of 3 servers"):
+        await region.call("tenants.get_tenant", "t2")
     await region.wait_for_recovery()
     region.start("db-2")
     await region.wait_for_recovery()
@@ -178,6 +183,18 @@ async def test_old_catalog_does_not_call_a_refilled_server_drained(region):
     region.start("db-1")
     await region.wait_for_recovery()
     await region.wait_for_server("db-1", state="cordoned", tenant_count=1)
+
+
+@simulate
+async def test_old_catalog_accepts_the_empty_disk_of_a_new_incarnation(region):
+    snapshot = region.fleet.catalog.snapshot_disk()
+    reached = region.arm_failpoint("replication.before_promotion", lambda _: region.kill("catalog"))
+    await region.call("operations.submit_operation", "rebuild", admin.RebuildSpec(servers=["db-1"]))
+    await reached
+    region.restart_catalog(snapshot)
+    await region.wait_for_recovery()
+    await region.wait_for_server("db-1", healthy=True, incarnation=2)
+    await region.wait_until_consistent()
 
 
 @simulate

@@ -44,6 +44,8 @@ class RegionAdmin:
 
         def write_pause(transaction: RecordTransaction) -> None:
             region = check_not_recovering(read_region(transaction))
+            if not update.moves_paused:
+                region = replace(region, expected_server_count=0)
             transaction.put(REGION, replace(region, moves_paused_reason=reason))
 
         await self._core.catalog.transact([REGION], write_pause)

@@ -47,8 +47,8 @@ class ServerAdmin:
         """New limits take effect once the server, which knows its exact usage, accepts them."""
         request = partial(server_lifecycle.update_server, name=name, update=update)
         await self._core.catalog.transact(get_lifecycle_keys(name), request)
-        server = await self._wait_for_server(name, lambda server: server.pending_limits is None)
-        if override_limits(server.limits, update) != server.limits:
+        server = await self._wait_while_available(name, lambda server: bool(server.pending_limits))
+        if not server.pending_limits and override_limits(server.limits, update) != server.limits:
             raise RefusedError(f"server {name} refused the limits: its usage exceeds a new budget")
         return self._build_view(name)
 
@@ -62,10 +62,7 @@ class ServerAdmin:
     async def uncordon_servers(self, names: list[str]) -> list[admin.ServerView]:
         await self._change_servers(names, server_lifecycle.uncordon_server)
         for name in names:
-            # A server that is down is unsealed when it returns.
-            server = await self._wait_for_server(
-                name, lambda server: not (server.needs_unseal and self._fleet.is_available(server))
-            )
+            server = await self._wait_while_available(name, lambda server: server.needs_unseal)
             if server.state is ServerState.DRAINED:
                 raise RefusedError(f"server {name} stays drained: {server.state_reason}")
         return [self._build_view(name) for name in names]
@@ -82,13 +79,18 @@ class ServerAdmin:
             self._fleet.get_server(name)
         await map_concurrently(change_server, names, MAX_CONCURRENT_CHANGES)
 
-    async def _wait_for_server(
-        self, name: str, is_done: Callable[[ServerRecord], bool]
+    async def _wait_while_available(
+        self, name: str, is_pending: Callable[[ServerRecord], bool]
     ) -> ServerRecord:
+        """Wait for the server to apply a change. One that is down applies it when it returns."""
         get_server = partial(self._fleet.get_server, name)
         try:
             async with asyncio.timeout(SERVER_TIMEOUT_SECONDS):
-                await self._core.catalog.mirror.wait_until(lambda: is_done(get_server()))
+                await self._core.catalog.mirror.wait_until(
+                    lambda: (
+                        not (is_pending(get_server()) and self._fleet.is_available(get_server()))
+                    )
+                )
         except TimeoutError:
             raise OutcomeUnknownError(
                 f"server {name} has not answered; the change is sent to it when it returns"
@@ -150,4 +152,6 @@ class ServerAdmin:
         reason = server.quarantine_reason or next(problems, server.state_reason)
         if reason is None and not self._fleet.is_confirmed(server):
             return "it has not confirmed its catalog records yet"
+        if reason is None and server.pending_limits:
+            return "its new limits apply once it has accepted them"
         return reason

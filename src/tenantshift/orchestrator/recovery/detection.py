@@ -73,14 +73,19 @@ def adopt_assignment(
     restore_server_record(transaction, server)
     problem = "an older record" if known else "no record"
     begin_recovery(transaction, f"the catalog had {problem} of server {name}", new_identity)
+    region = read_region(transaction)
+    if assignment.server_count > region.expected_server_count:
+        transaction.put(REGION, replace(region, expected_server_count=assignment.server_count))
 
 
 def restore_server_record(transaction: RecordTransaction, server: ServerRecord) -> None:
+    known = transaction.get(SERVERS[server.name])
     ledger = transaction.get(LEDGERS[server.name]) or Ledger()
+    version = max(ledger.version, server.version)
+    if known and known.incarnation < server.incarnation:
+        ledger = Ledger()  # Otherwise the new incarnation's empty disks would look like data loss.
     transaction.put(SERVERS[server.name], server)
-    transaction.put(
-        LEDGERS[server.name], replace(ledger, version=max(ledger.version, server.version))
-    )
+    transaction.put(LEDGERS[server.name], replace(ledger, version=version))
     transaction.delete(REMOVED_SERVERS[server.name])
 
 

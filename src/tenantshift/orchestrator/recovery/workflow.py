@@ -195,9 +195,11 @@ def _write_records(transaction: RecordTransaction, writes: Mapping[AnyKey, objec
 
 def _finish_recovery(transaction: RecordTransaction, server_count: int) -> None:
     region = read_region(transaction)
+    expected_count = max(server_count, region.expected_server_count)
     reason = (
-        f"the catalog was rebuilt from {server_count} servers because {region.recovery_reason}. "
-        "Recent cordons, pins and operations may be lost. Check them, and that no server is "
-        "missing, then run `tenantshift region resume`"
+        f"the catalog was rebuilt from {server_count} of {expected_count} servers, because "
+        f"{region.recovery_reason}. Recent cordons, pins and operations may be lost. "
+        "Check them, then run `tenantshift region resume`"
     )
-    transaction.put(REGION, RegionRecord(identity=region.identity, moves_paused_reason=reason))
+    finished = replace(region, recovery_reason=None, recovery_attempt_id=None)
+    transaction.put(REGION, replace(finished, moves_paused_reason=reason))

@@ -1,0 +1,37 @@
+"""The copies that a usage report includes while the catalog may still reserve room for them."""
+
+import asyncio
+from typing import NamedTuple
+
+from tenantshift.protocol.types import CopyId
+
+RETENTION_SECONDS = 30.0
+
+
+class _Activation(NamedTuple):
+    catalog_revision: int  # at least the one that admitted the copy
+    time: float
+
+
+class RecentActivations:
+    """Forgetting a copy too early is safe: the catalog counts it twice until it is released."""
+
+    def __init__(self) -> None:
+        self._activations: dict[CopyId, _Activation] = {}
+        self._released_revision = 0
+
+    def add_copy(self, copy: CopyId, catalog_revision: int) -> None:
+        activation = _Activation(catalog_revision, asyncio.get_running_loop().time())
+        self._activations.setdefault(copy, activation)
+
+    def observe_release(self, released_revision: int) -> None:
+        self._released_revision = max(self._released_revision, released_revision)
+
+    def list_copies(self) -> tuple[CopyId, ...]:
+        expiry = asyncio.get_running_loop().time() - RETENTION_SECONDS
+        while self._activations:
+            copy, oldest = next(iter(self._activations.items()))
+            if oldest.catalog_revision > self._released_revision and oldest.time > expiry:
+                break
+            del self._activations[copy]
+        return tuple(self._activations)
