@@ -20,6 +20,7 @@ from tenantshift.verification.http_client import (
 
 MIN_RETRY_DELAY_SECONDS = 0.005
 MAX_RETRY_DELAY_SECONDS = 0.1
+EJECTION_SECONDS = 2.0
 _PADDING_BYTES = 200
 
 _ERROR_OUTCOMES = {
@@ -73,7 +74,7 @@ def apply_response(operation: Operation, response: Response) -> None:
 
 
 class AppServerPool:
-    """Balances requests round-robin, and skips app servers that refuse connections."""
+    """A round-robin load balancer that avoids app servers which recently did not respond."""
 
     def __init__(self, endpoints: Endpoints) -> None:
         tls_context = endpoints.create_tls_context()
@@ -81,6 +82,7 @@ class AppServerPool:
             HttpClient(url, endpoints.data_token, tls_context) for url in endpoints.app_server_urls
         ]
         self._request_counter = itertools.count()
+        self._ejected_until: dict[HttpClient, float] = {}
 
     async def send_request(
         self,
@@ -90,14 +92,17 @@ class AppServerPool:
         body: bytes,
         timeout_seconds: float,
     ) -> Response:
-        first_index = next(self._request_counter) % len(self._clients)
-        *preferred_clients, last_client = self._clients[first_index:] + self._clients[:first_index]
-        for client in preferred_clients:
+        first_index, now = next(self._request_counter) % len(self._clients), time.monotonic()
+        clients = self._clients[first_index:] + self._clients[:first_index]
+        clients.sort(key=lambda client: self._ejected_until.get(client, 0.0) > now)
+        while True:
+            client = clients.pop(0)
             try:
                 return await client.send_request(method, path, headers, body, timeout_seconds)
-            except RequestNotSentError:
-                continue
-        return await last_client.send_request(method, path, headers, body, timeout_seconds)
+            except (RequestNotSentError, NoResponseError) as error:
+                self._ejected_until[client] = time.monotonic() + EJECTION_SECONDS
+                if isinstance(error, NoResponseError) or not clients:
+                    raise
 
     def close(self) -> None:
         for client in self._clients:

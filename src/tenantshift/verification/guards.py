@@ -141,7 +141,7 @@ def measure_server_latencies(history: History) -> list[ServerLatency]:
         if min(len(without_moves), len(during_moves)) >= _MIN_REQUEST_COUNT:
             distributions = map(summarize_durations, (during_moves, without_moves))
             latencies.append(ServerLatency(server, *distributions))
-    return latencies
+    return [item for item in latencies if math.isfinite(item.without_moves.p99_ms)]
 
 
 def _group_load_by_server(history: History) -> dict[str, list[Operation]]:
