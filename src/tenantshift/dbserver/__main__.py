@@ -1,6 +1,5 @@
 """The process of one member of a stand-in database server."""
 
-import gc
 from pathlib import Path
 
 from prometheus_client import Gauge
@@ -18,9 +17,6 @@ from tenantshift.runtime.process import ProcessContext, run_process
 
 LOCK_TIMEOUT_SECONDS = 5.0
 """The workers of a killed member hold its lock until they have exited too."""
-
-YOUNG_COLLECTION_THRESHOLD = 10_000
-"""Above the objects of one group commit, so that they are freed before a collection visits them."""
 
 
 def register_metrics(member: Member, workers: ProcessPool) -> None:
@@ -62,5 +58,4 @@ async def serve_member(settings: DbServerSettings, context: ProcessContext) -> N
 
 
 if __name__ == "__main__":
-    gc.set_threshold(YOUNG_COLLECTION_THRESHOLD)
     run_process(DbServerSettings, serve_member)

@@ -19,7 +19,7 @@ _VALUE_HEADER_LINES = b"Content-Type: application/octet-stream\r\nCache-Control:
 
 
 class DataApi:
-    """An `HttpHandler` that authenticates and validates a request, then passes it to `execute`.
+    """An `HttpHandler` that authenticates and parses a request. `execute` validates and runs it.
 
     With `requires_epoch`, the request's epoch comes from its `Tenant-Epoch` header.
     """
@@ -38,7 +38,6 @@ class DataApi:
     async def handle_request(self, request: HttpRequest) -> HttpResponse:
         self.authenticate_request(request)
         row_request = _parse_row_request(request, self._requires_epoch)
-        row_request.validate()
         reply = await self._execute(row_request)
         if isinstance(reply, Redirect):
             raise StaleEpochError(

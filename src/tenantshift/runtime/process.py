@@ -23,6 +23,10 @@ from tenantshift.runtime.rpc import RpcServer, TcpNetwork
 from tenantshift.runtime.settings import ProcessSettings, parse_settings
 from tenantshift.runtime.tls import create_client_context, create_server_context
 
+GARBAGE_COLLECTION_THRESHOLDS = (10_000, 10, 100)
+"""Above the objects of one batch of requests, so that they are freed before a collection visits
+them. With the defaults, collections took 35% of an orchestrator's time at 1,000 servers."""
+
 ProcessSettingsT = TypeVar("ProcessSettingsT", bound=ProcessSettings)
 
 
@@ -82,6 +86,7 @@ def run_process(
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     gc.freeze()  # Keeps the imported modules out of every later full collection.
+    gc.set_threshold(*GARBAGE_COLLECTION_THRESHOLDS)
 
     async def serve_until_signal() -> None:
         task = asyncio.ensure_future(serve(settings, ProcessContext(settings)))

@@ -57,6 +57,7 @@ class Connection:
         self.outcome = RowResult("db-0", 3, 17, 12, b"stored")
 
     async def execute(self, request):
+        request.validate()
         self.requests.append(request)
         await asyncio.sleep(0.02 if request.key == b"slow" else 0)
         if isinstance(self.outcome, Exception):
