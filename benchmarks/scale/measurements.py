@@ -8,7 +8,7 @@ from collections.abc import Callable
 import numpy as np
 
 from benchmarks.scale.subscribers import RunTraffic, TakeRouteUpdates, WarmCaches
-from benchmarks.scale.testbed import Testbed
+from benchmarks.scale.testbed import Testbed, create_admin_client
 from benchmarks.scale.workers import WorkerPool
 from tenantshift.verification.polling import wait_until
 
@@ -105,7 +105,7 @@ def measure_takeover(testbed: Testbed, servers: list[str]) -> Figures:
     for handoff in handoffs + testbed.take_handoffs():
         times_by_source[handoff.source].append(handoff.time)
     cluster.run_json("uncordon", *servers)
-    admin = testbed.create_admin_client(orchestrator.url)
+    admin = create_admin_client(cluster.get_endpoints(), orchestrator.url)
 
     def start_orchestrator() -> None:
         orchestrator.start()

@@ -15,12 +15,13 @@ from tenantshift.launcher.state import StateDirectory
 from tenantshift.runtime.credentials import read_credentials
 from tenantshift.verification.admin_client import AdminClient
 from tenantshift.verification.cluster import LocalCluster
+from tenantshift.verification.endpoints import Endpoints
 from tenantshift.verification.polling import wait_until
 
 FULL_SERVER_COUNT = 1000
 LARGEST_SERVER_TENANT_COUNT = 4000
 WORKER_PROCESS_COUNT = 8
-CONCURRENT_REQUEST_COUNT = 8
+CONCURRENT_REQUESTS_PER_ORCHESTRATOR = 4
 
 
 @dataclass
@@ -41,26 +42,12 @@ class Testbed:
         trees = (process.list_process_tree() for process in self.cluster.get_processes(role))
         return sum(sum(process.cpu_times()[:2]) for tree in trees for process in tree)
 
-    def post_concurrently(self, path: str, bodies: list[object]) -> None:
-        """Spread the requests over the orchestrators, and repeat each until it has no error."""
-        clients = map(self.create_admin_client, self.cluster.get_endpoints().orchestrator_urls)
-
-        def post_body(client: AdminClient, body: object) -> None:
-            wait_until(lambda: not client.send_request("POST", path, body).get("errors"), path)
-
-        with ThreadPoolExecutor(CONCURRENT_REQUEST_COUNT) as pool:
-            list(pool.map(post_body, itertools.cycle(clients), bodies))
-
     def create_tenants(self) -> None:
         bodies = [
             {"tenants": [{"name": name, "server": server} for name in names]}
             for server, names in self.tenants_by_server.items()
         ]
-        self.post_concurrently("/v1/tenants", bodies)
-
-    def create_admin_client(self, orchestrator_url: str) -> AdminClient:
-        endpoints = replace(self.cluster.get_endpoints(), orchestrator_urls=[orchestrator_url])
-        return AdminClient(endpoints, timeout_seconds=120)
+        post_concurrently(self.cluster.get_endpoints(), "/v1/tenants", bodies)
 
     def check_consistency(self) -> None:
         """Each tenant has exactly one active copy, and the catalog agrees with every server."""
@@ -68,6 +55,23 @@ class Testbed:
         if sorted(active) != sorted(self.list_tenants()):
             raise AssertionError("a tenant has no active copy, or more than one")
         self.cluster.run_json("audit")
+
+
+def create_admin_client(endpoints: Endpoints, orchestrator_url: str) -> AdminClient:
+    return AdminClient(
+        replace(endpoints, orchestrator_urls=[orchestrator_url]), timeout_seconds=120
+    )
+
+
+def post_concurrently(endpoints: Endpoints, path: str, bodies: list[object]) -> None:
+    """Spread the requests over the orchestrators, and repeat each until it has no error."""
+    clients = [create_admin_client(endpoints, url) for url in endpoints.orchestrator_urls]
+
+    def post_body(client: AdminClient, body: object) -> None:
+        wait_until(lambda: not client.send_request("POST", path, body).get("errors"), path)
+
+    with ThreadPoolExecutor(CONCURRENT_REQUESTS_PER_ORCHESTRATOR * len(clients)) as pool:
+        list(pool.map(post_body, itertools.cycle(clients), bodies))
 
 
 def assign_tenants(server_count: int, tenants_per_server: int) -> dict[str, list[str]]:
@@ -92,6 +96,6 @@ def start_testbed(
     with start_workers(host_type, region, names, WORKER_PROCESS_COUNT) as servers:
         testbed = Testbed(cluster, region, servers, tenants_by_server)
         bodies = [{"name": name, "replica_count": replica_count} for name in names]
-        testbed.post_concurrently("/v1/servers", bodies)
+        post_concurrently(cluster.get_endpoints(), "/v1/servers", bodies)
         cluster.wait_until_in_sync()
         yield testbed
