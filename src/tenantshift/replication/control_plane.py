@@ -1,6 +1,7 @@
 """A member's connection to the orchestrators: heartbeats and configuration requests."""
 
 import asyncio
+import zlib
 from collections.abc import Callable, Sequence
 
 import structlog
@@ -39,7 +40,10 @@ def merge_assignment(
         and received.catalog.revision < known.catalog.revision
     )
     configuration = max(known.configuration, received.configuration, key=lambda c: c.order)
-    return replace(known if is_stale else received, configuration=configuration)
+    if is_stale:
+        server_count = max(known.server_count, received.server_count)
+        return replace(known, configuration=configuration, server_count=server_count)
+    return replace(received, configuration=configuration)
 
 
 class ControlPlaneClient:
@@ -97,9 +101,12 @@ class ControlPlaneClient:
                 call.cancel()
 
     async def _send_heartbeats(self, address: str) -> None:
-        retry_seconds, last_error_code = FIRST_RETRY_SECONDS, None
+        """Retry quickly only before the first reply, so that a fleet floods no orchestrator."""
+        # Slightly different intervals keep the members of a fleet out of phase.
+        name_hash = zlib.crc32(self._build_heartbeat().member.encode())
+        interval_seconds = HEARTBEAT_INTERVAL_SECONDS * (1 - 0.1 * name_hash / 2**32)
+        delay_seconds, last_error_code = FIRST_RETRY_SECONDS, None
         while True:
-            delay_seconds = HEARTBEAT_INTERVAL_SECONDS
             try:
                 heartbeat = self._build_heartbeat()
                 reply = await self._network.call(address, heartbeat, REQUEST_TIMEOUT_SECONDS)
@@ -108,8 +115,8 @@ class ControlPlaneClient:
                     logger.warning("heartbeat_failed", orchestrator=address, error=str(error))
                 last_error_code = error.code
                 self._addresses.sort(key=address.__eq__)  # `call` tries this address last.
-                delay_seconds = retry_seconds = min(retry_seconds * 1.25, delay_seconds)
+                delay_seconds = min(delay_seconds * 1.25, interval_seconds)
             else:
-                last_error_code = None
+                delay_seconds, last_error_code = interval_seconds, None
                 self._receive_assignment(reply)
             await self._wakeups[address].wait(delay_seconds)
