@@ -103,7 +103,7 @@ def format_seconds(samples: tuple[float, ...]) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--tenant-count", type=int, default=20, help="of 5,000 files and 25 MB")
+    parser.add_argument("--tenant-count", type=int, default=4, help="of 5,000 files and 25 MB")
     arguments = parser.parse_args()
     names = [f"tenant-{index}" for index in range(arguments.tenant_count)]
     tenants = [SeededTenant(name, SERVER, 5000, 25_000_000) for name in names]

@@ -1,0 +1,65 @@
+# Failover
+
+## Problem
+
+The replication model checks safety with atomic log transfers, no table files, no catalog loss and
+no liveness. The real log needs all four, and writes should resume within 2 s without a busy
+machine causing failovers.
+
+## What the model leaves open
+
+**Adopting the greater log.** In the model a restarted member that is promoted adopts a peer's
+newer log. With an empty disk that is a whole catch-up inside the outage, in the opposite direction
+to every other transfer. Here the member declines, and the peer wins the next election. These are a
+subset of the model's transitions, and logs only ever flow from a primary.
+
+**When a restarted member has caught up.** An append that was sent before the restart can arrive
+after it, and would make an old disk look current. Every request therefore carries the boot ID that
+the primary last saw of its recipient.
+
+**An old catalog.** Recovery reads inventories from primaries, so it cannot forbid promotions.
+Waiting for a quorum of heartbeats after each catalog restart was considered and not built. A
+candidate has just probed a second member anyway, so it sends the newest configuration that either
+knows, and the CAS takes it over. Each member has its own residue class of generations, so a
+forgotten promotion cannot give two members the same one.
+
+**Files.** A member may not touch its table files before it knows what is committed, and a new
+primary knows that only after its generation record commits. If that commit waited for members with
+complete files, a server whose primary is dead and whose third member lags would never recover. So
+the generation record needs only the log, and every later entry needs the files too.
+
+## Detection
+
+Members detect failures, not orchestrators: they already exchange messages, and it is their links
+that a commit needs. The primary confirms its generation every 0.25 s. After 0.5 s of silence a
+standby probes it with a timeout of 1 s, so a refused connection is acted on at once, and a slow
+process gets 1.5 s. A second member must agree. The primary counts its own ticks instead of reading
+a clock, so its own pause accuses nobody. `docs/replication.md` has the measured outages.
+
+## What the tests found
+
+- The first seeded schedules hung. A restarted standby counted as ready once it had applied the
+  primary's log end, but that entry could not commit until the standby was ready. It now has to
+  hold the log end and to apply the commit position.
+- With a hung disk on the primary, writes stopped for 6.3 s in virtual time. The stalled primary
+  still answered probes, so it ranked as the best candidate (1.5 s of waiting), and its successor
+  needed 2 s more to find it lagging. A stalled primary now says so in its reply. The test's bound
+  is 4 s.
+- Four of the nine schedules for the model's mutations at first did not fail in the expected way.
+  With `longest_log_wins` the standby ignored the stale primary's snapshot and the two looped
+  silently; it now refuses with an error that names the conflicting positions. With
+  `expose_uncommitted_tail` the primary never started serving, which showed that it recognized a
+  commit only if one particular call applied the entry. The other two were faults of the schedules.
+
+## Catch-up under load
+
+Single runs on a shared, busy machine, each after emptying one member's disk:
+
+| Load | Result |
+|---|---|
+| 2,000 small tenants, 3,400 small writes/s, tmpfs | in sync after 6.7 s, one snapshot |
+| 8 tenants, 96 writes/s of 1 MB, tmpfs | in sync after 4.0 s, three snapshots; the primary grew to 269 MiB |
+| 8 tenants of 5,000 files, 100 writes/s, ext4 (three runs) | in sync 8-17 s after the member opened its directory |
+
+The second row is the limit of this design. A standby receives one batch at a time, of the same
+size that the primary commits, so it gains little on a primary that is saturated with large rows.

@@ -1,0 +1,68 @@
+# The write-ahead log
+
+## Problem
+
+Three commits lie inside a move's write pause, and a server should sustain 20,000 durable writes a
+second from one Python event loop. The WAL also counts against the file budget, and has to work on
+a full disk.
+
+## Layout: one ring file, frames found by a random marker
+
+Segment files were ruled out without being built: they need spare inodes and a directory sync at
+each roll. A ring usually stores its tail in a header, which is one more write to order against the
+checkpoint. Instead every frame starts with eight random bytes chosen when the file is created.
+Recovery finds all frames with `bytes.find` (17-20 ms for an empty 32 MiB file), takes the highest
+sequence number and walks back to the checkpoint.
+
+This also tells damage from a torn write. Only one frame is in flight at a time, so an unreadable
+frame that has a successor was once synced. A parser that stops at the first bad frame would drop
+the acknowledged writes after it without notice.
+
+## One entry in flight
+
+The unit of the log is a group commit, not a record, and the next entry is formed only when the
+previous one has committed. A pipelined log was not built. The simple form has three consequences
+that the rest relies on:
+
+- Per record, the log does two list appends and creates one future. In a profile of the primary at
+  256 concurrent writes, its own functions had about 4% of the samples, and the CPU time per write
+  was 93 us with one member and 97-101 us with three (shared, busy machine; tmpfs).
+- The uncommitted tail is at most one entry, so entries that a failover truncates cannot fill the
+  ring.
+- An entry with records proves that all earlier entries committed. A restarted member applies them
+  before it talks to anyone, and the WAL needs no commit index.
+
+## How to sync from an event loop
+
+`experiments/wal_sync_methods.py` commits 256 bytes every 2 ms, with the methods taking turns.
+"Busy" means that other callbacks use the interpreter all the time, 100 us each.
+
+One run of 100 commits per cell on an otherwise idle 32-core VM with ext4; p50 / p99 in ms.
+
+| Method | Idle loop | Busy loop |
+|---|---|---|
+| Inline `pwritev(RWF_DSYNC)` | 0.26 / 0.35 | 0.25 / 0.44 |
+| `run_in_executor`, the first version | 0.40 / 0.75 | 543 / 2,674 |
+| Dedicated thread, one system call | 0.27 / 0.58 | 430 / 2,203 |
+| `pwrite` + Linux AIO `fdatasync` | 0.31 / 0.45 | 2.0 / 6.0 |
+| `pwrite` + io_uring `fdatasync` | 0.29 / 7.0 | 0.70 / 0.94 |
+
+The busy loop is a worst case, because it never blocks. On a shared machine, where the scheduler
+preempts the loop, the executor's p50 was 59 ms.
+
+The wrong guess was that a thread hop costs a fixed fraction of a millisecond, so that halving the
+hops would be enough. That holds on an idle loop only. A busy loop releases and retakes the GIL at
+every iteration; the likely effect is that the waiting thread's 5 ms switch timer keeps restarting.
+A dedicated thread with a single system call starves just like the executor. The first run of the
+experiment hit its 60 s timeout because of this.
+
+An inline sync is fastest, but a slow disk would stop reads and the replies that failure detection
+needs, so a shared slow disk would cause failovers. The choice is `pwrite` on the loop and an
+asynchronous `fdatasync` in the kernel, through `caio`'s Linux AIO context.
+
+## Full disk
+
+Commits still succeed, because the WAL is preallocated, but checkpoints fail. In the first version
+the ring then filled and every request hung, including the deletions that would free space. Now a
+member whose checkpoint fails leaves `in_sync`. If none can take over, row writes are refused once
+half of the ring is used, and the other half is kept for ledger decisions.
