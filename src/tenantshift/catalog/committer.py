@@ -17,6 +17,7 @@ from prometheus_client import Counter
 from tenantshift.catalog.keys import COMMIT_MARKERS
 from tenantshift.catalog.record_cache import RecordCache, Records
 from tenantshift.catalog.store import (
+    MAX_READ_KEYS,
     CommitOutcomeUnknownError,
     ConflictError,
     StoreSession,
@@ -43,6 +44,7 @@ ResultT = TypeVar("ResultT")
 @dataclass(eq=False, slots=True)
 class _Submission:
     keys: Sequence[AnyKey]
+    exclusive_keys: frozenset[AnyKey]
     function: Callable[[RecordTransaction], Any]
     future: asyncio.Future[Any]
     result: Any = None
@@ -80,6 +82,7 @@ class Committer:
         self._session = session
         self._cache = cache
         self._environment = environment
+        self._uncached: list[_Submission] = []
         self._waiting: list[_Submission] = []
         self._unfinished: dict[_Submission, None] = {}
         self._locked_keys: set[AnyKey] = set()
@@ -98,8 +101,10 @@ class Committer:
             raise UnavailableError("the catalog session has ended")
         loop = asyncio.get_running_loop()
         future: asyncio.Future[ResultT] = loop.create_future()
-        submission = _Submission(keys, function, future)
-        self._waiting.append(submission)
+        exclusive_keys = frozenset(key for key in keys if not key.table.is_rarely_written)
+        submission = _Submission(keys, exclusive_keys, function, future)
+        is_cached = not self._cache.list_missing_keys(keys)
+        (self._waiting if is_cached else self._uncached).append(submission)
         self._unfinished[submission] = None
         self._can_dispatch.set()
         timer = loop.call_later(
@@ -116,6 +121,9 @@ class Committer:
             async with asyncio.TaskGroup() as tasks:
                 while await self._can_dispatch.wait():
                     self._can_dispatch.clear()
+                    if self._uncached:
+                        tasks.create_task(self._prefetch_records(self._uncached))
+                        self._uncached = []
                     for batch in self._form_batches():
                         self._locked_keys.update(batch.keys)
                         tasks.create_task(self._run_batch(batch, self._free_markers.pop()))
@@ -123,6 +131,14 @@ class Committer:
             self._is_closed = True
             for submission in self._unfinished:
                 submission.abandon("the catalog session has ended")
+
+    async def _prefetch_records(self, submissions: list[_Submission]) -> None:
+        """Read uncached records before any key is locked. After a failure the batch reads them."""
+        keys = self._cache.list_missing_keys(key for item in submissions for key in item.keys)
+        with contextlib.suppress(StoreUnavailableError):
+            await self._cache.read_records(keys[:MAX_READ_KEYS])
+        self._waiting += submissions
+        self._can_dispatch.set()
 
     def _form_batches(self) -> list[_Batch]:
         """Take the submissions that can start. None overtakes an earlier one that shares a key."""
@@ -132,7 +148,7 @@ class Committer:
         for submission in candidates:
             if submission.future.done():
                 continue
-            keys = [key for key in submission.keys if not key.table.is_rarely_written]
+            keys = submission.exclusive_keys
             related = [batch for batch in batches if not batch.keys.keys().isdisjoint(keys)]
             key_count = len(submission.keys) + sum(len(batch.keys) for batch in related)
             has_marker = related or len(batches) < len(self._free_markers)

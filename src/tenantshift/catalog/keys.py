@@ -20,7 +20,8 @@ from tenantshift.catalog.records import (
 )
 from tenantshift.catalog.tables import Table
 
-REGION = Table("fleet/region/", RegionRecord, is_rarely_written=True)["state"]
+REGION_NAME = "state"
+REGION = Table("fleet/region/", RegionRecord, is_rarely_written=True)[REGION_NAME]
 SERVERS = Table("fleet/server/", ServerRecord)
 REMOVED_SERVERS = Table("fleet/removed-server/", ServerRecord)
 LEDGERS = Table("fleet/ledger/", Ledger)

@@ -1,7 +1,7 @@
 """The latest records that this process knows, on which transactions run optimistically."""
 
 from collections import OrderedDict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any
 
 from tenantshift.catalog.mirror import Mirror
@@ -22,6 +22,9 @@ class RecordCache:
         self._session = session
         self._mirror = mirror
         self._unmirrored: OrderedDict[AnyKey, VersionedRecord[Any]] = OrderedDict()
+
+    def list_missing_keys(self, keys: Iterable[AnyKey]) -> list[AnyKey]:
+        return [key for key in keys if not (key.table.is_mirrored or key in self._unmirrored)]
 
     def find_records(self, keys: Collection[AnyKey]) -> Records | None:
         """Return the cached records of `keys`, or `None` if any is not cached."""

@@ -1,6 +1,6 @@
 """The in-memory view of a region: mirrored records joined with heartbeats."""
 
-from tenantshift.catalog.keys import LEDGERS, MOVE_TOTALS, OPEN_MOVES, REGION, SERVERS
+from tenantshift.catalog.keys import LEDGERS, MOVE_TOTALS, OPEN_MOVES, REGION, REGION_NAME, SERVERS
 from tenantshift.catalog.mirror import Mirror
 from tenantshift.catalog.records import Ledger, MoveTotals, RegionRecord, ServerRecord
 from tenantshift.catalog.servers import (
@@ -21,6 +21,7 @@ class Fleet:
         self._mirror = mirror
         self.boot_id = boot_id
         self.heartbeats = heartbeats
+        self._regions = mirror.get_records(REGION.table)
         self.servers = mirror.get_records(SERVERS)
         self._ledgers = mirror.get_records(LEDGERS)
         self.open_moves = mirror.get_records(OPEN_MOVES)
@@ -29,7 +30,7 @@ class Fleet:
 
     @property
     def region(self) -> RegionRecord:
-        region = self._mirror.get_record(REGION)
+        region = self._regions.get(REGION_NAME)
         assert region is not None, "each catalog session starts by creating the region record"
         return region
 

@@ -17,6 +17,11 @@ class ReceivedHeartbeat(NamedTuple):
     def is_recent(self) -> bool:
         return asyncio.get_running_loop().time() - self.received_at < HEARTBEAT_TIMEOUT_SECONDS
 
+    def is_ready(self, incarnation: int) -> bool:
+        report = self.heartbeat.report
+        is_current = report.assignment is not None and report.assignment.incarnation == incarnation
+        return is_current and report.is_ready and self.is_recent
+
 
 class HeartbeatTable:
     """Outlives catalog sessions, so that a catalog restart does not make servers look dead."""
@@ -44,15 +49,12 @@ class HeartbeatTable:
 
     def get_ready_heartbeats(self, server: ServerRecord) -> dict[str, Heartbeat]:
         """Return the heartbeats of the members that are ready in the current incarnation."""
-        return {
-            heartbeat.member: heartbeat
-            for heartbeat in self.get_recent_heartbeats(server.name)
-            if heartbeat.report.is_ready
-            and (assignment := heartbeat.report.assignment)
-            and assignment.incarnation == server.incarnation
-        }
+        received = self.get_last_heartbeats(server.name).items()
+        return {member: r.heartbeat for member, r in received if r.is_ready(server.incarnation)}
 
     def get_primary_heartbeat(self, server: ServerRecord) -> Heartbeat | None:
         """Return the heartbeat of the current primary, if it is serving."""
-        heartbeat = self.get_ready_heartbeats(server).get(server.configuration.primary or "")
-        return heartbeat if heartbeat and heartbeat.report.is_serving else None
+        last = self.get_last_heartbeats(server.name).get(server.configuration.primary or "")
+        if last and last.heartbeat.report.is_serving and last.is_ready(server.incarnation):
+            return last.heartbeat
+        return None

@@ -77,7 +77,9 @@ class RecordHarness:
             operation_id="operation",
         )
         admit = partial(
-            admission.admit_move, move_id=f"move-{next(self._move_numbers)}", request=request
+            admission.admit_move,
+            move_id=f"move-{tenant}-{next(self._move_numbers)}",
+            request=request,
         )
         return await (catalog or self.catalog).transact(admission.get_move_keys(request), admit)
 

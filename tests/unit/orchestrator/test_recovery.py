@@ -155,7 +155,6 @@ async def test_servers_registered_again_in_an_empty_catalog_are_recovered(region
 @simulate
 async def test_server_that_missed_a_recovery_causes_another(region):
     expected_routes = await region.list_routes()
-    await asyncio.sleep(2)
     region.kill("db-2", "orchestrator")
     region.restart_catalog(None)
     region.start("orchestrator")

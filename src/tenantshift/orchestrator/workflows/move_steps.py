@@ -6,7 +6,11 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.moves import MoveTransitions
 from tenantshift.catalog.records import MoveRecord
-from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS, CommandHeader
+from tenantshift.orchestrator.command_sender import (
+    LONG_POLL_SECONDS,
+    REPLY_TIMEOUT_SECONDS,
+    CommandHeader,
+)
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.moves import advance_move
 from tenantshift.protocol.commands import (
@@ -20,10 +24,19 @@ from tenantshift.protocol.commands import (
     RunExport,
     StartImport,
 )
-from tenantshift.protocol.errors import TRANSIENT_ERRORS
-from tenantshift.protocol.types import CopyRole, DriverName, MovePhase, MoveSpec, ServerEndpoint
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, TenantshiftError
+from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.types import (
+    CopyRole,
+    DriverName,
+    MovePhase,
+    MoveSpec,
+    ServerEndpoint,
+    UsageReport,
+)
 
 DEFAULT_MAX_WRITE_PAUSE_MS = {DriverName.STANDIN: 1000, DriverName.POSTGRES: 5000}
+PROMPT_ACTIVATION_SECONDS = 1.0
 
 _HANDED_OFF_WITHOUT_TOKEN = ExportStatus(ExportState.HANDED_OFF)
 
@@ -45,15 +58,37 @@ class MoveSteps:
             if target_status.role is not CopyRole.ACTIVE:
                 raise
             status = _HANDED_OFF_WITHOUT_TOKEN
-        await self._record_export_status(status)
+        if status.state is ExportState.HANDED_OFF:
+            await self._publish_handoff(status)
+        else:
+            await self._record_export_status(status)
+
+    async def _publish_handoff(self, export: ExportStatus) -> None:
+        """Record the handoff and publish in one transaction, unless the target is slow or down."""
+        reach_failpoint("orchestrator.before_handoff")
+        try:
+            report = await self._activate_import(export.token, PROMPT_ACTIVATION_SECONDS)
+        except TenantshiftError:
+            await self._record_export_status(export)
+            return
+
+        def record_and_publish(change: MoveTransitions) -> None:
+            change.record_handoff(export.token, export.write_pause_ms)
+            change.publish_route(report)
+
+        await self._advance("publish", record_and_publish)
+        reach_failpoint("orchestrator.after_handoff")
 
     async def publish_route(self) -> None:
+        report = await self._activate_import(self._move.token, REPLY_TIMEOUT_SECONDS)
+        await self._advance("publish", lambda change: change.publish_route(report))
+
+    async def _activate_import(self, token: bytes, timeout_seconds: float) -> UsageReport:
         move = self._move
         activation = ActivateImport(
-            move.target_copy, move.token, server=move.target, incarnation=move.target_incarnation
+            move.target_copy, token, server=move.target, incarnation=move.target_incarnation
         )
-        status = await self._send(activation)
-        await self._advance("publish", lambda change: change.publish_route(status.report))
+        return (await self._send(activation, timeout_seconds)).report
 
     async def drop_retired_copy(self) -> None:
         copy, header = self._move.source_copy, self._get_source_header()

@@ -1,7 +1,10 @@
 """Brings a server in line with its record: confirmation, new limits, unsealing and removal."""
 
+import asyncio
+import contextlib
 from collections.abc import Callable, Sequence
 from functools import partial
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -12,11 +15,15 @@ from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.command_sender import get_recipient, is_final_refusal
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.engine import Workflow
+from tenantshift.orchestrator.heartbeats import HEARTBEAT_TIMEOUT_SECONDS
 from tenantshift.orchestrator.recovery.detection import confirm_server
 from tenantshift.orchestrator.workflows.server_removal import remove_lost_server
 from tenantshift.protocol.commands import Command, GetCatalogVersion, SetLimits, SetSealed
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.types import ServerState, UsageReport
+
+WITNESS_COUNT = 16
+WITNESS_POLL_SECONDS = 0.1
 
 
 class ServerWorkflow(Workflow[ServerRecord]):
@@ -51,11 +58,26 @@ class ServerWorkflow(Workflow[ServerRecord]):
     async def _confirm_records(self, server: ServerRecord) -> None:
         core = self._core
         await core.fleet.heartbeats.wait_until_serving(server.name)
+        if server.confirmed_boot_id is None:
+            await self._wait_until_counted_by_peers()
         version = await core.commands.send(GetCatalogVersion(**get_recipient(server)))
         confirm = partial(
             confirm_server, name=server.name, seen=version, new_identity=core.generate_id("catalog")
         )
         await core.catalog.transact(get_server_keys(server.name), confirm)
+
+    async def _wait_until_counted_by_peers(self) -> None:
+        """Let others learn of a new server before it gets tenants, so that recovery expects it."""
+        fleet = self._core.fleet
+        server_count, peers = len(fleet.servers), list(islice(fleet.servers, WITNESS_COUNT))
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(HEARTBEAT_TIMEOUT_SECONDS):
+                while any(
+                    beat.report.assignment and beat.report.assignment.server_count < server_count
+                    for peer in peers
+                    for beat in fleet.heartbeats.get_recent_heartbeats(peer)
+                ):
+                    await asyncio.sleep(WITNESS_POLL_SECONDS)
 
     async def _apply(
         self,
