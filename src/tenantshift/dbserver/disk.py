@@ -21,6 +21,12 @@ class Disk(Protocol):
     def read_at(self, descriptor: int, offset: int, size: int) -> bytes:
         """Return `size` bytes, or fewer at the end of the file."""
 
+    async def read_ranges(self, ranges: Sequence[tuple[str, int, int]]) -> list[bytes]:
+        """Read each `(path, offset, size)` without waiting for the device on the event loop.
+
+        A missing file reads as an empty one. The call does not suspend if all is cached.
+        """
+
     def write_at(self, descriptor: int, offset: int, data: bytes | memoryview) -> None:
         """Write all of `data`. A gap before `offset` reads as zeros."""
 
@@ -65,18 +71,6 @@ def open_descriptor(disk: Disk, path: str, *, create: bool = False) -> Iterator[
 def read_file(disk: Disk, path: str) -> bytes:
     with open_descriptor(disk, path) as descriptor:
         return disk.read_at(descriptor, 0, disk.get_file_size(descriptor))
-
-
-def read_range(disk: Disk, path: str, offset: int, size: int) -> bytes:
-    """Return up to `size` bytes. A missing file reads as an empty one."""
-    try:
-        descriptor = disk.open_file(path)
-    except FileNotFoundError:
-        return b""
-    try:
-        return disk.read_at(descriptor, offset, size)
-    finally:
-        disk.close_file(descriptor)
 
 
 async def replace_file(

@@ -3,13 +3,14 @@
 import asyncio
 import contextlib
 import ctypes
+import errno
 import functools
 import os
 import sys
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import Any, NoReturn, cast
 
 # Above this number of paths, one syncfs is cheaper than one fsync each.
 _MAX_FSYNC_COUNT = 16
@@ -40,6 +41,24 @@ class OsDisk:
     def read_at(self, descriptor: int, offset: int, size: int) -> bytes:
         return os.pread(descriptor, size, offset)
 
+    async def read_ranges(self, ranges: Sequence[tuple[str, int, int]]) -> list[bytes]:
+        chunks = [self._read_range(*item, may_block=False) for item in ranges]
+        if None in chunks:  # Each miss has started its readahead, so the misses overlap.
+            chunks = await asyncio.to_thread(
+                lambda: [self._read_range(*item, may_block=True) for item in ranges]
+            )
+        return cast(list[bytes], chunks)
+
+    def _read_range(self, path: str, offset: int, size: int, *, may_block: bool) -> bytes | None:
+        try:
+            descriptor = self.open_file(path)
+        except FileNotFoundError:
+            return b""
+        try:
+            return (os.pread if may_block else _read_cached)(descriptor, size, offset)
+        finally:
+            os.close(descriptor)
+
     def write_at(self, descriptor: int, offset: int, data: bytes | memoryview) -> None:
         written_size = os.pwrite(descriptor, data, offset)
         while written_size < len(data):
@@ -55,7 +74,7 @@ class OsDisk:
         os.rename(path, new_path, src_dir_fd=self._root, dst_dir_fd=self._root)
 
     async def remove_files(self, paths: Sequence[str]) -> None:
-        await _run_in_thread(self._remove_files, paths)
+        await asyncio.to_thread(self._remove_files, paths)
 
     def create_directory(self, path: str) -> None:
         if not os.access(path, os.F_OK, dir_fd=self._root):
@@ -89,10 +108,10 @@ class OsDisk:
         return AsyncioContext(max_requests=4)  # type: ignore[no-untyped-call]
 
     async def sync_paths(self, paths: Sequence[str]) -> None:
-        await _run_in_thread(self._sync_paths, paths)
+        await asyncio.to_thread(self._sync_paths, paths)
 
     async def write_back(self, descriptors: Sequence[int]) -> None:
-        await _run_in_thread(_write_back, descriptors)
+        await asyncio.to_thread(_write_back, descriptors)
 
     def _remove_files(self, paths: Sequence[str]) -> None:
         for path in paths:
@@ -107,8 +126,15 @@ class OsDisk:
             _sync_and_close(os.fsync, os.open(path, os.O_RDONLY, dir_fd=self._root))
 
 
-async def _run_in_thread(function: Callable[..., None], *arguments: object) -> None:
-    await asyncio.get_running_loop().run_in_executor(None, function, *arguments)
+def _read_cached(descriptor: int, size: int, offset: int) -> bytes | None:
+    """Return None unless all `size` bytes are in the page cache."""
+    buffer = bytearray(size)
+    try:
+        is_complete = os.preadv(descriptor, [buffer], offset, os.RWF_NOWAIT) == size
+    except OSError as error:
+        # A file system in memory, such as tmpfs, does not support the flag.
+        return os.pread(descriptor, size, offset) if error.errno == errno.EOPNOTSUPP else None
+    return bytes(buffer) if is_complete else None
 
 
 def _sync_and_close(sync: Callable[[int], None], descriptor: int) -> None:

@@ -6,6 +6,8 @@ from msgspec import Meta, field
 
 from tenantshift.runtime.settings import ProcessSettings
 
+MAX_WORKER_COUNT = 8
+
 
 class DbServerSettings(ProcessSettings, frozen=True, kw_only=True):
     """One member of a stand-in database server. Its name is SERVER-INDEX."""
@@ -23,3 +25,9 @@ class DbServerSettings(ProcessSettings, frozen=True, kw_only=True):
     pacing: Annotated[
         bool, Meta(description="false: copy and delete at full speed, whatever tenants' latency")
     ] = True
+    worker_ports: Annotated[
+        tuple[int, ...],
+        Meta(
+            description="JSON list of ports for bulk transfers, one per worker; default: any free"
+        ),
+    ] = ()

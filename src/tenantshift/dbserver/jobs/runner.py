@@ -1,5 +1,6 @@
 """Runs jobs in the current process."""
 
+import asyncio
 from typing import Protocol
 
 from tenantshift.dbserver.disk import Disk
@@ -50,6 +51,7 @@ class JobRunner:
         self._network = network
         self._address = address
         self._contexts: dict[CopyId, JobContext] = {}
+        self._read_lock = asyncio.Lock()  # Bounds the reads in flight with a cold page cache.
 
     async def run_job(self, job: Job, share: float = MAX_SHARE) -> CopySummary:
         context = self._contexts[job.copy] = JobContext(self._disk, self._network, Pacer(share))
@@ -65,7 +67,8 @@ class JobRunner:
             self._contexts[copy].pacer.set_share(share)
 
     async def read_tables(self, request: ReadTables) -> list[bytes]:
-        return read_tables(self._disk, request)
+        async with self._read_lock:
+            return await read_tables(self._disk, request)
 
     async def get_read_address(self) -> str:
         return self._address

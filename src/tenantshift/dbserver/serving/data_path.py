@@ -31,8 +31,8 @@ _MAX_HOLD_SECONDS = 2.0
 class DataPath:
     """Serves one generation.
 
-    Nothing suspends between the last check of a copy's epoch, role and freeze and the read or the
-    append that follows it.
+    Nothing suspends between the last check of a copy's epoch, role and freeze and the append, or
+    the choice of the row version to read, that follows it.
     """
 
     def __init__(
@@ -113,10 +113,14 @@ class DataPath:
         row = _find_committed_row(copy, loaded, request)
         if row is None:
             raise _build_not_found_error(request)
-        value = row.value if isinstance(row, Change) else self._cache.read_value(copy, loaded, row)
+        lsn = copy.summary.lsn
+        if isinstance(row, Change):
+            value = row.value
+        else:
+            value = await self._cache.read_value(copy, loaded, row)
         if value is None:
             return None
-        return RowResult(self._server, copy.id.epoch, copy.summary.lsn, row.lsn, value)
+        return RowResult(self._server, copy.id.epoch, lsn, row.lsn, value)
 
     async def _try_write(
         self, copy: TenantCopy, gate: CopyGate, request: RowRequest

@@ -10,7 +10,7 @@ from typing import Generic, NamedTuple, TypeVar
 
 import structlog
 
-from tenantshift.dbserver.disk import Disk, read_range
+from tenantshift.dbserver.disk import Disk
 from tenantshift.dbserver.envelope import CorruptDataError
 from tenantshift.dbserver.store.copy import TenantCopy
 from tenantshift.dbserver.store.state import Store
@@ -123,11 +123,13 @@ class TableCache:
         self._tables.pop((copy.id, table))
         await self.load_table(copy, table)
 
-    def read_value(self, copy: TenantCopy, loaded: LoadedTable, row: RowLocation) -> bytes | None:
+    async def read_value(
+        self, copy: TenantCopy, loaded: LoadedTable, row: RowLocation
+    ) -> bytes | None:
         """Return the row's value, or None if the table must be loaded again."""
-        table = loaded.table_index.table
+        table, offset = loaded.table_index.table, loaded.entry.offset + row.offset
         try:
-            record = read_range(self._disk, loaded.path, loaded.entry.offset + row.offset, row.size)
+            (record,) = await self._disk.read_ranges([(loaded.path, offset, row.size)])
         except OSError as error:
             raise self._report_failure(copy, table, error) from error
         value = extract_value(table, record, row.checksum)

@@ -6,7 +6,7 @@ import zlib
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
-from tenantshift.dbserver.disk import Disk, read_range
+from tenantshift.dbserver.disk import Disk
 from tenantshift.dbserver.envelope import CorruptDataError
 from tenantshift.dbserver.tables.manifest import TableEntry
 from tenantshift.dbserver.tables.records import (
@@ -75,7 +75,10 @@ class TableIndex:
         for offset in offsets:
             if offset != offsets.start:
                 await asyncio.sleep(0)
-            self.add_bytes(read_range(disk, path, offset, min(offsets.step, entry.end - offset)))
+            (data,) = await disk.read_ranges(
+                [(path, offset, min(offsets.step, entry.end - offset))]
+            )
+            self.add_bytes(data)
         self.verify_contents(entry.size, entry.content_hash)
         if self.crc != entry.crc:
             raise self._build_error("the file does not match the manifest")

@@ -6,6 +6,7 @@ import math
 import os
 import tempfile
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 import msgspec
@@ -13,7 +14,7 @@ import msgspec
 from tenantshift.dbserver.futures import discard_future
 from tenantshift.dbserver.jobs.messages import DeleteJob, FlushJob, Job
 from tenantshift.dbserver.os_disk import OsDisk
-from tenantshift.dbserver.settings import DbServerSettings
+from tenantshift.dbserver.settings import MAX_WORKER_COUNT, DbServerSettings
 from tenantshift.dbserver.tables.manifest import CopySummary
 from tenantshift.dbserver.workers.messages import CancelJob, RunJob, SetShare, WorkerSettings
 from tenantshift.dbserver.workers.pacing import MAX_WINDOW, PacingController, divide_window
@@ -23,8 +24,10 @@ from tenantshift.protocol.network import Network
 from tenantshift.protocol.types import CopyId
 from tenantshift.replication.wakeup import Wakeup
 
-_MAX_WORKER_COUNT = 8
-_DELETIONS_PER_WORKER = 16  # A deletion runs in threads, and mostly waits for the device.
+_FULL_LOAD = 16  # of a job that keeps a worker's interpreter busy
+_READ_LOAD = 4
+_DELETION_LOAD = 1  # A deletion runs in threads, and mostly waits for the device.
+_ASSUMED_READ_SECONDS = 1.0  # A member does not learn when another has finished reading.
 _POLL_INTERVAL_SECONDS = 0.5
 _SHARE_TOLERANCE = 0.1
 _RESPONSE_TIMEOUT_SECONDS = 30.0
@@ -51,13 +54,10 @@ class ProcessPool:
         self._network = network
         self._disk = disk
         self._lock_descriptor = lock_descriptor
-        self._is_paced = settings.pacing
-        host = settings.rpc_address.rpartition(":")[0]
-        overrides = {"name": f"{settings.name}-worker", "rpc_address": f"{host}:0"}
-        self._settings = msgspec.convert(msgspec.to_builtins(settings) | overrides, WorkerSettings)
-        core_count = len(os.sched_getaffinity(0))
-        self._max_worker_count = min(_MAX_WORKER_COUNT, max(1, core_count // 2))
-        self._workers: list[WorkerProcess] = []
+        self._settings = settings
+        worker_count = min(MAX_WORKER_COUNT, max(1, len(os.sched_getaffinity(0)) // 2))
+        self._ports = settings.worker_ports[:worker_count] or (0,) * worker_count
+        self._workers: dict[int, WorkerProcess] = {}  # by index in `_ports`
         self._jobs: dict[CopyId, _RunningJob] = {}
         self._controller = PacingController()
         self._probe: asyncio.Task[None] | None = None
@@ -65,23 +65,23 @@ class ProcessPool:
         disk.observe_commit = self._observe_commit
 
     async def run_job(self, job: Job) -> CopySummary:
-        load = 1 if isinstance(job, DeleteJob) else _DELETIONS_PER_WORKER
-        worker = self._select_worker(load)
-        worker.load += load
+        load = _DELETION_LOAD if isinstance(job, DeleteJob) else _FULL_LOAD
         self._jobs[job.copy] = _RunningJob(job)
         self._assign_shares()
         if self._probe is None or self._probe.done():
             self._probe = asyncio.create_task(self._probe_disk())
         try:
-            return await self._supervise_job(worker, self._jobs[job.copy])
+            with self._occupy_worker(load) as worker:
+                return await self._supervise_job(worker, self._jobs[job.copy])
         finally:
-            worker.load -= load
-            worker.last_job_at = time.monotonic()
             del self._jobs[job.copy]
             self._assign_shares()
 
     async def get_read_address(self) -> str:
-        return await self._select_worker(load=1).get_address()
+        occupation = contextlib.ExitStack()
+        worker = occupation.enter_context(self._occupy_worker(_READ_LOAD))
+        asyncio.get_running_loop().call_later(_ASSUMED_READ_SECONDS, occupation.close)
+        return await worker.get_address()
 
     def get_copied_bytes(self, copy: CopyId) -> int:
         return self._jobs[copy].copied_bytes if copy in self._jobs else 0
@@ -90,7 +90,7 @@ class ProcessPool:
         self._traffic_at = time.monotonic()
 
     def get_window(self) -> float:
-        if not self._is_paced:
+        if not self._settings.pacing:
             return math.inf
         return self._controller.window if self._has_traffic() else MAX_WINDOW
 
@@ -124,17 +124,27 @@ class ProcessPool:
                 await worker.kill()
             raise
 
-    def _select_worker(self, load: int) -> WorkerProcess:
-        """Return the least busy worker, or a new one if none has room and the limit allows it."""
-        self._workers = [worker for worker in self._workers if not worker.has_exited()]
-        usable = [worker for worker in self._workers if worker.is_usable()]
-        is_full = all(worker.load + load > _DELETIONS_PER_WORKER for worker in usable)
-        if is_full and len(usable) < self._max_worker_count:
-            self._workers.append(WorkerProcess(self._settings, self._lock_descriptor))
-            return self._workers[-1]
-        worker = min(usable, key=lambda worker: (worker.load, worker.selected_at))
-        worker.selected_at = time.monotonic()
-        return worker
+    @contextlib.contextmanager
+    def _occupy_worker(self, load: int) -> Iterator[WorkerProcess]:
+        """Choose the least busy worker, or a new one if none has room and the limit allows it."""
+        workers = {index: item for index, item in self._workers.items() if not item.has_exited()}
+        free_indexes = [index for index in range(len(self._ports)) if index not in workers]
+        if free_indexes and all(worker.load + load > _FULL_LOAD for worker in workers.values()):
+            workers[free_indexes[0]] = self._start_worker(self._ports[free_indexes[0]])
+        self._workers = workers
+        worker = min(workers.values(), key=lambda worker: worker.load)
+        worker.load += load
+        try:
+            yield worker
+        finally:
+            worker.load -= load
+
+    def _start_worker(self, port: int) -> WorkerProcess:
+        settings = self._settings
+        host = settings.rpc_address.rpartition(":")[0]
+        overrides = {"name": f"{settings.name}-worker", "rpc_address": f"{host}:{port}"}
+        fields = msgspec.to_builtins(settings) | overrides
+        return WorkerProcess(msgspec.convert(fields, WorkerSettings), self._lock_descriptor)
 
     def _observe_commit(self, latency_seconds: float) -> None:
         self._committed_at = time.monotonic()
@@ -149,5 +159,5 @@ class ProcessPool:
             while self._jobs:
                 await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
                 is_quiet = time.monotonic() - self._committed_at > _PROBE_INTERVAL_SECONDS / 2
-                if is_quiet and self._is_paced and self._has_traffic():
+                if is_quiet and self._settings.pacing and self._has_traffic():
                     await self._disk.write_durably(file.fileno(), 0, b"\0")

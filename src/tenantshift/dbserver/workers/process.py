@@ -4,9 +4,8 @@ import asyncio
 import contextlib
 import subprocess
 import sys
-import time
 
-from tenantshift.dbserver.workers.messages import IDLE_TIMEOUT_SECONDS, WorkerSettings
+from tenantshift.dbserver.workers.messages import WorkerSettings
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.runtime.settings import build_flags
 
@@ -26,7 +25,6 @@ class WorkerProcess:
         except OSError as error:
             raise UnavailableError(f"cannot start a worker process: {error}") from error
         self.load = 0
-        self.selected_at = self.last_job_at = time.monotonic()
         self._address: str | None = None
         self._has_started = asyncio.Event()
         self._exited = asyncio.create_task(self._follow_output(settings.rpc_address))
@@ -58,11 +56,6 @@ class WorkerProcess:
 
     def has_exited(self) -> bool:
         return self._exited.done()
-
-    def is_usable(self) -> bool:
-        """A worker that may be about to exit for idleness gets no new work."""
-        is_recent = time.monotonic() - self.last_job_at < IDLE_TIMEOUT_SECONDS * 0.9
-        return not self.has_exited() and (is_recent or self.load > 0)
 
     async def kill(self) -> None:
         self._process.kill()
