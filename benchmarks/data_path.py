@@ -22,8 +22,8 @@ from tenantshift.verification.cluster import LocalCluster, SeededTenant
 TENANTS = [f"tenant-{index}" for index in range(100)]
 TABLE_COUNT = 4
 KEYS_PER_CLIENT = 8
-CLIENT_PROCESS_COUNT = 4
-CLIENTS_PER_PROCESS = 64
+CLIENT_PROCESS_COUNT = 8
+CLIENTS_PER_PROCESS = 32
 VALUE_BYTES = 100
 
 
@@ -80,8 +80,12 @@ def main() -> None:
     arguments = parser.parse_args()
     tenants = [SeededTenant(name, "db-0", 100, 100_000) for name in TENANTS]
     with start_cluster(arguments, 1, tenants) as cluster:
+        primary = cluster.get_primary("db-0").find_process()
+        cpu_seconds = -sum(primary.cpu_times()[:2])
         rates = [measure_write_rate(cluster, arguments.seconds) for _ in range(arguments.repeats)]
-    print(f"durable writes/s: {format_range(rates)}")
+        cpu_seconds += sum(primary.cpu_times()[:2])
+    cpu_microseconds = 1e6 * cpu_seconds / (sum(rates) * arguments.seconds)
+    print(f"{format_range(rates)} durable writes/s; {cpu_microseconds:.0f} µs of the primary each")
 
 
 if __name__ == "__main__":

@@ -7,6 +7,8 @@ import errno
 import itertools
 import os
 
+CACHE_MISS_PERIOD = 3
+
 
 def _build_error(error_number, path):
     return OSError(error_number, os.strerror(error_number), path)
@@ -138,6 +140,7 @@ class VirtualDisk:
         self._get_sync_seconds = get_sync_seconds
         self._observe_creation = observe_creation
         self._descriptors = itertools.count(3)
+        self._read_numbers = itertools.count()
         self._open_files = {}
         self._durable_write_lock = asyncio.Lock()
 
@@ -169,6 +172,17 @@ class VirtualDisk:
 
     def read_at(self, descriptor, offset, size):
         return bytes(self._open_files[descriptor].contents[offset : offset + size])
+
+    async def read_ranges(self, ranges):
+        if next(self._read_numbers) % CACHE_MISS_PERIOD == 0:
+            await asyncio.sleep(self._get_sync_seconds())
+        return [self._read_range(*item) for item in ranges]
+
+    def _read_range(self, path, offset, size):
+        try:
+            return bytes(self._volume.find_inode(path).contents[offset : offset + size])
+        except FileNotFoundError:
+            return b""
 
     def write_at(self, descriptor, offset, data):
         self._process.check_alive()

@@ -10,7 +10,6 @@ from tenantshift.dbserver.tables.manifest import TENANTS_DIRECTORY
 from tenantshift.protocol.failpoints import reach_failpoint
 
 _BATCH_FILE_COUNT = 32
-_THREADS_PER_SHARE = 1
 
 
 async def delete_directory(disk: Disk, pacer: Pacer, directory: str) -> None:
@@ -30,8 +29,6 @@ async def delete_directory(disk: Disk, pacer: Pacer, directory: str) -> None:
 async def _remove_files(disk: Disk, pacer: Pacer, paths: list[str]) -> None:
     """An unlink may wait for the device to discard its blocks, so batches run concurrently."""
     batches = split_batches(paths, lambda _: 1, _BATCH_FILE_COUNT)
-    while concurrent := list(
-        itertools.islice(batches, round(pacer.get_batch_scale() * _THREADS_PER_SHARE))
-    ):
+    while concurrent := list(itertools.islice(batches, round(pacer.get_batch_scale()))):
         await asyncio.gather(*map(disk.remove_files, concurrent))
         await pacer.finish_batch()

@@ -1,7 +1,5 @@
 """The effect of each committed record on the store. It is the same on every member."""
 
-from collections.abc import Sequence
-
 from tenantshift.dbserver.store.copy import StoredCopy
 from tenantshift.dbserver.store.files import FileManager
 from tenantshift.dbserver.store.log_records import (
@@ -30,9 +28,10 @@ class RecordApplier:
         get_role = self._store.ledger.state.get_role
         match record:
             case RowWritten() if get_role(record.copy) is CopyRole.ACTIVE:
-                self._apply_changes(record.copy, (record.change,))
+                self._apply_change(record.copy, record.change)
             case ChangesImported() if get_role(record.copy) in records.IMPORT_ROLES:
-                self._apply_changes(record.copy, record.changes)
+                for change in record.changes:
+                    self._apply_change(record.copy, change)
             case FilesInstalled() if record.copy in self._store.copies:
                 self._store.advance_base(self._store.copies[record.copy], record.summary)
             case Decision():
@@ -43,11 +42,10 @@ class RecordApplier:
                 self._follow_ledger(record.record)
         return None
 
-    def _apply_changes(self, copy_id: CopyId, changes: Sequence[Change]) -> None:
-        self._store.apply_changes(self._store.copies[copy_id], changes)
-        for change in changes:
-            if change.creates_table:
-                self._files.create_placeholders(copy_id, [change.table])
+    def _apply_change(self, copy_id: CopyId, change: Change) -> None:
+        self._store.apply_change(self._store.copies[copy_id], change)
+        if change.creates_table:
+            self._files.create_placeholders(copy_id, [change.table])
 
     def _follow_ledger(self, record: records.Record) -> None:
         store = self._store

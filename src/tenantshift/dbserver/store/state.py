@@ -1,7 +1,6 @@
 """The applied state of one member, with the totals and indexes that are derived from it."""
 
 import asyncio
-from collections.abc import Iterable
 
 from msgspec import Struct
 
@@ -88,15 +87,14 @@ class Store:
     def release_usage(self, copy_id: CopyId) -> None:
         self.total_usage -= self._usage.pop(copy_id, Footprint())
 
-    def apply_changes(self, copy: TenantCopy, changes: Iterable[Change]) -> None:
-        """Apply the changes that continue the copy. A transfer may repeat earlier ones."""
-        previous_bytes = copy.change_bytes
-        for change in changes:
-            if change.lsn == copy.summary.lsn + 1:
-                copy.add_change(change)
-        self._add_change_bytes(copy.change_bytes - previous_bytes)
-        if copy.id in self._usage:
-            self.count_usage(copy)
+    def apply_change(self, copy: TenantCopy, change: Change) -> None:
+        """Apply `change` if it continues the copy. A transfer may repeat earlier changes."""
+        if change.lsn == copy.summary.lsn + 1:
+            previous_bytes = copy.change_bytes
+            copy.add_change(change)
+            self._add_change_bytes(copy.change_bytes - previous_bytes)
+            if change.size_delta and copy.id in self._usage:
+                self.count_usage(copy)
 
     def advance_base(self, copy: TenantCopy, summary: CopySummary) -> None:
         """Skip ahead to `summary`, whose data bypassed the log."""

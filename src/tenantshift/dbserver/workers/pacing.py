@@ -12,7 +12,7 @@ _MIN_SHARE = 0.01  # A waiting transfer still advances, so that its move does no
 _INCREASE_FACTOR = 1.0086
 _DECREASE_FACTOR = 0.85
 
-_MIN_ALLOWED_DELAY_SECONDS = 0.0015
+_MIN_ALLOWED_DELAY_SECONDS = 0.002
 _BASE_SAMPLE_COUNT = 32
 _BASE_SAMPLE_RANK = 28  # about the 90th percentile
 _BASE_RISE_FRACTION = 0.01

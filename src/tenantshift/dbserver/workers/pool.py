@@ -26,7 +26,7 @@ from tenantshift.replication.wakeup import Wakeup
 
 _FULL_LOAD = 16  # of a job that keeps a worker's interpreter busy
 _READ_LOAD = 4
-_DELETION_LOAD = 1  # A deletion runs in threads, and mostly waits for the device.
+_PARTIAL_LOADS = {FlushJob: 4, DeleteJob: 1}  # These jobs mostly wait for the device.
 _ASSUMED_READ_SECONDS = 1.0  # A member does not learn when another has finished reading.
 _POLL_INTERVAL_SECONDS = 0.5
 _SHARE_TOLERANCE = 0.1
@@ -65,7 +65,7 @@ class ProcessPool:
         disk.observe_commit = self._observe_commit
 
     async def run_job(self, job: Job) -> CopySummary:
-        load = _DELETION_LOAD if isinstance(job, DeleteJob) else _FULL_LOAD
+        load = _PARTIAL_LOADS.get(type(job), _FULL_LOAD)
         self._jobs[job.copy] = _RunningJob(job)
         self._assign_shares()
         if self._probe is None or self._probe.done():

@@ -5,6 +5,7 @@ import contextlib
 import subprocess
 import sys
 
+from tenantshift.dbserver.futures import cancel_tasks
 from tenantshift.dbserver.workers.messages import WorkerSettings
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.runtime.settings import build_flags
@@ -14,49 +15,56 @@ _START_TIMEOUT_SECONDS = 30.0
 
 class WorkerProcess:
     def __init__(self, settings: WorkerSettings, lock_descriptor: int) -> None:
-        # Popen uses vfork. The event loop's own fork would stall live requests for milliseconds.
-        try:
-            self._process = subprocess.Popen(
-                [sys.executable, "-m", "tenantshift.dbserver.workers", *build_flags(settings)],
-                stdin=subprocess.PIPE,
-                stdout=subprocess.PIPE,
-                pass_fds=[lock_descriptor],
-            )
-        except OSError as error:
-            raise UnavailableError(f"cannot start a worker process: {error}") from error
         self.load = 0
-        self._address: str | None = None
-        self._has_started = asyncio.Event()
-        self._exited = asyncio.create_task(self._follow_output(settings.rpc_address))
+        self._address = ""
+        self._start_error: Exception | None = None
+        self._start_finished = asyncio.Event()
+        self._task = asyncio.create_task(self._run(settings, lock_descriptor))
 
-    async def _follow_output(self, requested_address: str) -> None:
+    async def _run(self, settings: WorkerSettings, lock_descriptor: int) -> None:
+        """Return once the process has exited. Cancellation kills it."""
+        try:
+            # Starting a process takes milliseconds, for which live requests must not wait.
+            process = await asyncio.to_thread(_start_process, settings, lock_descriptor)
+            with process:
+                try:
+                    await self._follow_output(process, settings.rpc_address.rpartition(":")[0])
+                finally:
+                    process.kill()
+        except (OSError, ValueError) as error:
+            self._start_error = error
+        finally:
+            self._start_finished.set()
+
+    async def _follow_output(self, process: subprocess.Popen[bytes], host: str) -> None:
         """Read the port that the worker prints, then wait for the end of its output."""
         output = asyncio.StreamReader()
         transport, _ = await asyncio.get_running_loop().connect_read_pipe(
-            lambda: asyncio.StreamReaderProtocol(output), self._process.stdout
+            lambda: asyncio.StreamReaderProtocol(output), process.stdout
         )
-        with self._process, contextlib.closing(transport):
-            try:
-                async with asyncio.timeout(_START_TIMEOUT_SECONDS):
-                    port = int(await output.readline())
-                self._address = f"{requested_address.rpartition(':')[0]}:{port}"
-            except (TimeoutError, ValueError):
-                self._process.kill()
-            self._has_started.set()
-            try:
-                await output.read()
-            finally:
-                self._process.kill()
+        with contextlib.closing(transport):
+            async with asyncio.timeout(_START_TIMEOUT_SECONDS):
+                self._address = f"{host}:{int(await output.readline())}"
+            self._start_finished.set()
+            await output.read()
 
     async def get_address(self) -> str:
-        await self._has_started.wait()
-        if self._address is None:
-            raise UnavailableError(f"worker process {self._process.pid} did not start")
+        await self._start_finished.wait()
+        if not self._address:
+            raise UnavailableError(f"a worker process did not start: {self._start_error!r}")
         return self._address
 
     def has_exited(self) -> bool:
-        return self._exited.done()
+        return self._task.done()
 
     async def kill(self) -> None:
-        self._process.kill()
-        await asyncio.wait([self._exited])
+        await cancel_tasks(self._task)
+
+
+def _start_process(settings: WorkerSettings, lock_descriptor: int) -> subprocess.Popen[bytes]:
+    return subprocess.Popen(
+        [sys.executable, "-m", "tenantshift.dbserver.workers", *build_flags(settings)],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        pass_fds=[lock_descriptor],
+    )
