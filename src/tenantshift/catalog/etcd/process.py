@@ -64,7 +64,9 @@ class EtcdRunner:
             "pre-vote": "true",
             # The check delays each change by 5 s, and only dead members are ever removed.
             "strict-reconfig-check": "false",
-            "auto-compaction-retention": "1m",
+            # Runs every 5 minutes. Each compaction scans all keys, however few have changed.
+            "auto-compaction-mode": "revision",
+            "auto-compaction-retention": 20_000,
             "snapshot-count": 10_000,
             "max-txn-ops": MAX_TRANSACTION_KEYS + 1,  # with the boot ID
             "experimental-watch-progress-notify-interval": "2s",
