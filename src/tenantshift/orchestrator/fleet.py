@@ -8,7 +8,7 @@ from tenantshift.catalog.servers import (
     check_confirmed,
     check_not_recovering,
 )
-from tenantshift.orchestrator.heartbeats import HeartbeatTable
+from tenantshift.orchestrator.heartbeats import HeartbeatTable, get_heartbeat_timeout
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.membership import AssignmentReply, ServerAssignment
 from tenantshift.protocol.types import CatalogVersion, ServerEndpoint, ServerState
@@ -33,6 +33,15 @@ class Fleet:
         region = self._regions.get(REGION_NAME)
         assert region is not None, "each catalog session starts by creating the region record"
         return region
+
+    @property
+    def _server_count(self) -> int:
+        return max(len(self.servers), self.region.expected_server_count)
+
+    @property
+    def heartbeat_timeout_seconds(self) -> float:
+        replica_count = max((len(server.members) for server in self.servers.values()), default=1)
+        return get_heartbeat_timeout(self._server_count, replica_count)
 
     def get_server(self, name: str) -> ServerRecord:
         if name not in self.servers:
@@ -99,7 +108,7 @@ class Fleet:
             limits=server.limits,
             configuration=server.configuration,
             erasable_incarnation=server.erasable_incarnation,
-            server_count=max(len(self.servers), self.region.expected_server_count),
+            server_count=self._server_count,
             catalog=version if self.is_confirmed(server) else None,
         )
         return AssignmentReply(assignment, self.get_member_addresses(server))

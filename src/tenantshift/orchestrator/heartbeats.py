@@ -4,9 +4,13 @@ import asyncio
 from typing import NamedTuple
 
 from tenantshift.catalog.records import ServerRecord
-from tenantshift.protocol.membership import HEARTBEAT_INTERVAL_SECONDS, Heartbeat
+from tenantshift.protocol.membership import Heartbeat, get_heartbeat_interval
 
-HEARTBEAT_TIMEOUT_SECONDS = 3.5 * HEARTBEAT_INTERVAL_SECONDS
+_TIMEOUT_INTERVAL_COUNT = 3.5
+
+
+def get_heartbeat_timeout(server_count: int, replica_count: int) -> float:
+    return _TIMEOUT_INTERVAL_COUNT * get_heartbeat_interval(server_count, replica_count)
 
 
 class ReceivedHeartbeat(NamedTuple):
@@ -15,7 +19,8 @@ class ReceivedHeartbeat(NamedTuple):
 
     @property
     def is_recent(self) -> bool:
-        return asyncio.get_running_loop().time() - self.received_at < HEARTBEAT_TIMEOUT_SECONDS
+        age_seconds = asyncio.get_running_loop().time() - self.received_at
+        return age_seconds < _TIMEOUT_INTERVAL_COUNT * self.heartbeat.interval_seconds
 
     def is_ready(self, incarnation: int) -> bool:
         report = self.heartbeat.report

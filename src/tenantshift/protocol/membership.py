@@ -8,6 +8,14 @@ from tenantshift.protocol.types import CatalogVersion, DriverName, ServerLimits,
 
 HEARTBEAT_INTERVAL_SECONDS = 1.0
 MIN_IN_SYNC_COUNT = 2
+_REGION_HEARTBEATS_PER_SECOND = 1000
+
+
+def get_heartbeat_interval(server_count: int, replica_count: int) -> float:
+    """Every orchestrator receives every heartbeat, so a large region sends them less often."""
+    return max(
+        HEARTBEAT_INTERVAL_SECONDS, server_count * replica_count / _REGION_HEARTBEATS_PER_SECOND
+    )
 
 
 class QuarantinedError(RefusedError):
@@ -86,6 +94,14 @@ class Heartbeat(Request[AssignmentReply], frozen=True, kw_only=True):
     rpc_address: str
     http_address: str
     report: MemberReport
+
+    @property
+    def interval_seconds(self) -> float:
+        """The longest time until the member's next heartbeat."""
+        assignment = self.report.assignment
+        if assignment is None:
+            return HEARTBEAT_INTERVAL_SECONDS
+        return get_heartbeat_interval(assignment.server_count, len(assignment.members))
 
 
 class RefreshAssignment(Request[None], frozen=True):

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, TenantshiftError
 from tenantshift.protocol.membership import (
-    HEARTBEAT_INTERVAL_SECONDS,
     AssignmentReply,
     Heartbeat,
     RefreshAssignment,
@@ -104,11 +103,12 @@ class ControlPlaneClient:
         """Retry quickly only before the first reply, so that a fleet floods no orchestrator."""
         # Slightly different intervals keep the members of a fleet out of phase.
         name_hash = zlib.crc32(self._build_heartbeat().member.encode())
-        interval_seconds = HEARTBEAT_INTERVAL_SECONDS * (1 - 0.1 * name_hash / 2**32)
+        interval_fraction = 1 - 0.1 * name_hash / 2**32
         delay_seconds, last_error_code = FIRST_RETRY_SECONDS, None
         while True:
+            heartbeat = self._build_heartbeat()
+            interval_seconds = heartbeat.interval_seconds * interval_fraction
             try:
-                heartbeat = self._build_heartbeat()
                 reply = await self._network.call(address, heartbeat, REQUEST_TIMEOUT_SECONDS)
             except TenantshiftError as error:
                 if error.code != last_error_code:

@@ -31,7 +31,6 @@ from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS, get_recip
 from tenantshift.orchestrator.concurrency import gather_all, map_concurrently
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.engine import Workflow
-from tenantshift.orchestrator.heartbeats import HEARTBEAT_TIMEOUT_SECONDS
 from tenantshift.orchestrator.recovery.reconstruction import ABORT_REASON, Reconstruction
 from tenantshift.protocol.commands import (
     AbortExport,
@@ -63,7 +62,8 @@ class RecoveryWorkflow(Workflow[RegionRecord]):
 
     async def run_step(self, record: RegionRecord) -> None:
         logger.warning("catalog_recovery_started", reason=record.recovery_reason)
-        await asyncio.sleep(HEARTBEAT_TIMEOUT_SECONDS)  # Every live server registers meanwhile.
+        # Every live server registers meanwhile.
+        await asyncio.sleep(self._core.fleet.heartbeat_timeout_seconds)
         await _Attempt(self._core).run()
         logger.warning("catalog_recovery_finished")
 

@@ -15,7 +15,6 @@ from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.command_sender import get_recipient, is_final_refusal
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.engine import Workflow
-from tenantshift.orchestrator.heartbeats import HEARTBEAT_TIMEOUT_SECONDS
 from tenantshift.orchestrator.recovery.detection import confirm_server
 from tenantshift.orchestrator.workflows.server_removal import remove_lost_server
 from tenantshift.protocol.commands import Command, GetCatalogVersion, SetLimits, SetSealed
@@ -71,7 +70,7 @@ class ServerWorkflow(Workflow[ServerRecord]):
         fleet = self._core.fleet
         server_count, peers = len(fleet.servers), list(islice(fleet.servers, WITNESS_COUNT))
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(HEARTBEAT_TIMEOUT_SECONDS):
+            async with asyncio.timeout(fleet.heartbeat_timeout_seconds):
                 while any(
                     beat.report.assignment and beat.report.assignment.server_count < server_count
                     for peer in peers
