@@ -42,6 +42,7 @@ class ServerRecord(Record, frozen=True, kw_only=True):
     member_addresses: dict[str, str] = {}  # RPC addresses; heartbeats may have newer ones
 
     pending_limits: ServerLimits | None = None  # replace `limits` once the server accepts them
+    needs_seal: bool = False  # a drained server has lost its seal with its disks
     needs_unseal: bool = False
     quarantine_reason: str | None = None
     is_lost: bool = False  # declared lost; the record is removed once its tenants are resolved

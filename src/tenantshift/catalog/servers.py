@@ -91,6 +91,7 @@ def set_server_state(
         state=state,
         state_reason=reason,
         operation_id=operation_id,
+        needs_seal=server.needs_seal and state is ServerState.DRAINED,
         needs_unseal=may_be_sealed and state in _UNSEALED_STATES,
     )
     return server if changed == server else write_server(transaction, changed)
@@ -107,6 +108,7 @@ def start_next_incarnation(transaction: RecordTransaction, name: str) -> ServerR
         incarnation=server.incarnation + 1,
         erasable_incarnation=server.incarnation,
         configuration=ReplicaConfiguration(server.members),
+        needs_seal=server.state is ServerState.DRAINED,
         needs_unseal=False,
     )
     return write_server(transaction, successor)

@@ -10,7 +10,6 @@ from tenantshift.catalog.records import CreationRecord, DeletionRecord
 from tenantshift.catalog.servers import get_server_keys, release_reservations
 from tenantshift.catalog.tables import AnyKey
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.types import UsageReport
 
 MAX_TENANTS_PER_CREATION = 60  # each writes a placement and an index entry
@@ -24,7 +23,7 @@ def get_creation_keys(creation: CreationRecord) -> list[AnyKey]:
 def finish_creation(
     transaction: RecordTransaction,
     creation: CreationRecord,
-    refusals: Mapping[str, RefusedError],
+    refusals: Mapping[str, tuple[str, str]],
     report: UsageReport | None,
 ) -> None:
     """Record the outcome of one step. Refused copies stay reserved until they are deleted.
@@ -45,13 +44,15 @@ def finish_creation(
 
 
 def _publish_routes(
-    transaction: RecordTransaction, creation: CreationRecord, refusals: Mapping[str, RefusedError]
+    transaction: RecordTransaction,
+    creation: CreationRecord,
+    refusals: Mapping[str, tuple[str, str]],
 ) -> None:
     for spec in creation.specs:
         tenant, epoch = spec.copy.tenant, spec.copy.epoch
         placement = read_placement(transaction, tenant)
         if error := refusals.get(tenant):
-            placement = replace(build_tombstone(placement), creation_error=(error.code, str(error)))
+            placement = replace(build_tombstone(placement), creation_error=error)
         else:
             placement = replace(placement, server=creation.server, epoch=epoch, workflow_id=None)
         write_placement(transaction, tenant, placement)

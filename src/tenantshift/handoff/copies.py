@@ -1,5 +1,6 @@
 """Creating, reviving and deleting the copies on a server."""
 
+import asyncio
 import functools
 
 from tenantshift.handoff import records
@@ -8,11 +9,14 @@ from tenantshift.handoff.primary import Primary
 from tenantshift.protocol.commands import (
     CopyEntry,
     CopyStatus,
-    CreateTenant,
+    CreateTenants,
+    CreationStatus,
     DeleteTenant,
     DropRetiredCopy,
     ReviveCopy,
+    is_final_refusal,
 )
+from tenantshift.protocol.errors import RefusedError, StaleEpochError
 from tenantshift.protocol.types import CopyId, CopyRole, TenantSpec
 
 
@@ -24,14 +28,29 @@ class CopyLifecycle:
         for copy in self._primary.state.copies:
             self._start_deletion(copy)
 
-    async def create_tenant(self, command: CreateTenant) -> CopyStatus:
-        spec, primary = command.spec, self._primary
+    async def create_tenants(self, command: CreateTenants) -> CreationStatus:
+        creations = (self._wait_for_creation(spec, command) for spec in command.specs)
+        outcomes = await asyncio.gather(*creations, return_exceptions=True)
+        refusals = {}
+        for spec, outcome in zip(command.specs, outcomes, strict=True):
+            if isinstance(outcome, RefusedError) and is_final_refusal(outcome):
+                refusals[spec.copy.tenant] = (outcome.code, str(outcome))
+            elif isinstance(outcome, BaseException):
+                raise outcome
+        is_finished = CopyRole.CREATING not in outcomes
+        return CreationStatus(is_finished, refusals, self._primary.build_report())
+
+    async def _wait_for_creation(self, spec: TenantSpec, command: CreateTenants) -> CopyRole:
+        primary = self._primary
         record = records.CreationStarted(spec, catalog=command.catalog)
         await primary.commit_reservation(record, spec.footprint)
         if primary.state.get_role(spec.copy) is CopyRole.CREATING:
             primary.jobs.start(("create", spec.copy), lambda: self._create_copy(spec))
             await primary.jobs.wait(command.wait_seconds, ("create", spec.copy))
-        return primary.get_copy_status(spec.copy)
+        role = primary.state.get_role(spec.copy)
+        if role is not CopyRole.CREATING and role is not CopyRole.ACTIVE:
+            raise StaleEpochError(f"copy {spec.copy} is {role or 'absent'}")
+        return role
 
     async def _create_copy(self, spec: TenantSpec) -> None:
         await self._primary.driver.create_copy(spec)

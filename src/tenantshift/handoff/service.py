@@ -26,7 +26,7 @@ class _Handlers:
 
 
 _ROUTES: dict[type, Callable[[_Handlers], Callable[[Any], Awaitable[Any]]]] = {
-    commands.CreateTenant: lambda handlers: handlers.copies.create_tenant,
+    commands.CreateTenants: lambda handlers: handlers.copies.create_tenants,
     commands.DeleteTenant: lambda handlers: handlers.copies.delete_tenant,
     commands.DropRetiredCopy: lambda handlers: handlers.copies.drop_retired_copy,
     commands.ReviveCopy: lambda handlers: handlers.copies.revive_copy,

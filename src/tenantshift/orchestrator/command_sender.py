@@ -9,11 +9,6 @@ from tenantshift.orchestrator.fleet import Fleet
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.errors import (
     TRANSIENT_ERRORS,
-    CatalogMismatchError,
-    MoveLimitError,
-    RefusedError,
-    StaleIncarnationError,
-    UnauthorizedError,
     UnavailableError,
 )
 from tenantshift.protocol.network import Network, ReplyT
@@ -100,9 +95,3 @@ class CommandSender:
             raise UnavailableError(f"server {server.name} has not confirmed its records yet")
         catalog = CatalogVersion(self._fleet.identity, version)
         return {**get_recipient(server), "catalog": catalog, "released_revision": 0}
-
-
-def is_final_refusal(error: BaseException) -> bool:
-    """Whether the server refused the work itself, rather than the sender or the timing."""
-    temporary = (MoveLimitError, CatalogMismatchError, StaleIncarnationError, UnauthorizedError)
-    return isinstance(error, RefusedError) and not isinstance(error, temporary)

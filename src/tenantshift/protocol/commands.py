@@ -10,6 +10,13 @@ from enum import StrEnum
 
 from msgspec import Struct
 
+from tenantshift.protocol.errors import (
+    CatalogMismatchError,
+    MoveLimitError,
+    RefusedError,
+    StaleIncarnationError,
+    UnauthorizedError,
+)
 from tenantshift.protocol.network import ReplyT, Request
 from tenantshift.protocol.types import (
     CatalogVersion,
@@ -40,6 +47,12 @@ class Command(ServerRequest[ReplyT], frozen=True, kw_only=True):
 
     catalog: CatalogVersion
     released_revision: int = 0  # the catalog holds no reservation made up to this revision
+
+
+def is_final_refusal(error: BaseException) -> bool:
+    """Whether the server refused the work itself, rather than the sender or the timing."""
+    temporary = (MoveLimitError, CatalogMismatchError, StaleIncarnationError, UnauthorizedError)
+    return isinstance(error, RefusedError) and not isinstance(error, temporary)
 
 
 class CopyStatus(Struct, frozen=True):
@@ -126,10 +139,16 @@ class DropRetiredCopy(Command[CopyStatus], frozen=True):
     wait_seconds: float
 
 
-class CreateTenant(Command[CopyStatus], frozen=True):
-    """Done when the role is `ACTIVE`. After a `RefusedError`, compensate with `DeleteTenant`."""
+class CreationStatus(Struct, frozen=True):
+    is_finished: bool  # every copy is active or refused
+    refusals: dict[str, tuple[str, str]]  # error code and message, by tenant
+    report: UsageReport
 
-    spec: TenantSpec
+
+class CreateTenants(Command[CreationStatus], frozen=True):
+    """Each copy succeeds or fails by itself. Compensate for a refusal with `DeleteTenant`."""
+
+    specs: tuple[TenantSpec, ...]
     wait_seconds: float
 
 

@@ -175,7 +175,7 @@ class Server:
             seed_file_count=table_count,
             seed_size_bytes=size_bytes,
         )
-        await self.send(commands.CreateTenant, spec, TIMEOUT_SECONDS)
+        await self.send(commands.CreateTenants, (spec,), TIMEOUT_SECONDS)
 
     def execute(self, operation, table, key, value=b"", epoch=1, **fields):
         request = RowRequest(operation, TENANT, table, key, value, epoch=epoch, **fields)

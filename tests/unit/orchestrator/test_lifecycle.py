@@ -146,6 +146,17 @@ async def test_uncordon_unseals_a_drained_server(region):
 
 
 @simulate
+async def test_drained_server_is_sealed_again_after_it_is_reimaged(region):
+    await region.call("operations.submit_operation", "drain", admin.DrainSpec(servers=["db-1"]))
+    await region.wait_for_server("db-1", state="drained")
+    region.kill("db-1")
+    region.get_nodes("db-1")[0].replace_disk(None)
+    region.start("db-1")
+    await region.wait_for_server("db-1", state="drained", incarnation=2)
+    await region.wait_until_consistent()
+
+
+@simulate
 async def test_removal_needs_an_empty_server_and_resolved_moves(region):
     with pytest.raises(RefusedError):
         await region.call("servers.remove_server", "db-1")

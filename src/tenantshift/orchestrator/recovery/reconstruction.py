@@ -209,4 +209,6 @@ def _match_seal(server: ServerRecord, inventory: Inventory) -> ServerRecord:
         state = ServerState.CORDONED
     else:
         return server
-    return replace(server, state=state, state_reason=ABORT_REASON, operation_id=None)
+    return replace(
+        server, state=state, state_reason=ABORT_REASON, operation_id=None, needs_seal=False
+    )

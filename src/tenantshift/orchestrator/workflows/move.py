@@ -5,13 +5,13 @@ from collections.abc import Sequence
 from tenantshift.catalog.keys import OPEN_MOVES
 from tenantshift.catalog.moves import MoveTransitions
 from tenantshift.catalog.records import MoveRecord
-from tenantshift.orchestrator.command_sender import is_final_refusal
 from tenantshift.orchestrator.concurrency import gather_all
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.engine import Workflow
 from tenantshift.orchestrator.moves import advance_move, cancel_move
 from tenantshift.orchestrator.workflows.lost_move import resolve_lost_move
 from tenantshift.orchestrator.workflows.move_steps import MoveSteps
+from tenantshift.protocol.commands import is_final_refusal
 from tenantshift.protocol.types import MovePhase
 
 

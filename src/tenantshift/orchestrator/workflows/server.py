@@ -12,12 +12,18 @@ from tenantshift.catalog.keys import SERVERS
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.catalog.servers import get_server_keys, read_server, write_server
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.command_sender import get_recipient, is_final_refusal
+from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.engine import Workflow
 from tenantshift.orchestrator.recovery.detection import confirm_server
 from tenantshift.orchestrator.workflows.server_removal import remove_lost_server
-from tenantshift.protocol.commands import Command, GetCatalogVersion, SetLimits, SetSealed
+from tenantshift.protocol.commands import (
+    Command,
+    GetCatalogVersion,
+    SetLimits,
+    SetSealed,
+    is_final_refusal,
+)
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.types import ServerState, UsageReport
 
@@ -36,8 +42,8 @@ class ServerWorkflow(Workflow[ServerRecord]):
         return (record.name,)
 
     def is_open(self, record: ServerRecord) -> bool:
-        has_request = record.is_lost or record.needs_unseal or record.pending_limits is not None
-        return has_request or not self._core.fleet.is_confirmed(record)
+        has_request = record.needs_seal or record.needs_unseal or record.pending_limits is not None
+        return has_request or record.is_lost or not self._core.fleet.is_confirmed(record)
 
     def is_interrupted(self, previous: ServerRecord, current: ServerRecord) -> bool:
         return previous.is_lost != current.is_lost
@@ -52,7 +58,7 @@ class ServerWorkflow(Workflow[ServerRecord]):
             await self._apply(record, SetLimits(record.pending_limits, **header), _record_limits)
         else:
             header = self._core.commands.get_state_header(record)
-            await self._apply(record, SetSealed(sealed=False, **header), _record_unseal)
+            await self._apply(record, SetSealed(record.needs_seal, **header), _record_seal)
 
     async def _confirm_records(self, server: ServerRecord) -> None:
         core = self._core
@@ -106,7 +112,8 @@ def _record_limits(server: ServerRecord, refusal: RefusedError | None) -> Server
     return replace(server, limits=limits, pending_limits=None)
 
 
-def _record_unseal(server: ServerRecord, refusal: RefusedError | None) -> ServerRecord:
+def _record_seal(server: ServerRecord, refusal: RefusedError | None) -> ServerRecord:
     if refusal:
-        server = replace(server, state=ServerState.DRAINED, state_reason=str(refusal))
-    return replace(server, needs_unseal=False)
+        state = ServerState.CORDONED if server.needs_seal else ServerState.DRAINED
+        server = replace(server, state=state, state_reason=str(refusal))
+    return replace(server, needs_seal=False, needs_unseal=False)

@@ -6,14 +6,13 @@ from functools import partial
 from tenantshift.catalog import tenants
 from tenantshift.catalog.keys import CREATIONS, DELETIONS
 from tenantshift.catalog.records import CreationRecord, DeletionRecord
-from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS, is_final_refusal
-from tenantshift.orchestrator.concurrency import gather_all
+from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.engine import Workflow
-from tenantshift.protocol.commands import CreateTenant, DeleteTenant
+from tenantshift.protocol.commands import CreateTenants, DeleteTenant
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.failpoints import reach_failpoint
-from tenantshift.protocol.types import CopyId, CopyRole, TenantSpec, UsageReport
+from tenantshift.protocol.types import CopyId, UsageReport
 
 
 class CreationWorkflow(Workflow[CreationRecord]):
@@ -27,42 +26,37 @@ class CreationWorkflow(Workflow[CreationRecord]):
         return (record.server,)
 
     async def run_step(self, record: CreationRecord) -> None:
-        send_command = self._delete_remains if record.is_compensating else self._create_copy
-        outcomes = await gather_all(send_command(record, spec) for spec in record.specs)
-        reports = [outcome for outcome in outcomes if isinstance(outcome, UsageReport)]
-        refusals = {
-            spec.copy.tenant: outcome
-            for spec, outcome in zip(record.specs, outcomes, strict=True)
-            if isinstance(outcome, RefusedError)
-        }
-        report = max(reports, key=lambda report: report.order, default=None)
+        refusals: dict[str, tuple[str, str]] = {}
+        if record.is_compensating:
+            report = await self._delete_remains(record)
+        else:
+            refusals, report = await self._create_copies(record)
         finish = partial(tenants.finish_creation, creation=record, refusals=refusals, report=report)
         reach_failpoint("orchestrator.before_finish_creation")
         await self._core.catalog.transact(tenants.get_creation_keys(record), finish)
         reach_failpoint("orchestrator.after_finish_creation")
 
-    async def _create_copy(
-        self, creation: CreationRecord, spec: TenantSpec
-    ) -> UsageReport | RefusedError:
+    async def _create_copies(
+        self, creation: CreationRecord
+    ) -> tuple[dict[str, tuple[str, str]], UsageReport | None]:
         commands = self._core.commands
+        refusals: dict[str, tuple[str, str]] = {}
         while not self._core.fleet.is_lost(creation.server):
+            specs = tuple(spec for spec in creation.specs if spec.copy.tenant not in refusals)
             header = commands.get_header(creation.server, creation.incarnation)
-            try:
-                status = await commands.send(CreateTenant(spec, LONG_POLL_SECONDS, **header))
-            except RefusedError as error:
-                if not is_final_refusal(error):
-                    raise
-                return error
-            if status.role is CopyRole.ACTIVE:
-                return status.report
-            if status.role is not CopyRole.CREATING:
-                return RefusedError(f"copy {spec.copy} is {status.role or 'absent'}")
-        return RefusedError(f"server {creation.server} was declared lost")
+            status = await commands.send(CreateTenants(specs, LONG_POLL_SECONDS, **header))
+            refusals |= status.refusals
+            if status.is_finished:
+                return refusals, status.report
+        refusal = (RefusedError.code, f"server {creation.server} was declared lost")
+        return {spec.copy.tenant: refusal for spec in creation.specs}, None
 
-    async def _delete_remains(
-        self, creation: CreationRecord, spec: TenantSpec
-    ) -> UsageReport | None:
-        return await _delete_copy(self._core, creation, spec.copy, bool(spec.adopted_database))
+    async def _delete_remains(self, creation: CreationRecord) -> UsageReport | None:
+        report = None
+        for spec in creation.specs:
+            keep_data = spec.adopted_database is not None
+            report = await _delete_copy(self._core, creation, spec.copy, keep_data)
+        return report
 
 
 class DeletionWorkflow(Workflow[DeletionRecord]):
