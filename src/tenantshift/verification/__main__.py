@@ -41,6 +41,9 @@ def inject_faults(
     role: Annotated[list[Role] | None, typer.Option(help="Repeatable. Default: all.")] = None,
     round_count: Count = 1,
     fault_seconds: Annotated[float, typer.Option(min=0, help="Time until the repair.")] = 7.0,
+    overlap_count: Annotated[
+        int, typer.Option(min=0, max=10, help="Other processes that fail during each fault.")
+    ] = 0,
     tenant_count: Annotated[int, typer.Option(min=8)] = 24,
     file_count: Count = 300,
     requests_per_second: Rate = 500,
@@ -60,6 +63,7 @@ def inject_faults(
         roles=role or list(Role),
         round_count=round_count,
         fault_seconds=fault_seconds,
+        overlap_count=overlap_count,
         tenant_count=tenant_count,
         file_count=file_count,
         requests_per_second=requests_per_second,

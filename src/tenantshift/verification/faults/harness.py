@@ -16,13 +16,14 @@ from tenantshift.verification.contents import check_seeded_rows
 from tenantshift.verification.faults.injector import Fault, FaultInjector, Role, is_applicable
 from tenantshift.verification.faults.isolation import Isolation, enter_private_namespaces
 from tenantshift.verification.faults.rolling_rebuild import RollingRebuild
-from tenantshift.verification.polling import wait_until
+from tenantshift.verification.process import ClusterProcess
 from tenantshift.verification.recording import Recording
 from tenantshift.verification.report import Report
 from tenantshift.verification.workload import Workload
 
 SERVERS = ("db-0", "db-1", "db-2", "db-3")
 _SECONDS_BETWEEN_FAULTS = 1.5
+_MEAN_OVERLAP_DELAY_SECONDS = 0.5
 # Like a load balancer, a client retries on another app server after this time.
 _REQUEST_TIMEOUT_SECONDS = 1.0
 
@@ -37,6 +38,7 @@ class HarnessSettings(msgspec.Struct, frozen=True, kw_only=True):
     roles: list[Role]
     round_count: int
     fault_seconds: float
+    overlap_count: int
     tenant_count: int
     file_count: int
     requests_per_second: float
@@ -142,21 +144,32 @@ class FaultHarness:
             with rebuild.keep_running():
                 for number, (fault, role) in enumerate(cases, start=1):
                     self._print_progress(f"fault {number} of {len(cases)}: {fault} {role}")
-                    results.append(self._run_fault(injector, fault, role))
+                    results.append(self._run_fault(injector, rebuild, fault, role))
             self._violations += rebuild.wait_for_completion()
-        if rebuild.catalog_recovery_count and settings.catalog == "etcd":
+        if (
+            rebuild.catalog_recovery_count
+            and settings.catalog == "etcd"
+            and not settings.overlap_count
+        ):
             message = "moves were paused for an operator although etcd never lost its quorum"
             self._violations.append(Violation(Promise.TERMINATION, message))
         return recording, results
 
-    def _run_fault(self, injector: FaultInjector, fault: Fault, role: Role) -> FaultResult:
+    def _run_fault(
+        self, injector: FaultInjector, rebuild: RollingRebuild, fault: Fault, role: Role
+    ) -> FaultResult:
         process = injector.choose_process(role)
         injector.prepare_fault(fault, process)
         time.sleep(self._random.uniform(0.5, 1.5) * _SECONDS_BETWEEN_FAULTS)
         self._cluster.wait_until_in_sync()
-        self._wait_for_move(process.server)
+        rebuild.wait_for_move(process.server)
         injected_at = time.monotonic()
-        with injector.inject_fault(fault, process):
+        with contextlib.ExitStack() as active_faults:
+            active_faults.enter_context(injector.inject_fault(fault, process))
+            for overlapping in self._choose_overlapping_faults(process):
+                time.sleep(self._random.expovariate(1 / _MEAN_OVERLAP_DELAY_SECONDS))
+                self._print_progress("  overlapping: {} {}".format(*overlapping))
+                active_faults.enter_context(injector.inject_fault(*overlapping))
             time.sleep(self._settings.fault_seconds)
         for other in self._cluster.get_processes():
             if not other.is_running():
@@ -167,7 +180,11 @@ class FaultHarness:
         self._cluster.wait_until_in_sync()
         return FaultResult(fault, role, process.name, injected_at, time.monotonic())
 
-    def _wait_for_move(self, server: str | None) -> None:
-        """Waits until `server`, or any server if it is None, takes part in a move."""
-        admin, query = self._cluster.create_admin_client(), {"server": server} if server else {}
-        wait_until(lambda: admin.list_items("/v1/moves", **query), f"{server=} has an open move")
+    def _choose_overlapping_faults(
+        self, first_process: ClusterProcess
+    ) -> list[tuple[Fault, ClusterProcess]]:
+        """The promises assume one damaged disk at a time, so these faults leave disks intact."""
+        faults = [item for item in self._settings.faults if not item.affects_disk] or [Fault.KILL]
+        processes = [item for item in self._cluster.get_processes() if item is not first_process]
+        chosen = self._random.sample(processes, self._settings.overlap_count)
+        return [(self._random.choice(faults), process) for process in chosen]

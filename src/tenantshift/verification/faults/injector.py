@@ -24,6 +24,10 @@ class Fault(StrEnum):
     CORRUPT_FILE = "corrupt_file"
 
     @property
+    def affects_disk(self) -> bool:
+        return self in (Fault.WIPE, Fault.OLD_DISK, Fault.FULL_DISK, Fault.CORRUPT_FILE)
+
+    @property
     def requires_isolation(self) -> bool:
         return self in (Fault.PARTITION, Fault.ONE_WAY_PARTITION, Fault.FULL_DISK)
 
@@ -50,7 +54,7 @@ def is_applicable(fault: Fault, role: Role, driver: str) -> bool:
     is_standin_member = driver == "standin" and role in _SERVER_ROLES
     if fault is Fault.CORRUPT_FILE:
         return is_standin_member and role is Role.PRIMARY
-    if fault in (Fault.WIPE, Fault.OLD_DISK, Fault.FULL_DISK):
+    if fault.affects_disk:
         return is_standin_member or role is Role.CATALOG
     # These change their group ID, which is what a partition selects by.
     return not (fault.requires_isolation and role in (Role.POSTGRES, Role.PGBOUNCER))

@@ -41,6 +41,18 @@ class RollingRebuild:
                 is_stopped.set()
             future.result()
 
+    def wait_for_move(self, server: str | None) -> None:
+        """Waits until `server`, or any server if it is None, takes part in a move."""
+        query = {"server": server} if server else {}
+        try:
+            wait_until(
+                lambda: self._admin.list_items("/v1/moves", **query), f"{server=} has a move"
+            )
+        except TimeoutError as error:
+            error.add_note(f"operations: {self._list_unsuccessful_operations()}")
+            error.add_note(f"servers: {self._admin.list_servers()}")
+            raise
+
     def wait_for_completion(self) -> list[Violation]:
         """Reports each operation that needs an operator."""
         with contextlib.suppress(TimeoutError):
@@ -68,4 +80,6 @@ class RollingRebuild:
 
     def _list_unsuccessful_operations(self) -> list[dict[str, Any]]:
         operations = self._admin.list_items("/v1/operations")
-        return [operation for operation in operations if operation["state"] != "succeeded"]
+        # An operation from an old catalog cancels itself if its servers have moved on.
+        end_states = ("succeeded", "cancelled") if self.catalog_recovery_count else ("succeeded",)
+        return [operation for operation in operations if operation["state"] not in end_states]
