@@ -1,15 +1,19 @@
 """Tokens, limits, the event log, metrics and the webhook, on a real cluster."""
 
+import contextlib
 import http.client
 import json
 import queue
 import re
+import resource
+import socket
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from tenantshift.orchestrator.api.app import MAX_REQUEST_BYTES, ROUTES
+from tenantshift.orchestrator.api.app import MAX_CONNECTION_COUNT, MAX_REQUEST_BYTES, ROUTES
+from tenantshift.runtime.addresses import split_address
 
 
 class WebhookHandler(BaseHTTPRequestHandler):
@@ -65,6 +69,16 @@ def test_oversized_request_is_refused_before_its_body_arrives(cluster):
     token = get_token(cluster, "admin")
     status, body = send_request(orchestrator, "POST", "/v1/tenants", token, headers)
     assert (status, json.loads(body)["code"]) == (413, "invalid_request")
+
+
+def test_connection_past_the_limit_is_refused(cluster):
+    _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
+    address = split_address(cluster.get_processes("orchestrator")[0].url.removeprefix("http://"))
+    with contextlib.ExitStack() as stack:
+        for _ in range(MAX_CONNECTION_COUNT + 1):
+            connection = stack.enter_context(socket.create_connection(address))
+        assert connection.recv(1024).startswith(b"HTTP/1.1 503")
 
 
 def test_rotated_token_works_until_it_is_revoked(cluster):

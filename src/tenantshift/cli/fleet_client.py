@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import as_completed
+from functools import partial
 from typing import TypeVar
 
 from tenantshift.protocol import admin
@@ -74,10 +75,13 @@ class FleetClient:
     def get_merged_list(self, path: str, list_type: type[list[T]], **query: object) -> list[T]:
         return self.merge_lists(lambda client: client.get(path, list_type, **query))
 
-    def find_resource(self, path: str, view_type: type[T]) -> tuple[AdminClient, T]:
+    def find_resource(
+        self, path: str, view_type: type[T], deadline: float | None = None
+    ) -> tuple[AdminClient, T]:
         """Return the region that has the resource at `path`, without waiting for the others."""
         calls = {
-            start_thread(client.get, path, view_type): client for client in self.regions.values()
+            start_thread(partial(client.call, "GET", path, view_type, deadline=deadline)): client
+            for client in self.regions.values()
         }
         errors: list[Exception] = []
         for call in as_completed(calls):
@@ -91,8 +95,10 @@ class FleetClient:
     def find_server(self, name: str) -> tuple[AdminClient, admin.ServerView]:
         return self.find_resource(f"/v1/servers/{name}", admin.ServerView)
 
-    def find_tenant(self, name: str) -> tuple[AdminClient, admin.TenantView]:
-        return self.find_resource(f"/v1/tenants/{name}", admin.TenantView)
+    def find_tenant(
+        self, name: str, deadline: float | None = None
+    ) -> tuple[AdminClient, admin.TenantView]:
+        return self.find_resource(f"/v1/tenants/{name}", admin.TenantView, deadline)
 
     def list_servers(self) -> list[admin.ServerView]:
         return self.get_merged_list("/v1/servers", list[admin.ServerView])

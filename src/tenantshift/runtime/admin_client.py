@@ -35,7 +35,7 @@ PROBE_INTERVAL_SECONDS = 1.0
 PROBE_TIMEOUT_SECONDS = 3.0
 REQUEST_TIMEOUT_SECONDS = 3600.0
 READ_RETRY_SECONDS = 5.0
-WRITE_RETRY_SECONDS = 15.0
+DEFAULT_RETRY_SECONDS = 15.0
 MAX_RETRY_DELAY_SECONDS = 1.0
 
 
@@ -114,8 +114,9 @@ class AdminClient:
         self.transport = transport
 
     def get(self, path: str, reply_type: type[T], **query: object) -> T:
-        """Send a GET request. A `query` parameter that is None is omitted."""
-        return self.call("GET", path + _encode_query(query), reply_type)
+        """Read for at most about `read_retry_seconds`. A None in `query` is omitted."""
+        deadline = time.monotonic() + self.read_retry_seconds
+        return self.call("GET", path + _encode_query(query), reply_type, deadline=deadline)
 
     def delete(self, path: str) -> None:
         with contextlib.suppress(NotFoundError):  # An attempt whose reply was lost succeeded.
@@ -129,18 +130,27 @@ class AdminClient:
             if (cursor := page.next_cursor) is None:
                 return
 
-    def call(self, method: str, path: str, reply_type: type[T], body: object = None) -> T:
-        """Send an idempotent request, and repeat it for a limited time while it fails."""
+    def call(
+        self,
+        method: str,
+        path: str,
+        reply_type: type[T],
+        body: object = None,
+        *,
+        deadline: float | None = None,
+    ) -> T:
+        """Send an idempotent request, and repeat it until `deadline` while it fails.
+
+        A request can run for minutes, so the default deadline counts from the first failure.
+        """
         encoded_body = None if body is None else msgspec.json.encode(body)
-        # A change such as seeding can run for minutes, so its time counts from the first failure.
-        deadline = time.monotonic() + self.read_retry_seconds if method == "GET" else None
         delay_seconds = 0.05
         while True:
             try:
                 reply = self._send_to_any(method, path, encoded_body)
                 return msgspec.json.decode(reply or b"null", type=reply_type)
             except UnavailableError:
-                deadline = deadline or time.monotonic() + WRITE_RETRY_SECONDS
+                deadline = deadline or time.monotonic() + DEFAULT_RETRY_SECONDS
                 if time.monotonic() >= deadline:
                     raise
             time.sleep(delay_seconds)

@@ -156,7 +156,9 @@ def list_events(
 
 def run_audit(session: Session) -> None:
     """Compare the catalog with every server's disk. Exits 1 on any mismatch."""
-    audits = session.fleet.call_regions(lambda c: c.get("/v1/audit", admin.AuditView)).values()
+    audits = session.fleet.call_regions(
+        lambda c: c.call("GET", "/v1/audit", admin.AuditView)
+    ).values()
     mismatches = [mismatch for audit in audits for mismatch in audit.mismatches]
     server_count = sum(audit.server_count for audit in audits)
     tenant_count = sum(audit.tenant_count for audit in audits)

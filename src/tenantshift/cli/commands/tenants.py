@@ -1,6 +1,7 @@
 """Commands for the lifecycle of tenants."""
 
 import itertools
+import time
 from collections.abc import Iterator
 from typing import Annotated
 
@@ -35,7 +36,9 @@ def create_tenant(
     fleet = session.fleet
     client = fleet.find_server(server)[0] if server else fleet.get_default_region()
     try:
-        existing_client, existing = fleet.find_tenant(name)
+        existing_client, existing = fleet.find_tenant(
+            name, time.monotonic() + client.read_retry_seconds
+        )
     except NotFoundError:
         pass
     except UnavailableError as error:
