@@ -111,6 +111,7 @@ def test_up_applies_fleet_file_edits_and_keeps_changes_made_by_commands(create_c
     assert (servers["db-0"]["max_inbound_moves"], servers["db-0"]["file_budget"]) == (1, 9000)
     assert [server["name"] for server in cluster.run_json("servers", "-l", "rack=r1")] == ["added"]
 
+    assert cluster.run_command("server", "add", "added", "--label", "rack=r2").returncode == 1
     member = cluster.get_process("added-0")
     cluster.run_json("server", "remove", "added")
     assert not member.is_running()

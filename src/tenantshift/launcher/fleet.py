@@ -77,7 +77,7 @@ class NetworkConfig(Section, frozen=True, kw_only=True):
 
     base_port: Annotated[
         int,
-        Meta(ge=1024, le=65_000),
+        Meta(ge=1024, le=60_000),
         describe_key("Each host uses ports from this one upward."),
     ] = 7100
     listen_host: Annotated[

@@ -24,6 +24,7 @@ PORT_OFFSETS = {
     Role.PGBOUNCER: 70,
     Role.DB_SERVER: 100,
 }
+WORKER_PORT_OFFSET = 1000
 
 
 class Deployment(msgspec.Struct, kw_only=True):
@@ -108,18 +109,28 @@ class Layout:
 
     def get_address(self, process: ProcessIdentity, port_name: str) -> str:
         """Return `HOST:PORT` for one of the process's ports, allocating the port on first use."""
-        host = self._host_addresses[process.host] if process.host else LOOPBACK_ADDRESS
-        ports = self._ports.setdefault(host, {})
+        port = self._get_port(process, port_name, PORT_OFFSETS[process.role], step=1)
+        return f"{self._get_host_address(process)}:{port}"
+
+    def get_worker_ports(self, process: ProcessIdentity, count: int) -> tuple[int, ...]:
+        """Return fixed ports that a firewall can allow, or none on loopback."""
+        if process.host is None:
+            return ()
+        first_port = self._get_port(process, "workers", WORKER_PORT_OFFSET, step=count)
+        return tuple(range(first_port, first_port + count))
+
+    def _get_host_address(self, process: ProcessIdentity) -> str:
+        return self._host_addresses[process.host] if process.host else LOOPBACK_ADDRESS
+
+    def _get_port(self, process: ProcessIdentity, port_name: str, offset: int, step: int) -> int:
+        ports = self._ports.setdefault(self._get_host_address(process), {})
         key = f"{process.name}/{port_name}"
         if key not in ports:
-            ports[key] = self._allocate_port(process, set(ports.values()))
-        return f"{host}:{ports[key]}"
-
-    def _allocate_port(self, process: ProcessIdentity, used_ports: set[int]) -> int:
-        if process.host is None:
-            return allocate_loopback_port()
-        first_port = self.fleet.network.base_port + PORT_OFFSETS[process.role]
-        return next(port for port in itertools.count(first_port) if port not in used_ports)
+            used_ports = set(ports.values())
+            candidates = itertools.count(self.fleet.network.base_port + offset, step)
+            unused_ports = (port for port in candidates if port not in used_ports)
+            ports[key] = next(unused_ports) if process.host else allocate_loopback_port()
+        return ports[key]
 
     def get_url(self, process: ProcessIdentity) -> str:
         scheme = "https" if self.fleet.uses_tls else "http"

@@ -20,6 +20,7 @@ import msgspec
 from tenantshift.protocol.admin import ACTOR_HEADER, ErrorView, MovePage, TenantPage
 from tenantshift.protocol.errors import (
     TRANSIENT_ERRORS,
+    InvalidRequestError,
     NotFoundError,
     OutcomeUnknownError,
     TenantshiftError,
@@ -60,6 +61,8 @@ class HttpTransport:
         user = os.getenv("SUDO_USER") or os.getenv("USER") or f"uid-{os.getuid()}"
         actor = os.getenv("TENANTSHIFT_ACTOR") or f"{user}@{socket.gethostname()}"
         self.token = token.strip()
+        if not (self.token.isascii() and self.token.isprintable()):
+            raise InvalidRequestError("the token must be printable ASCII: copy it again")
         self._headers = {
             "Authorization": f"Bearer {self.token}",
             "Content-Type": "application/json",

@@ -13,7 +13,7 @@ from tenantshift.launcher import deployment as deployments
 from tenantshift.launcher.cluster import Cluster
 from tenantshift.launcher.fleet_file import build_server
 from tenantshift.protocol.admin import ServerSpec, ServerView
-from tenantshift.protocol.errors import NotFoundError
+from tenantshift.protocol.errors import NotFoundError, RefusedError
 from tenantshift.protocol.types import DriverName
 
 
@@ -53,7 +53,23 @@ def add_server(
         session.fleet.get_default_region().call("POST", "/v1/servers", ServerView, spec)
     else:
         _start_local_server(session, keys)
-    servers.show_server(session, name)
+    _, server = session.fleet.find_server(name)
+    _check_requested_values(server, keys)
+    servers.print_server(session, server)
+
+
+def _check_requested_values(server: ServerView, keys: dict[str, Any]) -> None:
+    """Registration leaves an existing server unchanged, which must not pass for success."""
+    actual = msgspec.structs.asdict(server) | {
+        "replica_count": len(server.members),
+        "labels": {key: server.labels.get(key) for key in keys["labels"]},
+    }
+    for key in sorted(keys.keys() & actual.keys()):
+        if actual[key] != keys[key]:
+            raise RefusedError(
+                f"server {server.name} already exists with {key}={actual[key]}: "
+                "`tenantshift server set` changes limits and labels"
+            )
 
 
 def _start_local_server(session: Session, keys: dict[str, Any]) -> None:
