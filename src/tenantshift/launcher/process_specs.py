@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from tenantshift.appserver.settings import AppServerSettings
 from tenantshift.catalog.settings import CatalogSettings
-from tenantshift.dbserver.settings import DbServerSettings
+from tenantshift.dbserver.settings import MAX_WORKER_COUNT, DbServerSettings
 from tenantshift.launcher.etcd import build_etcd_member
 from tenantshift.launcher.fleet import ServerConfig
 from tenantshift.launcher.fleet_file import check_unique_names
@@ -83,6 +83,7 @@ def _build_standin_members(layout: Layout, server: ServerConfig) -> list[Process
                 server=server.name,
                 data_directory=str(layout.get_data_directory(identity)),
                 orchestrator_addresses=layout.get_orchestrator_addresses(server.region),
+                worker_ports=layout.get_worker_ports(identity, MAX_WORKER_COUNT),
                 hooks=layout.fleet.hooks,
                 hook_timeout_seconds=layout.fleet.hook_timeout_s,
                 pacing=layout.fleet.moves.pacing,
