@@ -44,19 +44,23 @@ class BalancePolicy:
 
     trigger: Tolerance
     goal: Tolerance
-    min_gain: float = 1e-6
+    min_gain: float = 0.0
     is_time_critical: bool = False
     overload_weights: tuple[float, ...] = (DEFAULT_OVERLOAD_WEIGHT, 1.0, 3.0, 64.0)
 
+
+# The definition of a balanced fleet. No policy gives this up for a tighter goal of its own.
+BALANCED_TOLERANCE = Tolerance(above=(0.1, 0.1, inf, inf), below=(0.1, 0.1, inf, inf))
 
 REBALANCE_POLICY = BalancePolicy(
     trigger=Tolerance(above=(0.05, 0.1, 0.5, 0.5), below=(0.1, 0.1, inf, 0.5)),
     goal=Tolerance(above=(0.045, 0.095, 0.4, 0.4), below=(0.09, 0.095, inf, 0.4)),
 )
-# A refill is on the critical path of a rebuild, so it corrects only load and files, to 10%.
+# A refill is on the critical path of a rebuild, so it corrects only load and files. Its load
+# band leaves a margin for the error of the measured request rates.
 REFILL_POLICY = BalancePolicy(
-    trigger=Tolerance(above=(0.1, 0.1, inf, inf), below=(0.1, 0.1, inf, inf)),
-    goal=Tolerance(above=(0.08, 0.095, inf, inf), below=(0.08, 0.095, inf, inf)),
+    trigger=Tolerance(above=(0.085, 0.1, inf, inf), below=(0.085, 0.1, inf, inf)),
+    goal=Tolerance(above=(0.07, 0.095, inf, inf), below=(0.07, 0.095, inf, inf)),
     is_time_critical=True,
 )
 
@@ -76,24 +80,37 @@ def plan_balance(
     tenant_count = sum(len(inventory.names) for inventory in inventories.values())
     weights = policy.overload_weights[: None if tenant_count <= _MAX_RESTART_TENANT_COUNT else 1]
     trigger = Bands(fleet, fleet.is_active, policy.trigger, largest_demand, max(weights))
-    penalties = _compute_penalties(fleet, trigger, fleet.usage)
     is_selected = fleet.build_mask(fleet.names if filled is None else filled)
+    is_triggered = _compute_penalties(fleet, trigger, fleet.usage) > 0
     sources = fleet.build_mask(inventories)
     targets = fleet.is_active & fleet.has_inbound_slots & is_selected
-    results = []
-    for weight in weights:
-        assignment = Assignment(
-            fleet, constraints, _compute_cost_weights(fleet, policy), tenant_count
-        )
+    cost_weights = _compute_cost_weights(fleet, policy)
+    assignments = [Assignment(fleet, constraints, cost_weights, tenant_count) for _ in weights]
+    for assignment, weight in zip(assignments, weights, strict=True):
         yield from assignment.add_inventories(inventories)
         goal = Bands(fleet, fleet.is_active, policy.goal, largest_demand, weight)
         search = BalanceSearch(assignment, goal, sources, targets, _MAX_STEP_COUNT)
-        yield from search.correct_servers(is_selected & (penalties > 0))
+        yield from search.correct_servers(is_selected & is_triggered)
         yield from search.remove_unnecessary_moves()
-        penalty = _compute_penalties(fleet, trigger, assignment.usage).sum()
-        results.append((round(penalty, 3), assignment.compute_total_cost(), penalty, assignment))
-    *_, penalty, assignment = min(results, key=lambda result: result[:2])
-    return Plan(assignment.build_moves() if penalties.sum() - penalty > policy.min_gain else [])
+    balanced = Bands(fleet, fleet.is_active, BALANCED_TOLERANCE)
+    return _select_plan(fleet, assignments, balanced, trigger, policy.min_gain)
+
+
+def _select_plan(
+    fleet: Fleet, assignments: list[Assignment], balanced: Bands, trigger: Bands, min_gain: float
+) -> Plan:
+    """Prefer a result inside `balanced`, then the nearest to `trigger`, then the cheapest."""
+
+    def rank_usage(usage: Floats, required_gain: float = 0.0) -> tuple[bool, float]:
+        is_outside = bool(_compute_penalties(fleet, balanced, usage).any())
+        return is_outside, round(_compute_penalties(fleet, trigger, usage).sum() - required_gain, 6)
+
+    best = min(
+        assignments, key=lambda result: (rank_usage(result.usage), result.compute_total_cost())
+    )
+    return Plan(
+        best.build_moves() if rank_usage(best.usage) < rank_usage(fleet.usage, min_gain) else []
+    )
 
 
 def _compute_cost_weights(fleet: Fleet, policy: BalancePolicy) -> Floats:

@@ -14,7 +14,7 @@ _MIN_PARTNER_COUNT, _MAX_PARTNER_COUNT = 2, 16
 _MIN_RELATIVE_GAIN = 0.05
 # Further moves between the best pair of servers are taken while they are nearly as efficient.
 _BATCH_EFFICIENCY = 0.8
-_EXCHANGE_ATTEMPT_COUNT = 4
+_EXCHANGE_ATTEMPT_COUNT = 16
 _MIN_EXCHANGE_GAIN = 0.005
 _EPSILON = 1e-9
 

@@ -68,7 +68,7 @@ class Region(Fleet):
         await self.wait_until_passing(self.check_servers_ready)
         await asyncio.sleep(3)
         result = await self.call_admin(lambda api: api.tenants.create_tenants(self.tenants))
-        assert not result.errors
+        assert not result.errors, list(result.errors.items())[:3]
 
     async def submit_operation(self, spec):
         requested_id = f"op-{next(self._operation_numbers)}"
