@@ -76,7 +76,10 @@ def plan_balance(
     if not _compute_penalties(fleet, trigger, fleet.usage).any():
         return Plan([])
     inventories = yield fleet.list_names(_select_sources(fleet, trigger))
-    largest_demand = fleet.find_largest_demand(inventories)
+    largest_demand = np.zeros_like(fleet.usage)
+    for name, inventory in inventories.items():
+        largest_demand += fleet.find_largest_demand({name: inventory})
+        yield ()
     tenant_count = sum(len(inventory.names) for inventory in inventories.values())
     weights = policy.overload_weights[: None if tenant_count <= _MAX_RESTART_TENANT_COUNT else 1]
     trigger = Bands(fleet, fleet.is_active, policy.trigger, largest_demand, max(weights))

@@ -1,5 +1,6 @@
 """Decides which queued moves start next, given the free move slots."""
 
+import zlib
 from collections import deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
@@ -59,7 +60,7 @@ class MoveQueue:
     def add_moves(self, moves: Iterable[PlannedMove], now: float) -> None:
         if not self._move_count:
             self.waiting_since = now
-        for move in sorted(moves, key=lambda move: -move.cost):
+        for move in sorted(moves, key=_get_start_order):
             pairs = self._pairs.setdefault(move.source, {})
             if move.target not in pairs:
                 pairs[move.target] = _PairQueue()
@@ -68,9 +69,8 @@ class MoveQueue:
             pair.total_cost += move.cost
             self._move_count += 1
 
-    def clear(self) -> None:
-        self._pairs.clear()
-        self._move_count = 0
+    def compute_total_cost(self) -> float:
+        return sum(pair.total_cost for pairs in self._pairs.values() for pair in pairs.values())
 
     def take_moves(self, slots: SlotTable) -> Iterator[PlannedMove]:
         """Remove and yield moves that have a free slot on both servers, occupying those slots."""
@@ -95,6 +95,11 @@ class MoveQueue:
             if not pairs:
                 del self._pairs[source]
         return move
+
+
+def _get_start_order(move: PlannedMove) -> tuple[float, int]:
+    """Break ties pseudorandomly, so that concurrent drains use different targets."""
+    return -move.cost, zlib.crc32(move.tenant.encode())
 
 
 def _select_target(pairs: dict[str, _PairQueue], slots: SlotTable) -> str | None:

@@ -39,10 +39,14 @@ class Timing:
     fleet_files_per_second: float = inf
     conversion_seconds: float = 2.0
 
+    def compute_move_seconds(self, move: PlannedMove) -> float:
+        file_seconds = move.file_count / self.move_files_per_second
+        return file_seconds + move.size_bytes / self.move_bytes_per_second
+
 
 @dataclass(slots=True)
 class Outcome:
-    """`waiting_seconds` is, by limit, how long drains had moves queued behind that limit."""
+    """`waiting_seconds` is, by limit, for how long it determined the pace."""
 
     move_count: int = 0
     file_count: int = 0
@@ -84,10 +88,9 @@ class Simulation:
             for server in fleet.servers
         }
         self._jobs: list[_Job] = []
-        self._running: list[tuple[float, int, _Job, PlannedMove]] = []
+        self._running: list[tuple[float, int, str, _Job, PlannedMove]] = []
         self._sequence = itertools.count()
-        self._server_busy_until = dict.fromkeys(fleet.names, 0.0)
-        self._fleet_busy_until = 0.0
+        self._busy_until: dict[str | None, float] = {}  # by server; None is a shared disk
 
     def run_drain(self, servers: Sequence[str]) -> Planning[None]:
         self._fleet.is_active &= ~self._fleet.build_mask(servers)
@@ -170,11 +173,9 @@ class Simulation:
             if step % 256 == 0:
                 yield ()
             for job, move in dispatch_moves(self._jobs, self._slots, self.outcome.duration_seconds):
-                job.running_count += 1
-                entry = (self._compute_finish_time(move), next(self._sequence), job, move)
-                heapq.heappush(self._running, entry)
+                self._start_move(job, move)
             if not self._running or self._running[0][0] > deadline:
-                self._advance_clock(deadline)
+                self._advance_clock(deadline, "conversion_seconds")
                 break
             if finished := self._finish_moves():
                 return [job.source for job in finished if job.source is not None]
@@ -182,10 +183,12 @@ class Simulation:
 
     def _finish_moves(self) -> list[_Job]:
         """Finish the moves that the next scheduling pass would find finished."""
-        self._advance_clock(self._running[0][0] + self._timing.move_overhead_seconds)
+        finish_time, _, rate_limit, job, move = self._running[0]
+        limit = rate_limit or self._find_slot_limit(job, move)
+        self._advance_clock(finish_time + self._timing.move_overhead_seconds, limit)
         finished_jobs = []
         while self._running and self._running[0][0] <= self.outcome.duration_seconds:
-            _, _, job, move = heapq.heappop(self._running)
+            _, _, _, job, move = heapq.heappop(self._running)
             self._slots[move.source].free_outbound_count += 1
             self._slots[move.target].free_inbound_count += 1
             job.running_count -= 1
@@ -194,30 +197,29 @@ class Simulation:
                 finished_jobs.append(job)
         return finished_jobs
 
-    def _advance_clock(self, time: float) -> None:
+    def _advance_clock(self, time: float, limit: str) -> None:
         elapsed = max(time - self.outcome.duration_seconds, 0.0)
         self.outcome.duration_seconds += elapsed
-        limit = "max_unavailable"
-        if self._jobs and len(job := self._jobs[-1]):
-            is_source_full = job.source and not self._slots[job.source].free_outbound_count
-            limit = "max_outbound_moves" if is_source_full else "max_inbound_moves"
-        waiting_seconds = self.outcome.waiting_seconds
-        waiting_seconds[limit] = waiting_seconds.get(limit, 0.0) + elapsed
+        self.outcome.waiting_seconds[limit] = self.outcome.waiting_seconds.get(limit, 0.0) + elapsed
 
-    def _compute_finish_time(self, move: PlannedMove) -> float:
+    def _find_slot_limit(self, job: _Job, move: PlannedMove) -> str:
+        if not len(job):
+            return "longest_move"
+        has_free_slot = self._slots[move.source].free_outbound_count > 0
+        return "max_inbound_moves" if has_free_slot else "max_outbound_moves"
+
+    def _start_move(self, job: _Job, move: PlannedMove) -> None:
         """Model each shared resource as a queue that serves moves in the order of their starts."""
-        now, timing, busy_until = (
-            self.outcome.duration_seconds,
-            self._timing,
-            self._server_busy_until,
-        )
-        server_seconds = move.file_count / timing.server_files_per_second
-        source_time = busy_until[move.source] = max(busy_until[move.source], now) + server_seconds
-        target_time = busy_until[move.target] = max(busy_until[move.target], now) + server_seconds
-        fleet_seconds = move.file_count / timing.fleet_files_per_second
-        self._fleet_busy_until = max(self._fleet_busy_until, now) + fleet_seconds
-        own_seconds = (
-            move.file_count / timing.move_files_per_second
-            + move.size_bytes / timing.move_bytes_per_second
-        )
-        return max(now + own_seconds, source_time, target_time, self._fleet_busy_until)
+        now, timing = self.outcome.duration_seconds, self._timing
+        finish_time, rate_limit = now + timing.compute_move_seconds(move), ""
+        for resource, rate, name in (
+            (move.source, timing.server_files_per_second, "server_files_per_second"),
+            (move.target, timing.server_files_per_second, "server_files_per_second"),
+            (None, timing.fleet_files_per_second, "fleet_files_per_second"),
+        ):
+            time = max(self._busy_until.get(resource, now), now) + move.file_count / rate
+            self._busy_until[resource] = time
+            if time > finish_time:
+                finish_time, rate_limit = time, name
+        job.running_count += 1
+        heapq.heappush(self._running, (finish_time, next(self._sequence), rate_limit, job, move))

@@ -5,7 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from tenantshift.handoff.records import ImportStarted
-from tenantshift.protocol.admin import RebuildSpec
+from tenantshift.orchestrator.operations.server_states import claim_server
+from tenantshift.protocol.admin import DrainSpec, RebuildSpec
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
 from tests.simulation.operations.region import simulate_region
 
@@ -122,3 +123,20 @@ async def test_invalid_campaigns_are_refused(region):
     for changes in ({"hook": "unknown"}, {"health_hook": "convert"}, {"servers": ["db-0"]}):
         with pytest.raises(InvalidRequestError):
             await region.submit_operation(replace(CAMPAIGN, **changes))
+
+
+@simulate_region([2] * 3, max_outbound_moves=0)
+async def test_no_drain_reports_success_for_a_server_that_a_campaign_will_refill(region):
+    drain = DrainSpec(servers=["db-0"])
+    drain_id = await region.submit_operation(drain)
+    campaign = await region.run_operation(RebuildSpec(servers=["db-0"]), "blocked")
+    await region.wait_for_state(drain_id, "cancelled")
+    with pytest.raises(RefusedError, match=campaign.id):
+        await region.submit_operation(drain)
+
+
+@simulate_region([2] * 3, max_outbound_moves=0)
+async def test_stale_orchestrator_cannot_exceed_max_unavailable(region):
+    view = await region.run_operation(CAMPAIGN, "blocked")
+    await region.call_admin(lambda api: claim_server(api.core.catalog, "db-1", view.id))
+    assert await region.get_server_fields("state") == ["draining", "active", "active"]

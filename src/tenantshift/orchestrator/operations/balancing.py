@@ -45,7 +45,7 @@ async def balance_servers(
             result = await context.run_round(driver, plan_moves, options)
             context.set_blocker(operation_id, "balance", result.blocked_reason)
             if result.blocked_reason:
-                await context.wait_while_blocked(operation_id, "balance", result.blocked_reason)
+                await context.wait_before_retry()
             elif result.is_complete:
                 break
             await context.wait_for_open_moves(operation_id)

@@ -11,7 +11,6 @@ from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.handoff.administration import RunHook
 from tenantshift.orchestrator.operations.balancing import balance_servers
 from tenantshift.orchestrator.operations.context import (
-    BLOCKED_RETRY_SECONDS,
     OperationContext,
     OperationWorkflow,
 )
@@ -19,6 +18,8 @@ from tenantshift.orchestrator.operations.conversion import start_conversion
 from tenantshift.orchestrator.operations.records import (
     OPERATIONS,
     OperationRecord,
+    count_allowed_drains,
+    count_remaining_starts,
     read_running_operation,
     set_operation_state,
     set_stages,
@@ -30,25 +31,11 @@ from tenantshift.orchestrator.operations.server_states import (
     is_converting,
 )
 from tenantshift.planner.balance import REFILL_POLICY
-from tenantshift.planner.campaign import Stage, count_unavailable, list_servers, select_drains
+from tenantshift.planner.campaign import Stage, list_servers, select_drains
 from tenantshift.planner.dispatch import Priority
 from tenantshift.protocol.admin import OperationState, RebuildSpec
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.types import ServerState
-
-
-def _get_spec(record: OperationRecord) -> RebuildSpec:
-    assert isinstance(record.spec, RebuildSpec)
-    return record.spec
-
-
-def _count_allowed_starts(record: OperationRecord) -> int:
-    """Return how many more servers may start before the campaign ends or pauses for its canary."""
-    pending_count = len(list_servers(record.stages, Stage.PENDING))
-    pause_after = _get_spec(record).pause_after
-    if pause_after is None or record.has_passed_canary:
-        return pending_count
-    return min(pending_count, pause_after - (len(record.stages) - pending_count))
 
 
 async def _advance_stages(
@@ -82,7 +69,7 @@ class CampaignWorkflow(OperationWorkflow):
             await self._finish_drain(record, sealed[0])
         elif await self._start_drains(record):
             pass
-        elif _count_allowed_starts(record) > 0 or list_servers(
+        elif count_remaining_starts(record) > 0 or list_servers(
             stages, Stage.DRAINING, Stage.CONVERTING, Stage.CHECKING
         ):
             await self._wait_for_progress(record)
@@ -102,14 +89,14 @@ class CampaignWorkflow(OperationWorkflow):
         return [name for name in names if _is_convertible(self._fleet.servers.get(name), record.id)]
 
     async def _wait_for_progress(self, record: OperationRecord) -> None:
-        draining, servers = list_servers(record.stages, Stage.DRAINING), self._fleet.servers
-        await self._context.wait_until(
-            lambda: (
-                self._context.operations.get(record.id) is not record
-                or any(_is_convertible(servers.get(name), record.id) for name in draining)
-            ),
-            BLOCKED_RETRY_SECONDS,
-        )
+        context, draining = self._context, list_servers(record.stages, Stage.DRAINING)
+
+        def read_records() -> list[object]:
+            return [context.operations.get(record.id), *map(self._fleet.servers.get, draining)]
+
+        if not self._list_convertible_servers(record):
+            known = [record, *read_records()[1:]]
+            await context.wait_until(lambda: read_records() != known, context.compute_retry_seconds())
 
     async def _finish_drain(self, record: OperationRecord, name: str) -> None:
         """Start the server's conversion, and end the refill of the servers that it drained onto."""
@@ -134,20 +121,17 @@ class CampaignWorkflow(OperationWorkflow):
     async def _start_drains(self, record: OperationRecord) -> bool:
         """Start as many drains as the limits allow, and return whether any started."""
         context, stages, servers = self._context, record.stages, self._fleet.servers
-        unavailable_count = count_unavailable(stages) + sum(
-            not self._fleet.is_available(servers[name])
-            for name in list_servers(stages, Stage.FILLING)
-        )
-        start_count = min(
-            _count_allowed_starts(record), _get_spec(record).max_unavailable - unavailable_count
-        )
-        if start_count <= 0 or list_servers(stages, Stage.CHECKING):
+        filling = [servers[name] for name in list_servers(stages, Stage.FILLING)]
+        failed_count = sum(not self._fleet.is_available(server) for server in filling)
+        start_count = count_allowed_drains(record) - failed_count
+        if start_count <= 0:
             return False
         snapshot = await context.reader.take_snapshot(context.list_drivers(list(stages))[0])
         selection = select_drains(snapshot.fleet, stages, start_count)
         context.set_blocker(record.id, "capacity", selection.blocked_reason)
         for name in selection.servers:
-            await claim_server(self._catalog, name, record.id)
+            with context.report_errors(record.id, "claim"):
+                await claim_server(self._catalog, name, record.id)
         return bool(selection.servers)
 
     async def _refill_servers(self, record: OperationRecord, filling: list[str]) -> None:
@@ -159,12 +143,12 @@ class CampaignWorkflow(OperationWorkflow):
         await self._finish_refill(record, filling)
 
     async def _finish_refill(self, record: OperationRecord, servers: list[str]) -> None:
-        stage = Stage.CHECKING if _get_spec(record).health_hook else Stage.DONE
+        stage = Stage.CHECKING if record.rebuild_spec.health_hook else Stage.DONE
         await _advance_stages(self._context, record, servers, stage)
 
     async def _pause_after_canary(self, record: OperationRecord) -> None:
         reason = (
-            f"the first {_get_spec(record).pause_after} server(s) are converted and refilled; "
+            f"the first {record.rebuild_spec.pause_after} server(s) are converted and refilled; "
             f"check them, then run `tenantshift resume {record.id}`"
         )
 
@@ -200,7 +184,7 @@ class HealthCheckWorkflow(OperationWorkflow):
         return super().is_open(record) and Stage.CHECKING in record.stages.values()
 
     async def run_step(self, record: OperationRecord) -> None:
-        name, hook = list_servers(record.stages, Stage.CHECKING)[0], _get_spec(record).health_hook
+        name, hook = list_servers(record.stages, Stage.CHECKING)[0], record.rebuild_spec.health_hook
         assert hook is not None
         incarnation = self._fleet.get_server(name).incarnation
         try:

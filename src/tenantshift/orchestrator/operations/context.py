@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -19,16 +19,25 @@ from tenantshift.orchestrator.operations.scheduler import (
     POLL_INTERVAL_SECONDS,
     MoveOptions,
     MoveScheduler,
+    OperationQueue,
 )
-from tenantshift.orchestrator.operations.snapshot import Snapshot, SnapshotReader
+from tenantshift.orchestrator.operations.snapshot import (
+    MAX_MEASURED_TENANTS,
+    Snapshot,
+    SnapshotReader,
+)
+from tenantshift.orchestrator.operations.targets import TargetCache, Targets
 from tenantshift.planner.campaign import Stage
 from tenantshift.planner.fleet import Plan
 from tenantshift.planner.steps import Planning
 from tenantshift.protocol.admin import DrainSpec, OperationState, RebuildSpec
+from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.types import DriverName
 
 BLOCKED_RETRY_SECONDS = 2.0
-MAX_PLAN_AGE_SECONDS = 300.0
+MIN_PLAN_LIFETIME_SECONDS = 60.0
+# Each attempt reads the usage of tenants from their servers, at most this many per second.
+_BLOCKED_READ_RATE = 1_000
 
 
 @dataclass(frozen=True)
@@ -49,6 +58,7 @@ class OperationContext:
         self.reader = SnapshotReader(core, self.history, self.scheduler.list_queued_moves)
         # Each plan must see the moves of the previous one, or both count on the same capacity.
         self._planning_lock = asyncio.Lock()
+        self._targets = TargetCache(core)
         self._blockers: dict[str, dict[str, str]] = {}
         core.catalog.mirror.subscribe(OPERATIONS, self._observe_operation)
 
@@ -88,17 +98,14 @@ class OperationContext:
         """Plan, then wait until the moves have started or the fleet has changed under the plan."""
         await self._react_to_rollbacks(options.operation_id)
         async with self._planning_lock:
-            assumptions = self._describe_targets()
             snapshot = await self.reader.take_snapshot(driver, cooldown_seconds)
+            self._targets.invalidate()
+            targets = self._targets.get_targets()
             plan = await self.reader.run_planning(snapshot, plan_moves(snapshot))
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + MAX_PLAN_AGE_SECONDS
         options = replace(options, write_rates=snapshot.write_rates)
         del snapshot  # It holds many inventories, and the wait can be long.
         with self.scheduler.enqueue_moves(plan.moves, options) as queue:
-            await queue.wait_until_finished(
-                lambda: loop.time() > deadline or self._describe_targets() != assumptions
-            )
+            await self._wait_for_queue(queue, plan, targets)
         refusal = str(queue.last_refusal) if queue.last_refusal else None
         blocked_reason = None if queue.admitted_tenants else plan.blocked_reason or refusal
         return RoundResult(not plan.moves, queue.admitted_tenants, blocked_reason)
@@ -110,16 +117,32 @@ class OperationContext:
         elif operation_id in self.operations:
             self._blockers.setdefault(operation_id, {})[subject] = reason
 
+    @contextlib.contextmanager
+    def report_errors(self, operation_id: str, subject: str) -> Iterator[None]:
+        """Show an error of the block as a blocker, until a later attempt succeeds."""
+        try:
+            yield
+        except TenantshiftError as error:
+            self.set_blocker(operation_id, subject, str(error))
+            raise
+        self.set_blocker(operation_id, subject, None)
+
     def get_blocker(self, operation_id: str) -> str | None:
         return next(iter(self._blockers.get(operation_id, {}).values()), None)
 
-    async def wait_while_blocked(self, operation_id: str, subject: str, reason: str | None) -> None:
-        """Report `reason`, and return when another attempt is due."""
-        self.set_blocker(operation_id, subject, reason)
-        targets = self._describe_targets()
-        for _ in range(round(BLOCKED_RETRY_SECONDS / POLL_INTERVAL_SECONDS)):
-            if self._describe_targets() == targets:
-                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+    def compute_retry_seconds(self) -> float:
+        """Return how long a blocked operation waits between attempts."""
+        view = self.core.fleet
+        tenant_count = sum(view.get_ledger(name).placement_count for name in view.servers)
+        read_count = min(tenant_count, MAX_MEASURED_TENANTS)
+        return max(BLOCKED_RETRY_SECONDS, read_count / _BLOCKED_READ_RATE)
+
+    async def wait_before_retry(self, is_resolved: Callable[[], bool] = lambda: False) -> None:
+        """Return when a blocked operation should try again, at the latest when targets change."""
+        targets = self._targets.get_targets()
+        for _ in range(round(self.compute_retry_seconds() / POLL_INTERVAL_SECONDS)):
+            if self._targets.get_targets() == targets:
+                await self.wait_until(is_resolved, POLL_INTERVAL_SECONDS)
 
     async def wait_while_quarantined(self, record: OperationRecord) -> bool:
         """If one of the operation's servers is quarantined, report that, wait and return True."""
@@ -127,7 +150,8 @@ class OperationContext:
             server = self.core.fleet.servers.get(name)
             if server and server.quarantine_reason and stage is not Stage.DONE:
                 reason = f"server {name} is quarantined: {server.quarantine_reason}"
-                await self.wait_while_blocked(record.id, "quarantine", reason)
+                self.set_blocker(record.id, "quarantine", reason)
+                await self.wait_before_retry()
                 return True
         self.set_blocker(record.id, "quarantine", None)
         return False
@@ -155,13 +179,18 @@ class OperationContext:
             await self.set_state(operation_id, OperationState.PAUSED, reason)
         await asyncio.sleep(self.history.compute_retry_delay(operation_id))
 
-    def _describe_targets(self) -> list[object]:
-        view = self.core.fleet
-        return [
-            (server.name, server.limits, server.labels)
-            for server in view.servers.values()
-            if view.accepts_tenants(server)
-        ]
+    async def _wait_for_queue(self, queue: OperationQueue, plan: Plan, assumed: Targets) -> None:
+        """Give up the plan at once if one of its targets changes, and later if another does."""
+        loop, used_targets = asyncio.get_running_loop(), {move.target for move in plan.moves}
+        review_time = loop.time() + MIN_PLAN_LIFETIME_SECONDS
+
+        def is_obsolete() -> bool:
+            current = self._targets.get_targets()
+            if loop.time() >= review_time:
+                return current != assumed
+            return any(current.get(name) != assumed.get(name, ()) for name in used_targets)
+
+        await queue.wait_until_finished(is_obsolete)
 
     def _observe_operation(
         self, operation_id: str, previous: OperationRecord | None, record: OperationRecord | None

@@ -18,7 +18,7 @@ from tenantshift.orchestrator.operations.records import (
 )
 from tenantshift.orchestrator.operations.server_states import change_server, is_converting
 from tenantshift.planner.campaign import Stage
-from tenantshift.protocol.admin import OperationState, RebuildSpec
+from tenantshift.protocol.admin import OperationState
 from tenantshift.protocol.commands import RunConversion, SetSealed
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.failpoints import reach_failpoint
@@ -43,8 +43,7 @@ class ConversionWorkflow(SchedulingWorkflow[ServerRecord]):
         if operation is None or record.name not in operation.converted_incarnations:
             await change_server(self._catalog, record.name, _stop_orphaned_conversion)
         elif record.incarnation == operation.converted_incarnations[record.name]:
-            assert isinstance(operation.spec, RebuildSpec)
-            if await self._run_hook(record, operation.spec.hook):
+            if await self._run_hook(record, operation.rebuild_spec.hook):
                 reach_failpoint("orchestrator.before_next_incarnation")
                 await change_server(self._catalog, record.name, partial(_end_incarnation, record))
                 reach_failpoint("orchestrator.after_next_incarnation")
@@ -120,8 +119,9 @@ def _activate_server(
 ) -> None:
     if campaign is None or not _is_same_conversion(expected, server):
         return
-    assert isinstance(campaign.spec, RebuildSpec)
-    write_server(transaction, replace(server, labels=server.labels | campaign.spec.set_labels))
+    write_server(
+        transaction, replace(server, labels=server.labels | campaign.rebuild_spec.set_labels)
+    )
     set_server_state(transaction, server.name, ServerState.ACTIVE)
     incarnations = dict(campaign.converted_incarnations)
     del incarnations[server.name]

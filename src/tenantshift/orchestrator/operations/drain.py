@@ -25,7 +25,7 @@ from tenantshift.planner.fleet import Plan
 from tenantshift.planner.steps import Planning
 from tenantshift.protocol.admin import DrainSpec, OperationState
 from tenantshift.protocol.commands import SetSealed
-from tenantshift.protocol.errors import TenantshiftError, UnavailableError
+from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.types import ServerState
 
@@ -47,29 +47,22 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
         if operation is None or operation.state.is_final:
             await change_server(self._catalog, record.name, release_server)
             return
-        try:
-            await self._advance_drain(record, operation)
-        except TenantshiftError as error:
-            self._context.set_blocker(operation.id, record.name, f"{record.name}: {error}")
-            raise
-
-    async def _advance_drain(self, server: ServerRecord, operation: OperationRecord) -> None:
-        name = server.name
-        if not self._fleet.is_available(server):
-            raise UnavailableError("the server is unavailable")
-        if self._fleet.get_ledger(name).is_empty:
-            await self._seal_server(server)
-            self._context.set_blocker(operation.id, name, None)
-        elif count_unmoved_tenants(self._fleet, name) > 0:
-            await self._move_tenants(server, operation)
+        name, context = record.name, self._context
+        with context.report_errors(operation.id, f"seal/{name}"):
+            if not self._fleet.is_available(record):
+                raise UnavailableError(f"server {name} is unavailable")
+            if self._fleet.get_ledger(name).is_empty:
+                context.set_blocker(operation.id, name, None)
+                await self._seal_server(record)
+                return
+        if count_unmoved_tenants(self._fleet, name) > 0:
+            await self._move_tenants(record, operation)
         else:
-            self._context.set_blocker(operation.id, name, None)
-            await self._catalog.mirror.wait_until(
-                lambda: (
-                    self._fleet.get_ledger(name).is_empty
-                    or count_unmoved_tenants(self._fleet, name) > 0
-                )
-            )
+            context.set_blocker(operation.id, name, None)
+            await self._catalog.mirror.wait_until(lambda: self._has_work(name))
+
+    def _has_work(self, name: str) -> bool:
+        return self._fleet.get_ledger(name).is_empty or count_unmoved_tenants(self._fleet, name) > 0
 
     async def _move_tenants(self, server: ServerRecord, operation: OperationRecord) -> None:
         context = self._context
@@ -84,10 +77,11 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
 
         options = MoveOptions(operation.id, Priority.DRAIN)
         result = await context.run_round(server.driver, plan_moves, options)
+        context.set_blocker(operation.id, server.name, result.blocked_reason)
         if result.blocked_reason or result.is_complete:
-            await context.wait_while_blocked(operation.id, server.name, result.blocked_reason)
-        else:
-            context.set_blocker(operation.id, server.name, None)
+            await context.wait_before_retry(
+                lambda: count_unmoved_tenants(self._fleet, server.name) <= 0
+            )
 
     async def _seal_server(self, sealed: ServerRecord) -> None:
         def record_seal(transaction: RecordTransaction, server: ServerRecord, _: object) -> None:
@@ -122,7 +116,8 @@ class DrainOperationWorkflow(OperationWorkflow):
             return
         for name in list_servers(record.stages, Stage.PENDING):
             if name in servers:
-                await claim_server(self._catalog, name, record.id)
+                with context.report_errors(record.id, f"claim/{name}"):
+                    await claim_server(self._catalog, name, record.id)
 
         def is_finished() -> bool:
             states = (servers[name].state for name in record.stages if name in servers)

@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 import functools
+import itertools
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
 from tenantshift.catalog.admission import choose_strategy
@@ -95,48 +96,48 @@ class ProgressPublisher:
                 await self._core.catalog.transact([OPERATIONS[record.id]], publish)
 
     def _build_progress(self, record: OperationRecord, work: _Work) -> Progress:
-        explain_wait = functools.cache(
-            functools.partial(self._context.scheduler.explain_wait, record.id)
+        queued_moves = tuple(
+            itertools.islice(self._explain_queues(work.queues), MAX_PUBLISHED_MOVES)
         )
-        queued = [
-            (move, queue.options) for queue in work.queues for move in (*queue.admitting, *queue)
-        ]
-        reasons = Counter(
-            filter(None, (explain_wait(move.source, move.target) for move, _ in queued))
-        )
+        reasons = Counter(move.waiting_for for move in queued_moves if move.waiting_for)
         limit = reasons.most_common(1)[0][0] if reasons else None
-        blocked_reason = self._find_unavailable_server(work.open_moves)
-        if not work.open_moves:
-            # A queue behind the moves of other operations is waiting its turn, not blocked.
-            is_idle = not (self._core.fleet.open_moves or any(q.admitting for q in work.queues))
-            blocked_reason = self._context.get_blocker(record.id) or (limit if is_idle else None)
-        unplanned_count, remaining_cost = self._estimate_unplanned_work(record)
-        waiting_count = max(len(queued), self._count_undrained_tenants(record))
-        remaining_cost += sum(move.cost for move, _ in queued)
-        remaining_cost += sum(
-            compute_cost(1, move.footprint.file_count, move.footprint.size_bytes) / 2
-            for move in work.open_moves
-        )
+        blocked_reason = self._find_blocked_reason(record.id, work, limit)
         if blocked_reason:
             self._rate_origins.pop(record.id, None)
-        succeeded_count = sum_move_totals(self._core, record.id).succeeded_count
+        remaining_count, remaining_cost = self._estimate_remaining_work(record, work)
         return Progress(
             blocked_reason=blocked_reason,
             bottleneck=limit or _describe_running_work(record, work.open_moves),
             estimated_finish_at=self._estimate_finish_time(record.id, remaining_cost),
-            total_move_count=succeeded_count
-            + len(work.open_moves)
-            + waiting_count
-            + unplanned_count,
-            queued_moves=tuple(
-                build_queued_move_view(move, options, explain_wait(move.source, move.target))
-                for move, options in queued[:MAX_PUBLISHED_MOVES]
-            ),
+            total_move_count=sum_move_totals(self._core, record.id).succeeded_count
+            + remaining_count,
+            queued_moves=queued_moves,
         )
 
-    def _count_undrained_tenants(self, record: OperationRecord) -> int:
+    def _explain_queues(self, queues: Sequence[OperationQueue]) -> Iterator[QueuedMoveView]:
+        explain_wait = functools.cache(self._context.scheduler.explain_wait)
+        for queue in queues:
+            for move in queue:
+                reason = explain_wait(queue.options.operation_id, move.source, move.target)
+                yield build_queued_move_view(move, queue.options, reason)
+
+    def _find_blocked_reason(self, operation_id: str, work: _Work, limit: str | None) -> str | None:
+        if work.open_moves or any(queue.admitting for queue in work.queues):
+            return self._find_unavailable_server(work.open_moves)
+        # A queue behind the moves of other operations is waiting its turn, not blocked.
+        is_region_idle = not self._core.fleet.open_moves
+        return self._context.get_blocker(operation_id) or (limit if is_region_idle else None)
+
+    def _estimate_remaining_work(self, record: OperationRecord, work: _Work) -> tuple[int, float]:
+        """Return the count and cost of unfinished moves. An open move is taken to be half done."""
         draining = list_servers(record.stages, Stage.DRAINING)
-        return sum(count_unmoved_tenants(self._core.fleet, name) for name in draining)
+        undrained_count = sum(count_unmoved_tenants(self._core.fleet, name) for name in draining)
+        move_count, cost = self._estimate_unplanned_work(record)
+        move_count += len(work.open_moves) + max(sum(map(len, work.queues)), undrained_count)
+        cost += sum(queue.compute_total_cost() for queue in work.queues)
+        for move in work.open_moves:
+            cost += compute_cost(1, move.footprint.file_count, move.footprint.size_bytes) / 2
+        return move_count, cost
 
     def _find_unavailable_server(self, open_moves: Sequence[MoveRecord]) -> str | None:
         """Name a server that is down, if every one of `open_moves` waits for such a server."""
@@ -154,12 +155,10 @@ class ProgressPublisher:
         unconverted = list_servers(record.stages, Stage.PENDING, Stage.DRAINING, Stage.CONVERTING)
         if not (isinstance(record.spec, RebuildSpec) and unconverted):
             return 0, 0.0
-        refill_fraction = min(record.spec.max_unavailable, len(record.stages)) / max(
-            len(view.servers), 1
-        )
+        refilled_count = min(record.spec.max_unavailable, len(record.stages))
         move_count = cost = 0.0
         for name in view.servers:
-            weight = refill_fraction + (record.stages.get(name) is Stage.PENDING)
+            weight = refilled_count / len(view.servers) + (record.stages.get(name) is Stage.PENDING)
             ledger = view.get_ledger(name)
             sizes = ledger.usage.file_count, ledger.usage.size_bytes
             move_count += weight * ledger.placement_count

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from tenantshift.catalog.records import MoveTotals, Record
 from tenantshift.catalog.tables import Table
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.planner.campaign import Stage
-from tenantshift.protocol.admin import OperationSpec, OperationState, QueuedMoveView
+from tenantshift.planner.campaign import Stage, count_unavailable, list_servers
+from tenantshift.protocol.admin import OperationSpec, OperationState, QueuedMoveView, RebuildSpec
 from tenantshift.protocol.errors import RefusedError
 
 
@@ -25,6 +25,11 @@ class OperationRecord(Record, frozen=True, kw_only=True):
     has_passed_canary: bool = False
     is_admitted: bool = False  # a `move` operation has started its one move
     is_automatic: bool = False  # started by continuous rebalancing
+
+    @property
+    def rebuild_spec(self) -> RebuildSpec:
+        assert isinstance(self.spec, RebuildSpec), f"operation {self.id} is not a campaign"
+        return self.spec
 
 
 class Progress(Record, frozen=True, kw_only=True):
@@ -79,6 +84,23 @@ def set_operation_state(
         finished_at = transaction.wall_time if state.is_final else None
         changed = replace(record, state=state, reason=reason, finished_at=finished_at)
         transaction.put(OPERATIONS[operation_id], changed)
+
+
+def count_remaining_starts(campaign: OperationRecord) -> int:
+    """Return how many more servers start before the campaign ends or pauses for its canary."""
+    pending_count = len(list_servers(campaign.stages, Stage.PENDING))
+    pause_after = campaign.rebuild_spec.pause_after
+    if pause_after is None or campaign.has_passed_canary:
+        return pending_count
+    return min(pending_count, pause_after - (len(campaign.stages) - pending_count))
+
+
+def count_allowed_drains(campaign: OperationRecord) -> int:
+    """Return how many drains may start now. None does until every health check has passed."""
+    if Stage.CHECKING in campaign.stages.values():
+        return 0
+    free_count = campaign.rebuild_spec.max_unavailable - count_unavailable(campaign.stages)
+    return min(free_count, count_remaining_starts(campaign))
 
 
 def set_stages(

@@ -15,11 +15,13 @@ from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.operations.records import (
     OPERATIONS,
     OperationRecord,
+    count_allowed_drains,
     read_running_operation,
+    set_operation_state,
     set_stages,
 )
 from tenantshift.planner.campaign import Stage
-from tenantshift.protocol.admin import RebuildSpec
+from tenantshift.protocol.admin import OperationState, RebuildSpec
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.types import ServerState
 
@@ -48,9 +50,16 @@ async def change_server(
         owner_id = actual_id
 
 
-def check_not_quarantined(server: ServerRecord) -> None:
+def check_can_claim(server: ServerRecord, owner: OperationRecord | None) -> None:
     if server.quarantine_reason:
         raise RefusedError(f"server {server.name} is quarantined: {server.quarantine_reason}")
+    # A cancelled campaign keeps a server until its running conversion has ended.
+    if (
+        owner
+        and isinstance(owner.spec, RebuildSpec)
+        and (not owner.state.is_final or is_converting(server))
+    ):
+        raise RefusedError(f"operation {owner.id} is rebuilding server {server.name}; wait for it")
 
 
 def release_server(
@@ -77,12 +86,14 @@ async def claim_server(catalog: Catalog, name: str, operation_id: str) -> None:
         record = read_running_operation(transaction, operation_id)
         if record.stages[name] is not Stage.PENDING:
             return
-        check_not_quarantined(server)
-        set_stages(transaction, record, {name: Stage.DRAINING})
-        if is_reserved_by_campaign(server, owner):
-            if isinstance(record.spec, RebuildSpec):
-                raise RefusedError(f"operation {server.operation_id} is rebuilding server {name}")
+        if isinstance(record.spec, RebuildSpec) and count_allowed_drains(record) <= 0:
             return
+        check_can_claim(server, owner)
+        set_stages(transaction, record, {name: Stage.DRAINING})
+        if owner and isinstance(record.spec, RebuildSpec):
+            # The drain must not report as safe to erase a server that is about to be refilled.
+            reason = f"operation {operation_id} is rebuilding server {name}"
+            set_operation_state(transaction, owner.id, OperationState.CANCELLED, reason)
         is_empty = server.state in (ServerState.DRAINED, ServerState.REBUILDING)
         state = server.state if is_empty else ServerState.DRAINING
         set_server_state(
@@ -90,13 +101,6 @@ async def claim_server(catalog: Catalog, name: str, operation_id: str) -> None:
         )
 
     await change_server(catalog, name, claim, [operation_id])
-
-
-def is_reserved_by_campaign(server: ServerRecord, owner: OperationRecord | None) -> bool:
-    """A cancelled campaign keeps a server until its running conversion has ended."""
-    if owner is None or not isinstance(owner.spec, RebuildSpec):
-        return False
-    return not owner.state.is_final or is_converting(server)
 
 
 def is_converting(server: ServerRecord) -> bool:

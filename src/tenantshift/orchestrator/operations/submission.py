@@ -5,7 +5,7 @@ from tenantshift.orchestrator.operations.manual_move import check_move_fits, pla
 from tenantshift.orchestrator.operations.progress import build_queued_move_view
 from tenantshift.orchestrator.operations.scheduler import MoveOptions
 from tenantshift.orchestrator.operations.server_states import (
-    check_not_quarantined,
+    check_can_claim,
 )
 from tenantshift.planner.balance import REBALANCE_POLICY, REFILL_POLICY
 from tenantshift.planner.campaign import Stage, order_servers
@@ -32,7 +32,7 @@ async def select_servers(context: OperationContext, spec: admin.OperationSpec) -
     names = list(dict.fromkeys(spec.servers)) or _match_servers(context, selector)
     servers = [context.core.fleet.get_server(name) for name in names]
     for server in servers:
-        check_not_quarantined(server)
+        check_can_claim(server, context.operations.get(server.operation_id or ""))
     if isinstance(spec, admin.RebuildSpec):
         _check_hooks(context, spec)
         if len({server.driver for server in servers}) > 1:

@@ -55,9 +55,8 @@ class OperationReader:
         view = await self.get_operation(operation_id)
         if view.state.is_final or not timeout_seconds:
             return view
-        await self._context.wait_until(
-            lambda: operation_id in self._context.operations, timeout_seconds
-        )
+        if operation_id not in self._context.operations:
+            await self._core.catalog.synchronize_mirror()
         record = self._context.operations.get(operation_id)
         if record is not None and not record.state.is_final:
             event = self._state_changes.setdefault(operation_id, asyncio.Event())

@@ -1,0 +1,36 @@
+"""The servers that accept tenants, for noticing that a plan's assumptions have changed."""
+
+import asyncio
+from collections.abc import Mapping
+
+from tenantshift.catalog.keys import SERVERS
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.operations.scheduler import POLL_INTERVAL_SECONDS
+from tenantshift.protocol.types import ServerLimits
+
+Targets = Mapping[str, tuple[ServerLimits, Mapping[str, str]]]
+"""The limits and labels of each server that accepts tenants."""
+
+
+class TargetCache:
+    """Every running drain polls this, so one scan of the fleet serves all of them."""
+
+    def __init__(self, core: Core) -> None:
+        self._fleet = core.fleet
+        self._targets: Targets = {}
+        self._expires_at = 0.0
+        core.catalog.mirror.subscribe(SERVERS, lambda *_: self.invalidate())
+
+    def invalidate(self) -> None:
+        self._expires_at = 0.0
+
+    def get_targets(self) -> Targets:
+        now = asyncio.get_running_loop().time()
+        if now >= self._expires_at:
+            self._expires_at = now + POLL_INTERVAL_SECONDS
+            self._targets = {
+                server.name: (server.limits, server.labels)
+                for server in self._fleet.servers.values()
+                if self._fleet.accepts_tenants(server)
+            }
+        return self._targets
