@@ -28,7 +28,7 @@ class LocalLedger:
     def __init__(self, state: LedgerState | None = None) -> None:
         self.state = state or LedgerState()
         """Committed state only. A driver replaces it when it loads a checkpoint or catches up."""
-        self._held = Footprint()
+        self._holds: dict[object, tuple[Record, Footprint]] = {}
         self._pending_limits: list[ServerLimits] = []
 
     def check_catalog(self, catalog: CatalogVersion) -> None:
@@ -48,6 +48,7 @@ class LocalLedger:
         """Apply a record in log order, or raise `RefusedError` and change nothing."""
         self.check_record(record)
         record.apply(self.state)
+        self._holds = {key: hold for key, hold in self._holds.items() if hold[0] != record}
         followed = self.state.catalog
         if record.catalog and (not followed or followed.revision < record.catalog.revision):
             self.state.catalog = record.catalog
@@ -62,7 +63,7 @@ class LocalLedger:
 
     def get_reserved(self) -> Footprint:
         """Return the committed reservations plus those that are being committed."""
-        return self.state.reserved + self._held
+        return sum((held for _, held in self._holds.values()), self.state.reserved)
 
     def check_capacity(self, usage: Footprint) -> None:
         """Raise `BudgetExceededError` unless `usage` fits beside the reservations.
@@ -75,14 +76,17 @@ class LocalLedger:
             _check_budgets(usage + self.get_reserved(), limits)
 
     @contextlib.contextmanager
-    def hold_capacity(self, usage: Footprint, requested: Footprint) -> Iterator[None]:
-        """Count `requested` as reserved while the record that reserves it is being committed."""
+    def hold_capacity(
+        self, record: Record, usage: Footprint, requested: Footprint
+    ) -> Iterator[None]:
+        """Count `requested` as reserved until `record`, which reserves it, is applied or fails."""
         self.check_capacity(usage + requested)
-        self._held += requested
+        key = object()
+        self._holds[key] = (record, requested)
         try:
             yield
         finally:
-            self._held -= requested
+            self._holds.pop(key, None)
 
     @contextlib.contextmanager
     def hold_limits(self, usage: Footprint, limits: ServerLimits) -> Iterator[None]:

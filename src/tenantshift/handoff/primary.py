@@ -1,6 +1,5 @@
 """What the parts of the protocol share while a member is the primary in one generation."""
 
-import asyncio
 import contextlib
 import functools
 import itertools
@@ -66,9 +65,7 @@ class Primary:
     async def commit_reservation(self, record: Record, requested: Footprint) -> None:
         """Commit a record that reserves `requested`, if that fits the budgets."""
         if not self.is_applied(record):
-            # Let finished commits release their holds, which would otherwise count twice.
-            await asyncio.sleep(0)
-            with self.driver.ledger.hold_capacity(self.driver.get_usage(), requested):
+            with self.driver.ledger.hold_capacity(record, self.driver.get_usage(), requested):
                 await self.commit(record)
 
     async def commit_activation(self, record: Record, copy: CopyId) -> None:

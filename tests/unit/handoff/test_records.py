@@ -126,10 +126,17 @@ def test_redirect_exists_only_after_the_handoff_and_outlives_the_copy():
     assert ledger.find_redirect("acme", 2) is None
 
 
+def test_applied_reservation_counts_once_while_its_commit_is_still_returning():
+    ledger = build_ledger()
+    with ledger.hold_capacity(IMPORT, Footprint(), IMPORT.move.footprint):
+        ledger.apply_record(replace(IMPORT))
+        assert ledger.get_reserved() == IMPORT.move.footprint
+
+
 def test_reservations_and_limits_count_while_they_are_being_committed():
     ledger = build_ledger(IMPORT)
     for hold in (
-        ledger.hold_capacity(Footprint(), Footprint(1, 0)),
+        ledger.hold_capacity(IMPORT, Footprint(), Footprint(1, 0)),
         ledger.hold_limits(Footprint(), replace(LIMITS, file_budget=99)),
     ):
         with hold, pytest.raises(errors.BudgetExceededError):

@@ -96,7 +96,9 @@ class CampaignWorkflow(OperationWorkflow):
 
         if not self._list_convertible_servers(record):
             known = [record, *read_records()[1:]]
-            await context.wait_until(lambda: read_records() != known, context.compute_retry_seconds())
+            await context.wait_until(
+                lambda: read_records() != known, context.compute_retry_seconds()
+            )
 
     async def _finish_drain(self, record: OperationRecord, name: str) -> None:
         """Start the server's conversion, and end the refill of the servers that it drained onto."""
