@@ -44,6 +44,8 @@ processes that are not running.
 
 The last row was a surprise: typer imports pydantic, 107 ms, to convert the root's options even
 when none is given. A command that comes first on the line is now built without its groups.
+Later, at a load average of 32, medians of 15 interleaved runs were 235 ms for `import typer`,
+293 ms for `--help` and 419 ms for `drain --help`: 1.4 times the root's help instead of 2.8.
 
 ## CSV input
 
