@@ -17,7 +17,7 @@ from tenantshift.catalog.servers import (
 from tenantshift.catalog.tables import AnyKey
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.protocol.admin import ServerSpec, ServerUpdate
-from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.errors import RefusedError, StaleIncarnationError
 from tenantshift.protocol.membership import ReplicaConfiguration
 from tenantshift.protocol.types import ServerLimits, ServerState
 
@@ -72,12 +72,13 @@ def update_server(transaction: RecordTransaction, name: str, update: ServerUpdat
 
 
 def remove_server(
-    transaction: RecordTransaction, name: str, resolved_move_ids: Collection[str]
+    transaction: RecordTransaction, name: str, incarnation: int, resolved_move_ids: Collection[str]
 ) -> None:
     """Retire the incarnation. Only aborted and published moves may still hold reservations."""
     if transaction.get(REMOVED_SERVERS[name]) is not None:
         return
     server, ledger = read_server(transaction, name)
+    _check_incarnation(server, incarnation)
     if ledger.placement_count:
         raise RefusedError(
             f"server {name} has {ledger.placement_count} tenants; run `tenantshift drain {name}`, "
@@ -93,11 +94,12 @@ def remove_server(
     transaction.delete_all([SERVERS[name], LEDGERS[name]])
 
 
-def declare_server_lost(transaction: RecordTransaction, name: str) -> None:
+def declare_server_lost(transaction: RecordTransaction, name: str, incarnation: int) -> None:
     """Fence the server and release its reservations. This also works during a catalog recovery."""
     server, ledger = transaction.get(SERVERS[name]), transaction.get(LEDGERS[name])
     if server is None or ledger is None:
         raise build_unknown_server_error(name)
+    _check_incarnation(server, incarnation)
     transaction.put(LEDGERS[name], replace(ledger, reservations={}, outbound_move_ids=()))
     write_server(transaction, replace(server, is_lost=True))
     if (region := read_region(transaction)).recovery_attempt_id:
@@ -118,6 +120,14 @@ def uncordon_server(transaction: RecordTransaction, name: str) -> None:
             f"`tenantshift resume` or `tenantshift rebuild {name}`"
         )
     set_server_state(transaction, name, ServerState.ACTIVE)
+
+
+def _check_incarnation(server: ServerRecord, incarnation: int) -> None:
+    """Fences a request that was delayed while the server was removed and added again."""
+    if server.incarnation != incarnation:
+        raise StaleIncarnationError(
+            f"server {server.name} has incarnation={server.incarnation}, not {incarnation}"
+        )
 
 
 def _check_limits_cover_usage(server: ServerRecord, ledger: Ledger, limits: ServerLimits) -> None:

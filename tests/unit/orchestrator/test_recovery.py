@@ -274,3 +274,16 @@ async def test_serving_server_or_unlisted_tenant_is_never_declared_lost(region):
     declaration = LossDeclaration(incarnation=1, tenants=["t0"])
     with pytest.raises(RefusedError, match="has changed"):
         await region.call_with_core(lost_server.declare_server_lost, "db-0", declaration)
+
+
+@simulate
+async def test_recovery_keeps_a_prepared_import_that_is_the_only_copy(region):
+    await region.kill_during_move("server.after_handoff_committed", "")
+    region.get_nodes("db-0")[0].replace_disk(None)
+    region.restart_catalog(None)
+    region.start("")
+    await region.wait_for("servers.add_server", region.fleet.servers[0])
+    await region.wait_for_recovery()
+    await asyncio.sleep(10)
+    (mismatch,) = (await region.call("region_admin.run_audit")).mismatches
+    assert (mismatch.server, mismatch.tenant, mismatch.kind) == ("db-1", "t0", "unexpected_copy")

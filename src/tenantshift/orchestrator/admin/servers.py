@@ -7,6 +7,7 @@ from functools import partial
 from msgspec.structs import asdict
 
 from tenantshift.catalog import server_lifecycle
+from tenantshift.catalog.keys import REMOVED_SERVERS
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.catalog.server_lifecycle import (
     build_server_record,
@@ -53,7 +54,9 @@ class ServerAdmin:
         return self._build_view(name)
 
     async def remove_server(self, name: str) -> None:
-        await remove_server(self._core, name)
+        await self._core.catalog.synchronize_mirror()
+        if self._core.catalog.mirror.get_record(REMOVED_SERVERS[name]) is None:
+            await remove_server(self._core, name, self._fleet.get_server(name).incarnation)
 
     async def cordon_servers(self, names: list[str]) -> list[admin.ServerView]:
         await self._change_servers(names, server_lifecycle.cordon_server)

@@ -43,7 +43,9 @@ async def declare_server_lost(core: Core, name: str, declaration: LossDeclaratio
         raise RefusedError(
             f"server {name} is serving; run `tenantshift drain {name}`, or stop it for good first"
         )
-    declare = partial(server_lifecycle.declare_server_lost, name=name)
+    declare = partial(
+        server_lifecycle.declare_server_lost, name=name, incarnation=report.incarnation
+    )
     await core.catalog.transact(get_server_keys(name), declare)
 
 

@@ -71,7 +71,7 @@ class Reconstruction:
             elif entry.move and entry.role is CopyRole.RETIRED:
                 self._resolve_handoff(entry.move)
             elif entry.move and entry.role is not CopyRole.DELETING:
-                self._resolve_import(entry.move)
+                self._resolve_import(entry.move, entry.role)
 
     def build_placement(self, tenant: str, previous: Placement) -> Placement:
         """Call this once for each tenant of the old catalog or of `last_epochs`."""
@@ -141,15 +141,27 @@ class Reconstruction:
         elif is_prepared or self._is_lost(spec.target.name):
             self._open_move(spec, MovePhase.COPYING)
 
-    def _resolve_import(self, spec: MoveSpec) -> None:
+    def _resolve_import(self, spec: MoveSpec, role: CopyRole) -> None:
         """The target holds the import of `spec`."""
         source_entry = self._inactive.get((spec.source.name, spec.source_copy))
         if source_entry and source_entry.move and source_entry.move.move_id == spec.move_id:
             return  # It was handed off.
-        if spec.source.name in self._inventories or self._has_successor(spec.source_copy):
+        if self._is_import_obsolete(spec, role):
             self._open_move(spec, MovePhase.ABORTED)
         elif self._is_lost(spec.source.name):
             self._open_move(spec, MovePhase.COPYING)
+
+    def _is_import_obsolete(self, spec: MoveSpec, role: CopyRole) -> bool:
+        """A prepared import is the only copy if the source's disk has no trace of the tenant."""
+        source = self._inventories.get(spec.source.name)
+        if source is None:
+            return self._has_successor(spec.source_copy)
+        return (
+            role is CopyRole.IMPORTING
+            or spec.tenant in self._locations
+            or self.last_epochs[spec.tenant] > spec.epoch
+            or source.epoch_floors.get(spec.tenant, 0) >= spec.source_epoch
+        )
 
     def _open_move(self, spec: MoveSpec, phase: MovePhase) -> None:
         """In `COPYING`, the requested abort makes the saga ask the servers for the outcome."""

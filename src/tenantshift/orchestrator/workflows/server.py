@@ -50,7 +50,7 @@ class ServerWorkflow(Workflow[ServerRecord]):
 
     async def run_step(self, record: ServerRecord) -> None:
         if record.is_lost:
-            await remove_lost_server(self._core, record.name)
+            await remove_lost_server(self._core, record.name, record.incarnation)
         elif not self._core.fleet.is_confirmed(record):
             await self._confirm_records(record)
         elif record.pending_limits is not None:

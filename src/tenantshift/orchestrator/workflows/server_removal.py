@@ -23,14 +23,19 @@ from tenantshift.protocol.types import MovePhase
 logger = structlog.get_logger()
 
 
-async def remove_server(core: Core, name: str) -> None:
+async def remove_server(core: Core, name: str, incarnation: int) -> None:
     moves = (await core.catalog.read_table(OPEN_MOVES)).values()
     resolved = {move.id for move in moves if move.is_decided}
-    remove = partial(server_lifecycle.remove_server, name=name, resolved_move_ids=resolved)
+    remove = partial(
+        server_lifecycle.remove_server,
+        name=name,
+        incarnation=incarnation,
+        resolved_move_ids=resolved,
+    )
     await core.catalog.transact(server_lifecycle.get_lifecycle_keys(name), remove)
 
 
-async def remove_lost_server(core: Core, name: str) -> None:
+async def remove_lost_server(core: Core, name: str, incarnation: int) -> None:
     """Delete the tenants that no move could revive elsewhere, and then the server."""
     if workflow_ids := await _list_unresolved_workflows(core, name):
         raise UnavailableError(f"lost server {name} waits for {', '.join(workflow_ids)}")
@@ -39,7 +44,7 @@ async def remove_lost_server(core: Core, name: str) -> None:
         keys = [*get_server_keys(name), *(PLACEMENTS[tenant] for tenant in batch)]
         await core.catalog.transact(keys, partial(_delete_placements, server=name, tenants=batch))
         logger.warning("tenants_lost", server=name, tenants=batch)
-    await remove_server(core, name)
+    await remove_server(core, name, incarnation)
 
 
 async def _list_unresolved_workflows(core: Core, server: str) -> list[str]:

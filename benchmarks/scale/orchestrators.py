@@ -1,0 +1,79 @@
+"""Measures the move rate with 4, 2 and 1 orchestrators, and a catalog recovery.
+
+See docs/catalog.md. Prints one JSON object for each measurement.
+"""
+
+import argparse
+import shutil
+import time
+
+from benchmarks.scale import measurements
+from benchmarks.scale.__main__ import print_figures
+from benchmarks.scale.testbed import Testbed, start_testbed
+from tenantshift.verification.cluster import LocalCluster, create_cluster_directory
+from tenantshift.verification.polling import wait_until
+
+ORCHESTRATOR_COUNTS = (4, 2, 1)
+DRAINED_SERVER_COUNT = 10
+TAKEOVER_SECONDS = 5
+RECOVERY_TIMEOUT_SECONDS = 1800
+FLEET = {
+    "catalog": "etcd",
+    "orchestrator_count": ORCHESTRATOR_COUNTS[0],
+    "app_server_count": 1,
+    "rebalancer": {"enabled": False},
+    "servers": [{"name": "unused", "replica_count": 1, "max_tenants": 0}],  # `up` needs one
+}
+
+
+def measure_move_rates(testbed: Testbed) -> None:
+    servers = list(testbed.tenants_by_server)
+    for index, count in enumerate(ORCHESTRATOR_COUNTS):
+        for process in testbed.cluster.get_processes("orchestrator")[count:]:
+            process.kill()
+        time.sleep(TAKEOVER_SECONDS if index else 0)
+        drained = servers[index * DRAINED_SERVER_COUNT :][:DRAINED_SERVER_COUNT]
+        print_figures(f"moves_with_{count}", measurements.measure_move_rate(testbed, drained))
+
+
+def measure_recovery(testbed: Testbed) -> None:
+    """From starting etcd with empty disks until the catalog has every tenant again."""
+    cluster = testbed.cluster
+    admin, members = cluster.create_admin_client(), cluster.get_processes("catalog")
+
+    def recover_catalog() -> None:
+        for member in members:
+            member.start()
+        wait_until(
+            lambda: admin.send_request("GET", "/v1/region")["moves_paused_reason"],
+            "the catalog was rebuilt",
+            RECOVERY_TIMEOUT_SECONDS,
+        )
+
+    for member in members:
+        member.wipe_disk()
+    seconds = measurements.time_call(recover_catalog)
+    rss = cluster.get_processes("orchestrator")[0].find_process().memory_info().rss
+    print_figures("recovery", {"seconds": seconds, "rss_mib": rss / measurements.MEBIBYTE})
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--server-count", type=int, default=100)
+    parser.add_argument("--tenants-per-server", type=int, default=300)
+    arguments = parser.parse_args()
+    tenants = {
+        f"db-{server}": [f"tenant-{server}-{i}" for i in range(arguments.tenants_per_server)]
+        for server in range(arguments.server_count)
+    }
+    directory = create_cluster_directory("orchestrators")
+    with LocalCluster(directory, FLEET) as cluster, start_testbed(cluster, tenants, 1) as testbed:
+        print_figures("creation", measurements.measure_creation(testbed))
+        measure_move_rates(testbed)
+        measure_recovery(testbed)
+        testbed.check_consistency()
+    shutil.rmtree(directory)
+
+
+if __name__ == "__main__":
+    main()

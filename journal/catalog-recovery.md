@@ -1,0 +1,50 @@
+# Catalog recovery
+
+## Problem
+
+The catalog can restart with an old or empty disk. It would then issue an epoch twice, call an
+existing tenant absent, or report a refilled server as `drained`, which means safe to erase.
+
+## Detection
+
+Two options were rejected on paper:
+
+- The store's revision. After a restore, other writes soon pass the revision that an absent server
+  remembers, which hides the loss.
+- The revision of the server's own keys. Only a primary can answer for a server, so promotions must
+  write those keys before the server is confirmed. That hides the loss too.
+
+Each ledger therefore has a counter of decisions. Promotions and usage reports leave it alone.
+Commands carry it, and a server stores it with the record that the command causes.
+
+## Rebuild
+
+The rebuild resolves no move itself. It fences the servers, aborts their exports, and writes
+ordinary move records with a requested abort. The saga then asks the source for the outcome, as
+after any cancellation. One attempt ID in the region record fences every write of the rebuild, and
+new evidence clears it, so a paused or outdated attempt is harmless.
+
+`catalog restore` merges instead of replacing. A replacing restore would need a consistent snapshot
+and a stopped region, and would still have to be followed by a rebuild.
+
+## What tests and the simulation found
+
+- An empty catalog finished its rebuild while one server was partitioned, and answered
+  `tenant_not_found` for that server's tenants. The first design had accepted this. Members now
+  persist the region's server count. A directed test then showed the remaining gap: a server added
+  less than one heartbeat before the loss. A new server is now confirmed only after its peers have
+  stored the count, or after a heartbeat timeout. A server list would also name the missing server,
+  but would be sent with every heartbeat.
+- A catalog from before a rebuild took over the new incarnation but kept the old ledger. The
+  server's empty disks then looked like data loss, no member was promoted, and the rebuild waited
+  forever.
+- Taking over the new incarnation also dropped the `rebuilding` state, so the restored operation
+  waited forever for its conversion.
+- An old catalog showed a refilled server that was down as `drained`. That state is now shown only
+  after confirmation.
+- A drained server that was reimaged stayed `drained` without a seal. It is now sealed again.
+
+## Not covered
+
+A loss that no server has acted on cannot be detected: for example an operation submitted, or a
+cordon set, less than one heartbeat before the disk's state was lost.
