@@ -9,7 +9,7 @@ import pytest
 from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
 
 # Each page, with the text that a block must contain in order to run.
-PAGES = {"docs/runbooks.md": ""}
+PAGES = {"README.md": "tenantshift up", "docs/runbooks.md": ""}
 
 
 @pytest.mark.parametrize(("page", "required_text"), PAGES.items())
