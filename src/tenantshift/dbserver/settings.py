@@ -7,6 +7,7 @@ from msgspec import Meta, field
 from tenantshift.runtime.settings import ProcessSettings
 
 MAX_WORKER_COUNT = 8
+DEFAULT_PACING_DELAY_MS = 2.0
 
 
 class DbServerSettings(ProcessSettings, frozen=True, kw_only=True):
@@ -25,6 +26,9 @@ class DbServerSettings(ProcessSettings, frozen=True, kw_only=True):
     pacing: Annotated[
         bool, Meta(description="false: copy and delete at full speed, whatever tenants' latency")
     ] = True
+    pacing_delay_ms: Annotated[
+        float, Meta(gt=0, description="latency that bulk work may add to most commits")
+    ] = DEFAULT_PACING_DELAY_MS
     worker_ports: Annotated[
         tuple[int, ...],
         Meta(

@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from tenantshift.dbserver.settings import DEFAULT_PACING_DELAY_MS
 from tenantshift.protocol.admin import Count, Labels, LoadWeight, Name, PositiveCount
 from tenantshift.protocol.types import DriverName, ServerLimits
 
@@ -61,6 +62,11 @@ class MovesConfig(Section, frozen=True, kw_only=True):
     pacing: Annotated[
         bool, describe_key("Stand-in servers slow copies and deletions to protect live latency.")
     ] = True
+    pacing_delay_ms: Annotated[
+        float,
+        Meta(gt=0, le=60_000),
+        describe_key("Latency that pacing lets moves add to a commit. Use 40% of clients' p99."),
+    ] = DEFAULT_PACING_DELAY_MS
 
 
 class WebhookConfig(Section, frozen=True, kw_only=True):

@@ -87,6 +87,7 @@ def _build_standin_members(layout: Layout, server: ServerConfig) -> list[Process
                 hooks=layout.fleet.hooks,
                 hook_timeout_seconds=layout.fleet.hook_timeout_s,
                 pacing=layout.fleet.moves.pacing,
+                pacing_delay_ms=layout.fleet.moves.pacing_delay_ms,
             ),
         )
         for identity in layout.list_members(server)

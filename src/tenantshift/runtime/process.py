@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import logging
+import os
 import resource
 import signal
 import sys
@@ -26,6 +27,8 @@ from tenantshift.runtime.tls import create_client_context, create_server_context
 GARBAGE_COLLECTION_THRESHOLDS = (10_000, 10, 100)
 """Above the objects of one batch of requests, so that they are freed before a collection visits
 them. With the defaults, collections took 35% of an orchestrator's time at 1,000 servers."""
+
+PREALLOCATED_DESCRIPTOR_COUNT = 4096
 
 ProcessSettingsT = TypeVar("ProcessSettingsT", bound=ProcessSettings)
 
@@ -85,6 +88,8 @@ def run_process(
     configure_logging(settings.name)
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    # Once threads exist, each doubling of the descriptor table blocks the caller for about 30 ms.
+    os.close(os.dup2(sys.stderr.fileno(), min(PREALLOCATED_DESCRIPTOR_COUNT, descriptor_limit) - 1))
     gc.freeze()  # Keeps the imported modules out of every later full collection.
     gc.set_threshold(*GARBAGE_COLLECTION_THRESHOLDS)
 

@@ -18,23 +18,34 @@ def run_controller(controller, get_latency_seconds, sample_count, job_count=8):
 
 @pytest.mark.parametrize("base_seconds", [0.003, 0.03])
 def test_window_settles_where_most_commits_take_under_twice_the_base(base_seconds):
-    random, controller = Random(0), PacingController()
+    random, controller = Random(0), PacingController(0.002)
 
     def get_latency_seconds(window):
         return base_seconds * (1 + random.random() * window / 3)
 
     run_controller(controller, get_latency_seconds, 100, job_count=0)
     latencies = sorted(run_controller(controller, get_latency_seconds, 50_000))
-    assert latencies[len(latencies) * 94 // 100] <= 2 * base_seconds
+    assert latencies[len(latencies) * 90 // 100] <= 2 * base_seconds
     assert 1.5 < controller.window < 5
 
 
 def test_window_recovers_when_commits_are_slow_for_another_reason():
-    controller = PacingController()
-    run_controller(controller, lambda window: 0.001, 100, job_count=0)
+    controller = PacingController(0.002)
+    run_controller(controller, lambda window: 0.001, 10_000, job_count=0)
     run_controller(controller, lambda window: 0.02, 100)
     assert controller.window == MIN_WINDOW
-    run_controller(controller, lambda window: 0.02, 5000)
+    run_controller(controller, lambda window: 0.02, 10_000)
+    assert controller.window > 4
+
+
+def test_noise_that_exists_without_bulk_work_does_not_shrink_the_window():
+    random, controller = Random(0), PacingController(0.002)
+
+    def get_latency_seconds(window):
+        return 0.002 * random.lognormvariate(0, 1)
+
+    run_controller(controller, get_latency_seconds, 10_000, job_count=0)
+    run_controller(controller, get_latency_seconds, 2000)
     assert controller.window > 4
 
 

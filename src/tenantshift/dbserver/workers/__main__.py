@@ -21,6 +21,9 @@ from tenantshift.protocol.network import Dispatcher
 from tenantshift.protocol.types import CopyId
 from tenantshift.runtime.process import ProcessContext, run_process
 
+NICE_INCREMENT = 5
+"""On a busy machine, the processes that serve tenants run first."""
+
 
 class Worker:
     def __init__(self, runner: JobRunner) -> None:
@@ -76,4 +79,5 @@ async def serve(settings: WorkerSettings, context: ProcessContext) -> None:
 
 
 if __name__ == "__main__":
+    os.nice(NICE_INCREMENT)
     run_process(WorkerSettings, serve)

@@ -1,53 +1,53 @@
 """Adapts a member's bulk disk work to the latency of its commits. See journal/bulk-io.md."""
 
+from collections import deque
+
 from tenantshift.dbserver.jobs.pacer import MAX_SHARE
 
-MIN_WINDOW = 0.25
+MIN_WINDOW = 0.5
 MAX_WINDOW = 32.0
 _INITIAL_WINDOW = 1.0
 _MAX_WINDOW_WITH_TRAFFIC = 8.0
 _MIN_SHARE = 0.01  # A waiting transfer still advances, so that its move does not time out.
 
-# These two factors balance when 5% of the commits are slow.
-_INCREASE_FACTOR = 1.0086
+# These two factors balance when 7% of the commits are slow.
+_INCREASE_FACTOR = 1.012
 _DECREASE_FACTOR = 0.85
 
-_MIN_ALLOWED_DELAY_SECONDS = 0.002
-_BASE_SAMPLE_COUNT = 32
-_BASE_SAMPLE_RANK = 28  # about the 90th percentile
-_BASE_RISE_FRACTION = 0.01
+_SAMPLES_PER_TAIL = 32
+_RETAINED_TAIL_COUNT = 256
 
 
 class PacingController:
     """Keeps a `window`, the total of the jobs' shares, as a delay-based congestion controller does.
 
-    A commit is slow if it takes twice the base latency, which is what commits take without bulk
-    work. The base falls at once. It rises slowly, and only while this member's own work cannot be
-    the cause, so a disk or a processor that is slow anyway does not starve the moves.
+    A commit is slow if it exceeds the base latency by both `allowed_delay_seconds` and the base
+    itself. The base is the tail latency while this member does no bulk work, or the minimum, so a
+    machine that is slow anyway does not starve its moves. It is the lower quartile of many
+    estimates, so that the bulk work of other members on the same disk does not raise it.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, allowed_delay_seconds: float) -> None:
         self.window = _INITIAL_WINDOW
-        self._base_seconds: float | None = None
+        self._allowed_delay_seconds = self._threshold_seconds = allowed_delay_seconds
         self._samples: list[float] = []
+        self._tails: deque[float] = deque(maxlen=_RETAINED_TAIL_COUNT)
 
     def observe_commit(self, latency_seconds: float, job_count: int) -> None:
-        self._samples.append(latency_seconds)
-        if len(self._samples) == _BASE_SAMPLE_COUNT:
-            self._update_base(may_rise=job_count == 0 or self.window < 2 * MIN_WINDOW)
-        if job_count and (base := self._base_seconds) is not None:
-            if latency_seconds > base + max(base, _MIN_ALLOWED_DELAY_SECONDS):
-                self.window = max(MIN_WINDOW, self.window * _DECREASE_FACTOR)
-            elif self.window < min(_MAX_WINDOW_WITH_TRAFFIC, job_count * MAX_SHARE):
-                self.window *= _INCREASE_FACTOR
+        if job_count == 0 or self.window * _DECREASE_FACTOR < MIN_WINDOW:
+            self._observe_base(latency_seconds)
+        if job_count and latency_seconds > self._threshold_seconds:
+            self.window = max(MIN_WINDOW, self.window * _DECREASE_FACTOR)
+        elif self.window < min(_MAX_WINDOW_WITH_TRAFFIC, job_count * MAX_SHARE):
+            self.window *= _INCREASE_FACTOR
 
-    def _update_base(self, *, may_rise: bool) -> None:
-        observed_seconds = sorted(self._samples)[_BASE_SAMPLE_RANK]
-        self._samples.clear()
-        if self._base_seconds is None or observed_seconds < self._base_seconds:
-            self._base_seconds = observed_seconds
-        elif may_rise:
-            self._base_seconds += _BASE_RISE_FRACTION * (observed_seconds - self._base_seconds)
+    def _observe_base(self, latency_seconds: float) -> None:
+        self._samples.append(latency_seconds)
+        if len(self._samples) == _SAMPLES_PER_TAIL:
+            self._tails.append(sorted(self._samples)[-2])  # about the 95th percentile
+            self._samples.clear()
+            base_seconds = sorted(self._tails)[len(self._tails) // 4]
+            self._threshold_seconds = base_seconds + max(base_seconds, self._allowed_delay_seconds)
 
 
 def divide_window(window: float, job_count: int) -> list[float]:

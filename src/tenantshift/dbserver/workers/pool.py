@@ -59,7 +59,7 @@ class ProcessPool:
         self._ports = settings.worker_ports[:worker_count] or (0,) * worker_count
         self._workers: dict[int, WorkerProcess] = {}  # by index in `_ports`
         self._jobs: dict[CopyId, _RunningJob] = {}
-        self._controller = PacingController()
+        self._controller = PacingController(settings.pacing_delay_ms / 1000)
         self._probe: asyncio.Task[None] | None = None
         self._committed_at = self._traffic_at = -math.inf
         disk.observe_commit = self._observe_commit
