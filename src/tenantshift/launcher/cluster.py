@@ -33,6 +33,7 @@ from tenantshift.launcher.state import (
 )
 from tenantshift.protocol.admin import RegionView, ServerView
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotFoundError, RefusedError
+from tenantshift.protocol.postgres import OWNER_ROLE
 from tenantshift.protocol.types import ServerState
 from tenantshift.runtime.admin_client import AdminClient, HttpTransport
 from tenantshift.runtime.credentials import read_credentials
@@ -194,10 +195,12 @@ def _build_cluster_file(state: StateDirectory, deployment: Deployment) -> Cluste
     layout = Layout(deployment, state)
     specs = build_process_specs(layout)
     credentials = read_credentials(state.credentials_file)
+    has_postgres = any(spec.identity.role == Role.PGBOUNCER for spec in specs)
     return ClusterFile(
         admin_token=credentials.admin_tokens[0],
         read_only_token=credentials.read_only_tokens[0],
         data_token=credentials.data_tokens[0],
+        postgres_password=credentials.passwords[OWNER_ROLE] if has_postgres else msgspec.UNSET,
         ca_file=str(state.tls_directory / CA_FILE_NAME) if deployment.fleet.uses_tls else None,
         processes=[_build_record(layout, s) for s in specs if s.identity.host == deployment.host],
         remote_processes=[

@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from tenantshift.dbserver.settings import DEFAULT_PACING_DELAY_MS
+from tenantshift.postgres.settings import DEFAULT_MAX_RETAINED_WAL_BYTES
 from tenantshift.protocol.admin import Count, Labels, LoadWeight, Name, PositiveCount
 from tenantshift.protocol.types import DriverName, ServerLimits
 
@@ -13,6 +14,10 @@ _DEFAULT_LIMITS = ServerLimits()
 
 Seconds = Annotated[float, Meta(gt=0, le=10**9)]
 HostAddress = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,252}$(?!\n)")]
+Parameters = dict[
+    Annotated[str, Meta(pattern=r"^[A-Za-z_][A-Za-z0-9_.]*$(?!\n)")],
+    Annotated[str, Meta(pattern=r"^[ -~]*$(?!\n)")] | int | float,
+]
 
 
 def describe_key(description: str) -> Meta:
@@ -67,6 +72,31 @@ class MovesConfig(Section, frozen=True, kw_only=True):
         Meta(gt=0, le=60_000),
         describe_key("Latency that pacing lets moves add to a commit. Use 40% of clients' p99."),
     ] = DEFAULT_PACING_DELAY_MS
+
+
+class PostgresConfig(Section, frozen=True, kw_only=True):
+    """Servers with `driver = "postgres"`."""
+
+    parameters: Annotated[
+        Parameters, describe_key("PostgreSQL settings of the servers that `up` starts.")
+    ] = {}
+    max_retained_wal_bytes: Annotated[
+        PositiveCount, describe_key("A move whose replication slot retains more rolls back.")
+    ] = DEFAULT_MAX_RETAINED_WAL_BYTES
+
+
+class PgBouncerConfig(Section, frozen=True, kw_only=True):
+    """The PgBouncers of each region that has a PostgreSQL server."""
+
+    shard_count: Annotated[
+        int,
+        Meta(ge=1, le=1000),
+        describe_key("Each tenant uses one shard. Changing this changes connection URLs."),
+    ] = 1
+    instance_count: Annotated[
+        int, Meta(ge=1, le=8), describe_key("PgBouncer processes per shard.")
+    ] = 1
+    parameters: Annotated[Parameters, describe_key("PgBouncer settings.")] = {}
 
 
 class WebhookConfig(Section, frozen=True, kw_only=True):
@@ -137,6 +167,10 @@ class ServerDefaults(Section, frozen=True, kw_only=True):
     load_weight: Annotated[
         LoadWeight, describe_key("Share of the request load, relative to other servers.")
     ] = _DEFAULT_LIMITS.load_weight
+    postgres_version: Annotated[
+        Annotated[int, Meta(ge=15, le=99)] | None,
+        describe_key("Major version of a new PostgreSQL server. Default: the oldest installed."),
+    ] = None
     labels: Annotated[
         Labels, describe_key("Matched by selectors. A server's labels extend the defaults.")
     ] = {}
@@ -149,6 +183,12 @@ class ServerConfig(ServerDefaults, frozen=True, kw_only=True):
     hosts: Annotated[
         tuple[str, ...], describe_key("With `[[hosts]]`: a different host for each member.")
     ] = ()
+    connection_string: Annotated[
+        str | None,
+        describe_key(
+            "An existing PostgreSQL server: a libpq string for a superuser, without the password."
+        ),
+    ] = None
 
 
 class Fleet(Section, frozen=True, kw_only=True):
@@ -171,6 +211,8 @@ class Fleet(Section, frozen=True, kw_only=True):
     routing: RoutingConfig = RoutingConfig()
     rebalancer: RebalancerConfig = RebalancerConfig()
     moves: MovesConfig = MovesConfig()
+    postgres: PostgresConfig = PostgresConfig()
+    pgbouncer: PgBouncerConfig = PgBouncerConfig()
     webhook: WebhookConfig = WebhookConfig()
     network: NetworkConfig = NetworkConfig()
     hosts: tuple[HostConfig, ...] = ()

@@ -14,6 +14,7 @@ import msgspec
 from tenantshift.launcher.fleet import Fleet, Section, ServerConfig
 from tenantshift.protocol.admin import describe_validation_error
 from tenantshift.protocol.errors import InvalidRequestError
+from tenantshift.protocol.types import DriverName
 
 CATALOG_MEMBER_COUNTS = {"sqlite": 1, "etcd": 3}
 
@@ -118,6 +119,7 @@ def check_topology(fleet: Fleet) -> None:
     host_names = {host.name for host in fleet.hosts}
     for server in fleet.servers:
         _check_server_hosts(server, host_names)
+        _check_connection_string(server)
     if fleet.hosts:
         for region in fleet.list_regions():
             _check_region_hosts(fleet, region)
@@ -131,6 +133,22 @@ def _check_server_hosts(server: ServerConfig, host_names: set[str]) -> None:
     if host_names and not len(server.hosts) == len(set(server.hosts)) == server.replica_count:
         raise InvalidRequestError(
             f"{subject}, but replica_count = {server.replica_count} needs that many different hosts"
+        )
+
+
+def _check_connection_string(server: ServerConfig) -> None:
+    """The errors omit the value, which may hold a password."""
+    subject = f"the connection_string of server {server.name}"
+    if server.connection_string is None:
+        return
+    if server.driver is not DriverName.POSTGRES:
+        raise InvalidRequestError(f'{subject} needs driver = "postgres"')
+    from tenantshift.runtime.libpq import split_password  # Importing psycopg takes 0.1 s.
+
+    if split_password(server.connection_string)[1] is not None:
+        raise InvalidRequestError(
+            f"{subject} has a password, which would be visible in the agents' arguments: "
+            "use ~/.pgpass, or `tenantshift server add --connection-string`"
         )
 
 

@@ -9,6 +9,7 @@ from tenantshift.launcher.etcd import build_etcd_member
 from tenantshift.launcher.fleet import ServerConfig
 from tenantshift.launcher.fleet_file import check_unique_names
 from tenantshift.launcher.layout import Layout, ProcessIdentity, ProcessSpec
+from tenantshift.launcher.postgres import build_poolers, build_postgres_server
 from tenantshift.launcher.state import Role
 from tenantshift.orchestrator.settings import OrchestratorSettings
 from tenantshift.protocol.types import DriverName
@@ -24,6 +25,8 @@ def build_process_specs(layout: Layout) -> list[ProcessSpec]:
     ]
     for server in layout.fleet.servers:
         specs += _SERVER_BUILDERS[server.driver](layout, server)
+    for region in layout.fleet.list_regions():
+        specs += build_poolers(layout, region)
     check_unique_names("processes", (spec.identity.name for spec in specs))
     return specs
 
@@ -101,4 +104,5 @@ _REGION_BUILDERS: dict[Role, Callable[[Layout, ProcessIdentity], ProcessSpec]] =
 }
 _SERVER_BUILDERS: dict[DriverName, Callable[[Layout, ServerConfig], list[ProcessSpec]]] = {
     DriverName.STANDIN: _build_standin_members,
+    DriverName.POSTGRES: build_postgres_server,
 }

@@ -5,12 +5,16 @@ import msgspec
 from tenantshift.launcher.fleet import ServerConfig
 from tenantshift.protocol.admin import ServerSpec, ServerUpdate, ServerView
 from tenantshift.protocol.errors import NotFoundError
-from tenantshift.protocol.types import ServerState
+from tenantshift.protocol.postgres import AGENT_COUNT
+from tenantshift.protocol.types import DriverName, ServerState
 from tenantshift.runtime.admin_client import AdminClient
 
 
 def build_server_spec(server: ServerConfig) -> ServerSpec:
-    return msgspec.convert(server, ServerSpec, from_attributes=True)
+    spec = msgspec.convert(server, ServerSpec, from_attributes=True)
+    if server.driver is DriverName.POSTGRES:  # Its members are its agents, not its standbys.
+        return msgspec.structs.replace(spec, replica_count=AGENT_COUNT)
+    return spec
 
 
 def build_server_update(previous: ServerSpec, current: ServerSpec) -> ServerUpdate:

@@ -14,6 +14,7 @@ from tenantshift.launcher.certificates import CertificateAuthority
 from tenantshift.launcher.fleet import Fleet
 from tenantshift.launcher.state import StateDirectory, write_json_file, write_private_file
 from tenantshift.protocol.errors import InvalidRequestError
+from tenantshift.protocol.postgres import OWNER_ROLE, POOLER_ADMIN_ROLE, SUPERUSER_ROLE
 from tenantshift.runtime.credentials import Credentials, read_credentials
 from tenantshift.runtime.tls import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME
 
@@ -47,6 +48,9 @@ def _create_credentials(path: Path) -> None:
             admin_tokens=(generate_token(),),
             read_only_tokens=(generate_token(),),
             data_tokens=(generate_token(),),
+            passwords={
+                role: generate_token() for role in (OWNER_ROLE, SUPERUSER_ROLE, POOLER_ADMIN_ROLE)
+            },
         )
         write_json_file(path, credentials)
 

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.protocol.membership import Heartbeat, get_heartbeat_interval
+from tenantshift.protocol.postgres import PoolerShards
 
 _TIMEOUT_INTERVAL_COUNT = 3.5
 
@@ -33,6 +34,7 @@ class HeartbeatTable:
 
     def __init__(self) -> None:
         self._servers: dict[str, dict[str, ReceivedHeartbeat]] = {}
+        self.pooler_shards: PoolerShards = ()  # as last announced by a PgBouncer sidecar
         self._serving_events: dict[str, asyncio.Event] = {}
 
     def add_heartbeat(self, heartbeat: Heartbeat) -> None:

@@ -12,6 +12,7 @@ from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.failover import Failover
 from tenantshift.orchestrator.monitor import ServerMonitor
 from tenantshift.orchestrator.operations.service import OperationService
+from tenantshift.orchestrator.poolers import register_pooler_handlers
 from tenantshift.orchestrator.recovery.workflow import RecoveryWorkflow
 from tenantshift.orchestrator.routing import RoutingService
 from tenantshift.orchestrator.workflows.move import MoveWorkflow
@@ -43,6 +44,7 @@ class Services:
         self.dispatcher.register(Heartbeat, self._monitor.handle_heartbeat)
         self._routing.register_handlers(self.dispatcher)
         self._failover.register_handlers(self.dispatcher)
+        register_pooler_handlers(core, self.dispatcher)
 
     async def run(self) -> None:
         """Run until the store restarts or a recovery begins; both raise `CatalogRestartedError`."""

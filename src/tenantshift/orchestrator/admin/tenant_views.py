@@ -8,6 +8,7 @@ from tenantshift.catalog.records import Placement
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.concurrency import gather_all
 from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.poolers import add_connection_urls
 from tenantshift.protocol.admin import TenantView
 from tenantshift.protocol.commands import ListTenantUsage
 from tenantshift.protocol.errors import TenantshiftError
@@ -25,11 +26,12 @@ async def build_tenant_views(core: Core, placements: Mapping[str, Placement]) ->
         changed = {name: current[name] for name in current if current[name] != placements[name]}
         usages |= await _fetch_usages(core, changed)
         placements = {**placements, **changed}
-    return [
+    views = [
         _build_view(core, name, placement.server, placement, usages.get(name))
         for name, placement in placements.items()
         if placement.server is not None
     ]
+    return await add_connection_urls(core, views)
 
 
 async def _fetch_usages(core: Core, placements: Mapping[str, Placement]) -> dict[str, TenantUsage]:

@@ -1,0 +1,146 @@
+"""The processes of PostgreSQL servers and of a region's PgBouncers."""
+
+import itertools
+
+from msgspec.structs import replace
+
+from tenantshift.launcher.fleet import Parameters, ServerConfig
+from tenantshift.launcher.layout import Layout, ProcessIdentity, ProcessSpec
+from tenantshift.launcher.state import Role
+from tenantshift.pgbouncer.settings import PoolerSettings, SidecarSettings
+from tenantshift.postgres.instance.settings import InstanceAddress, InstanceSettings
+from tenantshift.postgres.settings import AgentSettings
+from tenantshift.protocol.postgres import (
+    AGENT_COUNT,
+    SIDECAR_COUNT,
+    SUPERUSER_ROLE,
+    PoolerInstance,
+    format_connection_url,
+)
+from tenantshift.protocol.types import DriverName
+
+
+def build_postgres_server(layout: Layout, server: ServerConfig) -> list[ProcessSpec]:
+    """Return the two agents, then the instances unless the server already exists elsewhere."""
+    members, instances = layout.list_members(server), list_instances(layout, server)
+    addresses = tuple(
+        InstanceAddress(item.name, layout.get_address(item, "rpc"), layout.get_address(item, "sql"))
+        for item in instances
+    )
+    url = format_connection_url(
+        SUPERUSER_ROLE, [item.sql_address for item in addresses], "postgres"
+    )
+    agents = [
+        replace(members[index % len(members)], name=f"{server.name}-{index}")
+        for index in range(AGENT_COUNT)
+    ]
+    return [
+        *(_build_agent(layout, server, identity, url) for identity in agents),
+        *(_build_instance(layout, server, identity, addresses) for identity in instances),
+    ]
+
+
+def list_instances(layout: Layout, server: ServerConfig) -> list[ProcessIdentity]:
+    if server.driver is not DriverName.POSTGRES or server.connection_string:
+        return []
+    return [
+        replace(member, name=f"{server.name}-postgres-{index}")
+        for index, member in enumerate(layout.list_members(server))
+    ]
+
+
+def _format_parameters(parameters: Parameters) -> dict[str, str]:
+    return {name: str(value) for name, value in parameters.items()}
+
+
+def _build_agent(
+    layout: Layout, server: ServerConfig, identity: ProcessIdentity, instance_url: str
+) -> ProcessSpec:
+    fleet = layout.fleet
+    # A hook may call `tenantshift server reinstall`.
+    hook_prefix = ("env", f"TENANTSHIFT_STATE_DIR={layout.state.path}")
+    settings = AgentSettings(
+        **layout.get_common_settings(identity),
+        server=server.name,
+        connection_string=server.connection_string or instance_url,
+        password_key=None if server.connection_string else SUPERUSER_ROLE,
+        orchestrator_addresses=layout.get_orchestrator_addresses(server.region),
+        max_retained_wal_bytes=fleet.postgres.max_retained_wal_bytes,
+        hooks={name: (*hook_prefix, *argv) for name, argv in fleet.hooks.items()},
+        hook_timeout_seconds=fleet.hook_timeout_s,
+    )
+    return ProcessSpec(identity, "tenantshift.postgres", settings)
+
+
+def _build_instance(
+    layout: Layout,
+    server: ServerConfig,
+    identity: ProcessIdentity,
+    addresses: tuple[InstanceAddress, ...],
+) -> ProcessSpec:
+    settings = InstanceSettings(
+        **layout.get_common_settings(identity),
+        data_directory=str(layout.get_data_directory(identity)),
+        instances=addresses,
+        major_version=server.postgres_version,
+        parameters=_format_parameters(layout.fleet.postgres.parameters),
+    )
+    return ProcessSpec(identity, "tenantshift.postgres.instance", settings)
+
+
+def build_poolers(layout: Layout, region: str) -> list[ProcessSpec]:
+    """Return each PgBouncer with its sidecars, if the region has a PostgreSQL server."""
+    fleet = layout.fleet
+    if not any(s.region == region and s.driver is DriverName.POSTGRES for s in fleet.servers):
+        return []
+    identities = _list_pooler_shards(layout, region)
+    shards = tuple(tuple(_describe_pooler(layout, item) for item in shard) for shard in identities)
+    specs = []
+    for pooler in itertools.chain(*identities):
+        directory = str(layout.get_data_directory(pooler))
+        settings = PoolerSettings(
+            **layout.get_common_settings(pooler),
+            data_directory=directory,
+            sql_address=layout.get_address(pooler, "sql"),
+            parameters=_format_parameters(fleet.pgbouncer.parameters),
+        )
+        specs.append(ProcessSpec(pooler, "tenantshift.pgbouncer.instance", settings))
+        for sidecar in _list_sidecars(pooler):
+            sidecar_settings = SidecarSettings(
+                **layout.get_common_settings(sidecar),
+                configuration_directory=directory,
+                shards=shards,
+                orchestrator_addresses=layout.get_orchestrator_addresses(region),
+            )
+            specs.append(ProcessSpec(sidecar, "tenantshift.pgbouncer", sidecar_settings))
+    return specs
+
+
+def _list_pooler_shards(layout: Layout, region: str) -> list[list[ProcessIdentity]]:
+    """With `[[hosts]]`, the instances take turns on the hosts that have an orchestrator."""
+    fleet = layout.fleet
+    names = [host.name for host in fleet.hosts if host.region == region and host.orchestrator_count]
+    hosts = itertools.cycle(names)
+    return [
+        [
+            ProcessIdentity(
+                name=f"pgbouncer-{region}-{shard_index}-{index}",
+                role=Role.PGBOUNCER,
+                region=region,
+                host=next(hosts, None),
+            )
+            for index in range(fleet.pgbouncer.instance_count)
+        ]
+        for shard_index in range(fleet.pgbouncer.shard_count)
+    ]
+
+
+def _list_sidecars(pooler: ProcessIdentity) -> list[ProcessIdentity]:
+    return [
+        replace(pooler, name=f"{pooler.name}-sidecar-{index}") for index in range(SIDECAR_COUNT)
+    ]
+
+
+def _describe_pooler(layout: Layout, pooler: ProcessIdentity) -> PoolerInstance:
+    sidecar_addresses = tuple(layout.get_address(item, "rpc") for item in _list_sidecars(pooler))
+    return PoolerInstance(layout.get_address(pooler, "sql"), sidecar_addresses)

@@ -1,0 +1,67 @@
+"""The region's PgBouncer shards, as their sidecars announce them, and tenants' connection URLs."""
+
+import asyncio
+import contextlib
+from collections import defaultdict
+
+from msgspec.structs import replace
+
+from tenantshift.orchestrator.command_sender import get_recipient
+from tenantshift.orchestrator.concurrency import gather_all
+from tenantshift.orchestrator.core import Core
+from tenantshift.protocol import postgres
+from tenantshift.protocol.admin import TenantView
+from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.network import Dispatcher
+from tenantshift.protocol.types import CopyId, DriverName
+
+REPLY_TIMEOUT_SECONDS = 2.0
+ANNOUNCEMENT_POLL_SECONDS = 0.05
+
+
+def register_pooler_handlers(core: Core, dispatcher: Dispatcher) -> None:
+    heartbeats = core.fleet.heartbeats
+
+    async def store_shards(request: postgres.AnnouncePoolers) -> None:
+        heartbeats.pooler_shards = request.shards
+
+    async def get_shards(request: postgres.GetPoolers) -> postgres.PoolerShards:
+        return heartbeats.pooler_shards
+
+    dispatcher.register(postgres.AnnouncePoolers, store_shards)
+    dispatcher.register(postgres.GetPoolers, get_shards)
+
+
+async def add_connection_urls(core: Core, views: list[TenantView]) -> list[TenantView]:
+    """A URL stays None if the tenant's server does not answer, or no sidecar is running."""
+    copies = defaultdict(list)
+    for view in views:
+        server = core.fleet.servers.get(view.server)
+        if server and server.driver is DriverName.POSTGRES:
+            copies[view.server].append(CopyId(view.name, view.epoch))
+    if not copies or not (shards := await _wait_for_shards(core)):
+        return views
+    urls = {}
+    for owners in await gather_all(_fetch_owners(core, *item) for item in copies.items()):
+        for tenant, owner in owners.items():
+            instances = shards[postgres.get_shard_index(tenant, len(shards))]
+            addresses = [instance.address for instance in instances]
+            urls[tenant] = postgres.format_connection_url(owner, addresses, tenant)
+    return [replace(view, connection_url=urls.get(view.name)) for view in views]
+
+
+async def _wait_for_shards(core: Core) -> postgres.PoolerShards:
+    """An orchestrator that has just started has not received an announcement yet."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(REPLY_TIMEOUT_SECONDS):
+            while not core.fleet.heartbeats.pooler_shards:
+                await asyncio.sleep(ANNOUNCEMENT_POLL_SECONDS)
+    return core.fleet.heartbeats.pooler_shards
+
+
+async def _fetch_owners(core: Core, server: str, copies: list[CopyId]) -> dict[str, str]:
+    try:
+        request = postgres.GetDatabaseOwners(copies, **get_recipient(core.fleet.get_server(server)))
+        return await core.commands.send(request, REPLY_TIMEOUT_SECONDS)
+    except TenantshiftError:
+        return {}

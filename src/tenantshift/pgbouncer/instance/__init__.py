@@ -1,0 +1,1 @@
+"""Runs one PgBouncer process for `tenantshift up`."""

@@ -1,0 +1,303 @@
+"""One of a PostgreSQL server's two agents: heartbeats, failure detection and takeover.
+
+Both agents share the state in the server, which therefore also decides which of them is the
+primary. The catalog only mirrors that, and detects a server that has come back with old data.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Mapping
+from typing import Any
+
+import structlog
+from msgspec import Struct
+from msgspec.structs import replace
+
+from tenantshift.handoff.administration import RunHook
+from tenantshift.handoff.service import ServerService
+from tenantshift.postgres import takeover
+from tenantshift.postgres.driver import PostgresDriver
+from tenantshift.postgres.ledger_store import LedgerStore, read_identity, start_generation
+from tenantshift.postgres.poolers import PoolerClient
+from tenantshift.postgres.primary import REQUEST_ROUTES, AgentPrimary
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import Session
+from tenantshift.postgres.settings import AgentSettings
+from tenantshift.postgres.transfer.export import ExportContext
+from tenantshift.protocol import membership
+from tenantshift.protocol.commands import ServerRequest
+from tenantshift.protocol.environment import Environment
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotPrimaryError, TenantshiftError
+from tenantshift.protocol.membership import EMPTY_LOG_POSITION, LogPosition, ServerAssignment
+from tenantshift.protocol.network import Dispatcher, Request
+from tenantshift.protocol.postgres import format_password_key
+from tenantshift.replication.control_plane import ControlPlaneClient
+from tenantshift.replication.wakeup import Wakeup
+
+PROBE_INTERVAL_SECONDS = 0.25
+TAKEOVER_TIMEOUT_SECONDS = 15.0
+
+logger = structlog.get_logger()
+
+
+class AgentStatus(Struct, frozen=True):
+    server: str
+    incarnation: int
+    committed: LogPosition
+    is_leading: bool  # it is the primary, or is becoming it
+    is_serving: bool
+
+
+class ProbeAgent(Request[AgentStatus], frozen=True):
+    pass
+
+
+class Agent:
+    def __init__(
+        self,
+        settings: AgentSettings,
+        environment: Environment,
+        run_hook: RunHook,
+        get_passwords: Callable[[], Mapping[str, str]],
+    ) -> None:
+        self._settings = settings
+        self._network = environment.network
+        self._get_passwords = get_passwords
+        self._service = ServerService(settings.server, environment, run_hook)
+        self._poolers = PoolerClient(environment, settings.orchestrator_addresses)
+        self._control_plane = ControlPlaneClient(
+            environment.network,
+            settings.orchestrator_addresses,
+            self._build_heartbeat,
+            self._receive_assignment,
+        )
+        self._assignment: ServerAssignment | None = None
+        self._assignment_wakeup = Wakeup()
+        self._peer_addresses: list[str] = []
+        self._known_position = EMPTY_LOG_POSITION  # the latest of either agent, in this incarnation
+        self._primary: AgentPrimary | None = None
+        self._is_leading = self._is_peer_serving = False
+        self._problem: str | None = None
+
+        self.dispatcher = Dispatcher()
+        self._service.register_handlers(self.dispatcher)
+        self.dispatcher.register(ProbeAgent, self._report_status)
+        self._control_plane.register_handlers(self.dispatcher)
+        for request_type in REQUEST_ROUTES:
+            self.dispatcher.register(request_type, self._handle_request)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            with contextlib.suppress(TenantshiftError):
+                await self._load_assignment()
+            tasks.create_task(self._control_plane.run())
+            while True:
+                try:
+                    await self._follow_or_lead()
+                except TenantshiftError as error:
+                    self._set_problem(str(error))
+                await self._assignment_wakeup.wait(PROBE_INTERVAL_SECONDS)
+
+    def build_report(self) -> membership.MemberReport:
+        return membership.MemberReport(
+            assignment=self._assignment,
+            is_serving=self._primary is not None,
+            is_ready=self._primary is not None or self._is_peer_serving,
+            committed=self._get_known_position(),
+            usage=self._service.build_report(),
+            problem=self._problem,
+        )
+
+    def _build_heartbeat(self) -> membership.Heartbeat:
+        return membership.Heartbeat(
+            server=self._settings.server,
+            member=self._settings.name,
+            rpc_address=self._settings.rpc_address,
+            http_address=self._settings.http_address,
+            report=self.build_report(),
+        )
+
+    def _get_known_position(self) -> LogPosition:
+        return self._primary.driver.store.position if self._primary else self._known_position
+
+    def _receive_assignment(self, reply: membership.AssignmentReply) -> None:
+        old, new = self._assignment, reply.assignment
+        addresses = reply.member_addresses
+        self._peer_addresses = [
+            addresses[name] for name in addresses if name != self._settings.name
+        ]
+        if old and (new.incarnation, new.configuration.order) < (
+            old.incarnation,
+            old.configuration.order,
+        ):
+            return
+        if old and new.incarnation > old.incarnation:
+            self._step_down()
+            self._known_position, self._is_peer_serving = EMPTY_LOG_POSITION, False
+        self._assignment = replace(new, catalog=new.catalog or (old.catalog if old else None))
+        if self._assignment != old:
+            self._assignment_wakeup.notify()
+
+    def _set_problem(self, problem: str | None) -> None:
+        if problem != self._problem:
+            self._problem = problem
+            self._control_plane.report_change()
+            if problem:
+                logger.warning("agent_not_serving", problem=problem)
+
+    async def _report_status(self, request: ProbeAgent) -> AgentStatus:
+        return AgentStatus(
+            self._settings.server,
+            self._assignment.incarnation if self._assignment else 0,
+            self._get_known_position(),
+            self._is_leading,
+            self._primary is not None,
+        )
+
+    async def _handle_request(self, request: ServerRequest[Any]) -> Any:
+        self._service.check_request(request)
+        assert self._primary is not None
+        return await REQUEST_ROUTES[type(request)](self._primary)(request)
+
+    def _get_connection_parameters(self) -> dict[str, Any]:
+        key = self._settings.password_key or format_password_key(self._settings.server)
+        password = self._get_passwords().get(key)
+        return takeover.build_connection_parameters(self._settings.connection_string, password)
+
+    async def _load_assignment(self) -> None:
+        """A catalog that has lost its data learns the server from the stored assignment."""
+        with contextlib.closing(
+            await Session.connect(self._get_connection_parameters())
+        ) as session:
+            stored = await read_identity(session)
+        if stored and stored.assignment.server == self._settings.server:
+            self._assignment = self._assignment or stored.assignment
+
+    async def _follow_or_lead(self) -> None:
+        assignment = self._assignment
+        if assignment is None:
+            await self._load_assignment()
+        elif await self._probe_peers(assignment):
+            self._set_problem(None)
+        else:
+            try:
+                if server := await self._take_over(assignment):
+                    with contextlib.closing(server):
+                        await self._serve_generation(server, assignment.incarnation)
+            finally:
+                self._is_leading = False
+                self._step_down()
+
+    async def _probe_peers(self, assignment: ServerAssignment) -> bool:
+        """Return whether another agent leads."""
+        statuses = []
+        for address in self._peer_addresses:
+            with contextlib.suppress(TenantshiftError):
+                status = await self._network.call(
+                    address, ProbeAgent(), takeover.FAILURE_TIMEOUT_SECONDS
+                )
+                if (status.server, status.incarnation) == (
+                    assignment.server,
+                    assignment.incarnation,
+                ):
+                    statuses.append(status)
+        self._require_incarnation(assignment.incarnation)
+        self._known_position = max([self._known_position, *(s.committed for s in statuses)])
+        if self._is_peer_serving != any(status.is_serving for status in statuses):
+            self._is_peer_serving = not self._is_peer_serving
+            self._control_plane.report_change()
+        return any(status.is_leading for status in statuses)
+
+    def _require_incarnation(self, incarnation: int) -> ServerAssignment:
+        if self._assignment is None or self._assignment.incarnation != incarnation:
+            raise NotPrimaryError(f"incarnation={incarnation} has ended")
+        return self._assignment
+
+    async def _take_over(self, assignment: ServerAssignment) -> PostgresServer | None:
+        """Return None if the other agent is the primary."""
+        parameters = self._get_connection_parameters()
+        with contextlib.closing(await Session.connect(parameters)) as session:
+            asyncio.get_running_loop().call_later(TAKEOVER_TIMEOUT_SECONDS, session.close)
+            await takeover.check_server_support(session)
+            stored = await read_identity(session)
+            stored_generation = stored.position.generation if stored else 0
+            log_end = await takeover.find_log_end(session, stored, assignment)
+            if await takeover.is_generation_active(session, stored_generation):
+                return None
+            self._is_leading = True
+            if not await self._request_approval(assignment, log_end):
+                return None
+            generation = max(stored_generation, assignment.configuration.generation) + 1
+            await start_generation(session, stored, assignment, generation)
+            parameters |= {"host": session.info.host, "port": session.info.port}
+            return PostgresServer(parameters, session.major_version, generation)
+
+    async def _request_approval(self, assignment: ServerAssignment, log_end: LogPosition) -> bool:
+        """Without the control plane, only an agent that has seen the latest state may go on."""
+        try:
+            if not await self._request_promotion(assignment, log_end):
+                return False
+        except TRANSIENT_ERRORS:
+            if self._known_position == EMPTY_LOG_POSITION:
+                raise
+        if log_end < self._known_position:
+            raise membership.QuarantinedError(
+                f"the stored ledger ends at {log_end}, but {self._known_position} was committed"
+            )
+        return True
+
+    async def _request_promotion(self, assignment: ServerAssignment, log_end: LogPosition) -> bool:
+        request = membership.RequestPromotion(
+            server=assignment.server,
+            incarnation=assignment.incarnation,
+            expected=assignment.configuration,
+            member=self._settings.name,
+            log_end=log_end,
+        )
+        result = (await self._control_plane.call(request)).assignment
+        return (result.incarnation, result.configuration.primary) == (
+            request.incarnation,
+            request.member,
+        )
+
+    async def _serve_generation(self, server: PostgresServer, incarnation: int) -> None:
+        context = ExportContext(
+            server, self._network, self._poolers, self._settings.max_retained_wal_bytes
+        )
+        store = await LedgerStore.open(server)
+        driver = PostgresDriver(
+            self._settings.name, self._service, store, context, self._get_passwords
+        )
+        await driver.start()
+        self._require_incarnation(incarnation)
+        self._primary = primary = AgentPrimary(
+            driver, self._service, incarnation, self._get_passwords
+        )
+        self._service.start_primary(driver, incarnation, server.generation)
+        logger.info(
+            "agent_serving", generation=server.generation, host=server.host, port=server.port
+        )
+        self._set_problem(None)
+        self._control_plane.report_change()
+        actions = (primary.run_maintenance, lambda: self._follow_assignment(primary))
+        tasks = [asyncio.create_task(primary.repeat_action(action)) for action in actions]
+        try:
+            await asyncio.gather(primary.confirm_periodically(), *tasks)
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def _follow_assignment(self, primary: AgentPrimary) -> None:
+        assignment = self._require_incarnation(primary.incarnation)
+        if assignment.configuration.primary != self._settings.name:
+            await self._request_promotion(assignment, self._get_known_position())
+        await primary.apply_assignment(assignment)
+        await self._assignment_wakeup.wait()
+
+    def _step_down(self) -> None:
+        if self._primary:
+            self._known_position = self._get_known_position()
+            self._service.stop_primary()
+            self._primary.driver.server.close()
+            self._primary = None
+            self._control_plane.report_change()

@@ -1,0 +1,100 @@
+"""Tells routers and sidecars where the server's copies are."""
+
+import msgspec
+import xxhash
+
+from tenantshift.handoff.service import ServerService
+from tenantshift.postgres.databases import format_retired_name
+from tenantshift.postgres.driver import PostgresDriver
+from tenantshift.protocol import postgres
+from tenantshift.protocol.errors import StaleEpochError, UnavailableError
+from tenantshift.protocol.names import validate_name
+from tenantshift.protocol.types import CopyId, CopyRole, Redirect
+
+_VERIFIERS_QUERY = """
+SELECT rolname, rolpassword FROM pg_authid
+WHERE rolcanlogin AND NOT rolsuper AND rolpassword IS NOT NULL
+    AND coalesce(rolvaliduntil > now(), true) ORDER BY 1
+"""
+_OWNERS_QUERY = """
+SELECT datname, pg_get_userbyid(datdba) FROM pg_database WHERE datname = ANY(%s::name[])
+"""
+
+
+class Directory:
+    def __init__(self, driver: PostgresDriver, service: ServerService) -> None:
+        self._driver = driver
+        self._service = service
+        self._server = driver.server
+        self._ledger = driver.ledger
+        self._names = driver.names
+
+    async def locate_database(
+        self, request: postgres.LocateDatabase
+    ) -> postgres.OwnedLocation | Redirect:
+        copy = request.copy
+        if request.token and self._ledger.state.get_role(copy) is CopyRole.PREPARED:
+            await self._service.activate_copy(copy, request.token)
+        owners = await self._read_owners([copy])
+        await self._driver.wait_for_cutover(copy)
+        if redirect := self._ledger.find_redirect(copy.tenant, copy.epoch):
+            return redirect
+        self._require_active(copy)
+        if copy.tenant not in owners:
+            raise UnavailableError(f"the database of copy {copy} is missing")
+        return postgres.OwnedLocation(self._get_location(copy), owners[copy.tenant])
+
+    async def create_row_table(self, request: postgres.CreateRowTable) -> None:
+        await self._driver.wait_for_cutover(request.copy)
+        self._require_active(request.copy)
+        table = validate_name("table", request.table)
+        await self._driver.lifecycle.create_row_table(request.copy, table)
+
+    async def get_directory(
+        self, request: postgres.GetDatabaseDirectory
+    ) -> postgres.DatabaseDirectory | None:
+        verifiers = dict(await self._server.fetch_rows(_VERIFIERS_QUERY))
+        locations = {
+            copy.tenant: self._get_location(copy)
+            for copy, entry in self._ledger.state.copies.items()
+            if entry.role is CopyRole.ACTIVE
+            and postgres.get_shard_index(copy.tenant, request.shard_count) == request.shard_index
+        }
+        version = xxhash.xxh3_128_digest(msgspec.msgpack.encode((locations, verifiers)))
+        if version == request.known_version:
+            return None
+        return postgres.DatabaseDirectory(version, locations, verifiers)
+
+    async def get_owners(self, request: postgres.GetDatabaseOwners) -> dict[str, str]:
+        return await self._read_owners(request.copies)
+
+    async def get_release_name(self, request: postgres.GetReleaseName) -> str:
+        return await self._driver.lifecycle.get_release_name(request.copy)
+
+    async def list_unmanaged_databases(
+        self, request: postgres.ListUnmanagedDatabases
+    ) -> list[postgres.UnmanagedDatabase]:
+        usage = self._driver.usage
+        names = await self._names.list_unmanaged_databases()
+        await usage.measure_new_databases(names)
+        return [postgres.UnmanagedDatabase(name, usage.get_footprint(name)) for name in names]
+
+    async def _read_owners(self, copies: list[CopyId]) -> dict[str, str]:
+        """A handoff may rename a database during the query, so both of its names are tried."""
+        tenants = {
+            name: copy.tenant
+            for copy in copies
+            for name in (self._names.get_name(copy), format_retired_name(copy))
+        }
+        rows = await self._server.fetch_rows(_OWNERS_QUERY, list(tenants))
+        return {tenants[name]: owner for name, owner in rows}
+
+    def _require_active(self, copy: CopyId) -> None:
+        if self._ledger.state.get_role(copy) is not CopyRole.ACTIVE:
+            raise StaleEpochError(f"the server has no active copy {copy}")
+
+    def _get_location(self, copy: CopyId) -> postgres.DatabaseLocation:
+        server = self._server
+        return postgres.DatabaseLocation(
+            server.host, server.port, self._names.get_name(copy), copy.epoch
+        )

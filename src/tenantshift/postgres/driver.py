@@ -1,0 +1,264 @@
+"""`handoff.driver.Driver` for a PostgreSQL server, during one generation."""
+
+import asyncio
+from collections.abc import Callable, Mapping
+
+from tenantshift.handoff import records
+from tenantshift.handoff.driver import ProgressCallback
+from tenantshift.handoff.service import ServerService
+from tenantshift.postgres.audit import list_unmanaged_data, scan_server
+from tenantshift.postgres.databases import (
+    TEMPLATE_PREFIX,
+    DatabaseNames,
+    format_database_name,
+    format_retired_name,
+)
+from tenantshift.postgres.fence import Fence, build_access_statement
+from tenantshift.postgres.ledger_store import LedgerStore
+from tenantshift.postgres.lifecycle import DatabaseLifecycle, build_rename_statements
+from tenantshift.postgres.session import SessionLostError, SqlError
+from tenantshift.postgres.transfer.export import Export, ExportContext
+from tenantshift.postgres.transfer.imports import Import, ImportContext, build_interruption_error
+from tenantshift.postgres.transfer.messages import ApplyBatch
+from tenantshift.postgres.transfer.templates import TemplateCache
+from tenantshift.postgres.usage import UsageTracker
+from tenantshift.protocol.commands import CopyEntry, DiskScan, FreezePoint
+from tenantshift.protocol.errors import (
+    NotPrimaryError,
+    OutcomeUnknownError,
+    RefusedError,
+    StaleEpochError,
+)
+from tenantshift.protocol.membership import ServerAssignment
+from tenantshift.protocol.types import (
+    CopyId,
+    CopyRole,
+    Footprint,
+    MoveSpec,
+    TenantSpec,
+    TenantUsage,
+)
+
+
+class PostgresDriver:
+    def __init__(
+        self,
+        member: str,
+        service: ServerService,
+        store: LedgerStore,
+        context: ExportContext,
+        get_passwords: Callable[[], Mapping[str, str]],
+    ) -> None:
+        self._member = member
+        self.store = store
+        self.ledger = store.ledger
+        self.server = server = context.server
+        self.names = DatabaseNames(server, self.ledger)
+        self.usage = UsageTracker(server)
+        self.lifecycle = DatabaseLifecycle(
+            server, service, self.ledger, self.names, self.usage, get_passwords
+        )
+        self._templates = TemplateCache(server, self.ledger, self.usage)
+        self._export_context = context
+        self._import_context = ImportContext(
+            server,
+            self.names,
+            self.usage,
+            self._templates,
+            self.lifecycle.provide_roles,
+            service.extend_reservation,
+        )
+        self._exports: dict[CopyId, Export] = {}  # by the target's copy
+        self._imports: dict[CopyId, Import] = {}
+        self._interrupted_imports = {
+            copy
+            for copy, entry in self.ledger.state.copies.items()
+            if entry.role in records.IMPORT_ROLES
+        }
+        self._cutovers: dict[CopyId, asyncio.Event] = {}  # by the source's copy
+        self._commit_lock = asyncio.Lock()
+
+    async def start(self) -> None:
+        """Undo the previous primary's freezes, and load what serving needs."""
+        await self.names.load()
+        for export in self.ledger.state.exports.values():
+            await self.unfreeze(export.move)
+        for copy in self.ledger.state.copies:
+            self._track_reservation(copy)
+        await self.usage.refresh()
+        query = "SELECT datname FROM pg_database WHERE starts_with(datname, %s)"
+        self._templates.add_templates(await self.server.fetch_column(query, TEMPLATE_PREFIX))
+
+    async def run_maintenance(self) -> None:
+        await self.usage.refresh()
+        await self._templates.drop_idle_templates()
+
+    async def store_assignment(self, assignment: ServerAssignment) -> None:
+        async with self._commit_lock:
+            await self.store.store_assignment(assignment)
+
+    async def wait_for_cutover(self, copy: CopyId) -> None:
+        while cutover := self._cutovers.get(copy):
+            await cutover.wait()
+
+    async def commit(self, record: records.Record) -> None:
+        if isinstance(record, records.HandoffCommitted):
+            await self.close_export(record.move)
+            await self._get_fence(record.move).terminate_sessions()  # Autovacuum ignores the fence.
+        await asyncio.shield(self._commit_in_order(record))
+
+    async def _commit_in_order(self, record: records.Record) -> None:
+        async with self._commit_lock:
+            try:
+                await self._store_record(record)
+            except RefusedError:
+                await self.confirm_primary()  # A stale ledger proves nothing.
+                raise
+            except Exception as error:
+                self.server.close()
+                raise OutcomeUnknownError(f"the agent stepped down: {error}") from error
+            self.ledger.apply_record(record)
+            await self._update_volatile_state(record)
+
+    async def _store_record(self, record: records.Record) -> None:
+        self.ledger.check_record(record)
+        try:
+            await self.store.append_record(record, await self._build_effects(record))
+        except (SessionLostError, SqlError):
+            # A conversion hook may stop or erase the server, which holds nothing by then.
+            if not self.ledger.state.conversion_started:
+                raise
+
+    async def _build_effects(self, record: records.Record) -> list[str]:
+        match record:
+            case records.HandoffCommitted(move=MoveSpec(source_copy=copy)):
+                names = self.names.get_name(copy), format_retired_name(copy)
+                return build_rename_statements(*names, is_allowed=False)
+            case records.ImportActivated(copy=copy):
+                return [build_access_statement(format_database_name(copy), is_allowed=True)]
+            case records.CopyRevived(copy=copy, revived=revived):
+                await self._close_import(copy)
+                names = self.names.get_name(copy), format_database_name(revived)
+                return build_rename_statements(*names, is_allowed=True)
+            case (
+                records.ImportStarted(move=MoveSpec(target_copy=copy))
+                | records.CreationStarted(spec=TenantSpec(copy=copy))
+            ):
+                # Otherwise a rollback would drop a database that is not this copy.
+                await self.lifecycle.check_name_unused(format_database_name(copy))
+        return []
+
+    async def _update_volatile_state(self, record: records.Record) -> None:
+        match record:
+            case records.HandoffCommitted(move=move):
+                self._end_cutover(move)
+            case (
+                records.ImportStarted(move=MoveSpec(target_copy=copy))
+                | records.CreationStarted(spec=TenantSpec(copy=copy))
+                | records.CreationFinished(copy=copy)
+                | records.DeletionFinished(copy=copy)
+            ):
+                self._track_reservation(copy)
+            case records.ImportActivated(copy=copy):
+                self._track_reservation(copy)
+                await self._close_import(copy)
+
+    def _track_reservation(self, copy: CopyId) -> None:
+        entry = self.ledger.state.copies.get(copy)
+        if entry and entry.reservation is not None:
+            self.usage.reserved_databases.add(format_database_name(copy))
+        else:
+            self.usage.reserved_databases.discard(format_database_name(copy))
+
+    async def confirm_primary(self) -> None:
+        try:
+            async with self.server.borrow_session() as session:
+                await self.server.check_generation(session)
+        except (SessionLostError, SqlError) as error:
+            if not self.ledger.state.conversion_started:
+                self.server.close()
+                raise NotPrimaryError(str(error)) from None
+
+    def get_usage(self) -> Footprint:
+        return self.usage.get_usage()
+
+    def get_request_rate(self) -> float:
+        return self.usage.request_rate
+
+    def get_tenant_usage(self, copy: CopyId) -> TenantUsage:
+        return self.usage.get_tenant_usage(copy, self.names.get_name(copy))
+
+    async def scan_disks(self) -> list[DiskScan]:
+        async with self._commit_lock:
+            copies, problems = await scan_server(self.server, self.ledger.state, self.names)
+        return [DiskScan(self._member, self.usage.get_file_count(), copies, problems)]
+
+    async def list_unmanaged_databases(self) -> list[str]:
+        await self._templates.drop_idle_templates(idle_seconds=0)  # The server is being sealed.
+        return await list_unmanaged_data(self.server, self.names)
+
+    async def create_copy(self, spec: TenantSpec) -> None:
+        if spec.adopted_database is None:
+            await self.lifecycle.create_database(spec)
+        else:
+            await self.lifecycle.adopt_database(spec.copy, spec.adopted_database)
+
+    async def delete_copy(self, entry: CopyEntry) -> None:
+        await self._close_import(entry.copy)
+        export = self.ledger.state.exports.get(entry.copy.tenant)
+        if export and export.move.source_copy == entry.copy:
+            await self.close_export(export.move)
+        await self.lifecycle.delete_database(entry)
+
+    async def copy_until_caught_up(self, move: MoveSpec, report_progress: ProgressCallback) -> None:
+        if move.target_copy not in self._exports:
+            database = self.names.get_name(move.source_copy)
+            footprint = await self.usage.measure_database(database)
+            original_name = self.names.get_original_name(move.source_copy)
+            self._exports[move.target_copy] = Export(
+                self._export_context, move, database, footprint, original_name
+            )
+        await self._exports[move.target_copy].catch_up(report_progress)
+
+    async def freeze(self, move: MoveSpec) -> FreezePoint:
+        self._cutovers[move.source_copy] = asyncio.Event()
+        return await self._exports[move.target_copy].freeze()
+
+    async def unfreeze(self, move: MoveSpec) -> None:
+        if export := self._exports.get(move.target_copy):
+            await export.wait_for_fence()
+        if self.ledger.state.get_role(move.source_copy) is CopyRole.ACTIVE:
+            await self._get_fence(move).unblock_writes()
+        self._end_cutover(move)
+
+    def _get_fence(self, move: MoveSpec) -> Fence:
+        return Fence(self.server, self.names.get_name(move.source_copy))
+
+    def _end_cutover(self, move: MoveSpec) -> None:
+        if cutover := self._cutovers.pop(move.source_copy, None):
+            cutover.set()
+
+    async def close_export(self, move: MoveSpec) -> None:
+        if export := self._exports.get(move.target_copy):
+            await export.close()
+            self._exports.pop(move.target_copy, None)
+
+    async def apply_batch(self, request: ApplyBatch) -> list[str] | None:
+        copy = request.copy
+        if self.ledger.state.get_role(copy) not in records.IMPORT_ROLES:
+            raise StaleEpochError(f"copy {copy} is not being imported")
+        if copy in self._interrupted_imports:
+            raise build_interruption_error(copy)
+        if copy not in self._imports:
+            self._imports[copy] = Import(self._import_context, copy, request.transfer_id)
+        return await self._imports[copy].apply_batch(request)
+
+    async def verify_import(self, copy: CopyId, point: FreezePoint) -> None:
+        if copy not in self._imports:
+            raise build_interruption_error(copy)
+        self._imports[copy].check_freeze_point(point)
+
+    async def _close_import(self, copy: CopyId) -> None:
+        if copy in self._imports:
+            await self._imports[copy].close()
+            self._imports.pop(copy, None)

@@ -1,0 +1,90 @@
+"""Stops every write to one database.
+
+`ALLOW_CONNECTIONS false` survives a crash and, unlike `CONNECTION LIMIT 0`, also keeps superusers
+out. The export's own sessions are already connected and never need to reconnect.
+"""
+
+import asyncio
+from collections.abc import Sequence
+
+from tenantshift.postgres.quoting import quote_identifier
+from tenantshift.postgres.server import POLL_INTERVAL_SECONDS, PostgresServer
+from tenantshift.protocol.errors import UnavailableError
+
+_STARTING_BACKENDS_QUERY = """
+SELECT pid FROM pg_locks
+WHERE locktype = 'object' AND classid = 'pg_database'::regclass AND mode = 'RowExclusiveLock'
+    AND objid = (SELECT oid FROM pg_database WHERE datname = %s) AND pid IS NOT NULL
+"""
+_BACKENDS_QUERY = "SELECT pid FROM pg_stat_activity WHERE datname = %s"
+_OLD_TRANSACTIONS_QUERY = """
+SELECT format('the transaction of pid %%s (role %%I) has been open for %%s s',
+              pid, usename, round(extract(epoch FROM now() - xact_start), 1))
+FROM pg_stat_activity
+WHERE datname = %s AND pid <> ALL(%s::int[]) AND backend_type = 'client backend'
+    AND xact_start < now() - make_interval(secs => %s)
+    AND NOT (wait_event IS NOT DISTINCT FROM 'advisory' AND pg_blocking_pids(pid) && %s::int[])
+"""
+_PREPARED_TRANSACTIONS_QUERY = """
+SELECT format('prepared transaction %%L is unresolved', gid) FROM pg_prepared_xacts
+WHERE database = %s AND coalesce(prepared < now() - make_interval(secs => %s), true)
+"""
+
+
+def build_access_statement(database: str, is_allowed: bool) -> str:
+    return f"ALTER DATABASE {quote_identifier(database)} ALLOW_CONNECTIONS {is_allowed}"
+
+
+class Fence:
+    def __init__(self, server: PostgresServer, database: str, own_pids: Sequence[int] = ()) -> None:
+        self._server = server
+        self._database = database
+        self._own_pids = list(own_pids)
+
+    async def block_writes(self, grace_seconds: float) -> None:
+        """Return once nothing can write. Call `unblock_writes` after an error too.
+
+        Transactions that are already open get `grace_seconds` to end, and are never terminated.
+        """
+        get_time = asyncio.get_running_loop().time
+        await self.set_access(is_allowed=False)
+        blocked_at = get_time()
+        while blocker := await self._find_open_transaction(get_time() - blocked_at):
+            if get_time() - blocked_at > grace_seconds:
+                raise UnavailableError(blocker)
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        await self.terminate_sessions()
+        if blocker := await self._find_prepared_transaction(None):
+            raise UnavailableError(blocker)
+
+    async def unblock_writes(self) -> None:
+        query = "SELECT FROM pg_database WHERE datname = %s AND NOT datallowconn"
+        if await self._server.fetch_rows(query, self._database):
+            await self.set_access(is_allowed=True)
+
+    async def set_access(self, is_allowed: bool) -> None:
+        """A crash may lose this change, but it also ends the generation that relies on it."""
+        await self._server.execute(build_access_statement(self._database, is_allowed))
+
+    async def terminate_sessions(self) -> None:
+        """A backend that has passed the access check is in `pg_locks` before `pg_stat_activity`."""
+        pids = await self._server.fetch_column(_STARTING_BACKENDS_QUERY, self._database)
+        pids += await self._server.fetch_column(_BACKENDS_QUERY, self._database)
+        await self._server.terminate_backends(list(set(pids).difference(self._own_pids)))
+
+    async def find_long_transaction(self, min_age_seconds: float) -> str | None:
+        """Describe a transaction that would probably make `block_writes` fail."""
+        blocker = await self._find_open_transaction(min_age_seconds)
+        return blocker or await self._find_prepared_transaction(min_age_seconds)
+
+    async def _find_open_transaction(self, min_age_seconds: float) -> str | None:
+        blockers = await self._server.fetch_column(
+            _OLD_TRANSACTIONS_QUERY, self._database, self._own_pids, min_age_seconds, self._own_pids
+        )
+        return next(iter(blockers), None)
+
+    async def _find_prepared_transaction(self, min_age_seconds: float | None) -> str | None:
+        blockers = await self._server.fetch_column(
+            _PREPARED_TRANSACTIONS_QUERY, self._database, min_age_seconds
+        )
+        return next(iter(blockers), None)

@@ -1,0 +1,1 @@
+"""Runs one PostgreSQL server process for `tenantshift up`."""

@@ -1,0 +1,27 @@
+"""The supervisor process of one PostgreSQL instance."""
+
+from tenantshift.postgres.instance.settings import (
+    InstanceSettings,
+    ProbeInstance,
+    ReinstallInstance,
+)
+from tenantshift.postgres.instance.supervisor import Supervisor
+from tenantshift.protocol.network import Dispatcher
+from tenantshift.runtime.child_process import open_service_directory
+from tenantshift.runtime.http_endpoints import serve_process_http
+from tenantshift.runtime.process import ProcessContext, run_process
+
+
+async def serve_instance(settings: InstanceSettings, context: ProcessContext) -> None:
+    with open_service_directory(settings.data_directory) as directory:
+        supervisor = Supervisor(settings, context, directory)
+        dispatcher = Dispatcher()
+        dispatcher.register(ProbeInstance, supervisor.report_status)
+        dispatcher.register(ReinstallInstance, supervisor.reinstall)
+        await context.serve_rpc(dispatcher)
+        async with serve_process_http(context, check_health=supervisor.check_health):
+            await supervisor.run()
+
+
+if __name__ == "__main__":
+    run_process(InstanceSettings, serve_instance)

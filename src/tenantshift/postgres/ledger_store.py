@@ -1,0 +1,166 @@
+"""The agents' durable state: a log of ledger records, in the server that they manage."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from tenantshift.handoff.ledger import LocalLedger
+from tenantshift.handoff.records import Record
+from tenantshift.handoff.state import LedgerState
+from tenantshift.postgres.quoting import quote_bytes, quote_literal
+from tenantshift.postgres.server import APPLICATION_NAME, POLL_INTERVAL_SECONDS, PostgresServer
+from tenantshift.postgres.session import Session, SqlError
+from tenantshift.protocol.errors import NotPrimaryError, UnsupportedVersionError
+from tenantshift.protocol.membership import LogPosition, ServerAssignment
+
+FORMAT_VERSION = 1
+RECORDS_PER_SNAPSHOT = 512
+
+_SCHEMA = """
+CREATE SCHEMA tenantshift;
+CREATE TABLE tenantshift.server (
+    format_version int NOT NULL, assignment json NOT NULL, generation bigint NOT NULL,
+    log_index bigint NOT NULL, snapshot bytea NOT NULL);
+CREATE TABLE tenantshift.log (log_index bigint PRIMARY KEY, record bytea NOT NULL);
+CREATE TABLE tenantshift.original_names (
+    tenant text, epoch bigint, name text NOT NULL, is_in_use boolean NOT NULL,
+    PRIMARY KEY (tenant, epoch));
+CREATE TABLE tenantshift.footprints (
+    database_oid oid PRIMARY KEY, file_count bigint NOT NULL, size_bytes bigint NOT NULL)
+"""
+_OLDER_SESSIONS_QUERY = rf"""
+SELECT pid FROM pg_stat_activity
+WHERE substring(application_name FROM '^{APPLICATION_NAME} (\d{{1,18}})$')::bigint < %s
+"""
+_LAGGING_STANDBY_QUERY = """
+SELECT true FROM pg_stat_replication JOIN pg_stat_activity a USING (pid)
+WHERE a.datid IS NULL AND pg_stat_replication.state = 'streaming' AND flush_lsn < %s::pg_lsn
+"""
+
+_decode_record = msgspec.msgpack.Decoder(Record).decode
+
+
+class StoredIdentity(NamedTuple):
+    assignment: ServerAssignment
+    position: LogPosition
+
+
+def _quote_assignment(assignment: ServerAssignment) -> str:
+    return quote_literal(msgspec.json.encode(assignment).decode())
+
+
+def _quote_encoded(value: object) -> str:
+    return quote_bytes(msgspec.msgpack.encode(value))
+
+
+async def read_identity(session: Session) -> StoredIdentity | None:
+    """Return None if no agent has managed the server."""
+    if not await session.fetch_value("SELECT to_regclass('tenantshift.server')"):
+        return None
+    version = await session.fetch_value("SELECT format_version FROM tenantshift.server")
+    if version != FORMAT_VERSION:
+        raise UnsupportedVersionError(
+            f"the schema tenantshift has format_version={version}: upgrade this agent"
+        )
+    query = "SELECT assignment::text, generation, log_index FROM tenantshift.server"
+    ((assignment, *position),) = await session.fetch_rows(query)
+    return StoredIdentity(
+        msgspec.json.decode(assignment, type=ServerAssignment), LogPosition(*position)
+    )
+
+
+async def start_generation(
+    session: Session, stored: StoredIdentity | None, assignment: ServerAssignment, generation: int
+) -> None:
+    """Compare and swap the generation. A new incarnation starts with an empty ledger."""
+    statements = ["SET synchronous_commit = on"]
+    if stored:
+        statements.append(_build_fenced_update(stored.position.generation, generation))
+    if stored and stored.assignment.incarnation != assignment.incarnation:
+        statements.append("DROP SCHEMA tenantshift CASCADE")
+        stored = None
+    if not stored:
+        statements += [
+            _SCHEMA,
+            f"INSERT INTO tenantshift.server VALUES ({FORMAT_VERSION}, "
+            f"{_quote_assignment(assignment)}, {generation}, 0, {_quote_encoded(LedgerState())})",
+        ]
+    await session.execute(*statements)
+
+
+def _build_fenced_update(expected_generation: int, generation: int, *assignments: str) -> str:
+    """With another stored generation, the statement violates NOT NULL and aborts its transaction.
+
+    Each transaction is one message, so a paused agent never holds this row's lock.
+    """
+    fence = f"generation = CASE generation WHEN {expected_generation} THEN {generation} END"
+    return f"UPDATE tenantshift.server SET {', '.join([fence, *assignments])}"
+
+
+async def read_ledger(session: Session) -> tuple[LocalLedger, int]:
+    """Return the ledger and the index of its last record."""
+    ((snapshot, log_index, records),) = await session.fetch_rows(
+        "SELECT snapshot, log_index, ARRAY(SELECT record FROM tenantshift.log ORDER BY log_index) "
+        "FROM tenantshift.server"
+    )
+    ledger = LocalLedger(msgspec.msgpack.decode(snapshot, type=LedgerState))
+    for record in records:
+        ledger.apply_record(_decode_record(record))
+    return ledger, log_index
+
+
+class LedgerStore:
+    """Uses one session for a whole generation.
+
+    So a commit proves that the server has not crashed since the generation began, and it flushes
+    the asynchronous commits of the agent's other sessions.
+    """
+
+    def __init__(self, session: Session, ledger: LocalLedger, position: LogPosition) -> None:
+        self._session = session
+        self.ledger = ledger
+        self.position = position
+
+    @classmethod
+    async def open(cls, server: PostgresServer) -> "LedgerStore":
+        """Fence the previous primary and load its ledger. Call `start_generation` first."""
+        pids = await server.fetch_column(_OLDER_SESSIONS_QUERY, server.generation)
+        await server.terminate_backends(pids)
+        session = await server.open_session(server.maintenance_database)
+        await session.execute("SET synchronous_commit = on")
+        ledger, log_index = await read_ledger(session)
+        store = cls(session, ledger, LogPosition(server.generation, log_index))
+        await store._wait_for_standbys()
+        return store
+
+    async def append_record(self, record: Record, effects: Sequence[str]) -> None:
+        """Commit `record` with the statements `effects`. `SqlError` means that neither happened."""
+        generation, log_index = self.position.generation, self.position.index + 1
+        assignments, statements = [f"log_index = {log_index}"], [*effects]
+        if log_index % RECORDS_PER_SNAPSHOT == 0:
+            assignments.append(f"snapshot = {_quote_encoded(self.ledger.state)}")
+            statements.append("DELETE FROM tenantshift.log")
+        await self._session.execute(
+            _build_fenced_update(generation, generation, *assignments),
+            *statements,
+            f"INSERT INTO tenantshift.log VALUES ({log_index}, {_quote_encoded(record)})",
+        )
+        await self._wait_for_standbys()
+        self.position = LogPosition(generation, log_index)
+
+    async def store_assignment(self, assignment: ServerAssignment) -> None:
+        generation, value = self.position.generation, _quote_assignment(assignment)
+        await self._session.execute(
+            _build_fenced_update(generation, generation, f"assignment = {value}")
+        )
+
+    async def _wait_for_standbys(self) -> None:
+        """Any streaming standby may be promoted, not only those of the synchronous quorum."""
+        try:
+            lsn = await self._session.fetch_value("SELECT pg_current_wal_flush_lsn()::text")
+            while await self._session.fetch_value(_LAGGING_STANDBY_QUERY, lsn):
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        except SqlError as error:  # It must not look like a refusal of the committed record.
+            raise NotPrimaryError(f"cannot confirm the standbys: {error}") from None

@@ -1,0 +1,86 @@
+"""What an agent runs while it is the primary in one generation."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Mapping
+from typing import Any
+
+import structlog
+
+from tenantshift.handoff.service import ServerService
+from tenantshift.postgres.directory import Directory
+from tenantshift.postgres.driver import PostgresDriver
+from tenantshift.postgres.facts import collect_facts
+from tenantshift.postgres.transfer.messages import ApplyBatch
+from tenantshift.protocol import postgres
+from tenantshift.protocol.errors import NotPrimaryError, TenantshiftError
+from tenantshift.protocol.membership import ServerAssignment
+
+CONFIRMATION_INTERVAL_SECONDS = 0.25
+CONFIRMATION_TIMEOUT_SECONDS = 5.0
+MAINTENANCE_INTERVAL_SECONDS = 1.0
+
+logger = structlog.get_logger()
+
+
+class AgentPrimary:
+    def __init__(
+        self,
+        driver: PostgresDriver,
+        service: ServerService,
+        incarnation: int,
+        get_passwords: Callable[[], Mapping[str, str]],
+    ) -> None:
+        self.driver = driver
+        self.directory = Directory(driver, service)
+        self.incarnation = incarnation
+        self._service = service
+        self._get_passwords = get_passwords
+        self._stored_assignment: ServerAssignment | None = None
+
+    async def confirm_periodically(self) -> None:
+        """Raise `NotPrimaryError` once the server is unreachable or another agent has it."""
+        while True:
+            # Not `asyncio.timeout`: cancelling a query waits for the server that does not answer.
+            confirmation = asyncio.ensure_future(self.driver.confirm_primary())
+            try:
+                await asyncio.wait_for(asyncio.shield(confirmation), CONFIRMATION_TIMEOUT_SECONDS)
+            except TimeoutError:
+                if not self.driver.ledger.state.conversion_started:
+                    raise NotPrimaryError("PostgreSQL stopped answering") from None
+            await asyncio.sleep(CONFIRMATION_INTERVAL_SECONDS)
+
+    async def repeat_action(self, action: Callable[[], Awaitable[None]]) -> None:
+        """Run `action` forever. It sets its own pace while it succeeds."""
+        while True:
+            try:
+                await action()
+            except TenantshiftError as error:
+                if not self.driver.ledger.state.conversion_started:
+                    logger.warning("maintenance_failed", error=str(error))
+                await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
+
+    async def run_maintenance(self) -> None:
+        await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
+        await self.driver.run_maintenance()
+
+    async def apply_assignment(self, assignment: ServerAssignment) -> None:
+        if assignment.catalog:
+            await self._service.apply_assignment(assignment.limits, assignment.catalog)
+        if assignment != self._stored_assignment:
+            await self.driver.store_assignment(assignment)
+            self._stored_assignment = assignment
+
+    async def get_facts(self, request: postgres.GetServerFacts) -> postgres.ServerFacts:
+        return await collect_facts(self.driver, self._get_passwords())
+
+
+REQUEST_ROUTES: dict[type, Callable[[AgentPrimary], Callable[[Any], Awaitable[Any]]]] = {
+    ApplyBatch: lambda primary: primary.driver.apply_batch,
+    postgres.LocateDatabase: lambda primary: primary.directory.locate_database,
+    postgres.CreateRowTable: lambda primary: primary.directory.create_row_table,
+    postgres.GetDatabaseDirectory: lambda primary: primary.directory.get_directory,
+    postgres.GetDatabaseOwners: lambda primary: primary.directory.get_owners,
+    postgres.GetReleaseName: lambda primary: primary.directory.get_release_name,
+    postgres.ListUnmanagedDatabases: lambda primary: primary.directory.list_unmanaged_databases,
+    postgres.GetServerFacts: lambda primary: primary.get_facts,
+}

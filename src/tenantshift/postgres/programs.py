@@ -1,0 +1,55 @@
+"""Finds the installed PostgreSQL programs."""
+
+import functools
+import os
+import re
+import subprocess
+from pathlib import Path
+
+from tenantshift.protocol.errors import RefusedError
+
+_INSTALLATION_ROOTS = ("/usr/lib/postgresql", "/opt/tenantshift", "~/.local/share/tenantshift")
+
+
+@functools.cache
+def _read_major_version(program: Path) -> int:
+    output = subprocess.run([program, "--version"], capture_output=True, text=True).stdout
+    match = re.search(r"\(PostgreSQL\) (\d+)", output)
+    return int(match[1]) if match else 0
+
+
+def list_programs(name: str) -> dict[int, Path]:
+    """Return the installed programs called `name`, by major version."""
+    directories = [
+        directory
+        for root in _INSTALLATION_ROOTS
+        for directory in sorted(Path(root).expanduser().glob("*/bin"))
+    ]
+    programs: dict[int, Path] = {}
+    for directory in (*directories, *map(Path, os.get_exec_path())):
+        if os.access(directory / name, os.X_OK):
+            programs.setdefault(_read_major_version(directory / name), directory / name)
+    return programs
+
+
+def find_client_program(name: str, server_version: int) -> Path:
+    """Return the oldest `name` that supports a server of the major version `server_version`."""
+    for version, path in sorted(list_programs(name).items()):
+        if version >= server_version:
+            return path
+    raise RefusedError(
+        f"{name} {server_version} or newer is not installed on the agent's host: "
+        f"install postgresql-client-{server_version}, or add its directory to PATH"
+    )
+
+
+def find_server_directory(major_version: int | None) -> Path:
+    """Return the directory of the server programs. None selects the oldest version."""
+    programs = list_programs("initdb")
+    version = major_version or min(programs, default=0)
+    if version not in programs:
+        raise RefusedError(
+            f"PostgreSQL {major_version or 'server'} is not installed (found: {sorted(programs)}): "
+            "run scripts/install-postgres.sh, or add its bin directory to PATH"
+        )
+    return programs[version].parent

@@ -1,0 +1,46 @@
+"""Creates the databases and tables behind the data API."""
+
+import contextlib
+
+from tenantshift.handoff.seeding import generate_seed_rows, list_seed_tables
+from tenantshift.postgres.quoting import quote_identifier
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import COPY_CHUNK_BYTES, Session
+from tenantshift.protocol.postgres import LSN_SEQUENCE, OWNER_ROLE, count_seed_tables
+from tenantshift.protocol.types import TenantSpec
+
+
+async def create_row_table(session: Session, table: str) -> None:
+    """The database's owner owns the table. Seeded rows have LSN 0."""
+    await session.execute(
+        "SELECT set_config('role', pg_get_userbyid(datdba), true) FROM pg_database "
+        "WHERE datname = current_database()",
+        f"CREATE SEQUENCE IF NOT EXISTS {LSN_SEQUENCE}",
+        f"CREATE TABLE IF NOT EXISTS public.{quote_identifier(table)} ("
+        f"key bytea CONSTRAINT {quote_identifier(f'{table}.key')} PRIMARY KEY, "
+        "value bytea NOT NULL, lsn bigint NOT NULL)",
+    )
+
+
+async def create_seeded_database(server: PostgresServer, database: str, spec: TenantSpec) -> None:
+    await server.execute(
+        f"CREATE DATABASE {quote_identifier(database)} TEMPLATE template0 OWNER {OWNER_ROLE}"
+    )
+    table_count = count_seed_tables(spec.seed_file_count)
+    if not table_count:
+        return
+    with contextlib.closing(await server.open_session(database)) as session:
+        for table, size_bytes in list_seed_tables(table_count, spec.seed_size_bytes):
+            await create_row_table(session, table)
+            await _insert_seed_rows(session, spec.copy.tenant, table, size_bytes)
+
+
+async def _insert_seed_rows(session: Session, tenant: str, table: str, size_bytes: int) -> None:
+    statement, data = f"COPY public.{quote_identifier(table)} FROM STDIN", b""
+    for key, value in generate_seed_rows(tenant, table, size_bytes):
+        data += f"\\\\x{key.encode().hex()}\t\\\\x{value.hex()}\t0\n".encode()
+        if len(data) >= COPY_CHUNK_BYTES:
+            await session.copy_in(statement, data)
+            data = b""
+    if data:
+        await session.copy_in(statement, data)

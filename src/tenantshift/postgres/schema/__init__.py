@@ -1,0 +1,1 @@
+"""Reads and recreates what a database holds besides its rows."""

@@ -1,0 +1,51 @@
+"""Statements for the grants and settings that `pg_dump --schema-only` leaves out."""
+
+import re
+
+from msgspec import Struct
+
+from tenantshift.postgres.quoting import quote_identifier, quote_literal
+
+_QUOTED_LIST_SETTINGS = frozenset(
+    ("search_path", "temp_tablespaces", "session_preload_libraries", "local_preload_libraries")
+)
+_LIST_ITEM = re.compile(r'"((?:[^"]|"")*)"|([^,\s]+)')
+
+
+class Grant(Struct, frozen=True, array_like=True):
+    grantor: str
+    grantee: str | None  # None: PUBLIC
+    privilege: str
+    is_grantable: bool
+
+
+def build_grants_query(acl_expression: str) -> str:
+    """Return a subquery for a JSON list of `Grant`, in an order in which they can be replayed."""
+    return f"""(
+        SELECT coalesce(json_agg(json_build_array(
+            pg_get_userbyid(grantor), pg_get_userbyid(nullif(grantee, 0)),
+            privilege_type, is_grantable)), '[]')
+        FROM aclexplode(nullif({acl_expression}, '{{}}')))"""
+
+
+def build_grant_statements(target: str, owner: str, grants: list[Grant]) -> list[str]:
+    """Replace the default privileges of a new object, such as `DATABASE "name"`."""
+    statements = [f"REVOKE ALL ON {target} FROM PUBLIC, {quote_identifier(owner)}"]
+    for grant in grants:
+        grantee = "PUBLIC" if grant.grantee is None else quote_identifier(grant.grantee)
+        option = " WITH GRANT OPTION" if grant.is_grantable else ""
+        statements += [
+            f"SET ROLE {quote_identifier(grant.grantor)}",
+            f"GRANT {grant.privilege} ON {target} TO {grantee}{option}",
+        ]
+    return [*statements, "RESET ROLE"]
+
+
+def build_set_clause(setting: str) -> str:
+    """Convert `name=value` from `pg_db_role_setting`."""
+    name, _, value = setting.partition("=")
+    values = [value]
+    if name in _QUOTED_LIST_SETTINGS:
+        items = _LIST_ITEM.findall(value)
+        values = [quoted.replace('""', '"') or bare for quoted, bare in items] or values
+    return f"SET {quote_identifier(name)} TO {', '.join(map(quote_literal, values))}"

@@ -1,0 +1,105 @@
+"""The properties of a database that are stored outside it."""
+
+import msgspec
+from msgspec import Struct
+
+from tenantshift.postgres.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.schema.privileges import (
+    Grant,
+    build_grant_statements,
+    build_grants_query,
+    build_set_clause,
+)
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.protocol.errors import RefusedError
+
+# to_jsonb reads the locale columns, whose names depend on the server's version.
+_PROPERTIES_QUERY = f"""
+SELECT json_build_object(
+    'creation_options', json_strip_nulls(json_build_object(
+        'ENCODING', pg_encoding_to_char(encoding),
+        'LC_COLLATE', datcollate,
+        'LC_CTYPE', datctype,
+        'LOCALE_PROVIDER',
+            CASE datlocprovider WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END,
+        CASE datlocprovider WHEN 'b' THEN 'BUILTIN_LOCALE' ELSE 'ICU_LOCALE' END,
+            coalesce(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale'),
+        'ICU_RULES', to_jsonb(d) ->> 'daticurules',
+        'TABLESPACE', (SELECT spcname FROM pg_tablespace WHERE oid = dattablespace))),
+    'owner', pg_get_userbyid(datdba),
+    'connection_limit', datconnlimit,
+    'comment', shobj_description(oid, 'pg_database'),
+    'grants', {build_grants_query("coalesce(datacl, acldefault('d', datdba))")},
+    'security_labels', (
+        SELECT coalesce(json_object_agg(provider, label), '{{}}') FROM pg_shseclabel
+        WHERE objoid = d.oid AND classoid = d.tableoid),
+    'settings', (
+        SELECT coalesce(
+            json_object_agg(coalesce(pg_get_userbyid(nullif(setrole, 0)), ''), setconfig), '{{}}')
+        FROM pg_db_role_setting WHERE setdatabase = d.oid))::text
+FROM pg_database d WHERE datname = %s
+"""
+
+
+class DatabaseProperties(Struct, frozen=True):
+    creation_options: dict[str, str]
+    owner: str
+    connection_limit: int
+    comment: str | None
+    grants: list[Grant]
+    security_labels: dict[str, str]  # by provider
+    settings: dict[str, list[str]]  # by role; the empty name stands for all roles
+
+    @property
+    def client_encoding(self) -> str:
+        """An encoding that the server does not convert. LATIN1 decodes any SQL_ASCII byte."""
+        encoding = self.creation_options["ENCODING"]
+        return "LATIN1" if encoding == "SQL_ASCII" else encoding
+
+    def build_create_statement(self, database: str, template: str) -> str:
+        """Only superusers can connect to the new database."""
+        options = " ".join(f"{key} {quote_literal(v)}" for key, v in self.creation_options.items())
+        return (
+            f"CREATE DATABASE {quote_identifier(database)} TEMPLATE {quote_identifier(template)} "
+            f"OWNER {quote_identifier(self.owner)} CONNECTION LIMIT 0 {options}"
+        )
+
+
+async def read_properties(server: PostgresServer, database: str) -> DatabaseProperties:
+    for document in await server.fetch_column(_PROPERTIES_QUERY, database):
+        return msgspec.json.decode(document, type=DatabaseProperties)
+    raise RefusedError(f'database "{database}" does not exist')
+
+
+async def apply_properties(
+    server: PostgresServer, database: str, properties: DatabaseProperties
+) -> None:
+    """Give a new database `properties` and verify them. It then accepts no new connection."""
+    target = f"DATABASE {quote_identifier(database)}"
+    statements = [
+        f"ALTER {target} ALLOW_CONNECTIONS false CONNECTION LIMIT {properties.connection_limit}",
+        f"ALTER {target} OWNER TO {quote_identifier(properties.owner)}",
+        f"COMMENT ON {target} IS {quote_literal(properties.comment)}",
+        *build_grant_statements(target, properties.owner, properties.grants),
+    ]
+    for provider, label in properties.security_labels.items():
+        statements.append(
+            f"SECURITY LABEL FOR {quote_identifier(provider)} ON {target} IS {quote_literal(label)}"
+        )
+    for role, settings in properties.settings.items():
+        subject = f"ROLE {quote_identifier(role)} IN {target}" if role else target
+        statements += [f"ALTER {subject} {build_set_clause(setting)}" for setting in settings]
+    await server.execute(*statements)
+    await check_properties(server, database, properties)
+
+
+async def check_properties(
+    server: PostgresServer, database: str, expected: DatabaseProperties
+) -> None:
+    actual = await read_properties(server, database)
+    for field in DatabaseProperties.__struct_fields__:
+        actual_value, expected_value = getattr(actual, field), getattr(expected, field)
+        if actual_value != expected_value:
+            raise RefusedError(
+                f'database "{database}" has {field}={actual_value}, expected {expected_value}'
+            )

@@ -1,0 +1,113 @@
+"""The roles that a database depends on. All databases of a server share them."""
+
+from collections.abc import Container
+
+import msgspec
+
+from tenantshift.postgres.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.schema.privileges import build_set_clause
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.postgres import Role
+
+_ROLES_QUERY = """
+SELECT rolname,
+    concat_ws(' ',
+        CASE WHEN rolsuper THEN 'SUPERUSER' END,
+        CASE WHEN rolcanlogin THEN 'LOGIN' ELSE 'NOLOGIN' END,
+        CASE WHEN NOT rolinherit THEN 'NOINHERIT' END,
+        CASE WHEN rolcreaterole THEN 'CREATEROLE' END,
+        CASE WHEN rolcreatedb THEN 'CREATEDB' END,
+        CASE WHEN rolreplication THEN 'REPLICATION' END,
+        CASE WHEN rolbypassrls THEN 'BYPASSRLS' END,
+        'CONNECTION LIMIT ' || nullif(rolconnlimit, -1),
+        'VALID UNTIL ' || quote_literal(rolvaliduntil)),
+    CASE WHEN NOT rolsuper THEN rolpassword END,
+    (SELECT coalesce(json_agg(json_build_array(name, is_admin) ORDER BY name), '[]')
+     FROM (SELECT pg_get_userbyid(roleid) AS name, bool_or(admin_option) AS is_admin
+           FROM pg_auth_members WHERE member = r.oid AND roleid IN (TABLE selected)
+           GROUP BY roleid) memberships),
+    ARRAY(SELECT unnest(setconfig) COLLATE "C" FROM pg_db_role_setting
+          WHERE setrole = r.oid AND setdatabase = 0 ORDER BY 1)
+FROM pg_authid r WHERE oid IN (TABLE selected) AND rolname !~ '^pg_' ORDER BY rolname
+"""
+
+# The roles that the database names, their members, and whatever those are members of.
+_DATABASE_ROLES = """
+WITH RECURSIVE db AS (SELECT oid, datdba FROM pg_database WHERE datname = %s),
+users(oid) AS (
+    SELECT datdba FROM db
+    UNION SELECT refobjid FROM pg_shdepend
+        WHERE dbid = (SELECT oid FROM db) AND refclassid = 'pg_authid'::regclass
+    UNION SELECT refobjid FROM pg_shdepend
+        WHERE dbid = 0 AND classid = 'pg_database'::regclass AND objid = (SELECT oid FROM db)
+    UNION SELECT setrole FROM pg_db_role_setting WHERE setdatabase = (SELECT oid FROM db)
+    UNION SELECT member FROM pg_auth_members JOIN users ON roleid = users.oid),
+selected(oid) AS (
+    TABLE users UNION SELECT roleid FROM pg_auth_members JOIN selected ON member = selected.oid)
+"""
+
+_ROLES_NEEDING_VERIFIER_QUERY = """
+SELECT rolname FROM pg_authid WHERE rolcanlogin AND NOT rolsuper AND EXISTS (
+    SELECT FROM pg_hba_file_rules WHERE auth_method IN ('scram-sha-256', 'md5', 'password'))
+"""
+
+
+async def read_database_roles(server: PostgresServer, database: str) -> list[Role]:
+    return _convert_roles(await server.fetch_rows(_DATABASE_ROLES + _ROLES_QUERY, database))
+
+
+async def read_roles(server: PostgresServer, names: list[str] | None = None) -> list[Role]:
+    """Return the roles called `names`, with their memberships in each other. None selects all."""
+    selection = """WITH selected AS (
+        SELECT oid FROM pg_authid
+        WHERE coalesce(rolname = ANY(%s::name[]), true) OR rolname ~ '^pg_')
+    """
+    return _convert_roles(await server.fetch_rows(selection + _ROLES_QUERY, names))
+
+
+def _convert_roles(rows: list[tuple[object, ...]]) -> list[Role]:
+    fields = [dict(zip(Role.__struct_fields__, row, strict=True)) for row in rows]
+    return msgspec.convert(fields, list[Role])
+
+
+async def list_roles_needing_equal_verifier(
+    server: PostgresServer, roles_with_password: Container[str]
+) -> list[str]:
+    """Without a role's password, PgBouncer can log in only where the salted hash is the same."""
+    names = await server.fetch_column(_ROLES_NEEDING_VERIFIER_QUERY)
+    return [name for name in names if name not in roles_with_password]
+
+
+async def provide_roles(
+    server: PostgresServer, required: list[Role], roles_with_password: Container[str]
+) -> None:
+    """Create the missing roles. Refuse to change one that exists, since other tenants use it."""
+    existing = {role.name: role for role in await read_roles(server, [r.name for r in required])}
+    missing = {role.name for role in required} - existing.keys()
+    needing_verifier = await list_roles_needing_equal_verifier(server, roles_with_password)
+    creations, grants = [], []
+    for role in required:
+        if role.name in missing:
+            creations += _build_role_statements(role)
+        elif conflict := role.find_conflict(existing[role.name], role.name in needing_verifier):
+            raise RefusedError(f"on the target, {conflict.problem}: {conflict.fix}")
+        for group, is_admin in role.memberships:
+            grant = f"GRANT {quote_identifier(group)} TO {quote_identifier(role.name)}"
+            grant += " WITH ADMIN OPTION" if is_admin else ""
+            if missing & {role.name, group}:
+                grants.append(grant)
+            elif (group, is_admin) not in existing[role.name].memberships:
+                raise RefusedError(f'role "{role.name}" lacks a membership on the target: {grant}')
+    if creations:
+        await server.execute(*creations, *grants)
+
+
+def _build_role_statements(role: Role) -> list[str]:
+    name = quote_identifier(role.name)
+    if role.is_superuser:
+        raise RefusedError(f"the superuser role {name} does not exist on the target: create it")
+    return [
+        f"CREATE ROLE {name} {role.attributes} PASSWORD {quote_literal(role.verifier)}",
+        *(f"ALTER ROLE {name} {build_set_clause(setting)}" for setting in role.settings),
+    ]

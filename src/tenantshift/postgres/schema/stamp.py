@@ -1,0 +1,94 @@
+"""Detects a schema change cheaply enough to check inside the write pause.
+
+A stamp sums a hash of the row versions of each system catalog. It ignores what only changes data:
+temporary tables, TRUNCATE, REFRESH MATERIALIZED VIEW, VACUUM, ANALYZE and large objects.
+"""
+
+from typing import NamedTuple
+
+from tenantshift.postgres.session import Session
+from tenantshift.protocol.errors import RefusedError
+
+_IGNORED_SCHEMAS = "(SELECT oid FROM pg_namespace WHERE nspname ~ '^pg_(toast|temp_)')"
+_IGNORED_RELATIONS = f"(SELECT oid FROM pg_class WHERE relnamespace IN {_IGNORED_SCHEMAS})"
+
+
+class _Catalog(NamedTuple):
+    name: str
+    condition: str = "true"
+    address: str = "tableoid, oid, 0"  # the arguments of pg_describe_object
+    version: str = "hashint8extended(xmin::text::int8, 0)"
+
+
+def _describe_relation_catalog(name: str, column: str, subobject: str = "0") -> _Catalog:
+    address = f"'pg_class'::regclass, {column}, {subobject}"
+    return _Catalog(name, f"{subobject} >= 0 AND {column} NOT IN {_IGNORED_RELATIONS}", address)
+
+
+_CATALOGS = (
+    _describe_relation_catalog("pg_attribute", "attrelid", "attnum"),
+    _Catalog(
+        "pg_class",
+        f"relnamespace NOT IN {_IGNORED_SCHEMAS}",
+        version="""hashtextextended(ROW(oid, relname, relnamespace, reloftype, relowner, relam,
+            reltablespace, relpersistence, relrowsecurity, relforcerowsecurity, relreplident,
+            relacl, reloptions, relpartbound)::text, 0)""",
+    ),
+    _describe_relation_catalog("pg_index", "indexrelid"),
+    _describe_relation_catalog("pg_inherits", "inhrelid"),
+    _describe_relation_catalog("pg_sequence", "seqrelid"),
+    _describe_relation_catalog("pg_foreign_table", "ftrelid"),
+    _Catalog("pg_attrdef", f"adrelid NOT IN {_IGNORED_RELATIONS}"),
+    _Catalog("pg_trigger", f"tgrelid NOT IN {_IGNORED_RELATIONS}"),
+    _Catalog("pg_rewrite", f"ev_class NOT IN {_IGNORED_RELATIONS}"),
+    _Catalog("pg_constraint", f"connamespace NOT IN {_IGNORED_SCHEMAS}"),
+    _Catalog("pg_type", f"typnamespace NOT IN {_IGNORED_SCHEMAS}"),
+    _Catalog("pg_proc", f"pronamespace NOT IN {_IGNORED_SCHEMAS}"),
+    _Catalog("pg_namespace", f"oid NOT IN {_IGNORED_SCHEMAS}"),
+    _Catalog(
+        "pg_depend",
+        f"""deptype IN ('e', 'x') OR deptype = 'a' AND classid = 'pg_class'::regclass
+            AND objid NOT IN {_IGNORED_RELATIONS}""",
+        "classid, objid, objsubid",
+    ),
+    _Catalog(
+        "pg_description", "classoid <> 'pg_largeobject'::regclass", "classoid, objoid, objsubid"
+    ),
+    _Catalog("pg_seclabel", address="classoid, objoid, objsubid"),
+    _Catalog("pg_enum", address="'pg_type'::regclass, enumtypid, 0"),
+    _Catalog("pg_ts_config_map", address="'pg_ts_config'::regclass, mapcfg, 0"),
+    *(
+        _Catalog(f"pg_{name}")
+        for names in (
+            ("am", "amop", "amproc", "cast", "collation", "conversion", "default_acl"),
+            ("event_trigger", "extension", "foreign_data_wrapper", "foreign_server", "language"),
+            ("opclass", "operator", "opfamily", "policy", "publication", "publication_namespace"),
+            ("publication_rel", "statistic_ext", "transform", "ts_config", "ts_dict", "ts_parser"),
+            ("ts_template", "user_mapping"),
+        )
+        for name in names
+    ),
+)
+_STAMP_QUERIES = [
+    f"SELECT count(*) || ' ' || coalesce(sum({c.version}), 0) FROM {c.name} WHERE {c.condition}"
+    for c in _CATALOGS
+]
+
+
+async def read_schema_stamp(session: Session) -> list[str]:
+    return await session.evaluate_queries(_STAMP_QUERIES)
+
+
+async def check_schema_stamp(session: Session, expected: list[str]) -> None:
+    actual = await read_schema_stamp(session)
+    for catalog, before, after in zip(_CATALOGS, expected, actual, strict=True):
+        if before == after:
+            continue
+        if int(after.split()[0]) < int(before.split()[0]):
+            change = f"an object was dropped from {catalog.name}"
+        else:
+            change = await session.fetch_value(
+                f"SELECT pg_describe_object({catalog.address}) FROM {catalog.name} "
+                f"WHERE {catalog.condition} ORDER BY age(xmin) LIMIT 1"
+            )
+        raise RefusedError(f"the schema changed during the move: {change}")

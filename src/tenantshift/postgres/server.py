@@ -1,0 +1,131 @@
+"""An agent's sessions on one PostgreSQL primary, during one generation."""
+
+import asyncio
+import contextlib
+import os
+import weakref
+from collections.abc import AsyncIterator, Mapping
+from typing import Any
+
+from psycopg.conninfo import make_conninfo
+
+from tenantshift.postgres.programs import find_client_program
+from tenantshift.postgres.session import SESSION_OPTIONS, Session, SqlError
+from tenantshift.protocol.errors import NotPrimaryError
+
+APPLICATION_NAME = "tenantshift-agent"
+MAX_IDLE_SESSIONS = 4
+POLL_INTERVAL_SECONDS = 0.002
+
+
+class PostgresServer:
+    """Sessions are fenced by generation, even for statements that cannot be in a transaction.
+
+    A session checks the stored generation after it has connected, and a new primary terminates
+    the sessions of older generations after it has stored its own. So none of them survives.
+    """
+
+    def __init__(self, parameters: Mapping[str, Any], major_version: int, generation: int) -> None:
+        """`parameters` name a single host."""
+        self._parameters = {**parameters, "application_name": f"{APPLICATION_NAME} {generation}"}
+        self.host: str = parameters["host"]
+        self.port = int(parameters["port"])
+        self.maintenance_database: str = parameters["dbname"]
+        self.major_version = major_version
+        self.generation = generation
+        self._sessions: weakref.WeakSet[Session] = weakref.WeakSet()
+        self._idle_sessions: list[Session] = []
+        self._is_closed = False
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._idle_sessions.clear()
+        for session in list(self._sessions):
+            session.close()
+
+    async def _connect(self, **parameters: str) -> Session:
+        if not self._is_closed:
+            session = await Session.connect(self._parameters | parameters)
+            self._sessions.add(session)
+        if self._is_closed:
+            self.close()
+            raise NotPrimaryError(f"generation={self.generation} has ended")
+        return session
+
+    async def check_generation(self, session: Session) -> None:
+        stored = await session.fetch_value("SELECT generation FROM tenantshift.server")
+        if stored != self.generation:
+            self.close()
+            raise NotPrimaryError(f"generation={stored} has replaced {self.generation}")
+
+    async def open_session(
+        self, database: str, encoding: str = "UTF8", **parameters: str
+    ) -> Session:
+        """Return a session that the caller closes."""
+        session = await self._connect(dbname=database, client_encoding=encoding, **parameters)
+        try:
+            async with self.borrow_session() as maintenance:
+                await self.check_generation(maintenance)
+        except BaseException:
+            session.close()
+            raise
+        return session
+
+    @contextlib.asynccontextmanager
+    async def borrow_session(self) -> AsyncIterator[Session]:
+        """Yield a pooled session on the maintenance database."""
+        is_new = not self._idle_sessions
+        session = await self._connect() if is_new else self._idle_sessions.pop()
+        try:
+            if is_new:
+                await self.check_generation(session)
+            yield session
+        except BaseException:
+            session.close()
+            raise
+        if session.is_idle and len(self._idle_sessions) < MAX_IDLE_SESSIONS:
+            self._idle_sessions.append(session)
+        else:
+            session.close()
+
+    async def execute(self, *statements: str) -> None:
+        async with self.borrow_session() as session:
+            await session.execute(*statements)
+
+    async def fetch_rows(self, query: str, *parameters: object) -> list[tuple[Any, ...]]:
+        async with self.borrow_session() as session:
+            return await session.fetch_rows(query, *parameters)
+
+    async def fetch_column(self, query: str, *parameters: object) -> list[Any]:
+        return [row[0] for row in await self.fetch_rows(query, *parameters)]
+
+    async def terminate_backends(self, pids: list[int]) -> None:
+        """Return once the processes have exited. A signalled backend can still commit."""
+        query = "SELECT pid FROM unnest(%s::int[]) pid WHERE pg_terminate_backend(pid)"
+        while pids and (pids := await self.fetch_column(query, pids)):
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def run_client_program(
+        self, name: str, database: str, *arguments: str, standard_input: bytes = b""
+    ) -> bytes:
+        """Run `pg_dump` or `psql`, with the password in its environment, and return its output."""
+        parameters = self._parameters | {"dbname": database, "options": SESSION_OPTIONS}
+        password = parameters.pop("password", None)
+        process = await asyncio.create_subprocess_exec(
+            await asyncio.to_thread(find_client_program, name, self.major_version),
+            f"--dbname={make_conninfo(**parameters)}",
+            "--no-password",
+            *arguments,
+            env=os.environ | ({"PGPASSWORD": password} if password else {}),
+            stdin=asyncio.subprocess.PIPE,
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.PIPE,
+        )
+        try:
+            output, errors = await process.communicate(standard_input)
+        finally:
+            if process.returncode is None:
+                process.kill()
+        if process.returncode:
+            raise SqlError(f"{name} failed: {' '.join(errors.decode(errors='replace').split())}")
+        return output

@@ -1,0 +1,208 @@
+"""One connection of an agent, with settings that make text output exact and comparable."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
+from typing import Any
+
+import psycopg
+from psycopg import pq
+
+from tenantshift.protocol.errors import RefusedError, UnavailableError
+from tenantshift.runtime.libpq import Connection, abort_connection, describe_error
+
+COPY_CHUNK_BYTES = 256 << 10
+
+_SETTINGS = {
+    "search_path": "pg_catalog",
+    "role": "none",
+    "standard_conforming_strings": "on",
+    "quote_all_identifiers": "off",
+    "extra_float_digits": "3",
+    "DateStyle": "ISO,MDY",
+    "IntervalStyle": "postgres",
+    "TimeZone": "UTC",
+    "bytea_output": "hex",
+    "lc_monetary": "C",
+    "xmloption": "content",
+    "array_nulls": "on",
+    "row_security": "off",
+    "jit": "off",
+    "max_parallel_workers_per_gather": "0",
+    "client_min_messages": "error",
+    "default_transaction_read_only": "off",
+    "default_transaction_isolation": r"read\ committed",
+    "statement_timeout": "0",
+    "lock_timeout": "0",
+    "idle_in_transaction_session_timeout": "0",
+    "idle_session_timeout": "0",
+    "wal_sender_timeout": "60s",
+    # The ledger's session turns this on. Its commits also flush everything that precedes them.
+    "synchronous_commit": "off",
+}
+SESSION_OPTIONS = " ".join(f"-c {name}={value}" for name, value in _SETTINGS.items())
+"""Start-up options take precedence over the settings of a tenant's database."""
+
+
+class SqlError(RefusedError):
+    """The server rejected a statement, which therefore had no effect."""
+
+
+class SessionLostError(UnavailableError):
+    """The connection failed. A statement in progress may have committed."""
+
+
+class Session:
+    """Autocommit, and for one task at a time."""
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+        self._pgconn = connection.pgconn
+        self._operation_count = 0
+        self._is_aborted = False
+        self.info = connection.info
+        self.pid = connection.info.backend_pid
+        self.major_version = connection.info.server_version // 10_000
+
+    @classmethod
+    async def connect(cls, parameters: Mapping[str, Any]) -> "Session":
+        try:
+            connection = await psycopg.AsyncConnection.connect(
+                autocommit=True, prepare_threshold=None, options=SESSION_OPTIONS, **parameters
+            )
+        except psycopg.Error as error:
+            cause = describe_error(error)
+            raise SessionLostError(f"cannot connect to PostgreSQL: {cause}") from None
+        return cls(connection)
+
+    @property
+    def is_idle(self) -> bool:
+        return not self._is_aborted and self.info.transaction_status == pq.TransactionStatus.IDLE
+
+    def compute_verifier(self, role: str, password: str) -> str:
+        """Hash on the client, so that the password cannot reach the server's log."""
+        return self._pgconn.encrypt_password(
+            password.encode(), role.encode(), b"scram-sha-256"
+        ).decode()
+
+    def close(self) -> None:
+        """Disconnect without waiting. An operation in progress fails with `SessionLostError`."""
+        self._is_aborted = True
+        if not self._operation_count:
+            self._pgconn.finish()
+        else:
+            abort_connection(self._connection)
+
+    @contextlib.contextmanager
+    def _run_operation(self) -> Iterator[None]:
+        self._operation_count += 1
+        try:
+            yield
+        except psycopg.Error as error:
+            message = describe_error(error)
+            if error.diag.severity_nonlocalized == "ERROR":
+                raise SqlError(message) from None
+            raise SessionLostError(f"lost the connection to PostgreSQL: {message}") from None
+        finally:
+            self._operation_count -= 1
+            if self._is_aborted:
+                self.close()
+
+    async def execute(self, *statements: str) -> None:
+        """Run `statements` in one round trip, and in one transaction unless they control it."""
+        with self._run_operation():
+            await self._connection.execute(";\n".join(statements))
+
+    async def fetch_rows(self, query: str, *parameters: object) -> list[tuple[Any, ...]]:
+        with self._run_operation():
+            cursor = await self._connection.execute(query, parameters or None)
+            return await cursor.fetchall()
+
+    async def fetch_value(self, query: str, *parameters: object) -> Any:
+        """Return the first column of the first row, or None."""
+        rows = await self.fetch_rows(query, *parameters)
+        return rows[0][0] if rows else None
+
+    async def evaluate_queries(self, queries: Sequence[str]) -> list[str]:
+        """Return the single text value of each query, in one round trip."""
+        subqueries = ", ".join(f"({query})" for query in queries)
+        values: list[str] = await self.fetch_value(f"SELECT ARRAY[{subqueries}]::text[]")
+        return values
+
+    async def copy_in(self, statement: str, data: bytes) -> None:
+        with self._run_operation():
+            async with self._connection.cursor().copy(statement) as copy:
+                await copy.write(data)
+
+    async def copy_out(self, statement: str) -> AsyncIterator[bytes]:
+        """Yield whole rows, about `COPY_CHUNK_BYTES` at a time."""
+        await self.start_copy(statement)
+        chunk = bytearray()
+        while rows := await self.read_copy_messages():
+            chunk += b"".join(rows)
+            if len(chunk) >= COPY_CHUNK_BYTES:
+                yield bytes(chunk)
+                chunk.clear()
+        if chunk:
+            yield bytes(chunk)
+
+    # psycopg's own COPY interface awaits once per row, and rejects the replication protocol.
+
+    async def start_copy(self, statement: str) -> None:
+        """Start `COPY ... TO STDOUT` or `START_REPLICATION`."""
+        with self._run_operation():
+            self._pgconn.send_query(statement.encode(self.info.encoding))
+            loop = asyncio.get_running_loop()
+            while self._pgconn.flush():
+                await self._wait_for_socket(loop.add_writer, loop.remove_writer)
+            await self._read_result()
+            self._is_copy_finished = False
+
+    async def read_copy_messages(self) -> list[memoryview]:
+        """Return at least one message, or none at the end of the copy."""
+        messages: list[memoryview] = []
+        size_bytes, get_copy_data = 0, self._pgconn.get_copy_data
+        await asyncio.sleep(0)  # A fast server would otherwise starve the other tasks.
+        with self._run_operation():
+            while size_bytes < COPY_CHUNK_BYTES and not self._is_copy_finished:
+                length, message = get_copy_data(1)
+                if length > 0:
+                    messages.append(message)
+                    size_bytes += length
+                elif length < 0:
+                    self._is_copy_finished = True
+                    while await self._read_result():
+                        pass
+                elif messages:
+                    break
+                else:
+                    await self._receive_input()
+        return messages
+
+    def send_copy_message(self, message: bytes) -> None:
+        with self._run_operation():
+            self._pgconn.put_copy_data(message)
+            self._pgconn.flush()
+
+    async def _read_result(self) -> bool:
+        while self._pgconn.is_busy():
+            await self._receive_input()
+        result = self._pgconn.get_result()
+        if result is not None and result.status == pq.ExecStatus.FATAL_ERROR:
+            raise psycopg.errors.error_from_result(result, self.info.encoding)
+        return result is not None
+
+    async def _receive_input(self) -> None:
+        loop = asyncio.get_running_loop()
+        await self._wait_for_socket(loop.add_reader, loop.remove_reader)
+        self._pgconn.consume_input()
+
+    async def _wait_for_socket(
+        self, add_callback: Callable[..., object], remove_callback: Callable[[int], object]
+    ) -> None:
+        descriptor, is_ready = self._pgconn.socket, asyncio.Event()
+        add_callback(descriptor, is_ready.set)
+        try:
+            await is_ready.wait()
+        finally:
+            remove_callback(descriptor)

@@ -1,0 +1,1 @@
+"""Copies a database between two agents. See journal/postgres-copy-engine.md."""

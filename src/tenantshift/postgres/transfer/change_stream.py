@@ -1,0 +1,139 @@
+"""Reads a temporary logical replication slot, from one snapshot to the next."""
+
+import asyncio
+import secrets
+import struct
+from collections import deque
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from tenantshift.postgres.schema.tables import Table
+from tenantshift.postgres.server import POLL_INTERVAL_SECONDS, PostgresServer
+from tenantshift.postgres.session import Session
+from tenantshift.postgres.transfer.changes import ChangeSet
+from tenantshift.protocol.errors import RefusedError
+
+BEGIN_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
+SLOT_PREFIX = "tenantshift_"
+SLOT_CREATION_TIMEOUT_SECONDS = 45.0
+
+_WAL_DATA_HEADER = struct.Struct("!cQQQ")
+_STATUS_UPDATE = struct.Struct("!cQQQQ?")
+_OLDEST_WRITER_QUERY = """
+SELECT description FROM (
+    SELECT backend_xid, format('the transaction of pid %s in database %I', pid, datname)
+    FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND datname IS NOT NULL
+    UNION ALL SELECT transaction, format('prepared transaction %L', gid) FROM pg_prepared_xacts
+) writers(xid, description) ORDER BY age(xid) DESC LIMIT 1
+"""
+
+
+class Snapshot(NamedTuple):
+    next_xid: int
+    running_xids: frozenset[int]
+
+    @classmethod
+    def parse(cls, text: str) -> "Snapshot":
+        _, next_xid, running_xids = text.split(":")
+        return cls(int(next_xid), frozenset(int(xid) for xid in running_xids.split(",") if xid))
+
+    def includes(self, xid: int) -> bool:
+        """Whether the transaction had ended. Only the low 32 bits of `xid` are significant."""
+        age = (self.next_xid - xid) % 2**32
+        return 0 < age < 2**31 and self.next_xid - age not in self.running_xids
+
+
+class ChangeStream:
+    """The slot needs no publication, and PostgreSQL drops it when its session ends."""
+
+    def __init__(self, server: PostgresServer, walsender: Session) -> None:
+        self._server = server
+        self._walsender = walsender
+        self.slot_name = SLOT_PREFIX + secrets.token_hex(8)
+        self._is_streaming = False
+        self._consumed_lsn = 0
+        self._messages: deque[memoryview] = deque()
+        self._awaited_xids: list[int] = []
+        """Transactions that the stream will not deliver again. The next snapshot includes them."""
+        self._deferred_changes: ChangeSet | None = None
+        self._snapshot = self._previous_snapshot = Snapshot(0, frozenset())
+
+    async def start(self) -> None:
+        try:
+            async with asyncio.timeout(SLOT_CREATION_TIMEOUT_SECONDS):
+                await self._walsender.execute(
+                    f"CREATE_REPLICATION_SLOT {self.slot_name} TEMPORARY "
+                    "LOGICAL test_decoding (SNAPSHOT 'nothing')"
+                )
+        except TimeoutError:
+            writers = await self._server.fetch_column(_OLDEST_WRITER_QUERY)
+            raise RefusedError(
+                f"a replication slot cannot be created before {''.join(writers)} ends"
+            ) from None
+        await self._walsender.start_copy(
+            f"START_REPLICATION SLOT {self.slot_name} LOGICAL 0/0 (\"skip-empty-xacts\" 'on')"
+        )
+        self._is_streaming = True
+        # A commit that precedes the slot stays invisible while it waits for a standby.
+        self._awaited_xids = await self._server.fetch_column(
+            "SELECT transactionid::text::int8 FROM pg_locks WHERE locktype = 'transactionid'"
+        )
+
+    async def begin_snapshot(self, session: Session) -> None:
+        """Open the transaction whose snapshot `read_changes` catches up with."""
+        while True:
+            await session.execute(BEGIN_SNAPSHOT)
+            snapshot = Snapshot.parse(await session.fetch_value("SELECT pg_current_snapshot()"))
+            if all(map(snapshot.includes, self._awaited_xids)):
+                break
+            await session.execute("ROLLBACK")
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        self._awaited_xids.clear()
+        self._previous_snapshot, self._snapshot = self._snapshot, snapshot
+
+    async def read_changes(self, session: Session, tables: Mapping[str, Table]) -> ChangeSet:
+        """Return exactly the changes that the current snapshot adds to the previous one."""
+        barrier = await self._write_barrier(session)
+        changes = self._deferred_changes or ChangeSet(tables)
+        self._deferred_changes = ChangeSet(tables)
+        destination: ChangeSet | None = None
+        encoding = self._walsender.info.encoding
+        while True:
+            message = await self._read_message()
+            line = str(message[_WAL_DATA_HEADER.size :], encoding)
+            if line.startswith("BEGIN "):
+                xid = int(line.removeprefix("BEGIN "))
+                destination = None if self._previous_snapshot.includes(xid) else changes
+                if not self._snapshot.includes(xid):
+                    destination = self._deferred_changes
+                    self._awaited_xids.append(xid)
+            elif line.startswith("message:") and line.endswith(barrier):
+                self._consumed_lsn = _WAL_DATA_HEADER.unpack_from(message)[1]
+                return changes
+            elif destination:
+                destination.add_change(line)
+
+    async def _write_barrier(self, session: Session) -> str:
+        """Log a message that follows the commit of every transaction in the snapshot."""
+        barrier = secrets.token_hex(16)
+        await session.execute(f"SELECT pg_logical_emit_message(false, 'tenantshift', '{barrier}')")
+        # Only flushed WAL is decoded, and the snapshot's transaction does not commit yet.
+        await self._server.execute(
+            "SET LOCAL synchronous_commit = local",
+            "SELECT pg_logical_emit_message(true, 'tenantshift', '')",
+        )
+        return barrier
+
+    async def _read_message(self) -> memoryview:
+        while not self._messages:
+            messages = await self._walsender.read_copy_messages()
+            if not messages:
+                raise RefusedError("the source ended the change stream")
+            self._messages.extend(message for message in messages if message[0] == ord("w"))
+        return self._messages.popleft()
+
+    def send_status(self) -> None:
+        """Release the consumed WAL. Without these calls, `wal_sender_timeout` drops the slot."""
+        if self._is_streaming:
+            lsn = self._consumed_lsn
+            self._walsender.send_copy_message(_STATUS_UPDATE.pack(b"r", lsn, lsn, lsn, 0, False))

@@ -1,0 +1,214 @@
+"""The source's side of one move: its sessions, its rounds and its freeze."""
+
+import asyncio
+import contextlib
+from collections.abc import Coroutine
+from dataclasses import dataclass
+from typing import Any
+
+from tenantshift.handoff.driver import ProgressCallback
+from tenantshift.postgres.fence import Fence
+from tenantshift.postgres.poolers import PoolerClient
+from tenantshift.postgres.schema.properties import read_properties
+from tenantshift.postgres.server import APPLICATION_NAME, PostgresServer
+from tenantshift.postgres.session import Session, SessionLostError, SqlError
+from tenantshift.postgres.transfer.change_stream import ChangeStream
+from tenantshift.postgres.transfer.rounds import RoundCopier
+from tenantshift.postgres.transfer.sender import StepSender
+from tenantshift.protocol.commands import FreezePoint
+from tenantshift.protocol.errors import RefusedError, TenantshiftError, UnavailableError
+from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.network import Network
+from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY
+from tenantshift.protocol.types import Footprint, MoveSpec, Strategy
+
+SHORT_ROUND_SECONDS = 0.05
+MIN_ROUND_SPEEDUP = 1.25
+"""Catching up ends when a round is short, or is not this much faster than the one before it."""
+GRACE_FRACTION = 0.25
+"""The part of `max_write_pause` that a freeze waits for open transactions."""
+WATCHDOG_INTERVAL_SECONDS = 0.5
+
+_WATCHDOG_QUERY = f"""
+WITH own AS (
+    SELECT pid, state, wait_event_type, backend_type FROM pg_stat_activity
+    WHERE datname = %s AND starts_with(application_name, '{APPLICATION_NAME}'))
+SELECT
+    EXISTS (SELECT FROM own WHERE state = 'active' AND backend_type = 'client backend'
+            AND wait_event_type IS DISTINCT FROM 'Lock'),
+    (SELECT min(pid) FROM pg_stat_activity
+     WHERE CASE WHEN wait_event = 'relation' AND query_start < now() - interval '0.5 s'
+           THEN pg_blocking_pids(pid) && ARRAY(SELECT pid FROM own) END),
+    (SELECT coalesce(max(pg_current_wal_lsn() - restart_lsn), 0) FROM pg_replication_slots
+     WHERE active_pid IN (SELECT pid FROM own))
+"""
+
+
+@dataclass(frozen=True)
+class ExportContext:
+    server: PostgresServer
+    network: Network
+    poolers: PoolerClient
+    max_retained_wal_bytes: int
+
+
+class Export:
+    """Work runs in tasks that a caller's timeout does not cancel.
+
+    A round that outlasts its freeze is still a valid round, and a fence must not be removed while
+    the statement that creates it is in flight.
+    """
+
+    def __init__(
+        self,
+        context: ExportContext,
+        move: MoveSpec,
+        database: str,
+        footprint: Footprint,
+        original_name: str | None,
+    ) -> None:
+        self._context = context
+        self._server = context.server
+        self._move = move
+        self._database = database
+        self._grace_seconds = move.max_write_pause_ms / 1000 * GRACE_FRACTION
+        self._report_progress: ProgressCallback = lambda byte_count: None
+        self._sender = StepSender(context.network, move, lambda count: self._report_progress(count))
+        self._sessions: list[Session] = []
+        self._stream: ChangeStream | None = None
+        self._sidecars: list[str] = []
+        self._failure: TenantshiftError | None = None
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._fencing: asyncio.Task[None] | None = None
+        self._copying = self._start_task(self._copy_everything(footprint, original_name))
+        self._start_task(self._run_watchdog())
+
+    async def catch_up(self, report_progress: ProgressCallback) -> None:
+        self._report_progress = report_progress
+        await self._wait_for_task(self._copying)
+        self._sidecars = await self._context.poolers.find_sidecars(self._move.tenant)
+        if blocker := await self._fence.find_long_transaction(self._grace_seconds):
+            raise UnavailableError(f"the cutover waits, because {blocker}")
+        if self._stream:
+            self._copying = self._start_task(self._shorten_rounds())
+            await self._wait_for_task(self._copying)
+
+    async def freeze(self) -> FreezePoint:
+        self._fencing = self._start_task(self._block_writes())
+        await self._wait_for_task(self._fencing)
+        reach_failpoint("postgres.after_fence")
+        self._copying = self._start_task(self._rounds.copy_changes())
+        await self._wait_for_task(self._copying)
+        return self._sender.get_freeze_point()
+
+    async def wait_for_fence(self) -> None:
+        if self._fencing:
+            await asyncio.wait([self._fencing])
+
+    async def close(self) -> None:
+        """Return once the sessions have ended, and with them the snapshot and the slot."""
+        self._stop(RefusedError("the export was closed"))
+        if self._tasks:
+            await asyncio.wait(self._tasks)
+        pids, self._sessions = [session.pid for session in self._sessions], []
+        await self._server.terminate_backends(pids)
+
+    def _stop(self, failure: TenantshiftError) -> None:
+        self._failure = self._failure or failure
+        self._sender.close()
+        for session in self._sessions:
+            session.close()
+        for task in self._tasks:
+            if task is not self._fencing:
+                task.cancel()
+
+    def _start_task(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._handle_completion)
+        return task
+
+    def _handle_completion(self, task: asyncio.Task[None]) -> None:
+        self._tasks.discard(task)
+        error = None if task.cancelled() else task.exception()
+        if isinstance(error, SessionLostError):  # Its snapshot and slot cannot be restored.
+            self._stop(RefusedError(f"the source {error}"))
+        elif isinstance(error, RefusedError):
+            self._stop(error)
+
+    async def _wait_for_task(self, task: asyncio.Task[None]) -> None:
+        await asyncio.wait([task])
+        if self._failure:
+            raise self._failure
+        task.result()
+
+    async def _copy_everything(self, footprint: Footprint, original_name: str | None) -> None:
+        server, database = self._server, self._database
+        properties = await read_properties(server, database)
+        session = await server.open_session(database, properties.client_encoding)
+        self._sessions.append(session)
+        if self._move.strategy is Strategy.STREAM:
+            walsender = await server.open_session(
+                database, properties.client_encoding, replication="database"
+            )
+            self._sessions.append(walsender)
+            self._stream = ChangeStream(server, walsender)
+            await self._stream.start()
+        self._fence = Fence(server, database, [own.pid for own in self._sessions])
+        self._rounds = RoundCopier(
+            server, database, properties, session, self._stream, self._sender
+        )
+        await self._rounds.copy_everything(footprint, original_name)
+        reach_failpoint("postgres.after_first_round")
+        if self._stream:
+            await self._rounds.copy_changes(verify_whole_tables=True)
+
+    async def _shorten_rounds(self) -> None:
+        while True:
+            previous_seconds = self._rounds.last_round_seconds
+            await self._rounds.copy_changes()
+            seconds = self._rounds.last_round_seconds
+            if seconds < SHORT_ROUND_SECONDS or seconds * MIN_ROUND_SPEEDUP > previous_seconds:
+                break
+        tables = self._rounds.recopied_tables
+        if tables and min(seconds, previous_seconds) * 1000 > self._move.max_write_pause_ms:
+            raise RefusedError(
+                f"the write pause would last {seconds:.1f} s, because each change to "
+                f"{', '.join(tables[:3])} needs a full copy: make the table logged and give it a "
+                "primary key, or raise max_write_pause_ms"
+            )
+
+    async def _block_writes(self) -> None:
+        await self._context.poolers.pause_tenant(self._sidecars, self._move, self._grace_seconds)
+        reach_failpoint("postgres.after_pause")
+        session = self._sessions[0]
+        # Routed transactions then wait before their first statement, where a retry is safe.
+        with contextlib.suppress(SqlError):  # The fence reports the transaction that holds it.
+            await session.execute(
+                f"SET LOCAL lock_timeout = {int(self._grace_seconds * 1000) + 1}",
+                f"SELECT pg_advisory_lock({CUTOVER_LOCK_KEY})",
+            )
+        try:
+            await self._fence.block_writes(self._grace_seconds)
+        finally:
+            await session.execute("SELECT pg_advisory_unlock_all()")
+
+    async def _run_watchdog(self) -> None:
+        """End the move rather than block the application or fill the source's disk."""
+        while True:
+            await asyncio.sleep(WATCHDOG_INTERVAL_SECONDS)
+            if self._stream:
+                self._stream.send_status()
+            rows = await self._server.fetch_rows(_WATCHDOG_QUERY, self._database)
+            is_working, blocked_pid, retained_bytes = rows[0]
+            if blocked_pid:
+                raise RefusedError(
+                    f"pid {blocked_pid} needs an exclusive lock on a table being copied"
+                )
+            if retained_bytes > self._context.max_retained_wal_bytes:
+                raise RefusedError(
+                    f"the move's replication slot retains {retained_bytes} bytes of WAL, more than "
+                    f"max_retained_wal_bytes={self._context.max_retained_wal_bytes}"
+                )
+            if is_working:
+                self._report_progress(0)

@@ -1,0 +1,120 @@
+"""The target's side of one move: runs the source's steps, in order and exactly once."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+
+from tenantshift.postgres.databases import DatabaseNames, format_database_name
+from tenantshift.postgres.schema.properties import apply_properties
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import Session, SessionLostError, SqlError
+from tenantshift.postgres.transfer import messages
+from tenantshift.postgres.transfer.templates import TemplateCache
+from tenantshift.postgres.usage import UsageTracker
+from tenantshift.protocol.commands import FreezePoint
+from tenantshift.protocol.errors import RefusedError, UnavailableError
+from tenantshift.protocol.postgres import Role
+from tenantshift.protocol.types import CopyId, Footprint
+
+
+@dataclass(frozen=True)
+class ImportContext:
+    server: PostgresServer
+    names: DatabaseNames
+    usage: UsageTracker
+    templates: TemplateCache
+    provide_roles: Callable[[list[Role]], Awaitable[None]]
+    extend_reservation: Callable[[CopyId, Footprint], Awaitable[None]]
+
+
+def build_interruption_error(copy: CopyId) -> RefusedError:
+    return RefusedError(f"an agent or server restarted during the transfer of copy {copy}")
+
+
+class Import:
+    """Commits are asynchronous. The ledger's `ImportPrepared` record flushes them."""
+
+    def __init__(self, context: ImportContext, copy: CopyId, transfer_id: bytes) -> None:
+        self._context = context
+        self._copy = copy
+        self._database = format_database_name(copy)
+        self._transfer_id = transfer_id
+        self._sequence = 0
+        self._batch: asyncio.Task[list[str] | RefusedError] | None = None
+        self._session: Session | None = None
+        self._partial_data = b""
+
+    async def apply_batch(self, request: messages.ApplyBatch) -> list[str] | None:
+        if request.transfer_id != self._transfer_id:
+            raise build_interruption_error(self._copy)
+        if request.sequence == self._sequence + 1 and request.steps and self._is_complete():
+            self._sequence += 1
+            self._batch = asyncio.create_task(self._run_steps(request.steps))
+        batch = self._batch
+        if request.sequence != self._sequence or batch is None:
+            raise build_interruption_error(self._copy)
+        await asyncio.wait([batch], timeout=messages.BATCH_WAIT_SECONDS)
+        result = batch.result() if batch.done() else None
+        if isinstance(result, RefusedError):
+            raise result
+        return result
+
+    def check_freeze_point(self, point: FreezePoint) -> None:
+        """The source has already compared every result, so the same steps mean the same data."""
+        if point.digest != self._transfer_id:
+            raise build_interruption_error(self._copy)
+        if point.lsn != self._sequence or not self._is_complete():
+            raise UnavailableError(f"the import is at batch {self._sequence}, not {point.lsn}")
+
+    async def close(self) -> None:
+        if self._batch and self._batch.cancel():
+            await asyncio.wait([self._batch])
+        if self._session:
+            self._session.close()
+
+    def _is_complete(self) -> bool:
+        batch = self._batch
+        return batch is None or (batch.done() and isinstance(batch.result(), list))
+
+    async def _run_steps(self, steps: list[messages.Step]) -> list[str] | RefusedError:
+        results: list[str] = []
+        for step in steps:
+            try:
+                await self._run_step(step, results)
+            except (SqlError, SessionLostError) as error:
+                return RefusedError(f"the target cannot store {step.subject}: {error}")
+            except RefusedError as error:
+                return error
+        return results
+
+    async def _run_step(self, step: messages.Step, results: list[str]) -> None:
+        if isinstance(step, messages.CreateDatabase):
+            await self._create_database(step)
+            return
+        assert self._session is not None, "an import starts with CreateDatabase"
+        match step:
+            case messages.Execute():
+                await self._session.execute(*step.statements)
+            case messages.Evaluate():
+                results.append(await self._session.fetch_value(step.query))
+            case messages.CopyIn(is_partial=True):
+                self._partial_data += step.data
+            case messages.CopyIn():
+                data, self._partial_data = self._partial_data + step.data, b""
+                await self._session.copy_in(step.statement, data)
+            case messages.MeasureDatabase():
+                footprint = await self._context.usage.measure_database(self._database)
+                await self._context.extend_reservation(self._copy, footprint)
+
+    async def _create_database(self, step: messages.CreateDatabase) -> None:
+        context, properties = self._context, step.properties
+        await context.extend_reservation(self._copy, step.footprint)
+        await context.provide_roles(step.roles)
+        if step.original_name is not None:
+            await context.names.store_original_name(self._copy, step.original_name)
+        await context.templates.create_database(self._database, step)
+        self._session = await context.server.open_session(
+            self._database, properties.client_encoding
+        )
+        await self._session.execute("SET session_replication_role = replica")
+        await apply_properties(context.server, self._database, properties)

@@ -1,0 +1,61 @@
+"""Requests from the source's agent to the target's agent."""
+
+from msgspec import Struct
+
+from tenantshift.postgres.schema.definition import SchemaDefinition
+from tenantshift.postgres.schema.properties import DatabaseProperties
+from tenantshift.protocol.commands import ServerRequest
+from tenantshift.protocol.postgres import Role
+from tenantshift.protocol.types import CopyId, Footprint
+
+BATCH_WAIT_SECONDS = 1.0
+
+
+class BaseStep(Struct, frozen=True, tag=True):
+    subject: str  # the object that an error message names
+
+
+class CreateDatabase(BaseStep, frozen=True):
+    """The first step of an import."""
+
+    properties: DatabaseProperties
+    roles: list[Role]
+    schema: SchemaDefinition
+    footprint: Footprint
+    original_name: str | None  # of an adopted database, which `tenant release` restores
+
+
+class Execute(BaseStep, frozen=True):
+    statements: list[str]
+
+
+class CopyIn(BaseStep, frozen=True):
+    statement: str
+    data: bytes
+    is_partial: bool  # the next step continues `data`, which ends inside a row
+
+
+class Evaluate(BaseStep, frozen=True):
+    """Adds the text value of `query` to the reply."""
+
+    query: str
+
+
+class MeasureDatabase(BaseStep, frozen=True):
+    """Extends the reservation to what the import really uses."""
+
+
+Step = CreateDatabase | Execute | CopyIn | Evaluate | MeasureDatabase
+
+
+class ApplyBatch(ServerRequest[list[str] | None], frozen=True):
+    """Run `steps` exactly once, after the batch with the previous `sequence`.
+
+    The reply is None if they are still running after `BATCH_WAIT_SECONDS`. Repeating the request
+    then waits again. An import accepts one `transfer_id` in its lifetime.
+    """
+
+    copy: CopyId
+    transfer_id: bytes
+    sequence: int
+    steps: list[Step]

@@ -1,0 +1,114 @@
+"""Batches an export's steps, and compares the target's results with the source's."""
+
+import asyncio
+import secrets
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from tenantshift.handoff.jobs import retry_transient_errors
+from tenantshift.postgres.transfer.messages import (
+    BATCH_WAIT_SECONDS,
+    ApplyBatch,
+    CopyIn,
+    Evaluate,
+    Execute,
+    Step,
+)
+from tenantshift.protocol.commands import FreezePoint
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.network import Network
+from tenantshift.protocol.server_client import ServerClient
+from tenantshift.protocol.types import MoveSpec
+
+BATCH_BYTES = 1 << 20
+BATCH_STEP_COUNT = 48
+MAX_STEP_BYTES = 16 << 20
+REPLY_TIMEOUT_SECONDS = BATCH_WAIT_SECONDS + 4
+
+
+class StepSender:
+    """One batch is in flight while the next is filled, so both servers work at the same time."""
+
+    def __init__(
+        self, network: Network, move: MoveSpec, report_progress: Callable[[int], None]
+    ) -> None:
+        self._client = ServerClient(network)
+        self._move = move
+        self._report_progress = report_progress
+        self._transfer_id = secrets.token_bytes(16)
+        self._sequence = 0
+        self._steps: list[Step] = []
+        self._size_bytes = 0
+        self._in_flight: asyncio.Task[None] | None = None
+        self._expected: list[tuple[str, str]] = []
+        self._results: list[str] = []
+
+    def close(self) -> None:
+        if self._in_flight and not self._in_flight.cancel() and not self._in_flight.cancelled():
+            self._in_flight.exception()  # The export has already failed for another reason.
+
+    def get_freeze_point(self) -> FreezePoint:
+        return FreezePoint(self._sequence, self._transfer_id)
+
+    async def add_step(self, step: Step, size_bytes: int = 0) -> None:
+        self._steps.append(step)
+        self._size_bytes += size_bytes
+        if self._size_bytes >= BATCH_BYTES or len(self._steps) >= BATCH_STEP_COUNT:
+            await self.flush()
+
+    async def add_statements(self, subject: str, *statements: str) -> None:
+        if statements:
+            await self.add_step(Execute(subject, list(statements)), sum(map(len, statements)))
+
+    async def add_rows(self, subject: str, statement: str, data: bytes) -> None:
+        for start in range(0, len(data), MAX_STEP_BYTES):
+            part = data[start : start + MAX_STEP_BYTES]
+            is_partial = start + len(part) < len(data)
+            await self.add_step(CopyIn(subject, statement, part, is_partial), len(part))
+
+    async def add_query(self, subject: str, query: str) -> None:
+        """The caller then passes the value that `query` must have to `expect_result`."""
+        await self.add_step(Evaluate(subject, query), len(query))
+
+    def expect_result(self, subject: str, value: str) -> None:
+        self._expected.append((subject, value))
+
+    async def flush(self) -> None:
+        """Wait for the batch in flight, then send the steps that were added since."""
+        if self._in_flight:
+            await self._in_flight
+        if self._steps:
+            self._sequence += 1
+            request = ApplyBatch(
+                self._move.target_copy,
+                self._transfer_id,
+                self._sequence,
+                self._steps,
+                server=self._move.target.name,
+                incarnation=self._move.target.incarnation,
+            )
+            self._in_flight = asyncio.create_task(self._send_batch(request, self._size_bytes))
+            self._steps, self._size_bytes = [], 0
+
+    async def verify_results(self) -> None:
+        """Return once the target has applied every step, with the expected results."""
+        await self.flush()
+        await self.flush()
+        for (subject, expected), actual in zip(self._expected, self._results, strict=True):
+            if actual != expected:
+                raise RefusedError(
+                    f"{subject} differs on the target: {actual[:200]}, expected {expected[:200]}"
+                )
+        self._expected.clear()
+        self._results.clear()
+
+    async def _send_batch(self, request: ApplyBatch, size_bytes: int) -> None:
+        async def send_request() -> list[str] | None:
+            return await self._client.call(self._move.target, request, REPLY_TIMEOUT_SECONDS)
+
+        while (results := await retry_transient_errors(send_request)) is None:
+            request = replace(request, steps=[])
+            self._report_progress(0)
+        self._results += results
+        self._report_progress(size_bytes)

@@ -1,0 +1,170 @@
+"""Files, bytes and load of each database, measured through SQL."""
+
+import asyncio
+import contextlib
+from collections import deque
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from tenantshift.handoff.load import RateMeter
+from tenantshift.postgres.quoting import quote_identifier
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.protocol.types import CopyId, Footprint, TenantUsage
+
+MARGIN_FILE_COUNT = 256
+"""For the server's own directories and status files, temporary files and new WAL segments."""
+MEASUREMENT_SECONDS_PER_REFRESH = 0.1
+
+# Sizes are stored, so that a new primary need not list millions of files before it can serve.
+_MEASURE_QUERY = """
+INSERT INTO tenantshift.footprints
+SELECT oid,
+    1 + (SELECT count(*) FROM pg_ls_dir('base/' || oid, true, false))
+    + (SELECT count(*) FROM pg_ls_dir('pg_tblspc') tablespace,
+           pg_ls_dir('pg_tblspc/' || tablespace) version,
+           pg_ls_dir(concat_ws('/', 'pg_tblspc', tablespace, version, oid), true, false)),
+    coalesce(pg_database_size(oid), 0)
+FROM pg_database WHERE datname = %s
+ON CONFLICT (database_oid) DO UPDATE
+    SET file_count = excluded.file_count, size_bytes = excluded.size_bytes
+RETURNING file_count, size_bytes
+"""
+_DATABASES_QUERY = """
+WITH dropped AS (
+    DELETE FROM tenantshift.footprints WHERE database_oid NOT IN (SELECT oid FROM pg_database))
+SELECT datname, xact_commit + xact_rollback, tup_inserted + tup_updated + tup_deleted,
+    coalesce(file_count, 0), coalesce(size_bytes, 0)
+FROM pg_stat_database LEFT JOIN tenantshift.footprints ON database_oid = datid
+WHERE datname IS NOT NULL
+"""
+_OVERHEAD_QUERY = """
+SELECT (SELECT count(*) FROM pg_ls_dir('pg_wal')) + (SELECT count(*) FROM pg_ls_dir('global'))
+    + (SELECT count(*) FROM pg_ls_dir('pg_xact'))
+"""
+
+
+@dataclass
+class _Database:
+    requests: RateMeter
+    writes: RateMeter
+    footprint: Footprint
+    counters: tuple[int, int] | None = None  # transactions and written rows
+
+
+class UsageTracker:
+    """A tenant's own DDL creates files without asking, so these figures lag by a few seconds."""
+
+    def __init__(self, server: PostgresServer) -> None:
+        self._server = server
+        self._get_time = asyncio.get_running_loop().time
+        self._databases: dict[str, _Database] = {}
+        self._total = self._overhead = self._pending = Footprint()
+        self._changed_during_refresh: set[str] = set()
+        self._outdated: dict[str, None] = {}  # in the order of their first write
+        self._rotation: deque[str] = deque()
+        self.reserved_databases: set[str] = set()
+        """Databases that a reservation covers."""
+        self.request_rate = 0.0
+
+    def get_usage(self) -> Footprint:
+        reserved = sum(map(self.get_footprint, self.reserved_databases), Footprint())
+        return self._total + self._overhead + self._pending - reserved
+
+    @contextlib.contextmanager
+    def count_pending_files(self, footprint: Footprint) -> Iterator[None]:
+        """Count `footprint` as usage while the block creates and measures it."""
+        self._pending += footprint
+        try:
+            yield
+        finally:
+            self._pending -= footprint
+
+    def get_file_count(self) -> int:
+        """Return the measured files, with imports and without the margin."""
+        return (self._total + self._overhead).file_count - MARGIN_FILE_COUNT
+
+    def get_footprint(self, name: str) -> Footprint:
+        return self._databases[name].footprint if name in self._databases else Footprint()
+
+    def get_tenant_usage(self, copy: CopyId, name: str) -> TenantUsage:
+        database, now = self._get_database(name), self._get_time()
+        return TenantUsage(
+            copy.tenant,
+            copy.epoch,
+            database.footprint.file_count,
+            database.footprint.size_bytes,
+            database.requests.compute_rate(now),
+            database.writes.compute_rate(now),
+        )
+
+    async def measure_database(self, name: str) -> Footprint:
+        self._outdated.pop(name, None)
+        for row in await self._server.fetch_rows(_MEASURE_QUERY, name):
+            self._set_footprint(name, Footprint(*row))
+            self._changed_during_refresh.add(name)
+        return self.get_footprint(name)
+
+    async def drop_database(self, name: str) -> None:
+        await self._server.execute(f"DROP DATABASE IF EXISTS {quote_identifier(name)} WITH (FORCE)")
+        self._remove_database(name)
+        self._changed_during_refresh.add(name)
+
+    async def refresh(self) -> None:
+        """Update the load, then measure new databases and some of those that were written to."""
+        self._changed_during_refresh.clear()
+        rows = {row[0]: row[1:] for row in await self._server.fetch_rows(_DATABASES_QUERY)}
+        for name in self._databases.keys() - rows.keys() - self._changed_during_refresh:
+            self._remove_database(name)
+        for name in rows.keys() - self._changed_during_refresh:
+            self._update_database(name, *rows[name])
+        now = self._get_time()
+        self.request_rate = sum(
+            database.requests.compute_rate(now)
+            for name, database in self._databases.items()
+            if name != self._server.maintenance_database
+        )
+        (file_count,) = await self._server.fetch_column(_OVERHEAD_QUERY)
+        self._overhead = Footprint(file_count + MARGIN_FILE_COUNT)
+        await self._measure_outdated_databases()
+
+    async def measure_new_databases(self, names: Iterable[str]) -> None:
+        for name in names:
+            if not self.get_footprint(name).file_count:
+                await self.measure_database(name)
+
+    async def _measure_outdated_databases(self) -> None:
+        await self.measure_new_databases(self._databases.keys() - self.reserved_databases)
+        # VACUUM and checkpoints change files without writing a row.
+        self._rotation = self._rotation or deque(self._databases)
+        self._outdated[self._rotation.popleft()] = None
+        deadline = self._get_time() + MEASUREMENT_SECONDS_PER_REFRESH
+        while self._outdated and self._get_time() < deadline:
+            await self.measure_database(next(iter(self._outdated)))
+
+    def _update_database(
+        self, name: str, transaction_count: int, row_count: int, file_count: int, size_bytes: int
+    ) -> None:
+        self._set_footprint(name, Footprint(file_count, size_bytes))
+        database = self._databases[name]
+        if database.counters:
+            database.requests.count += max(0, transaction_count - database.counters[0])
+            database.writes.count += max(0, row_count - database.counters[1])
+            if row_count != database.counters[1]:
+                self._outdated[name] = None
+        is_reserved = name in self.reserved_databases  # The copy's own writes are not load.
+        database.counters = None if is_reserved else (transaction_count, row_count)
+
+    def _get_database(self, name: str) -> _Database:
+        if name not in self._databases:
+            now = self._get_time()
+            self._databases[name] = _Database(RateMeter(now), RateMeter(now), Footprint())
+        return self._databases[name]
+
+    def _set_footprint(self, name: str, footprint: Footprint) -> None:
+        database = self._get_database(name)
+        self._total += footprint - database.footprint
+        database.footprint = footprint
+
+    def _remove_database(self, name: str) -> None:
+        self._set_footprint(name, Footprint())
+        del self._databases[name]

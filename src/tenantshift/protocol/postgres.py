@@ -1,0 +1,214 @@
+"""What PostgreSQL agents share with routers, PgBouncer sidecars and orchestrators."""
+
+import zlib
+from collections.abc import Iterable
+from typing import Literal, NamedTuple
+from urllib.parse import quote
+
+from msgspec import Struct
+
+from tenantshift.protocol.commands import ServerRequest
+from tenantshift.protocol.network import Request
+from tenantshift.protocol.types import CopyId, Footprint, Redirect, ServerEndpoint
+
+OWNER_ROLE = "tenant_owner"
+"""Owns the databases that `tenant create` and `tenant seed` make."""
+SUPERUSER_ROLE = "postgres"
+"""Of the servers that `up` starts."""
+POOLER_ADMIN_ROLE = "tenantshift_sidecar"
+AGENT_COUNT = SIDECAR_COUNT = 2
+CUTOVER_LOCK_KEY = 0x74656E616E747368
+"""An advisory lock. A cutover waits for the transactions that hold it in shared mode."""
+LSN_SEQUENCE = 'public."tenantshift.lsn"'
+"""Numbers the data API's writes. No table name of that API contains a dot."""
+
+EMPTY_DATABASE = Footprint(305, 8 << 20)
+ROW_TABLE = Footprint(5, 64 << 10)
+"""A data API table: its heap, primary key, TOAST heap, TOAST index and free space map."""
+
+
+def count_seed_tables(file_count: int) -> int:
+    """Return how many tables give a database about `file_count` files."""
+    table_file_count = file_count - EMPTY_DATABASE.file_count
+    return max(min(file_count, 1), table_file_count // ROW_TABLE.file_count)
+
+
+def estimate_seeded_footprint(file_count: int, size_bytes: int) -> Footprint:
+    table_count = count_seed_tables(file_count)
+    return EMPTY_DATABASE + Footprint(
+        table_count * ROW_TABLE.file_count, table_count * ROW_TABLE.size_bytes + size_bytes * 4 // 3
+    )
+
+
+def get_shard_index(tenant: str, shard_count: int) -> int:
+    """Return the tenant's PgBouncer shard. Connection URLs depend on this function."""
+    return zlib.crc32(tenant.encode()) % shard_count
+
+
+def format_password_key(server: str) -> str:
+    """Return the key in `Credentials.passwords` for the agents of an existing server."""
+    return f"server:{server}"
+
+
+def format_connection_url(role: str, addresses: Iterable[str], database: str) -> str:
+    return f"postgresql://{quote(role, safe='')}@{','.join(addresses)}/{database}"
+
+
+class DatabaseLocation(Struct, frozen=True, array_like=True):
+    """Where clients connect to one copy."""
+
+    host: str
+    port: int
+    database: str
+    epoch: int
+
+
+class OwnedLocation(Struct, frozen=True, tag=True):
+    location: DatabaseLocation
+    owner: str
+
+
+class LocateDatabase(ServerRequest[OwnedLocation | Redirect], frozen=True):
+    """Waits during a cutover. `token` activates a prepared copy."""
+
+    allows_data_token = True
+
+    copy: CopyId
+    token: bytes = b""
+
+
+class CreateRowTable(ServerRequest[None], frozen=True):
+    """Create a table of the data API, if its files fit the budget."""
+
+    allows_data_token = True
+
+    copy: CopyId
+    table: str
+
+
+class DatabaseDirectory(Struct, frozen=True):
+    version: bytes
+    locations: dict[str, DatabaseLocation]  # of the active copies, by tenant
+    verifiers: dict[str, str]  # password hashes of the login roles that are not superusers
+
+
+class GetDatabaseDirectory(ServerRequest[DatabaseDirectory | None], frozen=True):
+    """The reply is None if it would still have `known_version`."""
+
+    shard_index: int = 0
+    shard_count: int = 1
+    known_version: bytes = b""
+
+
+class GetDatabaseOwners(ServerRequest[dict[str, str]], frozen=True):
+    """The reply is by tenant, and includes retired copies."""
+
+    copies: list[CopyId]
+
+
+class GetReleaseName(ServerRequest[str], frozen=True):
+    """The name that `tenant release` would give the database. Refused if it is in use."""
+
+    copy: CopyId
+
+
+class UnmanagedDatabase(Struct, frozen=True):
+    name: str
+    footprint: Footprint
+
+
+class ListUnmanagedDatabases(ServerRequest[list[UnmanagedDatabase]], frozen=True):
+    pass
+
+
+class Finding(Struct, frozen=True):
+    """A result of `doctor`. An error prevents some moves."""
+
+    severity: Literal["error", "warning"]
+    problem: str
+    fix: str
+
+
+class RoleConflict(NamedTuple):
+    problem: str
+    fix: str
+
+
+class Role(Struct, frozen=True):
+    name: str
+    attributes: str  # as in CREATE ROLE
+    verifier: str | None
+    memberships: list[tuple[str, bool]]  # the granted role, and whether with the admin option
+    settings: list[str]
+
+    @property
+    def is_superuser(self) -> bool:
+        return self.attributes.startswith("SUPERUSER")
+
+    def find_conflict(self, other: "Role", needs_equal_verifier: bool) -> RoleConflict | None:
+        """Return why a database that uses this role cannot move to the server of `other`."""
+        subject = f'role "{self.name}"'
+        if self.is_superuser and other.is_superuser:
+            return None
+        if (self.attributes, self.settings) != (other.attributes, other.settings):
+            expected, actual = (" ".join([r.attributes, *r.settings]) for r in (self, other))
+            return RoleConflict(
+                f"{subject} is {actual} instead of {expected}", "make them equal with ALTER ROLE"
+            )
+        if needs_equal_verifier and self.verifier != other.verifier:
+            return RoleConflict(
+                f"{subject} has another password hash, so PgBouncer could not log in",
+                f"run `tenantshift role password {self.name}`, "
+                "or copy the hash from `pg_dumpall --roles-only`",
+            )
+        return None
+
+
+class ServerFacts(Struct, frozen=True):
+    """What `doctor` compares between servers. Each requirement names one database that has it."""
+
+    findings: list[Finding]
+    roles: list[Role]
+    roles_needing_equal_verifier: list[str]
+    features: list[str]  # such as "extension citext 1.6"
+    required_features: dict[str, str]
+
+
+class GetServerFacts(ServerRequest[ServerFacts], frozen=True):
+    pass
+
+
+class PoolerInstance(Struct, frozen=True):
+    """One PgBouncer process."""
+
+    address: str
+    sidecar_addresses: tuple[str, ...]
+
+
+PoolerShards = tuple[tuple[PoolerInstance, ...], ...]
+
+
+class AnnouncePoolers(Request[None], frozen=True):
+    """Sidecar to orchestrator, periodically. Orchestrators keep this only in memory."""
+
+    shards: PoolerShards
+
+
+class GetPoolers(Request[PoolerShards], frozen=True):
+    pass
+
+
+class ProbeSidecar(Request[None], frozen=True):
+    pass
+
+
+class PauseTenant(Request[bool], frozen=True):
+    """Source to sidecar: queue the tenant's transactions in PgBouncer until the cutover ends.
+
+    The reply is False if transactions were still open after `timeout_seconds`. The sidecar learns
+    the outcome of the cutover through `LocateDatabase`, and resumes by itself.
+    """
+
+    copy: CopyId
+    source: ServerEndpoint
+    timeout_seconds: float

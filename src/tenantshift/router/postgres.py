@@ -1,0 +1,75 @@
+"""psycopg connections that follow a tenant as it moves. See docs/postgresql.md."""
+
+import contextlib
+import functools
+from collections.abc import AsyncIterator
+from typing import Any
+
+import psycopg
+
+from tenantshift.protocol.errors import InvalidRequestError, UnavailableError
+from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY
+from tenantshift.protocol.types import DriverName, Redirect
+from tenantshift.router.postgres_pool import ConnectionPool
+from tenantshift.router.route_cache import Destination
+from tenantshift.router.router import Router
+from tenantshift.runtime.libpq import Connection, abort_after_timeout, describe_error
+
+DEFAULT_TIMEOUT_SECONDS = 15.0
+
+
+class PostgresClient:
+    """`parameters` are passed to psycopg. `user` defaults to the owner of each database."""
+
+    def __init__(self, router: Router, **parameters: Any) -> None:
+        self._router = router
+        self._pool = ConnectionPool(router.network, lambda owner: {"user": owner, **parameters})
+
+    def close(self) -> None:
+        self._pool.close()
+
+    @contextlib.asynccontextmanager
+    async def begin_transaction(
+        self,
+        tenant: str,
+        *,
+        isolation_level: psycopg.IsolationLevel | None = None,
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> AsyncIterator[Connection]:
+        """Yield a connection to the current copy, in a transaction that commits with the block.
+
+        A cutover delays the start of the block, by at most `timeout_seconds`. It never interrupts
+        the block: it waits for the transaction, or gives up and is tried again later.
+        """
+        async with contextlib.AsyncExitStack() as stack:
+            attempt = functools.partial(self._try_begin, tenant, isolation_level, stack)
+            yield await self._router.call(
+                tenant, attempt, is_idempotent=True, timeout_seconds=timeout_seconds
+            )
+
+    async def _try_begin(
+        self,
+        tenant: str,
+        isolation_level: psycopg.IsolationLevel | None,
+        stack: contextlib.AsyncExitStack,
+        destination: Destination,
+        timeout_seconds: float,
+    ) -> Connection | Redirect:
+        if destination.endpoint.driver is not DriverName.POSTGRES:
+            raise InvalidRequestError(f"tenant {tenant} is not on a PostgreSQL server")
+        lease = await self._pool.lease_connection(tenant, destination, timeout_seconds)
+        if isinstance(lease, Redirect):
+            return lease
+        try:
+            async with contextlib.AsyncExitStack() as attempt:
+                connection = attempt.enter_context(lease)
+                await connection.set_isolation_level(isolation_level)
+                with abort_after_timeout(connection, timeout_seconds):
+                    await attempt.enter_async_context(connection.transaction())
+                    await connection.execute(
+                        f"SELECT pg_advisory_xact_lock_shared({CUTOVER_LOCK_KEY})"
+                    )
+                stack.push_async_exit(attempt.pop_all())
+        except psycopg.OperationalError as error:
+            raise UnavailableError(describe_error(error)) from None
+        return connection

@@ -1,0 +1,138 @@
+"""Connections to the copies of PostgreSQL tenants, bounded per server."""
+
+import asyncio
+import contextlib
+from collections import Counter, defaultdict
+from collections.abc import Callable, Mapping
+from typing import Any
+
+import psycopg
+
+from tenantshift.protocol.errors import OutcomeUnknownError, UnavailableError
+from tenantshift.protocol.network import Network
+from tenantshift.protocol.postgres import LocateDatabase, OwnedLocation
+from tenantshift.protocol.server_client import ServerClient
+from tenantshift.protocol.types import CopyId, Redirect
+from tenantshift.router.route_cache import Destination
+from tenantshift.runtime.libpq import Connection, describe_error
+
+MAX_CONNECTIONS_PER_SERVER = 40
+MAX_CONNECTIONS_PER_COPY = 8
+LOCATE_TIMEOUT_SECONDS = 1.5
+
+GetParameters = Callable[[str], Mapping[str, Any]]
+"""Takes the database's owner, and returns arguments for `psycopg.AsyncConnection.connect`."""
+
+
+async def locate_database(
+    client: ServerClient, tenant: str, destination: Destination
+) -> OwnedLocation | Redirect:
+    endpoint = destination.endpoint
+    request = LocateDatabase(
+        CopyId(tenant, destination.epoch),
+        destination.token,
+        server=endpoint.name,
+        incarnation=endpoint.incarnation,
+    )
+    try:
+        return await client.call(endpoint, request, LOCATE_TIMEOUT_SECONDS)
+    except OutcomeUnknownError as error:
+        raise UnavailableError(str(error)) from None
+
+
+class _ServerPool:
+    def __init__(self) -> None:
+        self._idle: list[tuple[CopyId, Connection]] = []  # the least recently used first
+        self._lease_counts: Counter[CopyId] = Counter()
+        self._released = asyncio.Event()
+
+    async def acquire_slot(self, copy: CopyId) -> Connection | None:
+        """Return an idle connection, or None if the caller may open one."""
+        counts = self._lease_counts
+        while (
+            counts[copy] >= MAX_CONNECTIONS_PER_COPY or counts.total() >= MAX_CONNECTIONS_PER_SERVER
+        ):
+            await self._released.wait()
+        counts[copy] += 1
+        for index in reversed(range(len(self._idle))):
+            if self._idle[index][0] == copy:
+                return self._idle.pop(index)[1]
+        if len(self._idle) + counts.total() > MAX_CONNECTIONS_PER_SERVER:
+            self._idle.pop(0)[1].pgconn.finish()
+        return None
+
+    def release_slot(self, copy: CopyId, connection: Connection | None) -> None:
+        self._lease_counts -= Counter([copy])
+        if connection and connection.info.transaction_status == psycopg.pq.TransactionStatus.IDLE:
+            self._idle.append((copy, connection))
+        elif connection:
+            connection.pgconn.finish()
+            self.close_idle_connections(copy)  # A cutover or a crash has ended them too.
+        self._released.set()
+        self._released.clear()
+
+    def close_idle_connections(self, copy: CopyId | None = None) -> None:
+        for item in [item for item in self._idle if copy in (None, item[0])]:
+            self._idle.remove(item)
+            item[1].pgconn.finish()
+
+
+class Lease(contextlib.AbstractContextManager[Connection]):
+    """Returns its connection to the pool when the block ends."""
+
+    def __init__(self, pool: _ServerPool, copy: CopyId, connection: Connection) -> None:
+        self._pool = pool
+        self._copy = copy
+        self._connection = connection
+
+    def __enter__(self) -> Connection:
+        return self._connection
+
+    def __exit__(self, *_: object) -> None:
+        self._pool.release_slot(self._copy, self._connection)
+
+
+class ConnectionPool:
+    """Connections are in autocommit mode. Every failure here is an `UnavailableError`."""
+
+    def __init__(self, network: Network, get_parameters: GetParameters) -> None:
+        self.client = ServerClient(network)
+        self._get_parameters = get_parameters
+        self._pools: dict[str, _ServerPool] = defaultdict(_ServerPool)
+
+    def close(self) -> None:
+        for pool in self._pools.values():
+            pool.close_idle_connections()
+
+    async def lease_connection(
+        self, tenant: str, destination: Destination, timeout_seconds: float
+    ) -> Lease | Redirect:
+        copy, pool = CopyId(tenant, destination.epoch), self._pools[destination.endpoint.name]
+        try:
+            async with asyncio.timeout(timeout_seconds), contextlib.AsyncExitStack() as cleanup:
+                idle = await pool.acquire_slot(copy)
+                cleanup.callback(pool.release_slot, copy, None)
+                connection = idle or await self._open_connection(tenant, destination)
+                if isinstance(connection, Redirect):
+                    return connection
+                cleanup.pop_all()
+                return Lease(pool, copy, connection)
+        except TimeoutError:
+            raise UnavailableError(f"no connection to copy {copy} was available in time") from None
+
+    async def _open_connection(
+        self, tenant: str, destination: Destination
+    ) -> Connection | Redirect:
+        reply = await locate_database(self.client, tenant, destination)
+        if isinstance(reply, Redirect):
+            return reply
+        try:
+            return await psycopg.AsyncConnection.connect(
+                host=reply.location.host,
+                port=reply.location.port,
+                dbname=reply.location.database,
+                autocommit=True,
+                **self._get_parameters(reply.owner),
+            )
+        except psycopg.OperationalError as error:
+            raise UnavailableError(describe_error(error)) from None

@@ -1,0 +1,81 @@
+"""Runs PostgreSQL's and PgBouncer's programs, which refuse to run as root."""
+
+import asyncio
+import contextlib
+import os
+import pwd
+import signal
+import tempfile
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.runtime.data_directory import lock_data_directory
+from tenantshift.runtime.tls import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME
+
+SERVICE_USER = "postgres"
+SHUTDOWN_TIMEOUT_SECONDS = 10.0
+
+
+def write_service_file(path: Path, contents: str) -> None:
+    """Replace `path` atomically. Only the owner of its directory can read it."""
+    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=".", delete=False) as file:
+        file.write(contents.encode())
+        os.fchown(file.fileno(), path.parent.stat().st_uid, -1)
+    os.replace(file.name, path)
+
+
+class ServiceDirectory:
+    """The working directory of unprivileged children, which inherit its lock."""
+
+    def __init__(self, path: Path, lock_descriptor: int) -> None:
+        self.path = path
+        self.child_path = Path(f"/proc/self/fd/{lock_descriptor}")
+        """How a child names `path`. It works below a directory that only root may enter."""
+        self._descriptor = lock_descriptor
+        # Like a host that loses power, a killed supervisor takes its child with it.
+        self._prefix = ["setpriv", "--pdeathsig=QUIT"]
+        if os.geteuid() == 0:
+            try:
+                user = pwd.getpwnam(SERVICE_USER)
+            except KeyError:
+                raise RefusedError(
+                    f"create the user {SERVICE_USER}, or do not run as root"
+                ) from None
+            os.chown(path, user.pw_uid, user.pw_gid)
+            self._prefix += [f"--reuid={user.pw_uid}", f"--regid={user.pw_gid}", "--clear-groups"]
+
+    def copy_tls_files(self, tls_directory: Path) -> None:
+        for name in (CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME):
+            write_service_file(self.path / name, (tls_directory / name).read_text())
+
+    async def run_child(
+        self,
+        argv: Sequence[object],
+        stop_signal: signal.Signals = signal.SIGTERM,
+        variables: Mapping[str, str] | None = None,
+    ) -> None:
+        """The child writes to this process's log, and a cancellation stops it."""
+        process = await asyncio.create_subprocess_exec(
+            *self._prefix,
+            *map(str, argv),
+            cwd=self.path,
+            env={"PATH": os.environ.get("PATH", os.defpath), **(variables or {})},
+            pass_fds=[self._descriptor],
+        )
+        try:
+            if status := await process.wait():
+                raise RefusedError(f"{argv[0]} exited with status {status}: see the lines above")
+        finally:
+            for signal_number in (stop_signal, signal.SIGQUIT, signal.SIGKILL):
+                with contextlib.suppress(ProcessLookupError, TimeoutError):
+                    if process.returncode is None:
+                        process.send_signal(signal_number)
+                        await asyncio.wait_for(process.wait(), SHUTDOWN_TIMEOUT_SECONDS)
+
+
+@contextlib.contextmanager
+def open_service_directory(path: str) -> Iterator[ServiceDirectory]:
+    """Lock the directory, once the children of a killed supervisor have exited."""
+    with lock_data_directory(Path(path), 3 * SHUTDOWN_TIMEOUT_SECONDS) as descriptor:
+        yield ServiceDirectory(Path(path), descriptor)
