@@ -18,6 +18,8 @@ GROUP_SUMMARIES = {
     "tenant": "Create, list, show, pin or delete tenants.",
     "region": "Pause or resume all moves in a region.",
     "catalog": "Back up or restore the catalog.",
+    "role": "Give PgBouncer the password of a PostgreSQL role.",
+    "routes": "Export where each tenant is.",
     "token": "Show or rotate access tokens.",
 }
 
@@ -79,6 +81,14 @@ COMMAND_SECTIONS = {
         Command("catalog backup", "recovery:back_up_catalog", "Write the catalog to a file."),
         Command("catalog restore", "recovery:restore_catalog", "Merge a backup into the catalog."),
         Command("server declare-lost", "recovery:declare_server_lost", "Give up a dead server."),
+    ],
+    "PostgreSQL": [
+        Command("doctor", "postgres:run_doctor", "Check that tenants can move between servers."),
+        Command("tenant adopt", "adoption:adopt_tenants", "Make existing databases tenants."),
+        Command("tenant release", "adoption:release_tenant", "Stop managing a database."),
+        Command("routes export", "adoption:export_routes", "Write where each tenant is, as CSV."),
+        Command("role password", "postgres:set_role_password", "Store a role's password."),
+        Command("server reinstall", "postgres:reinstall_server", "Hook: change the major version."),
     ],
 }
 

@@ -117,5 +117,11 @@ def apply_rotation_step(directory: Path, kind: TokenKind, step: RotationStep) ->
         write_json_file(copy_path, credentials)
 
 
+def store_password(state: StateDirectory, key: str, password: str) -> None:
+    credentials = read_credentials(state.credentials_file)
+    credentials.passwords[key] = password
+    write_json_file(state.credentials_file, credentials)
+
+
 def get_default_secrets_directory(fleet_path: Path) -> Path:
     return fleet_path.parent / "secrets"

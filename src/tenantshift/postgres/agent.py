@@ -218,7 +218,7 @@ class Agent:
         parameters = self._get_connection_parameters()
         with contextlib.closing(await Session.connect(parameters)) as session:
             asyncio.get_running_loop().call_later(TAKEOVER_TIMEOUT_SECONDS, session.close)
-            await takeover.check_server_support(session)
+            takeover.check_server_support(session)
             stored = await read_identity(session)
             stored_generation = stored.position.generation if stored else 0
             log_end = await takeover.find_log_end(session, stored, assignment)

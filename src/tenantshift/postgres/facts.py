@@ -23,6 +23,7 @@ UNION SELECT 'collation ' || collname FROM pg_collation
 UNION SELECT 'locale ' || lower(replace(collcollate, '-', '')) FROM pg_collation
     WHERE collprovider = 'c'
 UNION SELECT 'tablespace ' || spcname FROM pg_tablespace
+UNION SELECT 'superuser ' || rolname FROM pg_roles WHERE rolsuper
 """
 _REQUIRED_FEATURES_QUERY = """
 SELECT format('extension %s %s', extname, extversion) FROM pg_extension
@@ -34,6 +35,9 @@ UNION SELECT 'locale ' || lower(replace(unnest(ARRAY[datcollate, datctype]), '-'
 UNION SELECT 'tablespace ' || spcname FROM pg_tablespace WHERE oid IN (
     SELECT reltablespace FROM pg_class
     UNION SELECT dattablespace FROM pg_database WHERE datname = current_database())
+UNION SELECT 'superuser ' || rolname FROM pg_roles r, pg_database d
+    WHERE rolsuper AND datname = current_database()
+        AND (r.oid = datdba OR r.oid IN (SELECT refobjid FROM pg_shdepend WHERE dbid = d.oid))
 """
 _UNREACHABLE_OWNERS_QUERY = """
 SELECT DISTINCT rolname FROM pg_database JOIN pg_authid r ON r.oid = datdba
@@ -48,8 +52,8 @@ async def collect_facts(driver: PostgresDriver, roles_with_password: Container[s
     facts = ServerFacts(
         findings=list(_check_settings(settings, driver.ledger.state.limits or ServerLimits())),
         roles=await read_roles(server),
-        roles_needing_equal_verifier=await list_roles_needing_equal_verifier(
-            server, roles_with_password
+        roles_needing_equal_verifier=set(
+            await list_roles_needing_equal_verifier(server, roles_with_password)
         ),
         features=await server.fetch_column(_FEATURES_QUERY),
         required_features={},

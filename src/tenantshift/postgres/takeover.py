@@ -25,7 +25,7 @@ def build_connection_parameters(connection_string: str, password: str | None) ->
     }
 
 
-async def check_server_support(session: Session) -> None:
+def check_server_support(session: Session) -> None:
     if session.major_version < MIN_MAJOR_VERSION:
         raise RefusedError(
             f"PostgreSQL {session.major_version} is not supported: use {MIN_MAJOR_VERSION} or newer"
@@ -54,14 +54,18 @@ async def find_log_end(
     """Return the stored position in the assigned incarnation. Never gives up another's copies."""
     if stored is None:
         return EMPTY_LOG_POSITION
-    server, incarnation = stored.assignment.server, stored.assignment.incarnation
-    if server == assignment.server:
-        if incarnation == assignment.incarnation:
+    if stored.assignment.server == assignment.server:
+        if stored.assignment.incarnation == assignment.incarnation:
             return stored.position
         ledger, _ = await read_ledger(session)
         if not ledger.state.copies:
             return EMPTY_LOG_POSITION
-    raise RefusedError(
+    raise build_ownership_error(session, stored)
+
+
+def build_ownership_error(session: Session, stored: StoredIdentity) -> RefusedError:
+    server, incarnation = stored.assignment.server, stored.assignment.incarnation
+    return RefusedError(
         f"this PostgreSQL server belongs to server={server} incarnation={incarnation}. If that "
         f"one has left its fleet, run DROP SCHEMA tenantshift CASCADE in {session.info.dbname}"
     )

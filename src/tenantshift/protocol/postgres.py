@@ -169,7 +169,7 @@ class ServerFacts(Struct, frozen=True):
 
     findings: list[Finding]
     roles: list[Role]
-    roles_needing_equal_verifier: list[str]
+    roles_needing_equal_verifier: set[str]
     features: list[str]  # such as "extension citext 1.6"
     required_features: dict[str, str]
 

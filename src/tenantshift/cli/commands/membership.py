@@ -11,9 +11,12 @@ from tenantshift.cli.parameters import ServerArgument, YesOption, parse_labels
 from tenantshift.cli.session import Session
 from tenantshift.launcher import deployment as deployments
 from tenantshift.launcher.cluster import Cluster
+from tenantshift.launcher.existing_servers import accept_connection_string
+from tenantshift.launcher.fleet import ServerConfig
 from tenantshift.launcher.fleet_file import build_server
-from tenantshift.protocol.admin import ServerSpec, ServerView
-from tenantshift.protocol.errors import NotFoundError, RefusedError
+from tenantshift.launcher.registration import build_server_spec
+from tenantshift.protocol.admin import ServerView
+from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, RefusedError
 from tenantshift.protocol.types import DriverName
 
 
@@ -30,6 +33,16 @@ def add_server(
     max_inbound_moves: servers.MoveLimitOption = None,
     max_outbound_moves: servers.MoveLimitOption = None,
     labels: servers.LabelOption = None,
+    postgres_version: Annotated[
+        int | None, typer.Option(metavar="N", min=15, max=99, help="Of a new PostgreSQL server.")
+    ] = None,
+    connection_string: Annotated[
+        str | None,
+        typer.Option(
+            metavar="LIBPQ",
+            help="Manage this existing PostgreSQL server as a superuser. Set PGPASSWORD.",
+        ),
+    ] = None,
 ) -> None:
     """Add a server to the running fleet.
 
@@ -38,21 +51,28 @@ def add_server(
     """
     options = {
         "name": name,
-        "driver": driver,
+        "driver": driver
+        or (DriverName.POSTGRES if connection_string or postgres_version else None),
         "replica_count": replica_count,
         "file_budget": file_budget,
         "byte_budget": byte_budget,
         "max_tenants": max_tenants,
         "max_inbound_moves": max_inbound_moves,
         "max_outbound_moves": max_outbound_moves,
+        "postgres_version": postgres_version,
         "labels": parse_labels(labels),
     }
     keys = msgspec.to_builtins({key: value for key, value in options.items() if value is not None})
     if session.api_url:
-        spec = msgspec.convert(keys, ServerSpec)
+        if connection_string or postgres_version:
+            raise InvalidRequestError(
+                "--api-url starts no process: use --driver postgres, and give the connection "
+                "string to the agents that you start"
+            )
+        spec = build_server_spec(msgspec.convert(keys, ServerConfig))
         session.fleet.get_default_region().call("POST", "/v1/servers", ServerView, spec)
     else:
-        _start_local_server(session, keys)
+        _start_local_server(session, keys, connection_string)
     _, server = session.fleet.find_server(name)
     _check_requested_values(server, keys)
     servers.print_server(session, server)
@@ -61,9 +81,10 @@ def add_server(
 def _check_requested_values(server: ServerView, keys: dict[str, Any]) -> None:
     """Registration leaves an existing server unchanged, which must not pass for success."""
     actual = msgspec.structs.asdict(server) | {
-        "replica_count": len(server.members),
         "labels": {key: server.labels.get(key) for key in keys["labels"]},
     }
+    if server.driver == DriverName.STANDIN:  # The members of a PostgreSQL server are its agents.
+        actual["replica_count"] = len(server.members)
     for key in sorted(keys.keys() & actual.keys()):
         if actual[key] != keys[key]:
             raise RefusedError(
@@ -72,16 +93,30 @@ def _check_requested_values(server: ServerView, keys: dict[str, Any]) -> None:
             )
 
 
-def _start_local_server(session: Session, keys: dict[str, Any]) -> None:
+def _start_local_server(
+    session: Session, keys: dict[str, Any], connection_string: str | None
+) -> None:
     regions = session.fleet.regions
     with session.state.acquire_lock():
         deployment = deployments.read_deployment(session.state)
+        known_names = {process.name for process in session.state.read_cluster_file().processes}
         if deployment.fleet.server_defaults.region not in regions:
             keys["region"] = session.fleet.get_default_region().region
+        if connection_string is not None:
+            keys["connection_string"] = accept_connection_string(
+                session.state, deployment.fleet, keys["name"], connection_string
+            )
         server = build_server(deployment.fleet, keys)
         deployments.add_server(deployment, server)
         cluster = Cluster(session.state, deployment)
-        cluster.start_processes([p.name for p in cluster.file.processes if p.server == server.name])
+        # The first PostgreSQL server also brings the region's PgBouncers.
+        cluster.start_processes(
+            [
+                p.name
+                for p in cluster.file.processes
+                if p.server == server.name or p.name not in known_names
+            ]
+        )
         cluster.wait_until_healthy(START_TIMEOUT_SECONDS, session.print_note)
 
 

@@ -12,6 +12,7 @@ from aiohttp import web
 from tenantshift.orchestrator.api import (
     fleet_routes,
     operation_routes,
+    postgres_routes,
     recovery_routes,
     tenant_routes,
 )
@@ -43,6 +44,7 @@ ROUTES = [
     *tenant_routes.routes,
     *operation_routes.routes,
     *recovery_routes.routes,
+    *postgres_routes.routes,
 ]
 
 

@@ -37,7 +37,9 @@ class TenantAdmin(Protocol):
 
     async def update_tenant(self, name: str, update: admin.TenantUpdate) -> admin.TenantView: ...
 
-    async def delete_tenant(self, name: str, *, epoch: int | None) -> None: ...
+    async def delete_tenant(
+        self, name: str, *, epoch: int | None, keep_data: bool = False
+    ) -> None: ...
 
 
 class MoveAdmin(Protocol):

@@ -1,0 +1,121 @@
+"""Commands that bring existing PostgreSQL databases into a fleet, and take them out again."""
+
+import csv
+import io
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from tenantshift.cli.formatting import format_bytes, format_table
+from tenantshift.cli.parameters import DryRunOption, TenantArgument, YesOption, parse_server_name
+from tenantshift.cli.session import Session
+from tenantshift.protocol import admin, postgres_admin
+from tenantshift.protocol.errors import NotFoundError, RefusedError, UnavailableError
+from tenantshift.protocol.types import DriverName
+from tenantshift.runtime.admin_client import AdminClient
+
+
+class ExportedRoute(msgspec.Struct):
+    tenant: str
+    region: str
+    server: str
+    epoch: int
+    host: str | None = None
+    port: int | None = None
+    database: str | None = None
+
+
+def adopt_tenants(
+    session: Session,
+    server: Annotated[
+        str, typer.Option(metavar="NAME", parser=parse_server_name, help="A PostgreSQL server.")
+    ],
+    databases: Annotated[
+        list[str] | None,
+        typer.Argument(metavar="DATABASE", help="Names, or patterns with * and ?. Default: all."),
+    ] = None,
+    exclude: Annotated[
+        list[str] | None, typer.Option(metavar="DATABASE", help="A name or pattern to skip.")
+    ] = None,
+    dry_run: DryRunOption = False,
+) -> None:
+    """Make a server's existing databases tenants. Each keeps its name and its sessions."""
+    client, _ = session.fleet.find_server(server)
+    spec = postgres_admin.AdoptionSpec(
+        include=databases or ["*"], exclude=exclude or [], dry_run=dry_run
+    )
+    views = client.call(
+        "POST", f"/v1/servers/{server}/adopt", list[postgres_admin.AdoptionView], spec
+    )
+    rows = (
+        {
+            "DATABASE": view.database,
+            "TENANT": view.tenant,
+            "FILES": view.file_count,
+            "SIZE": format_bytes(view.size_bytes),
+            "RESULT": view.error or ("would be adopted" if dry_run else "adopted"),
+        }
+        for view in views
+    )
+    session.print_result(views, lambda: format_table(rows, "No database is left to adopt."))
+    if failed_count := sum(view.error is not None for view in views):
+        raise RefusedError(f"{failed_count} of {len(views)} databases cannot be adopted")
+
+
+def release_tenant(session: Session, name: TenantArgument, yes: YesOption = False) -> None:
+    """Stop managing a PostgreSQL tenant, and give its database its original name.
+
+    The data stays on the tenant's current server. A rename ends the database's sessions.
+    """
+    try:
+        client, tenant = session.fleet.find_tenant(name)
+    except NotFoundError:
+        return session.print_result({"name": name}, f"Tenant {name} does not exist.")
+    session.confirm_action(f"Release {name}? Its connection URL stops working.", assume_yes=yes)
+    spec = postgres_admin.ReleaseSpec(epoch=tenant.epoch)
+    view = client.call("POST", f"/v1/tenants/{name}/release", postgres_admin.ReleaseView, spec)
+    return session.print_result(
+        view, f'Released {name} as database "{view.database}" on {view.server}.'
+    )
+
+
+def export_routes(
+    session: Session,
+    output_file: Annotated[
+        Path | None, typer.Argument(metavar="ROUTES.csv", help="Default: standard output.")
+    ] = None,
+) -> None:
+    """Write each tenant's server, and for PostgreSQL its host, port and database, as CSV."""
+    routes = session.fleet.merge_lists(_list_routes)
+    session.fleet.require_all_regions()
+    text = io.StringIO()
+    rows = [ExportedRoute.__struct_fields__, *map(msgspec.structs.astuple, routes)]
+    csv.writer(text, lineterminator="\n").writerows(rows)
+    if output_file is None:
+        return session.print_result(routes, text.getvalue().removesuffix("\n"))
+    output_file.write_text(text.getvalue(), encoding="utf-8")
+    return session.print_result(routes, f"Wrote {len(routes):,} routes to {output_file}.")
+
+
+def _list_routes(client: AdminClient) -> list[ExportedRoute]:
+    pages = client.iterate_pages("/v1/tenants", admin.TenantPage, limit=admin.MAX_PAGE_SIZE)
+    tenants = [tenant for page in pages for tenant in page.items]
+    routes = {t.name: ExportedRoute(t.name, t.region, t.server, t.epoch) for t in tenants}
+    servers = client.get("/v1/servers", list[admin.ServerView])
+    postgres_servers = {server.name for server in servers if server.driver == DriverName.POSTGRES}
+    for server in sorted(postgres_servers & {tenant.server for tenant in tenants}):
+        for view in client.get(
+            f"/v1/servers/{server}/databases", list[postgres_admin.DatabaseView]
+        ):
+            if view.tenant in routes and view.epoch >= routes[view.tenant].epoch:
+                routes[view.tenant] = ExportedRoute(
+                    region=client.region, server=server, **msgspec.structs.asdict(view)
+                )
+    for route in routes.values():
+        if route.server in postgres_servers and route.database is None:
+            raise UnavailableError(
+                f"tenant {route.tenant} moved during the export: run `tenantshift region pause` first"
+            )
+    return list(routes.values())

@@ -1,0 +1,80 @@
+"""Commands that check and prepare PostgreSQL servers."""
+
+import asyncio
+import sys
+from typing import Annotated
+
+import typer
+
+from tenantshift.cli.parameters import parse_server_name
+from tenantshift.cli.session import Session
+from tenantshift.launcher.reinstallation import reinstall_instances
+from tenantshift.launcher.secret_files import store_password
+from tenantshift.postgres.instance.settings import Installation
+from tenantshift.protocol.errors import InvalidRequestError, RefusedError
+from tenantshift.protocol.postgres import OWNER_ROLE, POOLER_ADMIN_ROLE, SUPERUSER_ROLE
+from tenantshift.protocol.postgres_admin import FindingView
+from tenantshift.protocol.types import ServerState
+
+
+def run_doctor(session: Session) -> None:
+    """Check the versions, settings, privileges, roles, extensions and collations of PostgreSQL.
+
+    Exits with 1 if some move would fail.
+    """
+    findings = session.fleet.merge_lists(
+        lambda client: client.call("GET", "/v1/doctor", list[FindingView])
+    )
+    lines = [f"{f.severity}: {f.server}: {f.problem}\n  fix: {f.fix}" for f in findings]
+    session.print_result(findings, "\n".join(lines) or "No problem was found.")
+    session.fleet.require_all_regions()
+    if error_count := sum(finding.severity == "error" for finding in findings):
+        raise RefusedError(f"{error_count} of {len(findings)} findings are errors")
+
+
+def set_role_password(
+    session: Session, role: Annotated[str, typer.Argument(metavar="ROLE")]
+) -> None:
+    """Give this host's PgBouncers and app servers an existing role's password.
+
+    The password is read from the terminal or standard input. The role itself is not changed.
+    """
+    if role in (OWNER_ROLE, SUPERUSER_ROLE, POOLER_ADMIN_ROLE):
+        raise InvalidRequestError(f"the password of {role} is generated: use another role")
+    session.state.read_cluster_file()  # Explains a wrong --state-dir.
+    if sys.stdin.isatty():
+        password = typer.prompt(f"Password of {role}", hide_input=True, err=True)
+    else:
+        password = sys.stdin.readline().rstrip("\r\n")
+    if not password or not password.isprintable():
+        raise InvalidRequestError("expected a password of printable characters on standard input")
+    with session.state.acquire_lock():
+        store_password(session.state, role, password)
+    session.print_result({"role": role}, f"Stored the password of {role}. It applies within 2 s.")
+
+
+def reinstall_server(
+    session: Session,
+    name: Annotated[
+        str, typer.Argument(metavar="SERVER", parser=parse_server_name, envvar="TENANTSHIFT_SERVER")
+    ],
+    postgres_version: Annotated[int, typer.Option(metavar="N", help="An installed major version.")],
+    incarnation: Annotated[
+        int,
+        typer.Option(metavar="N", envvar="TENANTSHIFT_INCARNATION", help="The one being rebuilt."),
+    ],
+) -> None:
+    """Replace a PostgreSQL server that `up` started with an empty one of another version.
+
+    This is a conversion hook for `rebuild`. It refuses a server that is not being rebuilt.
+    """
+    _, server = session.fleet.find_server(name)
+    if (server.state, server.incarnation) != (ServerState.REBUILDING, incarnation):
+        raise RefusedError(
+            f"server {name} is {server.state} in incarnation {server.incarnation}: "
+            "run this command as the --hook of `tenantshift rebuild`"
+        )
+    asyncio.run(
+        reinstall_instances(session.state, name, Installation(incarnation, postgres_version))
+    )
+    session.print_result({"name": name}, f"{name} now runs PostgreSQL {postgres_version}.")

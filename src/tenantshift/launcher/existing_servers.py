@@ -1,0 +1,44 @@
+"""Prepares the connection string of an existing PostgreSQL server for its agents."""
+
+import asyncio
+import contextlib
+import os
+
+from tenantshift.launcher.fleet import Fleet
+from tenantshift.launcher.secret_files import store_password
+from tenantshift.launcher.state import StateDirectory
+from tenantshift.postgres.ledger_store import read_identity
+from tenantshift.postgres.session import Session
+from tenantshift.postgres.takeover import (
+    build_connection_parameters,
+    build_ownership_error,
+    check_server_support,
+)
+from tenantshift.protocol.errors import InvalidRequestError, RefusedError
+from tenantshift.protocol.postgres import format_password_key
+from tenantshift.runtime.libpq import split_password
+
+
+def accept_connection_string(
+    state: StateDirectory, fleet: Fleet, server: str, connection_string: str
+) -> str:
+    """Check that an agent can use the string. Move its password to the credentials file."""
+    connection_string, password = split_password(connection_string)
+    password = password or os.getenv("PGPASSWORD")
+    if not connection_string:
+        raise InvalidRequestError("the connection string is empty: give at least host=HOST")
+    if any(s.name == server and s.connection_string != connection_string for s in fleet.servers):
+        raise RefusedError(f"server {server} already exists with another connection string")
+    asyncio.run(_check_connection(server, connection_string, password))
+    if password:
+        store_password(state, format_password_key(server), password)
+    return connection_string
+
+
+async def _check_connection(server: str, connection_string: str, password: str | None) -> None:
+    parameters = build_connection_parameters(connection_string, password)
+    with contextlib.closing(await Session.connect(parameters)) as session:
+        check_server_support(session)
+        stored = await read_identity(session)
+        if stored and stored.assignment.server != server:
+            raise build_ownership_error(session, stored)

@@ -1,0 +1,40 @@
+"""Replaces the PostgreSQL instances of a sealed server."""
+
+import asyncio
+import contextlib
+
+from tenantshift.launcher.deployment import read_deployment
+from tenantshift.launcher.layout import Layout
+from tenantshift.launcher.postgres import list_instances
+from tenantshift.launcher.state import StateDirectory
+from tenantshift.postgres.instance.settings import Installation, ReinstallInstance
+from tenantshift.protocol.errors import InvalidRequestError
+from tenantshift.runtime.credentials import read_credentials
+from tenantshift.runtime.rpc import TcpNetwork
+from tenantshift.runtime.tls import create_client_context
+
+POLL_INTERVAL_SECONDS = 0.1
+REPLY_TIMEOUT_SECONDS = 30.0
+
+
+async def reinstall_instances(state: StateDirectory, name: str, installation: Installation) -> None:
+    """Return once the primary and every standby run `installation`."""
+    layout = Layout(read_deployment(state), state)
+    addresses = [
+        layout.get_address(instance, "rpc")
+        for server in layout.fleet.servers
+        if server.name == name
+        for instance in list_instances(layout, server)
+    ]
+    if not addresses:
+        raise InvalidRequestError(f"{name} is not a PostgreSQL server that `up` started")
+    token = read_credentials(state.credentials_file).cluster_tokens[0]
+    tls = create_client_context(state.tls_directory) if layout.fleet.uses_tls else None
+    request = ReinstallInstance(installation)
+    with contextlib.closing(TcpNetwork(lambda: token, tls)) as network:
+        while True:
+            calls = (network.call(address, request, REPLY_TIMEOUT_SECONDS) for address in addresses)
+            statuses = await asyncio.gather(*calls)
+            if all(status.is_ready and status.installation == installation for status in statuses):
+                return
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)

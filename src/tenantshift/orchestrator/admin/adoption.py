@@ -1,0 +1,109 @@
+"""Chooses the databases to adopt, and their tenant names."""
+
+import re
+import unicodedata
+from collections import Counter
+from fnmatch import fnmatchcase
+
+from msgspec.structs import replace
+
+from tenantshift.catalog.admission import CreationRequest
+from tenantshift.catalog.keys import PLACEMENTS
+from tenantshift.orchestrator.admin.tenant_creation import TenantCreation
+from tenantshift.orchestrator.command_sender import Recipient, get_recipient
+from tenantshift.orchestrator.core import Core
+from tenantshift.protocol.errors import InvalidRequestError, NotFoundError
+from tenantshift.protocol.names import NAME_PATTERN
+from tenantshift.protocol.postgres import (
+    DatabaseLocation,
+    GetDatabaseDirectory,
+    ListUnmanagedDatabases,
+    UnmanagedDatabase,
+)
+from tenantshift.protocol.postgres_admin import AdoptionSpec, AdoptionView
+from tenantshift.protocol.types import DriverName
+
+LISTING_TIMEOUT_SECONDS = 120.0
+
+
+def get_postgres_recipient(core: Core, name: str) -> Recipient:
+    server = core.fleet.get_server(name)
+    if server.driver is not DriverName.POSTGRES:
+        raise InvalidRequestError(f"server {name} is not a PostgreSQL server")
+    return get_recipient(server)
+
+
+async def fetch_locations(core: Core, server: str) -> dict[str, DatabaseLocation]:
+    directory = await core.commands.send(
+        GetDatabaseDirectory(**get_postgres_recipient(core, server))
+    )
+    return directory.locations if directory else {}
+
+
+def derive_tenant_name(database: str) -> str:
+    """A valid name is kept. In any other, accents are dropped and other characters become '-'."""
+    if NAME_PATTERN.fullmatch(database):
+        return database
+    text = unicodedata.normalize("NFKD", database).encode("ascii", "ignore").decode().lower()
+    return re.sub(r"[^a-z0-9_-]+", "-", text).strip("_-")[:48]
+
+
+async def adopt_databases(core: Core, server: str, spec: AdoptionSpec) -> list[AdoptionView]:
+    views = await _plan_adoption(core, await _select_databases(core, server, spec))
+    requests = [
+        CreationRequest(tenant=view.tenant, server=server, adopted_database=view.database)
+        for view in views
+        if view.error is None
+    ]
+    if spec.dry_run or not requests:
+        return views
+    creation = TenantCreation(core, requests)
+    await creation.run()
+    errors = {tenant: str(error) for tenant, error in creation.errors.items()}
+    return [replace(view, error=view.error or errors.get(view.tenant)) for view in views]
+
+
+def _is_selected(name: str, patterns: set[str]) -> bool:
+    return name in patterns or any(fnmatchcase(name, p) for p in patterns if "*" in p or "?" in p)
+
+
+async def _select_databases(core: Core, server: str, spec: AdoptionSpec) -> list[UnmanagedDatabase]:
+    request = ListUnmanagedDatabases(**get_postgres_recipient(core, server))
+    databases = await core.commands.send(request, LISTING_TIMEOUT_SECONDS)
+    names = {database.name for database in databases}
+    names |= {location.database for location in (await fetch_locations(core, server)).values()}
+    included, excluded = set(spec.include), set(spec.exclude)
+    for pattern in sorted(included - names - {"*"}):
+        if not any(_is_selected(name, {pattern}) for name in names):
+            raise NotFoundError(f"server {server} has no database that matches {pattern!r}")
+    return [
+        database
+        for database in databases
+        if _is_selected(database.name, included) and not _is_selected(database.name, excluded)
+    ]
+
+
+async def _plan_adoption(core: Core, databases: list[UnmanagedDatabase]) -> list[AdoptionView]:
+    tenants = [derive_tenant_name(database.name) for database in databases]
+    counts = Counter(tenants)
+    placements = await core.catalog.read_records(PLACEMENTS, list(filter(None, counts)))
+
+    def find_error(name: str, tenant: str) -> str | None:
+        if not tenant or not name.isprintable():
+            return "no tenant name can be derived from its name: rename the database"
+        if counts[tenant] > 1 and name != tenant:
+            return f"another database would also be tenant {tenant}: rename one of them"
+        if tenant in placements and (server := placements[tenant].server):
+            return f"tenant {tenant} already exists on {server}: rename the database"
+        return None
+
+    return [
+        AdoptionView(
+            database=database.name,
+            tenant=tenant,
+            file_count=database.footprint.file_count,
+            size_bytes=database.footprint.size_bytes,
+            error=find_error(database.name, tenant),
+        )
+        for database, tenant in zip(databases, tenants, strict=True)
+    ]

@@ -1,0 +1,56 @@
+"""Routes that apply only to PostgreSQL servers."""
+
+import msgspec
+
+from tenantshift.orchestrator.admin import adoption, doctor
+from tenantshift.orchestrator.api.context import AdminContext
+from tenantshift.orchestrator.api.routes import RouteTable
+from tenantshift.protocol import admin, postgres_admin
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.postgres import GetReleaseName
+from tenantshift.protocol.types import CopyId
+
+routes = RouteTable()
+
+
+@routes.add_route("POST", "/v1/servers/{name}/adopt")
+async def adopt_databases(
+    context: AdminContext, name: admin.Name, body: postgres_admin.AdoptionSpec
+) -> list[postgres_admin.AdoptionView]:
+    """Make existing databases tenants, without copying, renaming or disconnecting them."""
+    return await adoption.adopt_databases(context.get_services().core, name, body)
+
+
+@routes.add_route("GET", "/v1/servers/{name}/databases")
+async def list_databases(
+    context: AdminContext, name: admin.Name
+) -> list[postgres_admin.DatabaseView]:
+    """List the physical databases of a server's tenants."""
+    locations = await adoption.fetch_locations(context.get_services().core, name)
+    return [
+        postgres_admin.DatabaseView(tenant=tenant, **msgspec.structs.asdict(location))
+        for tenant, location in sorted(locations.items())
+    ]
+
+
+@routes.add_route("POST", "/v1/tenants/{name}/release")
+async def release_tenant(
+    context: AdminContext, name: admin.Name, body: postgres_admin.ReleaseSpec
+) -> postgres_admin.ReleaseView:
+    """Stop managing a tenant, and give its database its original name."""
+    services = context.get_services()
+    tenant = await services.tenants.get_tenant(name)
+    recipient = adoption.get_postgres_recipient(services.core, tenant.server)
+    if tenant.move_id:
+        raise RefusedError(f"tenant {name} is moving: wait for {tenant.move_id}, or cancel it")
+    database = await services.core.commands.send(
+        GetReleaseName(CopyId(name, tenant.epoch), **recipient)
+    )
+    await services.tenants.delete_tenant(name, epoch=body.epoch, keep_data=True)
+    return postgres_admin.ReleaseView(server=tenant.server, database=database)
+
+
+@routes.add_route("GET", "/v1/doctor")
+async def run_doctor(context: AdminContext) -> list[postgres_admin.FindingView]:
+    """Check the settings, roles, extensions and collations of the PostgreSQL servers."""
+    return await doctor.diagnose_region(context.get_services().core)

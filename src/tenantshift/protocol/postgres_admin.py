@@ -1,0 +1,59 @@
+"""Request and view types of the admin API's PostgreSQL routes."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta
+
+from tenantshift.protocol.admin import MAX_BATCH_SIZE, Input, PositiveCount, View
+
+Patterns = Annotated[list[Annotated[str, Meta(max_length=256)]], Meta(max_length=MAX_BATCH_SIZE)]
+
+
+class AdoptionSpec(Input, frozen=True, kw_only=True):
+    """Selects a server's unmanaged databases, by name or by shell pattern."""
+
+    include: Patterns
+    exclude: Patterns = []
+    dry_run: bool = False
+
+
+class AdoptionView(View, frozen=True, kw_only=True):
+    """One selected database. With an `error`, it stays unmanaged."""
+
+    database: str
+    tenant: str
+    file_count: int
+    size_bytes: int
+    error: str | None
+
+
+class ReleaseSpec(Input, frozen=True, kw_only=True):
+    """`epoch` keeps a delayed request from releasing a later tenant of the same name."""
+
+    epoch: PositiveCount
+
+
+class ReleaseView(View, frozen=True, kw_only=True):
+    """Where a released database is."""
+
+    server: str
+    database: str
+
+
+class FindingView(View, frozen=True, kw_only=True):
+    """A problem of a PostgreSQL server. An error makes some moves fail."""
+
+    severity: Literal["error", "warning"]
+    server: str
+    problem: str
+    fix: str
+
+
+class DatabaseView(View, frozen=True, kw_only=True):
+    """Where to connect to a tenant without PgBouncer, until its next move."""
+
+    tenant: str
+    epoch: int
+    host: str
+    port: int
+    database: str
