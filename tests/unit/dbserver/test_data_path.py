@@ -89,6 +89,15 @@ async def test_concurrent_table_creations_stay_within_the_file_budget(create_ser
     assert 20 < server.primary.count_inodes() <= 31
 
 
+async def test_table_beyond_the_limit_is_refused(create_server, monkeypatch):
+    monkeypatch.setattr("tenantshift.dbserver.tables.manifest.MAX_TABLE_COUNT", 2)
+    server = await create_server()
+    await server.create_tenant(table_count=2)
+    await server.put_row("seed-0", b"1", b"value")
+    with pytest.raises(BudgetExceededError, match="limit is 2"):
+        await server.put_row("a", b"1", b"value")
+
+
 async def test_overwritten_rows_are_compacted_in_the_same_inode(create_server):
     server = await create_server(flush_threshold_bytes=0)
     await server.create_tenant()

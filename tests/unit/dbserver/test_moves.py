@@ -1,10 +1,12 @@
 import asyncio
 import itertools
 import os
+from random import Random
 
 import pytest
 from msgspec.structs import replace
 
+from tenantshift.dbserver.jobs import runner
 from tenantshift.dbserver.jobs.messages import ReadTables
 from tenantshift.dbserver.serving.imports import ImportChanges, ImportFiles
 from tenantshift.protocol import commands
@@ -87,6 +89,29 @@ async def test_interrupted_transfer_resumes_without_repeating_stored_tables(crea
     network.intercept = fail_eighth_read
     assert (await move_tenant(source, target)).state is ExportState.HANDED_OFF
     assert [requested_tables.count(f"seed-{index}") for index in range(8)] == [1] * 7 + [2]
+
+
+@pytest.mark.parametrize("strategy", [Strategy.DUMP, Strategy.STREAM])
+@pytest.mark.parametrize("seed", range(10))
+async def test_truncated_or_corrupt_reply_is_fetched_again(
+    create_server, monkeypatch, strategy, seed
+):
+    source, target = await create_server(flush_threshold_bytes=0), await create_server()
+    await source.create_tenant(table_count=1, size_bytes=100)
+    await source.put_row("seed-0", b"0", b"value")
+    await source.wait_until_flushed()
+    random, read_tables, read_numbers = Random(seed), runner.read_tables, itertools.count()
+
+    async def corrupt_first_read(disk, request):
+        (data,) = await read_tables(disk, request)
+        offset = random.randrange(len(data))
+        flipped = data[:offset] + bytes([data[offset] ^ 1]) + data[offset + 1 :]
+        return [data if next(read_numbers) else random.choice([data[:offset], flipped, data * 2])]
+
+    monkeypatch.setattr(runner, "read_tables", corrupt_first_read)
+    await move_tenant(source, target, strategy)
+    assert next(read_numbers) == 2
+    assert await target.get_value("seed-0", b"0", epoch=2) == b"value"
 
 
 async def test_changes_flushed_during_a_move_transfer_only_the_file_tail(create_server, network):

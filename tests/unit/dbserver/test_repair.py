@@ -29,6 +29,16 @@ async def test_corrupt_file_is_never_served_and_is_repaired(create_server, file_
     assert await server.get_value("a", b"1") == b"value"
 
 
+async def test_missing_directory_is_repaired_at_start(create_server):
+    server = await create_server(member_count=2)
+    await server.create_tenant(table_count=2, size_bytes=200)
+    standby = server.members[1]
+    await standby.engine.write_checkpoint()
+    shutil.rmtree(standby.get_path(FIRST_COPY))
+    await server.restart()
+    assert standby.get_path(FIRST_COPY, "seed-1").stat().st_size > 100
+
+
 async def test_corrupt_table_without_a_standby_leaves_other_tables_readable(create_server):
     server = await create_server()
     await server.create_tenant(table_count=2, size_bytes=200)

@@ -75,6 +75,7 @@ class _Pull:
         self._get_time = asyncio.get_running_loop().time
         self._committed_at = self._get_time()
         self._missing_tables: dict[str, None] = {}
+        self._min_lsn = max(job.min_lsn, manifest.summary.lsn)
 
     async def run(self) -> None:
         remote, read_address = await self._fetch_manifest()
@@ -105,11 +106,12 @@ class _Pull:
 
     async def _fetch_manifest(self, suspects: tuple[str, ...] = ()) -> tuple[Manifest, str]:
         job = self._job
-        min_lsn = max(job.min_lsn, self._manifest.summary.lsn)
-        request = GetManifest(job.sender_copy, min_lsn, suspects)
+        request = GetManifest(job.sender_copy, self._min_lsn, suspects)
         offer = await self._context.network.call(job.sender_address, request, _CALL_TIMEOUT_SECONDS)
         description = f"the manifest of {job.sender_copy} from {job.sender_address}"
-        return decode_envelope(offer.manifest, Manifest, description), offer.read_address
+        remote = decode_envelope(offer.manifest, Manifest, description)
+        self._min_lsn = remote.summary.lsn  # The sender may restart with an older disk.
+        return remote, offer.read_address
 
     def _find_outdated_tables(self, remote: Manifest) -> list[str]:
         job, local_tables = self._job, self._manifest.tables
@@ -177,6 +179,7 @@ class _Pull:
         chunks = await reply
         for (transfer, table_range), data in zip(batch, chunks, strict=True):
             await self._writer.write_table(transfer.table, transfer.offset + transfer.size, data)
+            self._context.copied_bytes += len(data) or 1  # An empty table is progress too.
             transfer.size += len(data)
             transfer.crc = zlib.crc32(data, transfer.crc)
             is_last_range = table_range.offset + table_range.size == transfer.remote.end
@@ -185,7 +188,6 @@ class _Pull:
                     transfer.remote, offset=transfer.offset, size=transfer.size, crc=transfer.crc
                 )
                 del self._missing_tables[transfer.table]
-        self._context.copied_bytes += sum(map(len, chunks)) or 1  # Empty tables are progress too.
         reach_failpoint("storage.after_copy_batch")
         if self._get_time() - self._committed_at >= RESUME_POINT_INTERVAL_SECONDS:
             await self._writer.commit_manifest(self._manifest)

@@ -10,6 +10,7 @@ from tenantshift.dbserver.store.log_records import RowWritten, encode_log_record
 from tenantshift.dbserver.store.state import Store
 from tenantshift.dbserver.store.table_cache import ABSENT_TABLE, LoadedTable, TableCache
 from tenantshift.dbserver.tables.index import RowLocation
+from tenantshift.dbserver.tables.manifest import check_table_count
 from tenantshift.dbserver.tables.records import Change, encode_record, get_record_checksum
 from tenantshift.protocol.data import RowOperation, RowRequest, RowResult
 from tenantshift.protocol.errors import (
@@ -158,12 +159,21 @@ class DataPath:
         creates_table = loaded is ABSENT_TABLE and not (
             table in copy.latest_changes or table in gate.uncommitted_tables
         )
+        if creates_table:
+            table_count = copy.summary.table_count + len(gate.uncommitted_tables) + 1
+            check_table_count(request.tenant, table_count)
         lsn = (gate.last_write or copy.summary).lsn + 1
         value = request.value if request.operation is RowOperation.PUT else None
         size, checksum = _measure_row(table, key, value, lsn)
         hash_delta, size_delta = checksum ^ previous.checksum, size - previous.size
         change = Change(lsn, table, key, value, creates_table, hash_delta, size_delta)
-        growth = self._check_growth(change)
+        return self._commit_change(copy, gate, change, size, checksum)
+
+    def _commit_change(
+        self, copy: TenantCopy, gate: CopyGate, change: Change, size: int, checksum: int
+    ) -> asyncio.Future[RowResult]:
+        """`size` and `checksum` describe the row's new record."""
+        lsn, growth = change.lsn, self._check_growth(change)
         committed = self._log.append_record(encode_log_record(RowWritten(copy.id, change)))
         gate.add_write(change, UncommittedWrite(lsn, size, checksum, committed))
         if growth:

@@ -13,7 +13,7 @@ from tenantshift.dbserver.store.files import FileManager
 from tenantshift.dbserver.store.log_records import Decision, encode_log_record
 from tenantshift.dbserver.store.state import Store
 from tenantshift.dbserver.store.table_cache import TableCache
-from tenantshift.dbserver.tables.manifest import CopySummary
+from tenantshift.dbserver.tables.manifest import CopySummary, check_table_count
 from tenantshift.handoff import records
 from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.handoff.service import ServerService
@@ -127,6 +127,7 @@ class StandinDriver:
 
     async def create_copy(self, spec: TenantSpec) -> None:
         parts = self._parts
+        check_table_count(spec.copy.tenant, spec.seed_file_count)
         job = SeedJob(spec.copy, spec.seed_file_count, spec.seed_size_bytes)
         expected = CopySummary(table_count=job.table_count, size_bytes=job.size_bytes)
         await parts.service.extend_reservation(spec.copy, expected.footprint)

@@ -74,11 +74,13 @@ class FileManager:
         successors = {copy.revived_from: copy.id for copy in self._store.copies.values()}
         for copy in self._obsolete_copies:
             self.release_directory(copy, successor=successors.get(copy))
-        self._postponed_copies = {
-            copy.id: None
-            for copy in self._store.copies.values()
-            if copy.id not in found or copy.summary.table_count > copy.file_summary.table_count
-        }
+        self._postponed_copies.clear()
+        for stored in self._store.copies.values():
+            is_missing, files = stored.id not in found, stored.file_summary
+            if is_missing and files.lsn > 0:
+                self._store.mark_corrupt(stored, MANIFEST_NAME)
+            elif is_missing or stored.summary.table_count > files.table_count:
+                self._postponed_copies[stored.id] = None
         self.create_postponed_placeholders()
         self._store.repair_needed.set()
 

@@ -10,12 +10,14 @@ from msgspec import Struct
 from tenantshift.dbserver.disk import Disk, read_file
 from tenantshift.dbserver.envelope import CorruptDataError, decode_envelope, encode_envelope
 from tenantshift.dbserver.tables.records import Change, hash_table_name
+from tenantshift.protocol.errors import BudgetExceededError
 from tenantshift.protocol.names import NAME_PATTERN, validate_name
 from tenantshift.protocol.types import CopyId, Footprint
 
 TENANTS_DIRECTORY = "tenants"
 MANIFEST_NAME = "MANIFEST"  # Table names are lower case, so none collides with it.
 COPY_OVERHEAD_FILE_COUNT = 3  # the directory, the manifest and its replacement
+MAX_TABLE_COUNT = 500_000  # A manifest is sent in one RPC frame.
 
 
 class TableEntry(Struct, frozen=True, array_like=True, gc=False):
@@ -91,6 +93,13 @@ class Manifest(_ManifestHeader):
             raise CorruptDataError(f"the tables add up to {actual}, expected {summary}")
         if summary.lsn > self.summary.lsn:
             self.summary = summary
+
+
+def check_table_count(tenant: str, table_count: int) -> None:
+    if table_count > MAX_TABLE_COUNT:
+        raise BudgetExceededError(
+            f"tenant {tenant} would have {table_count} tables; the limit is {MAX_TABLE_COUNT}"
+        )
 
 
 def get_copy_directory(copy: CopyId) -> str:
