@@ -3,7 +3,9 @@
 import numpy as np
 
 from tenantshift.planner.fleet import (
+    FILES,
     RESOURCE_COUNT,
+    SOFT_LIMIT_FRACTION,
     Constraints,
     Fleet,
     Floats,
@@ -34,6 +36,9 @@ class Assignment:
         self._has_selector = np.zeros(max_tenant_count, dtype=bool)
         # Departures free capacity only when they finish, and moves start in any order.
         self._free_capacity = fleet.capacity - fleet.usage
+        file_budgets = fleet.capacity[:, FILES]
+        mean_use = fleet.usage[:, FILES].sum() / max(file_budgets[fleet.is_active].sum(), 1)
+        self._soft_file_limits = file_budgets * max(SOFT_LIMIT_FRACTION, (1 + mean_use) / 2)
         self.usage = fleet.usage.copy()
         self.demand = np.empty((max_tenant_count, RESOURCE_COUNT))
         self.origins = np.empty(max_tenant_count, dtype=np.intp)
@@ -70,6 +75,9 @@ class Assignment:
     def check_constraints(self, tenants: Indexes, targets: Indexes, demand: Floats) -> Mask:
         """Return, per row, whether the target has room for `demand` and matches the selector."""
         is_allowed: Mask = np.asarray((demand <= self._free_capacity[targets]).all(axis=1))
+        is_allowed &= (
+            self.usage[targets, FILES] + demand[:, FILES] <= self._soft_file_limits[targets]
+        )
         for row in np.flatnonzero(self._has_selector[tenants]):
             selector = self._selectors[self._names[tenants[row]]]
             is_allowed[row] &= matches_selector(self._fleet.servers[targets[row]].labels, selector)

@@ -27,6 +27,7 @@ from tenantshift.planner.steps import Planning
 _TENANTS_PER_STEP = 128
 _MAX_EVICTION_CANDIDATES = 8
 _MAX_LISTED_TENANTS = 5
+_UNDERFILLED_FRACTION = 0.9
 # With more tenants than this, placing them one at a time is already even.
 _MAX_REFINED_MOVE_COUNT = 500
 _MAX_REFINEMENT_STEP_COUNT = 100
@@ -53,6 +54,8 @@ def plan_drain(
     eligible = fleet.is_active & ~fleet.build_mask([source])
     eligible = _narrow_mask(eligible, fleet.has_inbound_slots)
     permanent = eligible & ~fleet.build_mask([*avoided, *list_servers(stages, Stage.PENDING)])
+    if stages:
+        permanent &= ~_select_spare_targets(fleet, fleet.indexes[source], permanent)
     preferred = _narrow_mask(_narrow_mask(eligible, ~fleet.build_mask(avoided)), permanent)
     # Hot tenants go first too, unless capacity is so tight that only the packing matters.
     for divisor in (fleet.compute_scale(), _compute_free_capacity(fleet, eligible).sum(axis=0) + 1):
@@ -76,6 +79,25 @@ def plan_drain(
 def _narrow_mask(mask: Mask, condition: Mask) -> Mask:
     """Apply `condition` unless it excludes every server in `mask`."""
     return mask & condition if (mask & condition).any() else mask
+
+
+def _select_spare_targets(fleet: Fleet, source: int, targets: Mask) -> Mask:
+    """Select the underfilled `targets` that this drain leaves to the campaign's other drains.
+
+    It keeps enough of them for its tenants and its outbound slots. If every drain used every
+    converted server, all drains would wait for the slowest one.
+    """
+    file_counts = fleet.usage[:, FILES]
+    even_counts = fleet.compute_shares(np.ones_like(targets))[:, FILES] * file_counts.sum()
+    underfilled = np.flatnonzero(targets & (file_counts < _UNDERFILLED_FRACTION * even_counts))
+    deficits = even_counts - file_counts
+    file_count, slot_count = file_counts[source], fleet.servers[source].max_outbound_moves
+    is_spare = np.zeros_like(targets)
+    for index in underfilled[np.argsort(-deficits[underfilled], kind="stable")]:
+        is_spare[index] = file_count <= 0 and slot_count <= 0
+        file_count -= deficits[index]
+        slot_count -= fleet.servers[index].max_inbound_moves
+    return is_spare
 
 
 def _compute_free_capacity(fleet: Fleet, eligible: Mask) -> Floats:

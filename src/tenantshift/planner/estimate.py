@@ -5,8 +5,15 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from tenantshift.planner.fleet import FILES, Constraints, Fleet, Inventory, PlannedMove, Server
-from tenantshift.planner.placement import HEADROOM_THRESHOLD
+from tenantshift.planner.fleet import (
+    FILES,
+    HEADROOM_THRESHOLD,
+    Constraints,
+    Fleet,
+    Inventory,
+    PlannedMove,
+    Server,
+)
 from tenantshift.planner.simulation import Simulation, Timing
 from tenantshift.planner.steps import Inventories, run_planning
 

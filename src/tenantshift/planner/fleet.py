@@ -23,6 +23,11 @@ RESOURCE_UNITS = ("requests/s", "files", "bytes", "tenants")
 # A server mean below these values is noise: one more request or row must not look like imbalance.
 MINIMUM_SCALE = (20.0, 1.0, float(1 << 30), 1.0)
 
+# Tenants grow. A plan fills a server beyond the first fraction of a limit only to avoid moving a
+# tenant twice or because the fleet is that full, and beyond the second only if no other has room.
+SOFT_LIMIT_FRACTION = 0.9
+HEADROOM_THRESHOLD = 0.98
+
 # The cost of a move, in units of the time to create, sync and delete one file.
 _COST_PER_BYTE = 1 / 32_768
 _COST_PER_MOVE = 1_000.0

@@ -4,18 +4,30 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from tenantshift.planner.fleet import FILES, LOAD, RESOURCE_COUNT, Fleet, Floats, Labels, Mask
+from tenantshift.planner.fleet import (
+    BYTES,
+    FILES,
+    HEADROOM_THRESHOLD,
+    LOAD,
+    RESOURCE_COUNT,
+    SOFT_LIMIT_FRACTION,
+    TENANTS,
+    Fleet,
+    Floats,
+    Labels,
+    Mask,
+)
 
 # Load and files define balance. Bytes and tenant count decide between otherwise equal servers.
 _RESOURCE_WEIGHTS = np.array([1.0, 1.0, 0.02, 0.02])
 
-# Tenants grow, so a server is filled beyond this fraction of a limit only if no other has room.
-HEADROOM_THRESHOLD = 0.98
 # A preferred server loses its preference at this multiple of its even share of load or files.
 _PREFERENCE_THRESHOLD = 1.5
 
 # Each tier outweighs any difference in balance.
 _NOT_PREFERRED_PENALTY = 1e6
+_FULLNESS_THRESHOLDS = np.array([SOFT_LIMIT_FRACTION, HEADROOM_THRESHOLD, 1.0])
+_FULLNESS_PENALTIES = np.array([0.0, 1e4, 1e8, np.inf])
 
 
 class Placer:
@@ -29,7 +41,7 @@ class Placer:
         self.usage = fleet.usage.copy()
         self.eligible = eligible
         self._capacity = fleet.capacity
-        self._soft_capacity = fleet.capacity * HEADROOM_THRESHOLD
+        self._soft_capacity = fleet.capacity * SOFT_LIMIT_FRACTION
         scale = fleet.compute_scale()
         even_usage = fleet.compute_shares(fleet.is_active) * scale * fleet.is_active.sum()
         self._preference_limit = even_usage * _PREFERENCE_THRESHOLD
@@ -68,12 +80,13 @@ class Placer:
             return None
         if all((self.usage[index] + demand <= self._soft_capacity[index]).tolist()):
             return index
-        for capacity in (self._soft_capacity, self._capacity):
-            fitting_scores = np.where((self.usage + demand <= capacity).all(axis=1), scores, np.inf)
-            index = int(fitting_scores.argmin())
-            if fitting_scores[index] < np.inf:
-                return index
-        return None
+        fullness = (self.usage + demand) / np.maximum(self._capacity, 1e-9)
+        fullness = np.maximum(
+            np.maximum(fullness[:, FILES], fullness[:, BYTES]), fullness[:, TENANTS]
+        )
+        scores = scores + _FULLNESS_PENALTIES[np.searchsorted(_FULLNESS_THRESHOLDS, fullness)]
+        index = int(scores.argmin())
+        return index if scores[index] < np.inf else None
 
 
 def place_new_tenants(fleet: Fleet, tenants: Sequence[tuple[int, int, Labels]]) -> list[str | None]:

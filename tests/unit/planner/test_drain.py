@@ -92,6 +92,25 @@ def test_campaign_drain_prefers_converted_servers_to_emptier_pending_ones():
     assert count_targets(plan.moves) == {"converted": 3}
 
 
+def test_campaign_drain_leaves_some_converted_servers_to_other_drains():
+    fleet, inventories = create_fleet(
+        *(create_server(name, [(0, 10)] * 8, is_active=False) for name in "abcd"),
+        *map(create_server, "efgh"),
+    )
+    stages = dict.fromkeys("abcd", Stage.DRAINING)
+    plan = run_planning(plan_drain(fleet, "a", Constraints(), stages), inventories)
+    assert count_targets(plan.moves) == {"e": 4, "f": 4}
+
+
+def test_drain_leaves_room_for_growth_before_it_balances_load():
+    moves, _ = drain_first_server(
+        create_server("a", [(100, 10)] * 10, file_budget=200),
+        create_server("idle", [(0, 110)], file_budget=200),
+        create_server("busy", [(1000, 50)] * 2, file_budget=200),
+    )
+    assert count_targets(moves) == {"idle": 7, "busy": 3}
+
+
 def test_new_tenants_go_to_the_emptiest_server_that_matches():
     fleet, _ = create_fleet(
         create_server("a", [(0, 50)], file_budget=100, labels={"disk": "ssd"}),
