@@ -11,9 +11,9 @@ from tenantshift.planner.fleet import (
     Floats,
     Indexes,
     Inventory,
+    Labels,
     Mask,
     PlannedMove,
-    matches_selector,
 )
 from tenantshift.planner.steps import Inventories, Planning
 
@@ -33,7 +33,12 @@ class Assignment:
         self._selectors = constraints.selectors
         self._immovable = constraints.pinned | constraints.cooling_down
         self._names: list[str] = []
-        self._has_selector = np.zeros(max_tenant_count, dtype=bool)
+        server_count = len(fleet.names)
+        self._known_selectors: dict[frozenset[tuple[str, str]], int] = {frozenset(): 0}
+        self._selector_masks: Mask = np.ones((1, server_count), dtype=bool)
+        self._selector_indexes = np.zeros(max_tenant_count, dtype=np.intp)
+        self.can_send = np.ones((server_count, server_count), dtype=bool)
+        """By source and target: whether any tenant's selector allows that move."""
         # Departures free capacity only when they finish, and moves start in any order.
         self._free_capacity = fleet.capacity - fleet.usage
         file_budgets = fleet.capacity[:, FILES]
@@ -61,8 +66,18 @@ class Assignment:
         self.demand[tenants] = demand
         self.origins[tenants] = self.locations[tenants] = server
         self.tenants_by_server[server] = tenants
-        if self._selectors:
-            self._has_selector[tenants] = [name in self._selectors for name in names]
+        if self._selectors and len(names):
+            indexes = [self._get_selector_index(self._selectors.get(name, {})) for name in names]
+            self._selector_indexes[tenants] = indexes
+            self.can_send[server] = self._selector_masks[np.unique(indexes)].any(axis=0)
+
+    def _get_selector_index(self, selector: Labels) -> int:
+        key = frozenset(selector.items())
+        if key not in self._known_selectors:
+            self._known_selectors[key] = len(self._selector_masks)
+            mask = self._fleet.match_selector(selector)
+            self._selector_masks = np.vstack([self._selector_masks, mask])
+        return self._known_selectors[key]
 
     def compute_costs(self, tenants: Indexes) -> Floats:
         """Return what reassigning each of `tenants` adds to the plan's cost."""
@@ -78,9 +93,7 @@ class Assignment:
         is_allowed &= (
             self.usage[targets, FILES] + demand[:, FILES] <= self._soft_file_limits[targets]
         )
-        for row in np.flatnonzero(self._has_selector[tenants]):
-            selector = self._selectors[self._names[tenants[row]]]
-            is_allowed[row] &= matches_selector(self._fleet.servers[targets[row]].labels, selector)
+        is_allowed &= self._selector_masks[self._selector_indexes[tenants], targets]
         is_allowed |= self.origins[tenants] == targets
         return is_allowed
 

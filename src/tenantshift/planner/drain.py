@@ -11,6 +11,7 @@ from tenantshift.planner.campaign import Stage, Stages, list_servers
 from tenantshift.planner.fleet import (
     FILES,
     MOVE_COST_WEIGHTS,
+    TENANTS,
     Constraints,
     Fleet,
     Floats,
@@ -73,7 +74,7 @@ def plan_drain(
     evictions = yield from _plan_evictions(fleet, placer, name, demand, constraints)
     if evictions:
         return Plan(moves + evictions)
-    return Plan(moves, _describe_shortage(fleet, placer, inventory, unplaced, constraints))
+    return Plan(moves, _describe_shortage(fleet, placer, source, inventory, unplaced, constraints))
 
 
 def _narrow_mask(mask: Mask, condition: Mask) -> Mask:
@@ -204,15 +205,18 @@ def _describe_pins(source: str, pinned: list[str]) -> str:
 def _describe_shortage(
     fleet: Fleet,
     placer: Placer,
+    source: str,
     inventory: Inventory,
     unplaced: list[int],
     constraints: Constraints,
 ) -> str:
+    """Include the tenants that other draining servers have not placed."""
     name = inventory.names[unplaced[0]]
     selector = constraints.selectors.get(name, {})
     allowed = placer.eligible & fleet.match_selector(selector)
     free = np.maximum(fleet.capacity - placer.usage, 0)[allowed]
     needed = inventory.demand[unplaced].sum(axis=0)
+    needed += fleet.usage[fleet.is_draining & ~fleet.build_mask([source])].sum(axis=0)
     missing = describe_resources(needed - free.sum(axis=0))
     labels = "".join(f" {key}={value}" for key, value in selector.items())
     servers = f"the other active servers{' with' if labels else ''}{labels}"
@@ -222,6 +226,6 @@ def _describe_shortage(
         else f"none of {servers} has room for all of tenant {name}"
     )
     return (
-        f"{len(unplaced)} tenant(s) with {needed[FILES]:,.0f} files fit on no server: {detail}; "
-        "add or uncordon a server, or raise a file budget or tenant limit"
+        f"{needed[TENANTS]:,.0f} tenant(s) with {needed[FILES]:,.0f} files fit on no server: "
+        f"{detail}; add or uncordon a server, or raise a file budget or tenant limit"
     )

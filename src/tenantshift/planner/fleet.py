@@ -18,7 +18,6 @@ Labels = Mapping[str, str]
 
 LOAD, FILES, BYTES, TENANTS = range(4)
 RESOURCE_COUNT = 4
-RESOURCE_UNITS = ("requests/s", "files", "bytes", "tenants")
 
 # A server mean below these values is noise: one more request or row must not look like imbalance.
 MINIMUM_SCALE = (20.0, 1.0, float(1 << 30), 1.0)
@@ -51,6 +50,7 @@ class Server:
     max_outbound_moves: int = 16
     labels: Labels = field(default_factory=dict)
     is_active: bool = True
+    is_draining: bool = False
     request_rate: float = 0.0
     file_count: int = 0
     size_bytes: int = 0
@@ -126,10 +126,6 @@ class Constraints:
     cooling_down: set[str] = field(default_factory=set)
 
 
-def matches_selector(labels: Labels, selector: Labels) -> bool:
-    return all(labels.get(key) == value for key, value in selector.items())
-
-
 class Fleet:
     """The servers of one region as arrays, with rows in name order so that ties break by name."""
 
@@ -138,6 +134,7 @@ class Fleet:
         self.names = [server.name for server in self.servers]
         self.indexes = {name: index for index, name in enumerate(self.names)}
         self.is_active: Mask = np.array([server.is_active for server in self.servers], dtype=bool)
+        self.is_draining: Mask = np.array([s.is_draining for s in self.servers], dtype=bool)
         self.has_inbound_slots: Mask = np.array(
             [s.max_inbound_moves > 0 for s in self.servers], dtype=bool
         )
@@ -149,6 +146,7 @@ class Fleet:
             (np.inf, server.file_budget, server.byte_budget or np.inf, server.max_tenants)
             for server in self.servers
         )
+        self._selector_masks: dict[frozenset[tuple[str, str]], Mask] = {}
         self._weights = np.maximum(self.capacity, 1e-9)
         self._weights[:, LOAD] = [server.load_weight for server in self.servers]
         if np.isinf(self._weights[:, BYTES]).any():
@@ -186,7 +184,11 @@ class Fleet:
         return largest_demand
 
     def match_selector(self, selector: Labels) -> Mask:
-        return np.array([matches_selector(server.labels, selector) for server in self.servers])
+        """Return the servers that have all of these labels. The result must not be modified."""
+        key = frozenset(selector.items())
+        if key not in self._selector_masks:
+            self._selector_masks[key] = np.array([key <= s.labels.items() for s in self.servers])
+        return self._selector_masks[key]
 
     def apply_moves(self, moves: Sequence[PlannedMove]) -> None:
         """Change `usage` to what it will be when `moves` have finished."""
@@ -209,9 +211,10 @@ class Fleet:
 
 def describe_resources(amounts: Floats) -> str:
     """Format the positive entries of a resource vector, such as "5,000 files and 2 tenants"."""
+    units = ((FILES, 1, "files"), (BYTES, 1 << 20, "MiB"), (TENANTS, 1, "tenants"))
     return " and ".join(
-        f"{amounts[resource]:,.0f} {RESOURCE_UNITS[resource]}"
-        for resource in (FILES, BYTES, TENANTS)
+        f"{np.ceil(amounts[resource] / divisor):,.0f} {unit}"
+        for resource, divisor, unit in units
         if amounts[resource] > 0
     )
 

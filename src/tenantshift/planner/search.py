@@ -128,16 +128,20 @@ class BalanceSearch:
         self._remaining_step_count -= 1
         usage, tenants_by_server = self._assignment.usage, self._assignment.tenants_by_server
         bands, own_tenants = self._bands, tenants_by_server[server]
-        is_other = self._servers != server
+        is_other, can_send = self._servers != server, self._assignment.can_send
         excess = np.maximum(usage[server] - bands.upper[server], 0) / bands.scale
         deficit = np.maximum(bands.lower[server] - usage[server], 0) / bands.scale
         deviation = (usage - bands.even_usage) / bands.scale
         groups = [(own_tenants[:0], server)]
         if excess.any() and self._sources[server]:
-            partners = _rank_servers(deviation @ excess, self._targets & is_other)
+            partners = _rank_servers(
+                deviation @ excess, self._targets & is_other & can_send[server]
+            )
             groups += _limit_groups([(own_tenants, partner) for partner in partners])
         if deficit.any() and self._targets[server]:
-            partners = _rank_servers(-deviation @ deficit, self._sources & is_other)
+            partners = _rank_servers(
+                -deviation @ deficit, self._sources & is_other & can_send[:, server]
+            )
             groups += _limit_groups([(tenants_by_server[partner], server) for partner in partners])
         tenants = np.concatenate([tenants for tenants, _ in groups])
         targets = np.repeat([target for _, target in groups], [len(group) for group, _ in groups])

@@ -93,7 +93,8 @@ class Simulation:
         self._busy_until: dict[str | None, float] = {}  # by server; None is a shared disk
 
     def run_drain(self, servers: Sequence[str]) -> Planning[None]:
-        self._fleet.is_active &= ~self._fleet.build_mask(servers)
+        self._fleet.is_draining |= self._fleet.build_mask(servers)
+        self._fleet.is_active &= ~self._fleet.is_draining
         for server in servers:
             yield from self._continue_drain(server, stages={})
         while self._jobs:

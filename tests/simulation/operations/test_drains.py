@@ -45,6 +45,14 @@ async def test_blocked_drain_continues_when_capacity_appears(region):
     await region.wait_for_state(view.id, "succeeded")
 
 
+@simulate_region([2, 3, 0], max_tenants=3)
+async def test_blocked_drain_reports_the_shortage_of_all_its_servers(region):
+    await region.update_server("db-2", max_tenants=1)
+    view = await region.run_operation(DrainSpec(servers=["db-0", "db-1"]), "blocked")
+    assert "capacity for 4 tenants" in view.blocked_reason
+    assert view.total_move_count == 5
+
+
 @simulate_region([2, 0])
 async def test_pinned_tenant_blocks_a_drain_until_it_is_unpinned(region):
     await region.call_admin(

@@ -84,6 +84,18 @@ def test_rebalance_moves_only_unconstrained_tenants():
     assert [move.tenant for move in rebalance_fleet(fleet, inventories, constraints)] == ["a/3"]
 
 
+def test_server_pool_is_balanced_beside_many_servers_that_its_tenants_exclude():
+    pool = {"pool": "large"}
+    fleet, inventories = create_fleet(
+        *(create_server(f"other-{index}") for index in range(40)),
+        create_server("x", [(0, 10)] * 20, labels=pool),
+        create_server("y", labels=pool),
+    )
+    constraints = Constraints(selectors=dict.fromkeys(inventories["x"].names, pool))
+    moves = rebalance_fleet(fleet, inventories, constraints, REFILL_POLICY)
+    assert [move.target for move in moves] == ["y"] * 10
+
+
 def test_fill_moves_tenants_only_onto_its_server():
     fleet, inventories = create_fleet(
         create_server("a", [(0, 10)] * 30), create_server("b"), create_server("c")

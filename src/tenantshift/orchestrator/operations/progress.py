@@ -64,15 +64,15 @@ class ProgressPublisher:
         context, mirror = self._context, self._core.catalog.mirror
         while True:
             await mirror.wait_until(lambda: bool(context.operations))
-            records = [r for r in context.operations.values() if not r.state.is_final]
             self._rate_origins = {
                 record.id: self._rate_origins.get(record.id) or self._measure_progress(record.id)
-                for record in records
+                for record in context.operations.values()
                 if record.state is OperationState.RUNNING
             }
             await asyncio.sleep(PUBLISH_INTERVAL_SECONDS)
             if context.is_scheduling():
                 work = self._group_work()
+                records = [r for r in context.operations.values() if not r.state.is_final]
                 await asyncio.gather(*(self._publish_progress(r, work[r.id]) for r in records))
 
     def _group_work(self) -> defaultdict[str | None, _Work]:

@@ -17,11 +17,14 @@ from tenantshift.planner.placement import place_new_tenants
 from tenantshift.planner.steps import Planning, Result
 from tenantshift.protocol.commands import ListTenantUsage
 from tenantshift.protocol.errors import TenantshiftError
-from tenantshift.protocol.types import DriverName, MovePhase, TenantUsage
+from tenantshift.protocol.types import DriverName, MovePhase, ServerState, TenantUsage
 
-# Ledgers and heartbeats lag behind moves, so the most recently changed servers are measured.
+# Ledgers and heartbeats lag behind moves, so a fleet up to this size is measured instead.
 MAX_MEASURED_SERVERS = 64
 MAX_MEASURED_TENANTS = 30_000
+# In a larger fleet, only the servers that last had a move are.
+MAX_RECENT_SERVERS = 8
+RECENT_MOVE_SECONDS = 30.0
 MAX_CONCURRENT_READS = 8
 READ_TIMEOUT_SECONDS = 3.0
 
@@ -43,6 +46,7 @@ def describe_server(view: FleetView, server: ServerRecord) -> Server:
         max_outbound_moves=limits.max_outbound_moves,
         labels=server.labels,
         is_active=view.accepts_tenants(server),
+        is_draining=server.state is ServerState.DRAINING,
         request_rate=view.get_load(server),
         file_count=footprint.file_count,
         size_bytes=footprint.size_bytes,
@@ -125,13 +129,14 @@ class SnapshotReader:
 
     async def take_snapshot(self, driver: DriverName, cooldown_seconds: float = 0.0) -> Snapshot:
         # A move that finishes during the reads may appear on both of its servers or on neither.
-        moves = self._list_unfinished_moves()
+        rates = self._history.get_settled_rates()
+        moves = self._list_unfinished_moves(rates)
         names = self._select_measured_servers(driver)
         usages = await asyncio.gather(*map(self._read_usage, names))
         usage_by_server = {
             n: usage for n, usage in zip(names, usages, strict=True) if usage is not None
         }
-        moves |= self._list_unfinished_moves()
+        moves = self._list_unfinished_moves(rates) | moves
         fleet = self.build_reported_fleet(driver)
         fleet.is_active &= ~fleet.build_mask(name for name in names if name not in usage_by_server)
         now = self._core.environment.get_wall_time()
@@ -139,7 +144,7 @@ class SnapshotReader:
             fleet,
             set(moves),
             usage_by_server,
-            self._history.get_settled_rates(),
+            rates,
             cooldown_start=now - cooldown_seconds if cooldown_seconds else float("inf"),
         )
         self._project_usage(snapshot, list(moves.values()))
@@ -176,8 +181,7 @@ class SnapshotReader:
             if move.target in measured and move.target in known:
                 fleet.usage[known[move.target]] += move.demand
 
-    def _list_unfinished_moves(self) -> dict[str, PlannedMove]:
-        rates = self._history.get_settled_rates()
+    def _list_unfinished_moves(self, rates: dict[str, float]) -> dict[str, PlannedMove]:
         moves = {move.tenant: move for move in self._list_queued_moves()}
         for move in self._core.fleet.open_moves.values():
             if move.phase in UNPUBLISHED_PHASES:
@@ -198,7 +202,9 @@ class SnapshotReader:
         for server_count, name in enumerate(names):
             tenant_count += view.get_ledger(name).placement_count
             if server_count == MAX_MEASURED_SERVERS or tenant_count > MAX_MEASURED_TENANTS:
-                return names[:server_count]
+                start = asyncio.get_running_loop().time() - RECENT_MOVE_SECONDS
+                names = names[: min(server_count, MAX_RECENT_SERVERS)]
+                return [name for name in names if last_move_times.get(name, start) > start]
         return names
 
     async def _read_usage(self, name: str) -> list[TenantUsage] | None:
