@@ -7,7 +7,7 @@ import time
 from typing import NamedTuple
 
 from benchmarks.scale.workers import Region
-from tenantshift.handoff.jobs import retry_transient_errors
+from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.handoff.records import HandoffCommitted, Record
 from tenantshift.handoff.service import ServerService

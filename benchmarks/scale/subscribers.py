@@ -8,7 +8,7 @@ from collections.abc import Container
 from random import Random
 
 from benchmarks.scale.workers import Region
-from tenantshift.handoff.jobs import retry_transient_errors
+from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.network import Dispatcher, Network, ReplyT, Request

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from functools import partial
-from typing import TypeVar
 
 from tenantshift.catalog.committer import MAX_KEYS_PER_TRANSACTION, Committer, ResultT
 from tenantshift.catalog.keys import WATCH_BARRIERS
@@ -13,16 +12,11 @@ from tenantshift.catalog.record_cache import RecordCache
 from tenantshift.catalog.store import MAX_READ_KEYS, StoreError, StoreSession
 from tenantshift.catalog.tables import AnyKey, Key, RecordT, Table
 from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.concurrency.batching import split_batches
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import OutcomeUnknownError, UnavailableError
 
 SYNCHRONIZATION_TIMEOUT_SECONDS = 5.0
-
-ItemT = TypeVar("ItemT")
-
-
-def split_batches(items: Sequence[ItemT], batch_size: int) -> list[Sequence[ItemT]]:
-    return [items[start : start + batch_size] for start in range(0, len(items), batch_size)]
 
 
 @contextlib.contextmanager

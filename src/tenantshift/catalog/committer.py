@@ -27,6 +27,7 @@ from tenantshift.catalog.store import (
 )
 from tenantshift.catalog.tables import AnyKey, Key
 from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import InvalidRequestError, OutcomeUnknownError, UnavailableError
 
@@ -90,7 +91,7 @@ class Committer:
             COMMIT_MARKERS[f"{process_name}/{index}"] for index in range(MAX_CONCURRENT_COMMITS)
         ]
         self._next_marker_value = environment.random.getrandbits(62)
-        self._can_dispatch = asyncio.Event()
+        self._can_dispatch = Wakeup()
         self._is_closed = False
 
     async def transact(
@@ -106,7 +107,7 @@ class Committer:
         is_cached = not self._cache.list_missing_keys(keys)
         (self._waiting if is_cached else self._uncached).append(submission)
         self._unfinished[submission] = None
-        self._can_dispatch.set()
+        self._can_dispatch.notify()
         timer = loop.call_later(
             TRANSACTION_TIMEOUT_SECONDS, submission.abandon, "the catalog did not answer in time"
         )
@@ -119,8 +120,8 @@ class Committer:
     async def run(self) -> None:
         try:
             async with asyncio.TaskGroup() as tasks:
-                while await self._can_dispatch.wait():
-                    self._can_dispatch.clear()
+                while True:
+                    await self._can_dispatch.wait()
                     if self._uncached:
                         tasks.create_task(self._prefetch_records(self._uncached))
                         self._uncached = []
@@ -138,7 +139,7 @@ class Committer:
         with contextlib.suppress(StoreUnavailableError):
             await self._cache.read_records(keys[:MAX_READ_KEYS])
         self._waiting += submissions
-        self._can_dispatch.set()
+        self._can_dispatch.notify()
 
     def _form_batches(self) -> list[_Batch]:
         """Take the submissions that can start. None overtakes an earlier one that shares a key."""
@@ -178,7 +179,7 @@ class Committer:
             submission.complete()
         self._locked_keys.difference_update(batch.keys)
         self._free_markers.append(marker)
-        self._can_dispatch.set()
+        self._can_dispatch.notify()
 
     async def _commit_batch(self, batch: _Batch, marker: Key[int]) -> None:
         keys = [*batch.keys, marker]

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Sequence
 
 from msgspec.structs import replace
 
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.dbserver.disk import Disk
 from tenantshift.dbserver.envelope import decode_envelope, encode_envelope
 from tenantshift.dbserver.jobs.delete import delete_directory
@@ -96,7 +97,7 @@ class StorageEngine:
         )
         self._driver: StandinDriver | None = None
         self._install_count = 0
-        self._checkpoint_needed = asyncio.Event()
+        self._checkpoint_needed = Wakeup()
         self._checkpoint = CheckpointFile(disk)
         if snapshot := self._checkpoint.load_snapshot():
             store.restore_snapshot(snapshot)
@@ -139,7 +140,7 @@ class StorageEngine:
             elif isinstance(record, FilesInstalled):
                 self._install_count += 1
                 if self._install_count % _INSTALLS_PER_CHECKPOINT == 0:
-                    self._checkpoint_needed.set()
+                    self._checkpoint_needed.notify()
         self._applied = position
 
     async def write_checkpoint(self) -> None:
@@ -149,7 +150,6 @@ class StorageEngine:
     async def _write_requested_checkpoints(self) -> None:
         while True:
             await self._checkpoint_needed.wait()
-            self._checkpoint_needed.clear()
             with contextlib.suppress(OSError):  # The log retries the checkpoints that it needs.
                 await self.write_checkpoint()
 

@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import structlog
 from msgspec.structs import replace
 
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.dbserver.data_directory import DataDirectory
 from tenantshift.dbserver.disk import Disk
 from tenantshift.dbserver.engine import StorageEngine
@@ -26,12 +27,11 @@ from tenantshift.protocol.membership import (
     MemberReport,
     ServerAssignment,
 )
-from tenantshift.protocol.network import Dispatcher
+from tenantshift.protocol.network import Dispatcher, ForwardingDispatcher
 from tenantshift.protocol.types import Redirect
 from tenantshift.replication.control_plane import ControlPlaneClient, merge_assignment
 from tenantshift.replication.interfaces import Peer
 from tenantshift.replication.replica import Replica
-from tenantshift.replication.wakeup import Wakeup
 from tenantshift.replication.wal import DEFAULT_WAL_BYTES, DamagedWalError
 
 REOPEN_INTERVAL_SECONDS = 2.0
@@ -48,20 +48,6 @@ class Incarnation(NamedTuple):
     dispatcher: Dispatcher
 
 
-class _IncarnationDispatcher(Dispatcher):
-    """Passes each request to the handlers of the member's current incarnation."""
-
-    def __init__(self, member: "Member") -> None:
-        super().__init__()
-        self._member = member
-
-    def dispatch(
-        self, method_name: str, body: bytes | memoryview, has_cluster_token: bool = True
-    ) -> Awaitable[Any]:
-        dispatcher = self._member.require_incarnation().dispatcher
-        return dispatcher.dispatch(method_name, body, has_cluster_token)
-
-
 class Member:
     """Serve `dispatcher` at `settings.rpc_address` while `run` runs."""
 
@@ -76,7 +62,7 @@ class Member:
         workers: JobExecutor | None = None,
         wal_bytes: int = DEFAULT_WAL_BYTES,
     ) -> None:
-        self.dispatcher: Dispatcher = _IncarnationDispatcher(self)
+        self.dispatcher = ForwardingDispatcher(lambda: self.require_incarnation().dispatcher)
         self.incarnation: Incarnation | None = None
         self._settings = settings
         self._environment = environment

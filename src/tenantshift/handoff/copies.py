@@ -3,8 +3,8 @@
 import asyncio
 import functools
 
+from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.handoff import records
-from tenantshift.handoff.jobs import retry_transient_errors
 from tenantshift.handoff.primary import Primary
 from tenantshift.protocol.commands import (
     CopyEntry,

@@ -5,7 +5,7 @@ import contextlib
 
 import structlog
 
-from tenantshift.handoff.jobs import retry_transient_errors
+from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.handoff.primary import Primary
 from tenantshift.handoff.records import HandoffCommitted
 from tenantshift.handoff.tokens import compute_token, hash_token
@@ -63,7 +63,9 @@ class Cutover:
             await self.unfreeze()
             frozen_seconds = self._get_time() - frozen_at
             await asyncio.sleep(max(delay_seconds, frozen_seconds * UNFROZEN_TO_FROZEN_RATIO))
-        raise RefusedError(f"{len(RETRY_DELAYS_SECONDS)} cutover attempts failed: {self.last_error}")
+        raise RefusedError(
+            f"{len(RETRY_DELAYS_SECONDS)} cutover attempts failed: {self.last_error}"
+        )
 
     async def unfreeze(self) -> None:
         await retry_transient_errors(lambda: self._driver.unfreeze(self.move), self._record_error)

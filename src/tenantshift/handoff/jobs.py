@@ -2,32 +2,14 @@
 
 import asyncio
 import functools
-from collections.abc import Awaitable, Callable, Coroutine, Hashable
-from typing import Any, TypeVar
+from collections.abc import Callable, Coroutine, Hashable
+from typing import Any
 
 import structlog
 
-from tenantshift.protocol.errors import TRANSIENT_ERRORS, TenantshiftError
+from tenantshift.protocol.errors import TenantshiftError
 
-MIN_RETRY_DELAY_SECONDS = 0.05
-MAX_RETRY_DELAY_SECONDS = 1.0
-
-ResultT = TypeVar("ResultT")
 logger = structlog.get_logger()
-
-
-async def retry_transient_errors(
-    action: Callable[[], Awaitable[ResultT]],
-    report_error: Callable[[TenantshiftError], None] = lambda error: None,
-) -> ResultT:
-    delay = MIN_RETRY_DELAY_SECONDS
-    while True:
-        try:
-            return await action()
-        except TRANSIENT_ERRORS as error:
-            report_error(error)
-        await asyncio.sleep(delay)
-        delay = min(2 * delay, MAX_RETRY_DELAY_SECONDS)
 
 
 class Jobs:

@@ -2,8 +2,8 @@
 
 import structlog
 
+from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.handoff.cutover import Cutover
-from tenantshift.handoff.jobs import retry_transient_errors
 from tenantshift.handoff.primary import Primary
 from tenantshift.handoff.records import ExportAborted, ExportClosed, ExportStarted, KeyGenerated
 from tenantshift.handoff.tokens import SERVER_KEY_BYTES

@@ -17,6 +17,7 @@ import structlog
 from tenantshift.catalog.keys import REGION
 from tenantshift.catalog.mirror import Mirror
 from tenantshift.catalog.tables import RecordT, Table
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.orchestrator.fleet import Fleet
 from tenantshift.orchestrator.leases import Leases
 from tenantshift.orchestrator.metrics import STEP_FAILURES
@@ -80,7 +81,7 @@ class WorkflowEngine:
         self._workflows: list[Workflow[Any]] = []
         self._tasks: dict[_WorkflowKey, asyncio.Task[None]] = {}
         self._changed_keys: dict[_WorkflowKey, None] = {}
-        self._has_changes = asyncio.Event()
+        self._has_changes = Wakeup()
         leases.subscribe(self._mark_all_changed)
         mirror.subscribe(REGION.table, lambda *_: self._mark_all_changed())
 
@@ -91,8 +92,8 @@ class WorkflowEngine:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            while await self._has_changes.wait():
-                self._has_changes.clear()
+            while True:
+                await self._has_changes.wait()
                 changed_keys, self._changed_keys = self._changed_keys, {}
                 for key in changed_keys:
                     record = self._find_open_record(key)
@@ -113,13 +114,13 @@ class WorkflowEngine:
         if previous and current and workflow.is_interrupted(previous, current):
             self._cancel_task(_WorkflowKey(workflow, name))
         self._changed_keys[_WorkflowKey(workflow, name)] = None
-        self._has_changes.set()
+        self._has_changes.notify()
 
     def _mark_all_changed(self) -> None:
         for workflow in self._workflows:
             for name in self._mirror.get_records(workflow.table):
                 self._changed_keys[_WorkflowKey(workflow, name)] = None
-        self._has_changes.set()
+        self._has_changes.notify()
 
     def _cancel_task(self, key: _WorkflowKey) -> None:
         if task := self._tasks.pop(key, None):

@@ -20,6 +20,7 @@ from tenantshift.catalog.servers import (
 )
 from tenantshift.catalog.tables import Table
 from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.orchestrator.core import Core
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotFoundError
 from tenantshift.protocol.membership import (
@@ -36,7 +37,6 @@ from tenantshift.protocol.membership import (
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.protocol.types import DriverName
 from tenantshift.replication import rules
-from tenantshift.replication.wakeup import Wakeup
 
 ReportedPositions = dict[str, tuple[int, LogPosition]]
 """By server: its incarnation, and the last position that a member reported as committed."""

@@ -12,7 +12,8 @@ from tenantshift.catalog.records import Ledger, ServerRecord
 from tenantshift.catalog.server_lifecycle import get_lifecycle_keys
 from tenantshift.catalog.servers import apply_report, get_server_keys, read_server
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.concurrency import gather_all
+from tenantshift.concurrency.tasks import gather_all
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.recovery.detection import adopt_assignment, is_assignment_newer
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotFoundError
@@ -30,7 +31,7 @@ class ServerMonitor:
         self._fleet = core.fleet
         self._observe_heartbeat = observe_heartbeat
         self._outdated_servers: dict[str, None] = {}
-        self._has_outdated_servers = asyncio.Event()
+        self._has_outdated_servers = Wakeup()
 
     async def handle_heartbeat(self, heartbeat: Heartbeat) -> AssignmentReply:
         self._fleet.heartbeats.add_heartbeat(heartbeat)
@@ -42,12 +43,12 @@ class ServerMonitor:
         is_outdated = _is_outdated(server, self._fleet.get_ledger(server.name), heartbeat)
         if is_outdated and self._core.leases.is_owner(server.name, [server.name]):
             self._outdated_servers[server.name] = None
-            self._has_outdated_servers.set()
+            self._has_outdated_servers.notify()
         return reply
 
     async def run(self) -> None:
-        while await self._has_outdated_servers.wait():
-            self._has_outdated_servers.clear()
+        while True:
+            await self._has_outdated_servers.wait()
             while names := list(self._outdated_servers)[:MAX_SERVERS_PER_FLUSH]:
                 await gather_all(map(self._flush_server, names))
                 await asyncio.sleep(FLUSH_INTERVAL_SECONDS)

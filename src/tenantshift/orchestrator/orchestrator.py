@@ -1,8 +1,6 @@
 """One orchestrator: a sequence of catalog sessions."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
-from typing import Any
 
 import structlog
 
@@ -14,24 +12,11 @@ from tenantshift.orchestrator.services import Services
 from tenantshift.orchestrator.settings import OrchestratorSettings
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, UnavailableError
-from tenantshift.protocol.network import Dispatcher
+from tenantshift.protocol.network import ForwardingDispatcher
 
 RECONNECT_DELAY_SECONDS = 0.1
 
 logger = structlog.get_logger()
-
-
-class _SessionDispatcher(Dispatcher):
-    """Passes each request to the current session."""
-
-    def __init__(self, get_services: Callable[[], Services]) -> None:
-        super().__init__()
-        self._get_services = get_services
-
-    def dispatch(
-        self, method_name: str, body: bytes | memoryview, has_cluster_token: bool = True
-    ) -> Awaitable[Any]:
-        return self._get_services().dispatcher.dispatch(method_name, body, has_cluster_token)
 
 
 class Orchestrator:
@@ -49,7 +34,7 @@ class Orchestrator:
         self._heartbeats = HeartbeatTable()
         self._services: Services | None = None
         self._last_failure = "starting"
-        self.dispatcher: Dispatcher = _SessionDispatcher(self.get_services)
+        self.dispatcher = ForwardingDispatcher(lambda: self.get_services().dispatcher)
 
     def get_services(self) -> Services:
         if self._services is None:

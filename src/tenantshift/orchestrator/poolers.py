@@ -6,8 +6,8 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
+from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.command_sender import get_recipient
-from tenantshift.orchestrator.concurrency import gather_all
 from tenantshift.orchestrator.core import Core
 from tenantshift.protocol import postgres
 from tenantshift.protocol.admin import TenantView

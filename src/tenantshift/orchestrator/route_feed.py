@@ -12,6 +12,7 @@ from tenantshift.catalog.store import (
     StoreSession,
     StoreUnavailableError,
 )
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.orchestrator.fleet import Fleet
 from tenantshift.orchestrator.route_lookup import build_route_set
 from tenantshift.protocol.errors import UnavailableError
@@ -38,7 +39,7 @@ class RouteFeed:
         self._log: list[_LoggedRoute] = []  # each change in (_start_revision, _watched_revision]
         self._start_revision = self._watched_revision = self._published_revision = 0
         self._replies: dict[FeedCursor, RouteChanges] = {}  # for the current publication
-        self._has_unpublished = asyncio.Event()
+        self._has_unpublished = Wakeup()
         self._published = asyncio.Event()
         self._waiting_count = 0
         self._is_watching = False
@@ -94,11 +95,11 @@ class RouteFeed:
             self._start_revision = self._log[-RETAINED_CHANGE_COUNT - 1].revision
             del self._log[: self._find_index_after(self._start_revision)]
         self._watched_revision = batch.revision
-        self._has_unpublished.set()
+        self._has_unpublished.notify()
 
     async def _publish_changes(self) -> None:
-        while await self._has_unpublished.wait():
-            self._has_unpublished.clear()
+        while True:
+            await self._has_unpublished.wait()
             has_routes = self._find_index_after(self._published_revision) < len(self._log)
             self._published_revision = self._watched_revision
             self._replies.clear()

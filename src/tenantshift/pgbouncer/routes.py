@@ -5,7 +5,8 @@ import contextlib
 from collections.abc import Sequence
 from functools import partial
 
-from tenantshift.handoff.jobs import retry_transient_errors
+from tenantshift.concurrency.retry import retry_transient_errors
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.pgbouncer.files import Locations
 from tenantshift.pgbouncer.pooler import Pooler
 from tenantshift.protocol.environment import Environment
@@ -14,7 +15,6 @@ from tenantshift.protocol.postgres import DatabaseDirectory, GetDatabaseDirector
 from tenantshift.protocol.routing import Route, RouteSet
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import DriverName, ServerEndpoint
-from tenantshift.replication.wakeup import Wakeup
 from tenantshift.router.feed import follow_feed, list_routes
 from tenantshift.router.orchestrators import OrchestratorClient
 from tenantshift.router.route_cache import Destination

@@ -13,6 +13,7 @@ import structlog
 from msgspec import Struct
 from msgspec.structs import replace
 
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.handoff.administration import RunHook
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres import takeover
@@ -32,7 +33,6 @@ from tenantshift.protocol.membership import EMPTY_LOG_POSITION, LogPosition, Ser
 from tenantshift.protocol.network import Dispatcher, Request
 from tenantshift.protocol.postgres import format_password_key
 from tenantshift.replication.control_plane import ControlPlaneClient
-from tenantshift.replication.wakeup import Wakeup
 
 PROBE_INTERVAL_SECONDS = 0.25
 TAKEOVER_TIMEOUT_SECONDS = 15.0

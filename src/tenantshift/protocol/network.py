@@ -84,3 +84,16 @@ class Dispatcher:
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise InvalidRequestError(f"malformed {method_name} request: {error}") from None
         return method.handler(request)
+
+
+class ForwardingDispatcher(Dispatcher):
+    """Serves handlers that are replaced while the process runs. `get_current` may refuse."""
+
+    def __init__(self, get_current: Callable[[], Dispatcher]) -> None:
+        super().__init__()
+        self._get_current = get_current
+
+    def dispatch(
+        self, method_name: str, body: bytes | memoryview, has_cluster_token: bool = True
+    ) -> Awaitable[Any]:
+        return self._get_current().dispatch(method_name, body, has_cluster_token)

@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 import structlog
 from msgspec.structs import replace
 
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, TenantshiftError
 from tenantshift.protocol.membership import (
     AssignmentReply,
@@ -15,7 +16,6 @@ from tenantshift.protocol.membership import (
     ServerAssignment,
 )
 from tenantshift.protocol.network import Dispatcher, Network, Request
-from tenantshift.replication.wakeup import Wakeup
 
 REQUEST_TIMEOUT_SECONDS = 2.0
 HEDGE_DELAY_SECONDS = 0.25

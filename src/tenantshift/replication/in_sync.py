@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 
 import structlog
 
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.membership import MIN_IN_SYNC_COUNT, ProposeInSync
@@ -11,7 +12,6 @@ from tenantshift.replication import rules
 from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.local_log import LocalLog
 from tenantshift.replication.standby_link import StandbyLink
-from tenantshift.replication.wakeup import Wakeup
 
 logger = structlog.get_logger()
 

@@ -5,6 +5,7 @@ import contextlib
 
 import structlog
 
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.data import ProbePrimary
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import NotPrimaryError, TenantshiftError, UnavailableError
@@ -24,7 +25,6 @@ from tenantshift.replication.interfaces import Peer, StateMachine
 from tenantshift.replication.local_log import LocalLog
 from tenantshift.replication.primary import Primary
 from tenantshift.replication.standby import Standby
-from tenantshift.replication.wakeup import Wakeup
 
 CATALOG_RETRY_SECONDS = 0.25
 RECENT_CONTACT_SECONDS = 0.8 * SILENCE_SECONDS

@@ -7,6 +7,7 @@ from typing import Protocol
 
 import structlog
 
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.errors import TenantshiftError, UnreachableError
 from tenantshift.protocol.membership import LogPosition
 from tenantshift.protocol.network import Request
@@ -21,7 +22,6 @@ from tenantshift.replication.messages import (
     PrimaryState,
     StandbyState,
 )
-from tenantshift.replication.wakeup import Wakeup
 
 TICK_SECONDS = 0.25
 """Failures are timed in ticks of the observer, so that its own pauses do not count."""

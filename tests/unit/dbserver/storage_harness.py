@@ -6,8 +6,8 @@ from random import Random
 
 import msgspec
 
+from tenantshift.concurrency.tasks import cancel_tasks
 from tenantshift.dbserver.engine import StorageEngine
-from tenantshift.dbserver.futures import cancel_tasks
 from tenantshift.dbserver.os_disk import OsDisk
 from tenantshift.handoff.service import ServerService
 from tenantshift.protocol import commands

@@ -5,7 +5,7 @@ import msgspec
 import psutil
 import pytest
 
-from tenantshift.dbserver.futures import cancel_tasks
+from tenantshift.concurrency.tasks import cancel_tasks
 from tenantshift.dbserver.jobs.messages import DeleteJob, ReadTables, SeedJob, TableRange
 from tenantshift.dbserver.os_disk import OsDisk
 from tenantshift.dbserver.settings import DbServerSettings

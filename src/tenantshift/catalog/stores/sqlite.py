@@ -20,6 +20,7 @@ from tenantshift.catalog.stores.change_log import (
     ChangeLog,
     evaluate_transaction,
 )
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.failpoints import reach_failpoint
 
 FORMAT_VERSION = 1
@@ -50,13 +51,12 @@ class SqliteStore:
         self._reader = sqlite3.connect(path, isolation_level=None)
         self.change_log = ChangeLog(self._read_revision(), retained_change_count)
         self._pending: list[tuple[Transaction, asyncio.Future[int | ConflictError]]] = []
-        self._has_pending = asyncio.Event()
+        self._has_pending = Wakeup()
 
     async def run(self) -> None:
         """Commit pending transactions in groups. An I/O error propagates and ends the boot."""
         while True:
             await self._has_pending.wait()
-            self._has_pending.clear()
             group, self._pending = self._pending, []
             outcomes = await self._commit_group([transaction for transaction, _ in group])
             for (_, future), outcome in zip(group, outcomes, strict=True):
@@ -85,7 +85,7 @@ class SqliteStore:
         check_boot_id(boot_id, self.boot_id)
         future: asyncio.Future[int | ConflictError] = asyncio.Future()
         self._pending.append((transaction, future))
-        self._has_pending.set()
+        self._has_pending.notify()
         outcome = await future
         if isinstance(outcome, ConflictError):
             raise outcome

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from tenantshift.dbserver.batching import split_batches
+from tenantshift.concurrency.batching import split_batches
 from tenantshift.dbserver.disk import open_descriptor
 from tenantshift.dbserver.envelope import CorruptDataError
 from tenantshift.dbserver.jobs.writer import TableWriter
@@ -48,7 +48,7 @@ async def _copy_live_records(writer: TableWriter, table: str, entry: TableEntry)
     await index.scan_file(disk, path, entry)
     offset = 0 if entry.live_size <= entry.offset else entry.end
     size = crc = 0
-    for rows in split_batches(index.rows.values(), lambda row: row.size, _COPY_CHUNK_BYTES):
+    for rows in split_batches(index.rows.values(), _COPY_CHUNK_BYTES, lambda row: row.size):
         with open_descriptor(disk, path) as descriptor:
             data = b"".join(
                 disk.read_at(descriptor, entry.offset + row.offset, row.size) for row in rows

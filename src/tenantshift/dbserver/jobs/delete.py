@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 
-from tenantshift.dbserver.batching import split_batches
+from tenantshift.concurrency.batching import split_batches
 from tenantshift.dbserver.disk import Disk
 from tenantshift.dbserver.jobs.pacer import Pacer
 from tenantshift.dbserver.tables.manifest import TENANTS_DIRECTORY
@@ -28,7 +28,7 @@ async def delete_directory(disk: Disk, pacer: Pacer, directory: str) -> None:
 
 async def _remove_files(disk: Disk, pacer: Pacer, paths: list[str]) -> None:
     """An unlink may wait for the device to discard its blocks, so batches run concurrently."""
-    batches = split_batches(paths, lambda _: 1, _BATCH_FILE_COUNT)
+    batches = split_batches(paths, _BATCH_FILE_COUNT)
     while concurrent := list(itertools.islice(batches, round(pacer.get_batch_scale()))):
         await asyncio.gather(*map(disk.remove_files, concurrent))
         await pacer.finish_batch()

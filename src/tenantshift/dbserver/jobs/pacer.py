@@ -2,7 +2,7 @@
 
 import asyncio
 
-from tenantshift.replication.wakeup import Wakeup
+from tenantshift.concurrency.wakeup import Wakeup
 
 MAX_SHARE = 4.0
 _MIN_SLEEP_SECONDS = 0.002

@@ -12,9 +12,9 @@ from collections.abc import Iterator
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tenantshift.dbserver.batching import split_batches
+from tenantshift.concurrency.batching import split_batches
+from tenantshift.concurrency.tasks import discard_future
 from tenantshift.dbserver.envelope import CorruptDataError, decode_envelope
-from tenantshift.dbserver.futures import discard_future
 from tenantshift.dbserver.jobs.compaction import compact_tables, needs_compaction
 from tenantshift.dbserver.jobs.context import JobContext
 from tenantshift.dbserver.jobs.messages import GetManifest, PullJob, ReadTables, TableRange
@@ -158,8 +158,8 @@ class _Pull:
         """Fetch the missing tables. The sender reads ahead while this process writes."""
         batches = split_batches(
             self._plan_ranges(remote, reuse_prefixes),
-            lambda item: max(item[1].size, _MIN_RANGE_COST_BYTES),
             MAX_READ_BYTES,
+            lambda item: max(item[1].size, _MIN_RANGE_COST_BYTES),
         )
         reads: deque[tuple[_Batch, asyncio.Future[list[bytes]]]] = deque()
         try:

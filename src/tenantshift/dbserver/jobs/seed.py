@@ -2,7 +2,7 @@
 
 import zlib
 
-from tenantshift.dbserver.batching import split_batches
+from tenantshift.concurrency.batching import split_batches
 from tenantshift.dbserver.jobs.context import JobContext
 from tenantshift.dbserver.jobs.messages import SeedJob
 from tenantshift.dbserver.jobs.writer import TableWriter
@@ -30,7 +30,7 @@ async def _seed_table(writer: TableWriter, tenant: str, table: str, size_bytes: 
     size, crc, content_hash = 0, 0, hash_table_name(table)
     if size_bytes == 0:
         await writer.write_table(table, 0, b"")
-    for batch in split_batches(records, len, _WRITE_CHUNK_BYTES):
+    for batch in split_batches(records, _WRITE_CHUNK_BYTES, len):
         data = b"".join(batch)
         await writer.write_table(table, size, data)
         size, crc = size + len(data), zlib.crc32(data, crc)

@@ -1,6 +1,6 @@
 """The sender's side of a transfer. It keeps no state."""
 
-from tenantshift.dbserver.batching import split_batches
+from tenantshift.concurrency.batching import split_batches
 from tenantshift.dbserver.disk import Disk
 from tenantshift.dbserver.envelope import CorruptDataError
 from tenantshift.dbserver.jobs.messages import ReadTables
@@ -22,7 +22,7 @@ async def read_tables(disk: Disk, request: ReadTables) -> list[bytes]:
         raise InvalidRequestError(f"a read of {size} bytes exceeds limit={MAX_READ_BYTES}")
     directory = get_copy_directory(request.copy)
     chunks: list[bytes] = []
-    for group in split_batches(ranges, lambda _: 1, _CONCURRENT_READ_COUNT):
+    for group in split_batches(ranges, _CONCURRENT_READ_COUNT):
         file_ranges = [
             (f"{directory}/{validate_name('table', item.table)}", item.offset, item.size)
             for item in group

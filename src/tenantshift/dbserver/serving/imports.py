@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 import msgspec
 from msgspec import Struct
 
-from tenantshift.dbserver.batching import split_batches
+from tenantshift.concurrency.batching import split_batches
 from tenantshift.dbserver.jobs.messages import PullJob
 from tenantshift.dbserver.serving.members import InSyncMembers
 from tenantshift.dbserver.store.copy import TenantCopy, estimate_change_bytes
@@ -50,7 +50,7 @@ def split_change_batches(changes: Iterable[Change]) -> Iterator[list[Change]]:
     def estimate_cost(change: Change) -> int:
         return estimate_change_bytes(change) + change.creates_table * _TABLE_CREATION_COST_BYTES
 
-    return split_batches(changes, estimate_cost, _CHANGE_BATCH_BYTES)
+    return split_batches(changes, _CHANGE_BATCH_BYTES, estimate_cost)
 
 
 def build_freeze_point(summary: CopySummary, changes: list[Change]) -> FreezePoint:

@@ -8,10 +8,11 @@ from typing import NamedTuple
 
 import structlog
 
-from tenantshift.dbserver.batching import split_batches
+from tenantshift.concurrency.batching import split_batches
+from tenantshift.concurrency.retry import retry_transient_errors
+from tenantshift.concurrency.tasks import cancel_tasks
 from tenantshift.dbserver.disk import Disk
 from tenantshift.dbserver.envelope import CorruptDataError
-from tenantshift.dbserver.futures import cancel_tasks
 from tenantshift.dbserver.jobs.messages import (
     DeleteJob,
     FlushJob,
@@ -28,7 +29,6 @@ from tenantshift.dbserver.tables.manifest import (
     get_copy_directory,
     list_copy_directories,
 )
-from tenantshift.handoff.jobs import retry_transient_errors
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.types import CopyId, Footprint
 
@@ -125,7 +125,7 @@ class FileManager:
 
     async def flush_changes(self, copy: TenantCopy) -> None:
         """Write the oldest changes of `copy`, which has some, to its files. See `join_job`."""
-        changes = next(split_batches(copy.changes, estimate_change_bytes, _MAX_FLUSH_BYTES))
+        changes = next(split_batches(copy.changes, _MAX_FLUSH_BYTES, estimate_change_bytes))
         may_compact = copy.id.tenant not in self._store.ledger.state.exports
         await self.join_job(FlushJob(copy.id, changes, may_compact))
 

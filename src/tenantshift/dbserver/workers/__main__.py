@@ -5,7 +5,7 @@ import os
 import sys
 from pathlib import Path
 
-from tenantshift.dbserver.futures import cancel_tasks
+from tenantshift.concurrency.tasks import cancel_tasks
 from tenantshift.dbserver.jobs.messages import ReadTables
 from tenantshift.dbserver.jobs.runner import JobRunner
 from tenantshift.dbserver.os_disk import OsDisk

@@ -11,7 +11,8 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from tenantshift.dbserver.futures import discard_future
+from tenantshift.concurrency.tasks import discard_future
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.dbserver.jobs.messages import DeleteJob, FlushJob, Job
 from tenantshift.dbserver.os_disk import OsDisk
 from tenantshift.dbserver.settings import MAX_WORKER_COUNT, DbServerSettings
@@ -22,7 +23,6 @@ from tenantshift.dbserver.workers.process import WorkerProcess
 from tenantshift.protocol.errors import OutcomeUnknownError, TenantshiftError, UnreachableError
 from tenantshift.protocol.network import Network
 from tenantshift.protocol.types import CopyId
-from tenantshift.replication.wakeup import Wakeup
 
 _FULL_LOAD = 16  # of a job that keeps a worker's interpreter busy
 _READ_LOAD = 4

@@ -5,7 +5,7 @@ import contextlib
 import subprocess
 import sys
 
-from tenantshift.dbserver.futures import cancel_tasks
+from tenantshift.concurrency.tasks import cancel_tasks
 from tenantshift.dbserver.workers.messages import WorkerSettings
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.runtime.settings import build_flags

@@ -7,8 +7,8 @@ from tenantshift.catalog.keys import CREATIONS, DELETIONS, PLACEMENTS, TENANT_IN
 from tenantshift.catalog.placements import build_index_entry
 from tenantshift.catalog.records import Placement, ServerRecord, TenantEntry
 from tenantshift.catalog.servers import check_not_recovering
+from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.orchestrator.command_sender import get_recipient
-from tenantshift.orchestrator.concurrency import map_concurrently
 from tenantshift.orchestrator.core import Core
 from tenantshift.protocol.admin import AuditMismatch, AuditView
 from tenantshift.protocol.commands import DiskScan, GetInventory, Inventory

@@ -15,7 +15,7 @@ from tenantshift.catalog.server_lifecycle import (
     override_limits,
 )
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.concurrency import map_concurrently
+from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.workflows.server_removal import remove_server
 from tenantshift.protocol import admin

@@ -5,12 +5,12 @@ from collections.abc import Sequence
 from functools import partial
 
 from tenantshift.catalog.admission import Constraint, CreationRequest, admit_creations
-from tenantshift.catalog.client import split_batches
 from tenantshift.catalog.keys import CREATIONS, PLACEMENTS
 from tenantshift.catalog.records import Placement
 from tenantshift.catalog.servers import get_server_keys
 from tenantshift.catalog.tenants import MAX_TENANTS_PER_CREATION
-from tenantshift.orchestrator.concurrency import map_concurrently
+from tenantshift.concurrency.batching import split_batches
+from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.operations.snapshot import choose_servers
 from tenantshift.protocol.errors import (

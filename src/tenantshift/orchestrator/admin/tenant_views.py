@@ -5,8 +5,8 @@ from collections.abc import Mapping
 
 from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.catalog.records import Placement
+from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.command_sender import get_recipient
-from tenantshift.orchestrator.concurrency import gather_all
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.poolers import add_connection_urls
 from tenantshift.protocol.admin import TenantView

@@ -19,6 +19,7 @@ from tenantshift.catalog.admission import (
 from tenantshift.catalog.keys import LEDGERS, REGION, SERVERS
 from tenantshift.catalog.tables import AnyKey, Table
 from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.moves import start_move
 from tenantshift.orchestrator.operations.records import (
@@ -93,11 +94,11 @@ class MoveScheduler:
         self._operations = core.catalog.mirror.get_records(OPERATIONS)
         self._admitting_inbound: Counter[str] = Counter()
         self._admitting_outbound: Counter[str] = Counter()
-        self._has_changes = asyncio.Event()
+        self._has_changes = Wakeup()
         self.queues: dict[OperationQueue, None] = {}
         tables: list[Table[Any]] = [LEDGERS, SERVERS, OPERATIONS, REGION.table]
         for table in tables:
-            core.catalog.mirror.subscribe(table, lambda *_: self._has_changes.set())
+            core.catalog.mirror.subscribe(table, lambda *_: self._has_changes.notify())
 
     @contextlib.contextmanager
     def enqueue_moves(
@@ -139,10 +140,7 @@ class MoveScheduler:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             while True:
-                await wait_for_event(
-                    self._has_changes, POLL_INTERVAL_SECONDS if self.queues else None
-                )
-                self._has_changes.clear()
+                await self._has_changes.wait(POLL_INTERVAL_SECONDS if self.queues else None)
                 for queue, move in self._select_moves():
                     queue.admitting.append(move)
                     self._admitting_outbound[move.source] += 1
@@ -191,7 +189,7 @@ class MoveScheduler:
     def _update_queue(self, queue: OperationQueue) -> None:
         if not (len(queue) or queue.admitting):
             queue.finished.set()
-        self._has_changes.set()
+        self._has_changes.notify()
 
     async def _admit_move(self, move: PlannedMove, options: MoveOptions) -> None:
         def check_operation(transaction: RecordTransaction) -> None:

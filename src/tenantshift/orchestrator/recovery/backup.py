@@ -10,7 +10,6 @@ from functools import partial
 
 from msgspec.structs import asdict, replace
 
-from tenantshift.catalog.client import split_batches
 from tenantshift.catalog.keys import PLACEMENTS, REGION, REMOVED_SERVERS, SERVERS
 from tenantshift.catalog.placements import (
     MAX_PLACEMENTS_PER_TRANSACTION,
@@ -20,7 +19,8 @@ from tenantshift.catalog.placements import (
 from tenantshift.catalog.records import Placement, ServerRecord
 from tenantshift.catalog.server_lifecycle import build_server_record, get_lifecycle_keys
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.concurrency import gather_all
+from tenantshift.concurrency.batching import split_batches
+from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.recovery.detection import begin_recovery, restore_server_record
 from tenantshift.protocol.admin import MAX_BATCH_SIZE, ServerSpec

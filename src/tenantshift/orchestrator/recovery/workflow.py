@@ -8,7 +8,6 @@ from typing import Any
 import structlog
 from msgspec.structs import replace
 
-from tenantshift.catalog.client import split_batches
 from tenantshift.catalog.committer import MAX_KEYS_PER_TRANSACTION, ResultT
 from tenantshift.catalog.keys import (
     CREATIONS,
@@ -27,8 +26,9 @@ from tenantshift.catalog.records import Ledger, Placement, RegionRecord, ServerR
 from tenantshift.catalog.servers import get_server_keys, read_region, write_server
 from tenantshift.catalog.tables import AnyKey, Table
 from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.concurrency.batching import split_batches
+from tenantshift.concurrency.tasks import gather_all, map_concurrently
 from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS, get_recipient
-from tenantshift.orchestrator.concurrency import gather_all, map_concurrently
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.engine import Workflow
 from tenantshift.orchestrator.recovery.reconstruction import ABORT_REASON, Reconstruction

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from tenantshift.catalog.keys import OPEN_MOVES
 from tenantshift.catalog.moves import MoveTransitions
 from tenantshift.catalog.records import MoveRecord
-from tenantshift.orchestrator.concurrency import gather_all
+from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.engine import Workflow
 from tenantshift.orchestrator.moves import advance_move, cancel_move

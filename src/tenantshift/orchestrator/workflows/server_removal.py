@@ -6,7 +6,6 @@ from functools import partial
 import structlog
 
 from tenantshift.catalog import server_lifecycle
-from tenantshift.catalog.client import split_batches
 from tenantshift.catalog.keys import CREATIONS, DELETIONS, OPEN_MOVES, PLACEMENTS, TENANT_INDEX
 from tenantshift.catalog.placements import (
     MAX_PLACEMENTS_PER_TRANSACTION,
@@ -16,6 +15,7 @@ from tenantshift.catalog.placements import (
 )
 from tenantshift.catalog.servers import get_server_keys, read_server
 from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.concurrency.batching import split_batches
 from tenantshift.orchestrator.core import Core
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.types import MovePhase

@@ -5,7 +5,7 @@ import os
 import shutil
 from pathlib import Path
 
-from tenantshift.handoff.jobs import retry_transient_errors
+from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.pgbouncer.console import Console
 from tenantshift.pgbouncer.files import DATABASES_FILE_NAME, USERS_FILE_NAME, ConfigurationFiles
 from tenantshift.pgbouncer.settings import PoolerSettings

@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from tenantshift.handoff.jobs import retry_transient_errors
+from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.postgres.transfer.messages import (
     BATCH_WAIT_SECONDS,
     ApplyBatch,

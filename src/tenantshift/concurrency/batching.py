@@ -7,7 +7,7 @@ ItemT = TypeVar("ItemT")
 
 
 def split_batches(
-    items: Iterable[ItemT], get_size: Callable[[ItemT], int], max_size: int
+    items: Iterable[ItemT], max_size: int, get_size: Callable[[ItemT], int] = lambda item: 1
 ) -> Iterator[list[ItemT]]:
     """Yield consecutive, non-empty batches. Only a batch of one item can exceed `max_size`."""
     batch: list[ItemT] = []

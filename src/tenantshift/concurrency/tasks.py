@@ -1,8 +1,8 @@
-"""Running many awaitables without leaving any behind."""
+"""Running and cancelling tasks without leaving any behind."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
-from typing import TypeVar
+from typing import Any, TypeVar
 
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
@@ -26,3 +26,18 @@ async def map_concurrently(
             return await function(item)
 
     return await gather_all(map(call_function, items))
+
+
+def discard_future(future: asyncio.Future[Any]) -> None:
+    """Cancel `future`, or mark its failure as handled if it has finished."""
+    if not future.cancel() and not future.cancelled():
+        future.exception()
+
+
+async def cancel_tasks(*tasks: asyncio.Task[Any]) -> None:
+    """Return once `tasks` have ended. A second cancellation would interrupt their clean-up."""
+    for task in tasks:
+        if not task.cancelling():
+            task.cancel()
+    if tasks:
+        await asyncio.wait(tasks)
