@@ -19,7 +19,7 @@ from tenantshift.verification.history import History, read_records
 from tenantshift.verification.polling import retry_while_unavailable
 from tenantshift.verification.recording import Recording
 from tenantshift.verification.report import Report, build_report
-from tenantshift.verification.workload import Workload
+from tenantshift.verification.workload import MIN_VALUE_BYTES, Workload
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False)
 
@@ -94,6 +94,9 @@ def record_history(
     shard_index: Annotated[int, typer.Option(min=0)] = 0,
     shard_count: Annotated[int, typer.Option(min=1, help="Hosts that share the tenants.")] = 1,
     max_probed_moves: Annotated[int, typer.Option(min=0)] = 4,
+    max_value_bytes: Annotated[
+        int, typer.Option(min=MIN_VALUE_BYTES, max=1_000_000)
+    ] = MIN_VALUE_BYTES,
     request_timeout_seconds: float = 10,
     seed: int = 0,
 ) -> None:
@@ -111,6 +114,7 @@ def record_history(
     workload = Workload(
         tenants=names,
         requests_per_second=requests_per_second,
+        max_value_bytes=max_value_bytes,
         max_probed_moves=max_probed_moves,
         request_timeout_seconds=request_timeout_seconds,
         sample_interval_seconds=2.0,

@@ -1,13 +1,14 @@
 """Sends data API requests and records each one in the history."""
 
 import asyncio
-import hashlib
 import itertools
+import random
 import time
 from collections.abc import Mapping
 from urllib.parse import quote
 
 import msgspec
+import xxhash
 
 from tenantshift.verification.endpoints import Endpoints
 from tenantshift.verification.history import HistoryWriter, Method, Operation, Outcome
@@ -17,11 +18,12 @@ from tenantshift.verification.http_client import (
     RequestNotSentError,
     Response,
 )
+from tenantshift.verification.workload import MIN_VALUE_BYTES
 
 MIN_RETRY_DELAY_SECONDS = 0.005
 MAX_RETRY_DELAY_SECONDS = 0.1
 EJECTION_SECONDS = 2.0
-_PADDING_BYTES = 200
+_CHECKSUM_BYTES = 8
 
 _ERROR_OUTCOMES = {
     (409, "stale_epoch"): Outcome.REFUSED,
@@ -40,15 +42,17 @@ def format_row_path(tenant: str, table: str, key: str) -> str:
     return f"/v1/tenants/{tenant}/tables/{table}/rows/{quote(key, safe='')}"
 
 
-def encode_value(value: str) -> bytes:
-    """The padding is a function of `value`, so a reader detects any corrupted byte."""
-    identifier = value.encode()
-    return identifier + b":" + hashlib.shake_128(identifier).digest(_PADDING_BYTES)
+def encode_value(value: str, padding_bytes: int) -> bytes:
+    """The body starts with its checksum, so a reader detects any corrupted or missing byte."""
+    content = value.encode() + b":" + random.randbytes(padding_bytes)
+    return xxhash.xxh3_64_digest(content) + content
 
 
 def decode_value(body: bytes) -> str:
-    value = body.partition(b":")[0].decode(errors="replace")
-    return value if encode_value(value) == body else f"corrupt body {body[:32].hex()}"
+    content = body[_CHECKSUM_BYTES:]
+    if not body.startswith(xxhash.xxh3_64_digest(content)):
+        return f"corrupt body {body[:32].hex()}"
+    return content.partition(b":")[0].decode()
 
 
 def apply_response(operation: Operation, response: Response) -> None:
@@ -125,6 +129,7 @@ class DataClient:
         operation: Operation,
         headers: Mapping[str, str] | None = None,
         destination: HttpClient | None = None,
+        value_bytes: int = MIN_VALUE_BYTES,
     ) -> str | None:
         """Completes and records `operation`, and returns the response's ETag, if any.
 
@@ -133,7 +138,7 @@ class DataClient:
         body, etag = b"", None
         if operation.method is Method.PUT:
             operation.value = next(self._values)
-            body = encode_value(operation.value)
+            body = encode_value(operation.value, value_bytes)
         path = format_row_path(operation.tenant, operation.table, operation.key)
         operation.sent_at = time.monotonic()
         try:

@@ -6,7 +6,7 @@ import time
 
 from tenantshift.verification.history import Method, Operation, Origin, Outcome
 from tenantshift.verification.session import Session, sleep_until
-from tenantshift.verification.workload import format_table_name
+from tenantshift.verification.workload import MIN_VALUE_BYTES, format_table_name
 
 
 class ZipfDistribution:
@@ -62,6 +62,8 @@ class LoadGenerator:
         headers = {}
         if is_conditional and operation.method is Method.PUT and row in self._latest_versions:
             operation.expected_value, headers["If-Match"] = self._latest_versions[row]
-        etag = await self._session.execute_operation(operation, headers)
+        size_factor = (self._workload.max_value_bytes / MIN_VALUE_BYTES) ** self._random.random()
+        value_bytes = round(MIN_VALUE_BYTES * size_factor)
+        etag = await self._session.execute_operation(operation, headers, value_bytes)
         if etag and operation.value and operation.outcome is Outcome.SUCCEEDED:
             self._latest_versions[row] = (operation.value, etag)

@@ -5,6 +5,7 @@ import contextlib
 import gc
 import math
 import multiprocessing
+import os
 import resource
 import secrets
 import signal
@@ -36,6 +37,7 @@ from tenantshift.verification.workload import Workload
 _REQUESTS_PER_SECOND_PER_PROCESS = 1000
 # Lets the first requests start, so that even an empty `with` block records some.
 _START_DELAY_SECONDS = 0.05
+_DESCRIPTOR_TABLE_SIZE = 4096
 
 _Activity = type[LoadGenerator | PauseProbe | SamplingLoop]
 
@@ -148,6 +150,8 @@ def _run_worker(
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
+    # Growing the descriptor table later, with threads running, would block for tens of ms.
+    os.close(os.dup2(parent.fileno(), min(_DESCRIPTOR_TABLE_SIZE, max_open_files) - 1))
     gc.freeze()  # A full collection of the imported modules would appear as request latency.
     with contextlib.closing(HistoryWriter(directory, name)) as writer:
         uvloop.run(run_session(writer))

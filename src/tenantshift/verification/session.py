@@ -11,7 +11,7 @@ from tenantshift.verification.data_client import DataClient
 from tenantshift.verification.endpoints import Endpoints
 from tenantshift.verification.history import HistoryWriter, Method, Operation, Origin
 from tenantshift.verification.http_client import HttpClient
-from tenantshift.verification.workload import Workload, format_table_name
+from tenantshift.verification.workload import MIN_VALUE_BYTES, Workload, format_table_name
 
 # uvloop rounds a shorter delay down to zero, which would turn a wait into a busy loop.
 _TIMER_RESOLUTION_SECONDS = 0.001
@@ -68,10 +68,13 @@ class Session:
         return Operation(origin, Method.PUT, tenant, format_table_name(0), key, due_at)
 
     async def execute_operation(
-        self, operation: Operation, headers: Mapping[str, str] | None = None
+        self,
+        operation: Operation,
+        headers: Mapping[str, str] | None = None,
+        value_bytes: int = MIN_VALUE_BYTES,
     ) -> str | None:
         """Returns the response's ETag, if any."""
-        etag = await self._client.execute_operation(operation, headers)
+        etag = await self._client.execute_operation(operation, headers, value_bytes=value_bytes)
         self._observe_route(operation)
         if (
             operation.is_retryable

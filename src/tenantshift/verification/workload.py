@@ -2,6 +2,8 @@
 
 import msgspec
 
+MIN_VALUE_BYTES = 200
+
 
 class Workload(msgspec.Struct, frozen=True, kw_only=True):
     """Open-loop Poisson traffic, Zipf-distributed over `tenants` (hottest first) and keys.
@@ -9,6 +11,7 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     `conditional_fraction` and `delete_fraction` are fractions of the writes. The traffic creates
     up to `table_count` files in each tenant. The pause probe writes every 5 ms to each of
     `probed_tenants` throughout, and to at most `max_probed_moves` of `tenants` around a cutover.
+    The sizes of the load's values are log-uniform from `MIN_VALUE_BYTES` to `max_value_bytes`.
     """
 
     tenants: list[str]
@@ -17,6 +20,7 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     conditional_fraction: float = 0.1
     delete_fraction: float = 0.02
     zipf_exponent: float = 1.0
+    max_value_bytes: int = MIN_VALUE_BYTES
     key_count: int = 1000
     table_count: int = 4
     probed_tenants: list[str] = []

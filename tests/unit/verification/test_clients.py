@@ -51,8 +51,8 @@ def test_error_response_to_a_write_determines_its_outcome(status, body, expected
 
 
 def test_truncated_body_does_not_decode_to_its_value():
-    assert decode_value(encode_value("load0-7")) == "load0-7"
-    assert decode_value(encode_value("load0-7")[:-1]) != "load0-7"
+    assert decode_value(encode_value("load0-7", 200)) == "load0-7"
+    assert decode_value(encode_value("load0-7", 200)[:-1]) != "load0-7"
 
 
 def test_history_file_preserves_operations(tmp_path):

@@ -24,6 +24,8 @@ from tenantshift.verification.workload import Workload
 SERVERS = ("db-0", "db-1", "db-2", "db-3")
 _SECONDS_BETWEEN_FAULTS = 1.5
 _MEAN_OVERLAP_DELAY_SECONDS = 0.5
+# Large values make the log wrap around, so that faults also hit checkpoints and compactions.
+_MAX_VALUE_BYTES = 1_000_000
 # Like a load balancer, a client retries on another app server after this time.
 _REQUEST_TIMEOUT_SECONDS = 1.0
 
@@ -127,6 +129,8 @@ class FaultHarness:
         workload = Workload(
             tenants=[tenant.name for tenant in self._tenants],
             requests_per_second=settings.requests_per_second,
+            max_value_bytes=_MAX_VALUE_BYTES,
+            key_count=100,
             max_probed_moves=2,
             request_timeout_seconds=_REQUEST_TIMEOUT_SECONDS,
             seed=settings.seed,
