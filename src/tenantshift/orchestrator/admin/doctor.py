@@ -5,8 +5,8 @@ from collections.abc import Iterator, Mapping
 import msgspec
 
 from tenantshift.catalog.records import ServerRecord
+from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.command_sender import get_recipient
-from tenantshift.orchestrator.concurrency import gather_all
 from tenantshift.orchestrator.core import Core
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.postgres import Finding, GetServerFacts, Role, ServerFacts
