@@ -2,12 +2,15 @@
 
 Usage: python -m benchmarks.planner.planning_round
 
-The longest step is how long the round can keep an orchestrator's event loop from other work.
+The longest slice is how long the round keeps an orchestrator's event loop from other work.
 """
 
 import gc
 import time
 
+from tenantshift.concurrency.batching import split_batches
+
+from tenantshift.orchestrator.operations.snapshot import PLANNING_STEPS_PER_YIELD
 from tenantshift.planner.balance import REBALANCE_POLICY, plan_balance
 from tenantshift.planner.drain import plan_drain
 from tenantshift.planner.fleet import Constraints, Fleet
@@ -39,9 +42,10 @@ def main():
         for name, planning in rounds.items():
             durations = []
             plan = run_planning(time_steps(planning, durations), inventories)
+            slices = split_batches(durations, PLANNING_STEPS_PER_YIELD)
             print(
                 f"seed {seed} {name}: {len(plan.moves)} moves in {sum(durations):.2f} s, "
-                f"longest step {max(durations) * 1000:.0f} ms"
+                f"longest slice {max(map(sum, slices)) * 1000:.0f} ms"
             )
 
 

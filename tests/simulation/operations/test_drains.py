@@ -51,6 +51,10 @@ async def test_blocked_drain_reports_the_shortage_of_all_its_servers(region):
     view = await region.run_operation(DrainSpec(servers=["db-0", "db-1"]), "blocked")
     assert "capacity for 4 tenants" in view.blocked_reason
     assert view.total_move_count == 5
+    await region.update_server("db-1", max_tenants=5)
+    await region.call_admin(lambda api: api.servers.uncordon_servers(["db-1"]))
+    await region.wait_for_state(view.id, "cancelled")
+    assert await region.get_server_fields("state") == ["drained", "active", "active"]
 
 
 @simulate_region([2, 0])

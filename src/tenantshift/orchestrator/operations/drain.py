@@ -70,7 +70,7 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
         def plan_moves(snapshot: Snapshot) -> Planning[Plan]:
             fleet = snapshot.fleet
             if isinstance(operation.spec, DrainSpec):
-                fleet.is_active &= ~fleet.build_mask(operation.stages)
+                fleet.is_active &= ~fleet.build_mask(list_servers(operation.stages, Stage.PENDING))
             failing = context.history.list_failing_targets(operation.id, server.name)
             stages = context.get_campaign_stages()
             return plan_drain(fleet, server.name, snapshot.constraints, stages, failing)

@@ -1,6 +1,7 @@
 """Builds the planner's input from the catalog and the servers, and runs planning functions."""
 
 import asyncio
+import itertools
 import statistics
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
@@ -8,6 +9,7 @@ from dataclasses import dataclass, field, replace
 from tenantshift.catalog.admission import CreationRequest
 from tenantshift.catalog.keys import TENANT_INDEX
 from tenantshift.catalog.records import ServerRecord, TenantEntry
+from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.fleet import Fleet as FleetView
@@ -27,6 +29,8 @@ MAX_RECENT_SERVERS = 8
 RECENT_MOVE_SECONDS = 30.0
 MAX_CONCURRENT_READS = 8
 READ_TIMEOUT_SECONDS = 3.0
+# A step takes up to about 1 ms, and one iteration of a busy event loop takes several.
+PLANNING_STEPS_PER_YIELD = 16
 
 # In these phases the catalog still places the tenant on the source.
 UNPUBLISHED_PHASES = (MovePhase.COPYING, MovePhase.HANDED_OFF)
@@ -151,15 +155,16 @@ class SnapshotReader:
         return snapshot
 
     async def run_planning(self, snapshot: Snapshot, planning: Planning[Result]) -> Result:
-        """Run `planning`, yielding to the event loop at each of its steps."""
+        """Run `planning`, yielding to the event loop every few milliseconds."""
+        step_counter = itertools.count(1)
         try:
             names = next(planning)
             while True:
-                await asyncio.sleep(0)
-                results = await asyncio.gather(*(self._read_inventory(snapshot, n) for n in names))
-                names = planning.send(
-                    {n: result for n, result in zip(names, results, strict=True) if result}
-                )
+                if next(step_counter) % PLANNING_STEPS_PER_YIELD == 0:
+                    await asyncio.sleep(0)
+                results = await gather_all(self._read_inventory(snapshot, name) for name in names)
+                found = zip(names, results, strict=True)
+                names = planning.send({name: inventory for name, inventory in found if inventory})
         except StopIteration as stop:
             result: Result = stop.value
             return result
