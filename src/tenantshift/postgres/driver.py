@@ -194,6 +194,8 @@ class PostgresDriver:
         return [DiskScan(self._member, self.usage.get_file_count(), copies, problems)]
 
     async def list_unmanaged_databases(self) -> list[str]:
+        if self.ledger.state.conversion_started:  # The hook may have stopped or erased the server.
+            return []
         await self._templates.drop_idle_templates(idle_seconds=0)  # The server is being sealed.
         return await list_unmanaged_data(self.server, self.names)
 

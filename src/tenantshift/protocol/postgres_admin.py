@@ -2,7 +2,7 @@
 
 from typing import Annotated, Literal
 
-from msgspec import Meta
+from msgspec import Meta, field
 
 from tenantshift.protocol.admin import MAX_BATCH_SIZE, Input, PositiveCount, View
 
@@ -13,7 +13,7 @@ class AdoptionSpec(Input, frozen=True, kw_only=True):
     """Selects a server's unmanaged databases, by name or by shell pattern."""
 
     include: Patterns
-    exclude: Patterns = []
+    exclude: Patterns = field(default_factory=list)
     dry_run: bool = False
 
 

@@ -16,8 +16,10 @@ from tenantshift.protocol.types import CopyId, Redirect
 from tenantshift.router.route_cache import Destination
 from tenantshift.runtime.libpq import Connection, describe_error
 
-MAX_CONNECTIONS_PER_SERVER = 40
+MAX_CONNECTIONS_PER_SERVER = 64
 MAX_CONNECTIONS_PER_COPY = 8
+GROWTH_DELAY_SECONDS = 0.02
+"""About the cost of a connection: a new server process, and a SCRAM hash on both sides."""
 LOCATE_TIMEOUT_SECONDS = 1.5
 
 GetParameters = Callable[[str], Mapping[str, Any]]
@@ -40,25 +42,46 @@ async def locate_database(
         raise UnavailableError(str(error)) from None
 
 
+class _Queue:
+    """The requests that wait for a connection to one copy. Only the first one acts."""
+
+    def __init__(self) -> None:
+        self.lock = asyncio.Lock()
+        self.redirect: Redirect | None = None
+
+
 class _ServerPool:
     def __init__(self) -> None:
         self._idle: list[tuple[CopyId, Connection]] = []  # the least recently used first
         self._lease_counts: Counter[CopyId] = Counter()
         self._released = asyncio.Event()
 
-    async def acquire_slot(self, copy: CopyId) -> Connection | None:
-        """Return an idle connection, or None if the caller may open one."""
-        counts = self._lease_counts
-        while (
-            counts[copy] >= MAX_CONNECTIONS_PER_COPY or counts.total() >= MAX_CONNECTIONS_PER_SERVER
-        ):
-            await self._released.wait()
+    async def acquire_slot(self, copy: CopyId, growth_time: float) -> Connection | None:
+        """Return an idle connection, or None if the caller may open one.
+
+        Until `growth_time`, the caller waits for a connection of `copy` that is in use.
+        """
+        loop, counts = asyncio.get_running_loop(), self._lease_counts
+        while not (connection := self._pop_idle_connection(copy)):
+            is_early = counts[copy] > 0 and loop.time() < growth_time
+            is_full = (
+                counts[copy] >= MAX_CONNECTIONS_PER_COPY
+                or counts.total() >= MAX_CONNECTIONS_PER_SERVER
+            )
+            if not is_early and not is_full:
+                break
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout_at(growth_time if is_early else None):
+                    await self._released.wait()
         counts[copy] += 1
+        if len(self._idle) + counts.total() > MAX_CONNECTIONS_PER_SERVER:
+            self._idle.pop(0)[1].pgconn.finish()
+        return connection
+
+    def _pop_idle_connection(self, copy: CopyId) -> Connection | None:
         for index in reversed(range(len(self._idle))):
             if self._idle[index][0] == copy:
                 return self._idle.pop(index)[1]
-        if len(self._idle) + counts.total() > MAX_CONNECTIONS_PER_SERVER:
-            self._idle.pop(0)[1].pgconn.finish()
         return None
 
     def release_slot(self, copy: CopyId, connection: Connection | None) -> None:
@@ -99,6 +122,7 @@ class ConnectionPool:
         self.client = ServerClient(network)
         self._get_parameters = get_parameters
         self._pools: dict[str, _ServerPool] = defaultdict(_ServerPool)
+        self._queues: weakref.WeakValueDictionary[CopyId, _Queue] = weakref.WeakValueDictionary()
 
     def close(self) -> None:
         for pool in self._pools.values():
@@ -108,15 +132,24 @@ class ConnectionPool:
         self, tenant: str, destination: Destination, timeout_seconds: float
     ) -> Lease | Redirect:
         copy, pool = CopyId(tenant, destination.epoch), self._pools[destination.endpoint.name]
+        queue = self._queues.setdefault(copy, _Queue())
+        growth_time = asyncio.get_running_loop().time() + GROWTH_DELAY_SECONDS
         try:
-            async with asyncio.timeout(timeout_seconds), contextlib.AsyncExitStack() as cleanup:
-                idle = await pool.acquire_slot(copy)
+            async with (
+                asyncio.timeout(timeout_seconds),
+                queue.lock,
+                contextlib.AsyncExitStack() as cleanup,
+            ):
+                if queue.redirect:
+                    return queue.redirect
+                idle = await pool.acquire_slot(copy, growth_time)
                 cleanup.callback(pool.release_slot, copy, None)
-                connection = idle or await self._open_connection(tenant, destination)
-                if isinstance(connection, Redirect):
-                    return connection
+                result = idle or await self._open_connection(tenant, destination)
+                if isinstance(result, Redirect):
+                    queue.redirect = result
+                    return result
                 cleanup.pop_all()
-                return Lease(pool, copy, connection)
+                return Lease(pool, copy, result)
         except TimeoutError:
             raise UnavailableError(f"no connection to copy {copy} was available in time") from None
 

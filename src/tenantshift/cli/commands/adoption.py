@@ -116,6 +116,6 @@ def _list_routes(client: AdminClient) -> list[ExportedRoute]:
     for route in routes.values():
         if route.server in postgres_servers and route.database is None:
             raise UnavailableError(
-                f"tenant {route.tenant} moved during the export: run `tenantshift region pause` first"
+                f"tenant {route.tenant} moved meanwhile: run `tenantshift region pause` first"
             )
     return list(routes.values())

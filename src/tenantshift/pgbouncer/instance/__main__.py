@@ -27,6 +27,8 @@ _PARAMETERS = {
     "server_idle_timeout": "60",
     # With the default, a pool that has tried a fenced source stalls for 15 s after the move.
     "server_login_retry": "0.2",
+    # In any other mode, PgBouncer before 1.24 closes every server connection at each RELOAD.
+    "server_tls_sslmode": "disable",
     "ignore_startup_parameters": "extra_float_digits",
     "unix_socket_dir": "",
     "log_connections": "0",
@@ -47,7 +49,7 @@ def _format_main_file(settings: PoolerSettings, context: ProcessContext) -> str:
         **_PARAMETERS,
         "listen_addr": host,
         "listen_port": port,
-        **(_TLS_PARAMETERS if settings.tls_directory else {"server_tls_sslmode": "prefer"}),
+        **(_TLS_PARAMETERS if settings.tls_directory else {}),
         **settings.parameters,
     }
     lines = "".join(f"{name} = {value}\n" for name, value in parameters.items())
