@@ -36,6 +36,8 @@ from tenantshift.replication.control_plane import ControlPlaneClient
 
 PROBE_INTERVAL_SECONDS = 0.25
 TAKEOVER_TIMEOUT_SECONDS = 15.0
+_UNCHECKED_POSITION = LogPosition(2**62, 0)
+"""For a request that may be delayed, so that it cannot quarantine a server that has moved on."""
 
 logger = structlog.get_logger()
 
@@ -290,7 +292,8 @@ class Agent:
     async def _follow_assignment(self, primary: AgentPrimary) -> None:
         assignment = self._require_incarnation(primary.incarnation)
         if assignment.configuration.primary != self._settings.name:
-            await self._request_promotion(assignment, self._get_known_position())
+            await primary.driver.confirm_primary()
+            await self._request_promotion(assignment, _UNCHECKED_POSITION)
         await primary.apply_assignment(assignment)
         await self._assignment_wakeup.wait()
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import weakref
 from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping
 from typing import Any
