@@ -78,7 +78,7 @@ VARIANTS = {
     "batch by shared keys": ([NO_PREFETCH], True),
     "by key, prefetch": ([], True),
     "by key, 3 transactions": ([NO_PREFETCH], False),
-    "by key, both (shipped)": ([], False),
+    "by key, both": ([], False),
 }
 
 

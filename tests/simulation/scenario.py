@@ -118,8 +118,10 @@ async def _check_operations_ended(fleet):
     region = await fleet.call_admin(lambda api: api.region_admin.get_region())
     assert region.recovery_reason is None, region.recovery_reason
     if region.moves_paused_reason:
-        servers = await fleet.call_admin(lambda api: api.servers.list_servers())
-        assert len(servers) == len(SERVER_NAMES), region.moves_paused_reason
+        # As `up` does. Nothing else remembers a server that was reimaged as the catalog was lost.
+        for server in fleet.servers:
+            await fleet.call_admin(lambda api, server=server: api.servers.add_server(server))
+        await fleet.check_servers_ready()
         update = admin.RegionUpdate(moves_paused=False)
         await fleet.call_admin(lambda api: api.region_admin.update_region(update))
     operations = await fleet.call_admin(lambda api: api.operations.list_operations())

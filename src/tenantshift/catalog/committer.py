@@ -195,6 +195,9 @@ class Committer:
                     return
             except ConflictError:
                 CONFLICTS.inc()
+                # The watch has often delivered the conflicting commit already.
+                if (cached_records := self._cache.find_records(keys)) != records:
+                    continue
             except StoreUnavailableError:
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
             cached_records = None
