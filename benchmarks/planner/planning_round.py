@@ -9,7 +9,6 @@ import gc
 import time
 
 from tenantshift.concurrency.batching import split_batches
-
 from tenantshift.orchestrator.operations.snapshot import PLANNING_STEPS_PER_YIELD
 from tenantshift.planner.balance import REBALANCE_POLICY, plan_balance
 from tenantshift.planner.drain import plan_drain

@@ -1,0 +1,59 @@
+# The balance planner
+
+## Problem
+
+Bring load and files near the mean with few moves and bytes, when large tenants tend to be the busy
+ones. Current figures are in [docs/planning.md](../docs/planning.md).
+
+## Design
+
+Each server has a band for each resource, and a penalty outside it. A greedy search takes the move
+with the most penalty reduction per unit of cost. At a local minimum it forces one move and keeps
+it if the following descent ends lower, which finds swaps. A last pass undoes the moves that later
+ones made unnecessary.
+
+Planning functions are generators that request inventories. The orchestrator answers by RPC and
+yields to its event loop between steps, and `plan` answers from memory. A thread would have broken
+deterministic simulation.
+
+## The cost of a move
+
+Moves and MB for 50 servers and 20,000 tenants, mean of seeds 0 to 7:
+
+| Cost | Moves | MB |
+|---|---|---|
+| Greedy: the largest tenant that helps | 190 | 13,485 |
+| Copy time: files, bytes and a small constant | 199 | 6,358 |
+| Bytes, plus a constant of 1 mean tenant | 183 | 5,188 |
+| Bytes, plus 3 mean tenants (chosen) | 157 | 5,819 |
+| Bytes, plus 10 mean tenants | 146 | 6,429 |
+
+Copy time alone halved the bytes but made more moves than greedy. It remains the cost of a refill,
+which is on a rebuild's critical path.
+
+The first baseline stopped when the busiest server was within 5% and barely corrected files. It
+made a third of the planner's moves, and left file use up to 60% above the mean. The benchmark now
+reports greedy both with the planner's goal and with that narrower one.
+
+## The weight of overload
+
+| Weight against other deviations | Busiest server over the lower bound, worst seed | Worst file deviation, 20 reference rebuilds |
+|---|---|---|
+| 2 | 8.8% | 11.3% |
+| 8 | 5.0% | 12.2% |
+| 40 | 5.0% | 19.8% |
+| Best of 8, 1, 3 and 64 (chosen up to 1,000 tenants) | 5.0% | 9.9% |
+
+No single weight worked on small fleets. Restarts cost about 0.1 s there.
+
+The best result was at first chosen by weighted penalty. A full benchmark run then ended with a
+server 14% from the mean file count: `rebalance` had given up the file band to reach 5% on load.
+That happened for 9 of 40 seeds. Results inside the 10% band now win first, and 16 forced moves are
+tried instead of 4: 0 of 40. The 16 attempts alone gave 3 of 40.
+
+## Other mistakes
+
+- A drain's refinement computed the bands without the drained tenants, and split them evenly between
+  servers whose budgets were 1 to 3. A unit test found it.
+- To even out load, a drain filled three servers to between 93% and 97% of their budgets and left a
+  fourth at 60%. Plans now avoid passing 90%.
