@@ -5,7 +5,10 @@ import pytest
 from msgspec.structs import replace
 
 from tenantshift.handoff.records import ImportStarted
+from tenantshift.orchestrator.operations.campaign import CampaignWorkflow
+from tenantshift.orchestrator.operations.context import OperationContext
 from tenantshift.orchestrator.operations.server_states import claim_server
+from tenantshift.planner.campaign import Stage
 from tenantshift.protocol.admin import DrainSpec, RebuildSpec
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
 from tests.simulation.operations.region import simulate_region
@@ -140,3 +143,19 @@ async def test_stale_orchestrator_cannot_exceed_max_unavailable(region):
     view = await region.run_operation(CAMPAIGN, "blocked")
     await region.call_admin(lambda api: claim_server(api.core.catalog, "db-1", view.id))
     assert await region.get_server_fields("state") == ["draining", "active", "active"]
+
+
+@simulate_region([2] * 4)
+async def test_step_with_a_stale_record_does_not_cancel_the_campaign(region):
+    operation_id = await region.submit_operation(CAMPAIGN)
+
+    async def run_delayed_step(api):
+        context, mirror = OperationContext(api.core), api.core.catalog.mirror
+        await api.core.catalog.synchronize_mirror()
+        record = context.operations[operation_id]
+        await mirror.wait_until(lambda: api.core.fleet.servers["db-0"].labels == NEW)
+        stale_record = replace(record, stages=record.stages | {"db-0": Stage.DRAINING})
+        await CampaignWorkflow(context).run_step(stale_record)
+
+    await region.call_admin(run_delayed_step)
+    await region.wait_for_state(operation_id, "succeeded")

@@ -13,6 +13,11 @@ from tenantshift.planner.steps import Planning
 from tenantshift.protocol.admin import FillSpec, OperationState, RebalanceSpec
 from tenantshift.protocol.types import ServerState
 
+# A larger round may have been cut short by the planner's step limit. After a smaller one, further
+# rounds mostly follow noise in the measured load, with few moves open.
+SMALL_ROUND_MOVE_COUNT = 500
+MAX_SMALL_ROUNDS = 2
+
 
 async def balance_servers(
     context: OperationContext,
@@ -24,7 +29,7 @@ async def balance_servers(
     """Run rounds of moves, only onto `targets` if given, until the planner finds no more.
 
     The servers in `filled` must take part, so they are awaited if they are down. Each tenant moves
-    at most once, so this ends even while the load keeps changing.
+    at most once.
     """
     operation_id = options.operation_id
     moved_tenants: set[str] = set()
@@ -40,17 +45,20 @@ async def balance_servers(
 
     await context.wait_for_open_moves(operation_id)
     for driver in context.list_drivers(list(filled)):
-        while True:
+        round_count = 0
+        while round_count < MAX_SMALL_ROUNDS:
             rollback_count = len(context.history.list_rollbacks(operation_id))
             result = await context.run_round(driver, plan_moves, options)
             context.set_blocker(operation_id, "balance", result.blocked_reason)
             if result.blocked_reason:
                 await context.wait_before_retry()
-            elif result.is_complete:
+            elif not result.planned_count:
                 break
             await context.wait_for_open_moves(operation_id)
             rollbacks = context.history.list_rollbacks(operation_id)[rollback_count:]
             moved_tenants |= set(result.admitted_tenants) - {move.tenant for move in rollbacks}
+            if not rollbacks and 0 < len(result.admitted_tenants) == result.planned_count:
+                round_count += result.planned_count < SMALL_ROUND_MOVE_COUNT
 
 
 class BalanceOperationWorkflow(OperationWorkflow):
@@ -66,4 +74,4 @@ class BalanceOperationWorkflow(OperationWorkflow):
             await balance_servers(self._context, options, REFILL_POLICY, servers, servers)
         else:
             await balance_servers(self._context, options, REBALANCE_POLICY)
-        await self._context.set_state(record.id, OperationState.SUCCEEDED)
+        await self._context.conclude_state(record, OperationState.SUCCEEDED)

@@ -63,8 +63,7 @@ class CampaignWorkflow(OperationWorkflow):
         elif await context.wait_while_quarantined(record):
             pass
         elif released := self._list_released_servers(record):
-            reason = f"server {released[0]} was uncordoned"
-            await context.set_state(record.id, OperationState.CANCELLED, reason)
+            await self._cancel_if_uncordoned(record.id, released[0])
         elif sealed := self._list_convertible_servers(record):
             await self._finish_drain(record, sealed[0])
         elif await self._start_drains(record):
@@ -78,11 +77,22 @@ class CampaignWorkflow(OperationWorkflow):
         elif unfinished:
             await self._pause_after_canary(record)
         else:
-            await context.set_state(record.id, OperationState.SUCCEEDED)
+            await context.conclude_state(record, OperationState.SUCCEEDED)
 
     def _list_released_servers(self, record: OperationRecord) -> list[str]:
         names = list_servers(record.stages, Stage.DRAINING)
         return [name for name in names if self._fleet.servers[name].operation_id != record.id]
+
+    async def _cancel_if_uncordoned(self, operation_id: str, name: str) -> None:
+        """In the mirror, a server also looks released if only one of the two records is current."""
+
+        def cancel(transaction: RecordTransaction, server: ServerRecord, _: object) -> None:
+            stage = read_running_operation(transaction, operation_id).stages[name]
+            if stage is Stage.DRAINING and server.operation_id != operation_id:
+                reason = f"server {name} was uncordoned"
+                set_operation_state(transaction, operation_id, OperationState.CANCELLED, reason)
+
+        await change_server(self._catalog, name, cancel, [operation_id])
 
     def _list_convertible_servers(self, record: OperationRecord) -> list[str]:
         names = list_servers(record.stages, Stage.DRAINING, Stage.CONVERTING)
@@ -192,6 +202,6 @@ class HealthCheckWorkflow(OperationWorkflow):
         try:
             await self._run_hook(hook, name, incarnation)
         except RefusedError as error:
-            await self._context.set_state(record.id, OperationState.PAUSED, str(error))
+            await self._context.conclude_state(record, OperationState.PAUSED, str(error))
         else:
             await _advance_stages(self._context, record, [name], Stage.DONE)

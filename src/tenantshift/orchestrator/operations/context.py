@@ -7,6 +7,7 @@ from dataclasses import dataclass, replace
 from functools import partial
 
 from tenantshift.catalog.tables import RecordT
+from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.engine import Workflow
 from tenantshift.orchestrator.operations.move_history import MoveHistory
@@ -42,9 +43,9 @@ _BLOCKED_READ_RATE = 1_000
 
 @dataclass(frozen=True)
 class RoundResult:
-    """`is_complete`: the plan had no moves. `blocked_reason` is set only if no move started."""
+    """`blocked_reason` is set only if no move started."""
 
-    is_complete: bool
+    planned_count: int
     admitted_tenants: list[str]
     blocked_reason: str | None
 
@@ -88,6 +89,17 @@ class OperationContext:
         change = partial(set_operation_state, operation_id=operation_id, state=state, reason=reason)
         await self.core.catalog.transact([OPERATIONS[operation_id]], change)
 
+    async def conclude_state(
+        self, record: OperationRecord, state: OperationState, reason: str | None = None
+    ) -> None:
+        """Set a state that a workflow derived from `record`, unless `record` is out of date."""
+
+        def change_state(transaction: RecordTransaction) -> None:
+            if transaction.get(OPERATIONS[record.id]) == record:
+                set_operation_state(transaction, record.id, state, reason)
+
+        await self.core.catalog.transact([OPERATIONS[record.id]], change_state)
+
     async def run_round(
         self,
         driver: DriverName,
@@ -108,7 +120,7 @@ class OperationContext:
             await self._wait_for_queue(queue, plan, targets)
         refusal = str(queue.last_refusal) if queue.last_refusal else None
         blocked_reason = None if queue.admitted_tenants else plan.blocked_reason or refusal
-        return RoundResult(not plan.moves, queue.admitted_tenants, blocked_reason)
+        return RoundResult(len(plan.moves), queue.admitted_tenants, blocked_reason)
 
     def set_blocker(self, operation_id: str, subject: str, reason: str | None) -> None:
         """Record why the part of an operation that concerns `subject` cannot advance."""
@@ -176,7 +188,7 @@ class OperationContext:
         reason = self.history.describe_rollback_burst(operation_id)
         self.set_blocker(operation_id, "rollbacks", reason)
         if reason and record and not isinstance(record.spec, DrainSpec):
-            await self.set_state(operation_id, OperationState.PAUSED, reason)
+            await self.conclude_state(record, OperationState.PAUSED, reason)
         await asyncio.sleep(self.history.compute_retry_delay(operation_id))
 
     async def _wait_for_queue(self, queue: OperationQueue, plan: Plan, assumed: Targets) -> None:

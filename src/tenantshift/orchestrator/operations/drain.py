@@ -78,7 +78,7 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
         options = MoveOptions(operation.id, Priority.DRAIN)
         result = await context.run_round(server.driver, plan_moves, options)
         context.set_blocker(operation.id, server.name, result.blocked_reason)
-        if result.blocked_reason or result.is_complete:
+        if result.blocked_reason or not result.planned_count:
             await context.wait_before_retry(
                 lambda: count_unmoved_tenants(self._fleet, server.name) <= 0
             )
@@ -135,6 +135,6 @@ class DrainOperationWorkflow(OperationWorkflow):
             return
         if name := states.get(ServerState.ACTIVE) or states.get(ServerState.CORDONED):
             reason = f"the drain of server {name} was cancelled"
-            await self._context.set_state(record.id, OperationState.CANCELLED, reason)
+            await self._context.conclude_state(record, OperationState.CANCELLED, reason)
         else:
-            await self._context.set_state(record.id, OperationState.SUCCEEDED)
+            await self._context.conclude_state(record, OperationState.SUCCEEDED)

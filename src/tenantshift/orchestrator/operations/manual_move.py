@@ -95,7 +95,7 @@ class ManualMoveWorkflow(OperationWorkflow):
 
     async def run_step(self, record: OperationRecord) -> None:
         if record.is_admitted:
-            await self._record_outcome(record.id)
+            await self._record_outcome(record)
             return
         try:
             await self._start_move(record)
@@ -103,14 +103,14 @@ class ManualMoveWorkflow(OperationWorkflow):
             if not _is_permanent(error):
                 self._context.set_blocker(record.id, "move", str(error))
                 raise
-            await self._context.set_state(record.id, OperationState.FAILED, str(error))
+            await self._context.conclude_state(record, OperationState.FAILED, str(error))
 
     async def _start_move(self, record: OperationRecord) -> None:
         assert isinstance(record.spec, MoveSpec)
         context = self._context
         planned = await plan_manual_move(context.core, record.id, record.spec)
         if planned is None:
-            await context.set_state(record.id, OperationState.SUCCEEDED)
+            await context.conclude_state(record, OperationState.SUCCEEDED)
             return
         move, options = planned
         context.set_blocker(record.id, "move", None)
@@ -123,15 +123,16 @@ class ManualMoveWorkflow(OperationWorkflow):
         if queue.last_refusal is not None:
             raise queue.last_refusal
 
-    async def _record_outcome(self, operation_id: str) -> None:
+    async def _record_outcome(self, record: OperationRecord) -> None:
+        operation_id = record.id
         if not self._context.list_open_move_ids(operation_id):
             await self._catalog.synchronize_mirror()
         await self._context.wait_for_open_moves(operation_id)
         totals = next(iter(self._fleet.get_move_totals(operation_id).values()), MoveTotals())
         if totals.succeeded_count:
-            await self._context.set_state(operation_id, OperationState.SUCCEEDED)
+            await self._context.conclude_state(record, OperationState.SUCCEEDED)
             return
         reason = f"the move rolled back: {totals.last_abort_reason}"
         if not totals.rolled_back_count:
             reason = "a catalog recovery ended the move; `tenantshift tenant show` has the result"
-        await self._context.set_state(operation_id, OperationState.FAILED, reason)
+        await self._context.conclude_state(record, OperationState.FAILED, reason)

@@ -78,7 +78,7 @@ class Rebalancer(OperationWorkflow):
             cooldown_seconds = self._settings.rebalancer_cooldown_seconds
             await context.run_round(driver, self._plan_moves, options, cooldown_seconds)
         await context.wait_for_open_moves(record.id)
-        await context.set_state(record.id, OperationState.SUCCEEDED)
+        await context.conclude_state(record, OperationState.SUCCEEDED)
 
     def _observe_creation(self, _: str, previous: CreationRecord | None, __: object) -> None:
         if previous is not None and _is_seeding(previous):
