@@ -15,21 +15,36 @@ random targets. It models round trips and conflicts, not CPU. Moves/s, and confl
 
 | Design | 1 source, 8 targets | 10 and 10 | 10 and 90 | 10 and 990 |
 |---|---|---|---|---|
-| One commit per change, optimistic | 101 (22.5) | 722 (15.1) | 852 (13.1) | 863 (12.9) |
-| One batch at a time | 485 (0) | 2,119 (0.06) | 1,579 (0.07) | 2,206 (0.02) |
-| Concurrent batches, merged by shared keys | 485 (0) | 2,226 (0.05) | 1,563 (0.10) | 3,335 (0.03) |
-| The same, reading placements before locking | 515 (0) | 2,242 (0.04) | 1,859 (0.09) | 3,820 (0.04) |
-| The same, handoff and publish in one transaction | 545 (0) | 2,298 (0.06) | 1,942 (0.09) | 3,591 (0.04) |
-| Both (shipped) | 582 (0) | 2,627 (0.06) | 2,224 (0.10) | 4,325 (0.03) |
+| One commit per change, optimistic | 149 (20.0) | 982 (14.4) | 1,118 (12.4) | 1,147 (12.1) |
+| One batch at a time | 485 (0) | 2,412 (0.06) | 1,817 (0.10) | 2,287 (0.03) |
+| Concurrent batches, merged by shared keys | 485 (0) | 2,345 (0.07) | 1,882 (0.11) | 3,504 (0.04) |
+| The same, reading placements before locking | 515 (0) | 2,487 (0.07) | 2,096 (0.10) | 3,938 (0.03) |
+| The same, handoff and publish in one transaction | 545 (0) | 2,599 (0.07) | 2,362 (0.11) | 4,324 (0.03) |
+| Both (shipped) | 582 (0) | 2,906 (0.07) | 2,582 (0.10) | 4,567 (0.02) |
+
+All rows retry a conflict from the mirror when the watch has already delivered the other commit.
+Always reading first gave 582, 2,627, 2,224 and 4,325 in the last row.
 
 Batching by key was chosen before this experiment, on the guess that large batches from two
 orchestrators would nearly always conflict and starve one of them. That guess was wrong: a single
 batch is as good up to 100 servers. Batching by key gains only on a large fleet (1.5 times).
 
-With real etcd on a machine with a load average of 27, a move took 0.4 to 0.7 commits and about
-6 ms of orchestrator CPU, so CPU limits the rate long before round trips do. Merging the handoff
-and publish transactions could not be told from noise there (290 and 189 moves/s before, 261 and 77
-after).
+With real etcd, CPU limits the rate long before round trips do. On a machine with a load average of
+27 to 80, single changes could not be told from noise: merging two transactions gave 290 and 189
+moves/s before, and 261 and 77 after. On an idle one, `python -m benchmarks.scale.orchestrators` was
+run alternately on two commits, three times each (median and range):
+
+| | `95f697e` | `fa8c3bc` |
+|---|---|---|
+| Moves/s, 1 orchestrator | 355 (318-395) | 465 (460-476) |
+| Moves/s, 2 orchestrators | 340 (177-344) | 373 (365-426) |
+| Moves/s, 4 orchestrators | 582 (523-604) | 587 (571-649) |
+| Tenants created per second | 6,355 (5,973-7,099) | 13,596 (13,372-13,789) |
+
+The later commit has the early read, the merged transaction, one command per creation batch, and
+unrelated changes. Two orchestrators were slower than one, at twice the CPU per move. The likely
+cause is conflicts: that round's tenants go mostly to the ten servers that the previous round
+emptied, so both write the same ledgers. One owner per ledger would remove them; it was not built.
 
 ## Unknown outcomes
 
