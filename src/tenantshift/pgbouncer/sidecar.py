@@ -130,6 +130,9 @@ class Sidecar:
                 reply = await locate_database(self._client, tenant, destination)
             except UnavailableError:
                 await asyncio.sleep(LOCATE_RETRY_SECONDS)
+                published = self._routes.find_destination(tenant)
+                if published and published.epoch >= destination.epoch:
+                    destination = published
                 continue
             if not isinstance(reply, Redirect):
                 return reply.location

@@ -49,7 +49,7 @@ class Fence:
         get_time = asyncio.get_running_loop().time
         await self.set_access(is_allowed=False)
         blocked_at = get_time()
-        while blocker := await self._find_open_transaction(get_time() - blocked_at):
+        while blocker := await self.find_long_transaction(get_time() - blocked_at):
             if get_time() - blocked_at > grace_seconds:
                 raise UnavailableError(blocker)
             await asyncio.sleep(POLL_INTERVAL_SECONDS)

@@ -75,7 +75,7 @@ async def start_generation(
     session: Session, stored: StoredIdentity | None, assignment: ServerAssignment, generation: int
 ) -> None:
     """Compare and swap the generation. A new incarnation starts with an empty ledger."""
-    statements = ["SET synchronous_commit = on"]
+    statements = ["SET synchronous_commit = on", "SET lock_timeout = '5s'"]
     if stored:
         statements.append(_build_fenced_update(stored.position.generation, generation))
     if stored and stored.assignment.incarnation != assignment.incarnation:

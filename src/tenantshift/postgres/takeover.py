@@ -12,7 +12,13 @@ from tenantshift.protocol.membership import EMPTY_LOG_POSITION, LogPosition, Ser
 
 MIN_MAJOR_VERSION = 15
 FAILURE_TIMEOUT_SECONDS = 2.5
-_DEFAULT_PARAMETERS = {"dbname": "postgres", "connect_timeout": "3", "tcp_user_timeout": "10000"}
+_DEFAULT_PARAMETERS = {
+    "dbname": "postgres",
+    "connect_timeout": "3",
+    "keepalives_idle": "5",
+    "keepalives_interval": "2",
+    "tcp_user_timeout": "10000",
+}
 
 
 def build_connection_parameters(connection_string: str, password: str | None) -> dict[str, Any]:

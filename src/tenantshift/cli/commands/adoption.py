@@ -60,6 +60,12 @@ def adopt_tenants(
         for view in views
     )
     session.print_result(views, lambda: format_table(rows, "No database is left to adopt."))
+    if not dry_run and any(view.error is None for view in views):
+        session.print_warning(
+            "a move, also one by the rebalancer, ends direct connections to a database. "
+            "Switch each application to its tenant's connection URL, and use "
+            "`tenantshift region pause` until then."
+        )
     if failed_count := sum(view.error is not None for view in views):
         raise RefusedError(f"{failed_count} of {len(views)} databases cannot be adopted")
 
