@@ -24,6 +24,10 @@ from tenantshift.planner.steps import Planning
 
 # Bounds one round to a few seconds. The caller plans again until a round returns no moves.
 _MAX_STEP_COUNT = 2_000
+# A larger round may have been cut short by the planner's step limit. After a smaller one, further
+# rounds mostly follow noise in the measured load, with few moves open.
+SMALL_ROUND_MOVE_COUNT = 500
+MAX_SMALL_ROUNDS = 2
 _DONOR_COUNT = 32
 _MAX_RESTART_TENANT_COUNT = 1_000
 # What an average tenant's files, bytes and write pause each add to the cost of its move.

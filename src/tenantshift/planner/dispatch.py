@@ -11,6 +11,7 @@ from tenantshift.planner.fleet import PlannedMove
 
 # A queue that has started nothing for this long gets one slot ahead of higher priorities.
 STARVATION_TIMEOUT_SECONDS = 30.0
+_MAX_COMPARED_TARGETS = 8
 
 
 class Priority(IntEnum):
@@ -86,7 +87,7 @@ class MoveQueue:
 
     def _remove_first_move(self, source: str, target: str) -> PlannedMove:
         pairs = self._pairs[source]
-        pair = pairs[target]
+        pair = pairs[target] = pairs.pop(target)  # The other targets are now compared first.
         move = pair.moves.popleft()
         pair.total_cost -= move.cost
         self._move_count -= 1
@@ -103,14 +104,17 @@ def _get_start_order(move: PlannedMove) -> tuple[float, int]:
 
 
 def _select_target(pairs: dict[str, _PairQueue], slots: SlotTable) -> str | None:
-    """Select the target with a free slot whose remaining moves will take the longest."""
-    best_target, longest_duration = None, 0.0
+    """Among the next targets with a free slot, select the one whose moves will take longest."""
+    best_target, longest_duration, candidate_count = None, 0.0, 0
     for target, pair in pairs.items():
         target_slots = slots[target]
         if target_slots.free_inbound_count > 0:
             duration = max(pair.moves[0].cost, pair.total_cost / target_slots.max_inbound_moves)
             if duration > longest_duration:
                 best_target, longest_duration = target, duration
+            candidate_count += 1
+            if candidate_count == _MAX_COMPARED_TARGETS:
+                break
     return best_target
 
 

@@ -9,7 +9,13 @@ from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field, replace
 from math import inf
 
-from tenantshift.planner.balance import REFILL_POLICY, BalancePolicy, plan_balance
+from tenantshift.planner.balance import (
+    MAX_SMALL_ROUNDS,
+    REFILL_POLICY,
+    SMALL_ROUND_MOVE_COUNT,
+    BalancePolicy,
+    plan_balance,
+)
 from tenantshift.planner.campaign import (
     Stage,
     Stages,
@@ -105,10 +111,12 @@ class Simulation:
         self, policy: BalancePolicy, targets: Collection[str] | None = None
     ) -> Planning[None]:
         self._fleet.is_active |= self._fleet.build_mask(targets or ())
-        constraints = self._constraints
-        while moves := (
-            yield from self._model.run(plan_balance(self._fleet, policy, constraints, targets))
-        ).moves:
+        constraints, round_count = self._constraints, 0
+        while round_count < MAX_SMALL_ROUNDS:
+            planning = plan_balance(self._fleet, policy, constraints, targets)
+            if not (moves := (yield from self._model.run(planning)).moves):
+                break
+            round_count += len(moves) < SMALL_ROUND_MOVE_COUNT
             self._start_job(None, moves)
             yield from self._run_moves(inf)
             moved = {move.tenant for move in moves}

@@ -6,17 +6,19 @@ from tenantshift.orchestrator.operations.context import OperationContext, Operat
 from tenantshift.orchestrator.operations.records import OperationRecord
 from tenantshift.orchestrator.operations.scheduler import MoveOptions
 from tenantshift.orchestrator.operations.snapshot import Snapshot
-from tenantshift.planner.balance import REBALANCE_POLICY, REFILL_POLICY, BalancePolicy, plan_balance
+from tenantshift.planner.balance import (
+    MAX_SMALL_ROUNDS,
+    REBALANCE_POLICY,
+    REFILL_POLICY,
+    SMALL_ROUND_MOVE_COUNT,
+    BalancePolicy,
+    plan_balance,
+)
 from tenantshift.planner.dispatch import Priority
 from tenantshift.planner.fleet import Plan
 from tenantshift.planner.steps import Planning
 from tenantshift.protocol.admin import FillSpec, OperationState, RebalanceSpec
 from tenantshift.protocol.types import ServerState
-
-# A larger round may have been cut short by the planner's step limit. After a smaller one, further
-# rounds mostly follow noise in the measured load, with few moves open.
-SMALL_ROUND_MOVE_COUNT = 500
-MAX_SMALL_ROUNDS = 2
 
 
 async def balance_servers(
