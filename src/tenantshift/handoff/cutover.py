@@ -56,9 +56,10 @@ class Cutover:
             if await self._freeze_and_prepare():
                 # No timeout: once this write has started, only its outcome may end the freeze.
                 await self._primary.commit(HandoffCommitted(self.move))
+                self._record_pause(frozen_at)  # A command may ask before the token is delivered.
                 with contextlib.suppress(*TRANSIENT_ERRORS):
                     await self.send_token()
-                self.write_pause_ms = (self._get_time() - frozen_at) * 1000
+                self._record_pause(frozen_at)
                 return
             await self.unfreeze()
             frozen_seconds = self._get_time() - frozen_at
@@ -139,6 +140,9 @@ class Cutover:
         with contextlib.suppress(RefusedError):
             await self._client.call(target, request, TOKEN_TIMEOUT_SECONDS)
         self._is_token_delivered = True
+
+    def _record_pause(self, frozen_at: float) -> None:
+        self.write_pause_ms = (self._get_time() - frozen_at) * 1000
 
     def _record_error(self, error: Exception | str) -> None:
         if str(error) != self.last_error:

@@ -67,6 +67,8 @@ class StandinDriver:
         decision = Decision(record, next(self._sequences))
         if isinstance(record, records.HandoffCommitted):
             self._gates.get_gate(record.move.source_copy).freeze(holds_reads=True)
+        elif isinstance(record, records.CopyRevived):
+            await self._parts.importer.check_revival(record.copy)
         self._refusals[decision.sequence] = None
         try:
             await self._append_decision(decision)

@@ -117,6 +117,16 @@ class Importer:
         for batch in split_change_batches(changes):
             self._append_changes(copy, batch).cancel()  # A later record commits only if this does.
 
+    async def check_revival(self, copy_id: CopyId) -> None:
+        """Refuse an import whose files have part of a later round, and so match no single LSN.
+
+        Its source resumed writing after the prepare, so that handoff never committed.
+        """
+        if self._store.ledger.state.get_role(copy_id) in IMPORT_ROLES:
+            copy = self._store.copies[copy_id]
+            if await self._members.stop_import(copy_id) > copy.summary.lsn:
+                raise StaleEpochError(f"import {copy_id} was interrupted during a transfer")
+
     async def _get_import(self, copy_id: CopyId) -> TenantCopy:
         if self._store.ledger.state.get_role(copy_id) not in IMPORT_ROLES:
             await self._log.confirm_read()  # A deposed primary must not abort the move.

@@ -10,12 +10,13 @@ from tenantshift.dbserver.store.peer_service import (
     POLL_SECONDS,
     PeerService,
     ScanDisk,
+    StopImport,
     StoreFiles,
     WaitForDeletion,
 )
 from tenantshift.protocol.commands import DiskScan
 from tenantshift.protocol.errors import UnavailableError
-from tenantshift.protocol.network import Network, Request
+from tenantshift.protocol.network import Network, RequestT
 from tenantshift.protocol.types import CopyId
 from tenantshift.replication.interfaces import ReplicatedLog
 
@@ -37,7 +38,7 @@ class InSyncMembers:
         Once all have finished, the copy's committed summary advances to the files.
         """
         request = StoreFiles(job)
-        replies = await self._call_members(request, lambda: self._local.store_files(request))
+        replies = await self._call_members(request, self._local.store_files)
         summaries = [reply.summary for reply in replies if reply.summary]
         if len(summaries) == len(replies):
             oldest = min(summaries, key=lambda summary: summary.lsn)
@@ -48,27 +49,27 @@ class InSyncMembers:
         request = WaitForDeletion(copy)
         replies = [False]
         while not all(replies):
-            replies = await self._call_members(
-                request, lambda: self._local.wait_for_deletion(request)
-            )
+            replies = await self._call_members(request, self._local.wait_for_deletion)
+
+    async def stop_import(self, copy: CopyId) -> int:
+        """Return the highest LSN in any member's files of `copy`."""
+        return max(await self._call_members(StopImport(copy), self._local.stop_import))
 
     async def scan_disks(self) -> list[DiskScan]:
         request = ScanDisk()
-        return await self._call_members(
-            request, lambda: self._local.scan_disk(request), _SCAN_TIMEOUT_SECONDS
-        )
+        return await self._call_members(request, self._local.scan_disk, _SCAN_TIMEOUT_SECONDS)
 
     async def _call_members(
         self,
-        request: Request[ReplyT],
-        call_locally: Callable[[], Awaitable[ReplyT]],
+        request: RequestT,
+        call_locally: Callable[[RequestT], Awaitable[ReplyT]],
         timeout_seconds: float = POLL_TIMEOUT_SECONDS,
     ) -> list[ReplyT]:
         """Return a reply from each member that a commit waits for at the moment of return."""
         peers = self._log.get_required_peers()
         await self._log.confirm_read()  # The peers have now applied what this member has.
-        replies = await asyncio.gather(
-            call_locally(),
+        replies: list[ReplyT] = await asyncio.gather(
+            call_locally(request),
             *(self._network.call(peer.rpc_address, request, timeout_seconds) for peer in peers),
         )
         if any(peer not in peers for peer in self._log.get_required_peers()):

@@ -11,7 +11,7 @@ from tenantshift.dbserver.store.copy import TenantCopy
 from tenantshift.dbserver.store.files import FileManager
 from tenantshift.dbserver.store.state import Store
 from tenantshift.protocol.errors import TenantshiftError
-from tenantshift.protocol.types import CopyId, CopyRole
+from tenantshift.protocol.types import CopyId, CopyRole, Footprint
 from tenantshift.replication.interfaces import Peer, ReplicatedLog
 
 _CONCURRENT_JOB_COUNT = 4
@@ -108,12 +108,14 @@ class Repairer:
         return [primary] if primary else self._log.get_required_peers()
 
     async def _pull_files(self, copy: TenantCopy, peer: Peer) -> None:
+        # The files of an import can be ahead of its summary, up to its reservation.
+        reservation = self._store.ledger.state.copies[copy.id].reservation or Footprint()
         job = PullJob(
             copy.id,
             sender_address=peer.rpc_address,
             sender_copy=copy.id,
             min_lsn=copy.base_lsn,
-            footprint=copy.summary.footprint,
+            footprint=copy.summary.footprint | reservation,
             corrupt_tables=copy.corrupt_files,
         )
         await self._files.join_job(job, _RETRY_DELAY_SECONDS)

@@ -18,6 +18,7 @@ from tenantshift.dbserver.tables.manifest import (
     CopySummary,
     parse_copy_directory_name,
     read_encoded_manifest,
+    read_manifest,
 )
 from tenantshift.protocol.commands import DiskScan
 from tenantshift.protocol.network import Dispatcher, Request
@@ -44,6 +45,12 @@ class WaitForDeletion(Request[bool], frozen=True):
     copy: CopyId
 
 
+class StopImport(Request[int], frozen=True):
+    """Primary to member: end any transfer. The reply is the highest LSN in the copy's files."""
+
+    copy: CopyId
+
+
 class ScanDisk(Request[DiskScan], frozen=True):
     pass
 
@@ -62,6 +69,7 @@ class PeerService:
         dispatcher.register(GetManifest, self.offer_manifest)
         dispatcher.register(StoreFiles, self.store_files)
         dispatcher.register(WaitForDeletion, self.wait_for_deletion)
+        dispatcher.register(StopImport, self.stop_import)
         dispatcher.register(ScanDisk, self.scan_disk)
 
     async def offer_manifest(self, request: GetManifest) -> ManifestOffer:
@@ -94,6 +102,10 @@ class PeerService:
 
     async def wait_for_deletion(self, request: WaitForDeletion) -> bool:
         return await self._files.wait_for_deletion(request.copy, POLL_SECONDS)
+
+    async def stop_import(self, request: StopImport) -> int:
+        await self._files.cancel_job(request.copy)
+        return read_manifest(self._disk, request.copy).compute_summary().lsn
 
     async def scan_disk(self, request: ScanDisk) -> DiskScan:
         """Count the inodes on disk, and compare each directory with the size of its copy."""
