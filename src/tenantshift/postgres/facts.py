@@ -6,8 +6,8 @@ from collections.abc import Container, Iterator
 
 from tenantshift.postgres.driver import PostgresDriver
 from tenantshift.postgres.programs import find_client_program
-from tenantshift.postgres.schema.definition import find_unsupported_object
 from tenantshift.postgres.schema.roles import list_roles_needing_equal_verifier, read_roles
+from tenantshift.postgres.schema.unsupported import find_unsupported_object
 from tenantshift.postgres.session import SessionLostError, SqlError
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.postgres import Finding, ServerFacts

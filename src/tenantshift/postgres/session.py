@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from typing import Any
 
@@ -26,6 +27,7 @@ _SETTINGS = {
     "lc_monetary": "C",
     "xmloption": "content",
     "array_nulls": "on",
+    "transform_null_equals": "off",
     "row_security": "off",
     "jit": "off",
     "max_parallel_workers_per_gather": "0",
@@ -60,6 +62,7 @@ class Session:
         self._pgconn = connection.pgconn
         self._operation_count = 0
         self._is_aborted = False
+        self._prepared_names: set[str] = set()
         self.info = connection.info
         self.pid = connection.info.backend_pid
         self.major_version = connection.info.server_version // 10_000
@@ -123,10 +126,15 @@ class Session:
         rows = await self.fetch_rows(query, *parameters)
         return rows[0][0] if rows else None
 
-    async def evaluate_queries(self, queries: Sequence[str]) -> list[str]:
-        """Return the single text value of each query, in one round trip."""
+    async def evaluate_queries(self, queries: Sequence[str], with_clause: str = "") -> list[str]:
+        """Return the single text value of each query. A repeated call reuses the plan."""
         subqueries = ", ".join(f"({query})" for query in queries)
-        values: list[str] = await self.fetch_value(f"SELECT ARRAY[{subqueries}]::text[]")
+        query = f"{with_clause} SELECT ARRAY[{subqueries}]::text[]"
+        name = f"query_{hashlib.sha256(query.encode()).hexdigest()[:32]}"
+        if name not in self._prepared_names:
+            await self.execute(f"PREPARE {name} AS {query}")
+            self._prepared_names.add(name)
+        values: list[str] = await self.fetch_value(f"EXECUTE {name}")
         return values
 
     async def copy_in(self, statement: str, data: bytes) -> None:

@@ -138,8 +138,9 @@ class Role(Struct, frozen=True):
     name: str
     attributes: str  # as in CREATE ROLE
     verifier: str | None
-    memberships: list[tuple[str, bool]]  # the granted role, and whether with the admin option
+    memberships: list[tuple[str, str]]  # the granted role, and the options as in GRANT ... WITH
     settings: list[str]
+    parameter_grants: list[str] = []  # GRANT ... ON PARAMETER statements
 
     @property
     def is_superuser(self) -> bool:
@@ -155,6 +156,9 @@ class Role(Struct, frozen=True):
             return RoleConflict(
                 f"{subject} is {actual} instead of {expected}", "make them equal with ALTER ROLE"
             )
+        for grant in self.parameter_grants:
+            if grant not in other.parameter_grants:
+                return RoleConflict(f"{subject} lacks a privilege", f"run {grant}")
         if needs_equal_verifier and self.verifier != other.verifier:
             return RoleConflict(
                 f"{subject} has another password hash, so PgBouncer could not log in",

@@ -10,6 +10,7 @@ from tenantshift.postgres.server import PostgresServer
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.postgres import Role
 
+# to_jsonb reads the membership options that PostgreSQL 16 added.
 _ROLES_QUERY = """
 SELECT rolname,
     concat_ws(' ',
@@ -23,12 +24,19 @@ SELECT rolname,
         'CONNECTION LIMIT ' || nullif(rolconnlimit, -1),
         'VALID UNTIL ' || quote_literal(rolvaliduntil)),
     CASE WHEN NOT rolsuper THEN rolpassword END,
-    (SELECT coalesce(json_agg(json_build_array(name, is_admin) ORDER BY name), '[]')
-     FROM (SELECT pg_get_userbyid(roleid) AS name, bool_or(admin_option) AS is_admin
-           FROM pg_auth_members WHERE member = r.oid AND roleid IN (TABLE selected)
+    (SELECT coalesce(json_agg(json_build_array(name, options) ORDER BY name), '[]')
+     FROM (SELECT pg_get_userbyid(roleid) AS name, concat_ws(', ',
+               CASE WHEN bool_or(admin_option) THEN 'ADMIN OPTION' END,
+               'INHERIT ' || nullif(bool_or((to_jsonb(m) -> 'inherit_option')::bool), rolinherit),
+               'SET ' || nullif(bool_or((to_jsonb(m) -> 'set_option')::bool), true)) AS options
+           FROM pg_auth_members m WHERE member = r.oid AND roleid IN (TABLE selected)
            GROUP BY roleid) memberships),
     ARRAY(SELECT unnest(setconfig) COLLATE "C" FROM pg_db_role_setting
-          WHERE setrole = r.oid AND setdatabase = 0 ORDER BY 1)
+          WHERE setrole = r.oid AND setdatabase = 0 ORDER BY 1),
+    ARRAY(SELECT concat('GRANT ', privilege_type, ' ON PARAMETER ', parname, ' TO ', r.oid::regrole,
+                        CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
+          FROM pg_parameter_acl, aclexplode(paracl) WHERE grantee = r.oid AND NOT rolsuper
+          ORDER BY 1)
 FROM pg_authid r WHERE oid IN (TABLE selected) AND rolname !~ '^pg_' ORDER BY rolname
 """
 
@@ -92,12 +100,12 @@ async def provide_roles(
             creations += _build_role_statements(role)
         elif conflict := role.find_conflict(existing[role.name], role.name in needing_verifier):
             raise RefusedError(f"on the target, {conflict.problem}: {conflict.fix}")
-        for group, is_admin in role.memberships:
+        for group, options in role.memberships:
             grant = f"GRANT {quote_identifier(group)} TO {quote_identifier(role.name)}"
-            grant += " WITH ADMIN OPTION" if is_admin else ""
+            grant += f" WITH {options}" if options else ""
             if missing & {role.name, group}:
                 grants.append(grant)
-            elif (group, is_admin) not in existing[role.name].memberships:
+            elif (group, options) not in existing[role.name].memberships:
                 raise RefusedError(f'role "{role.name}" lacks a membership on the target: {grant}')
     if creations:
         await server.execute(*creations, *grants)
@@ -110,4 +118,5 @@ def _build_role_statements(role: Role) -> list[str]:
     return [
         f"CREATE ROLE {name} {role.attributes} PASSWORD {quote_literal(role.verifier)}",
         *(f"ALTER ROLE {name} {build_set_clause(setting)}" for setting in role.settings),
+        *role.parameter_grants,
     ]

@@ -6,11 +6,17 @@ temporary tables, TRUNCATE, REFRESH MATERIALIZED VIEW, VACUUM, ANALYZE and large
 
 from typing import NamedTuple
 
+from tenantshift.postgres.schema.definition import SchemaDefinition
+from tenantshift.postgres.schema.inventory import find_different_object, read_inventory
 from tenantshift.postgres.session import Session
 from tenantshift.protocol.errors import RefusedError
 
-_IGNORED_SCHEMAS = "(SELECT oid FROM pg_namespace WHERE nspname ~ '^pg_(toast|temp_)')"
-_IGNORED_RELATIONS = f"(SELECT oid FROM pg_class WHERE relnamespace IN {_IGNORED_SCHEMAS})"
+_WITH_CLAUSE = """
+WITH ignored_schemas AS (SELECT oid FROM pg_namespace WHERE nspname ~ '^pg_(toast|temp_)'),
+ignored_relations AS (SELECT oid FROM pg_class WHERE relnamespace IN (TABLE ignored_schemas))
+"""
+_IGNORED_SCHEMAS = "(TABLE ignored_schemas)"
+_IGNORED_RELATIONS = "(TABLE ignored_relations)"
 
 
 class _Catalog(NamedTuple):
@@ -76,19 +82,23 @@ _STAMP_QUERIES = [
 
 
 async def read_schema_stamp(session: Session) -> list[str]:
-    return await session.evaluate_queries(_STAMP_QUERIES)
+    return await session.evaluate_queries(_STAMP_QUERIES, _WITH_CLAUSE)
 
 
-async def check_schema_stamp(session: Session, expected: list[str]) -> None:
+async def check_schema_stamp(
+    session: Session, expected: list[str], schema: SchemaDefinition
+) -> None:
+    """`schema` supplies the name of an object that no longer exists."""
     actual = await read_schema_stamp(session)
     for catalog, before, after in zip(_CATALOGS, expected, actual, strict=True):
         if before == after:
             continue
         if int(after.split()[0]) < int(before.split()[0]):
-            change = f"an object was dropped from {catalog.name}"
+            dropped = find_different_object(schema.get_inventory(), await read_inventory(session))
+            change = dropped or f"an object was dropped from {catalog.name}"
         else:
             change = await session.fetch_value(
-                f"SELECT pg_describe_object({catalog.address}) FROM {catalog.name} "
+                f"{_WITH_CLAUSE} SELECT pg_describe_object({catalog.address}) FROM {catalog.name} "
                 f"WHERE {catalog.condition} ORDER BY age(xmin) LIMIT 1"
             )
         raise RefusedError(f"the schema changed during the move: {change}")

@@ -14,38 +14,79 @@ SELECT format('%I.%I', nspname, relname), concat_ws(' ', c.xmin, relfilenode)
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE {_STORED_RELATIONS}
 """
 
+# A function in an index or a generated column may rely on the path that the application has.
+_OWNER_SEARCH_PATH = """
+SELECT replace(coalesce((
+    SELECT substr(setting, length('search_path=') + 1)
+    FROM pg_db_role_setting, unnest(setconfig) setting
+    WHERE starts_with(setting, 'search_path=')
+        AND setdatabase IN (0, d.oid) AND setrole IN (0, datdba)
+    ORDER BY setrole DESC, setdatabase DESC LIMIT 1), '"$user", public'),
+    '"$user"', datdba::regrole::text)
+FROM pg_database d WHERE datname = current_database()
+"""
+
+# Each row has a table, a statement that lets the copy write to it, and the statement's reverse.
+_WRITE_ADJUSTMENTS = f"""
+SELECT oid, format('ALTER TABLE ONLY %s DISABLE %s', oid::regclass, name),
+    format('ALTER TABLE ONLY %s ENABLE %s %s', oid::regclass,
+           CASE mode WHEN 'A' THEN 'ALWAYS' ELSE 'REPLICA' END, name)
+    FROM (SELECT tgrelid, format('TRIGGER %I', tgname), tgenabled FROM pg_trigger
+          UNION ALL SELECT ev_class, format('RULE %I', rulename), ev_enabled FROM pg_rewrite
+         ) fired_on_replica(oid, name, mode) WHERE mode IN ('A', 'R')
+-- A stored row can fail a check that is NOT VALID, reads another table or reads the clock.
+UNION ALL SELECT oid, format(statement, 0, oid::regclass),
+    format(statement, relchecks, oid::regclass)
+    FROM pg_class, concat('UPDATE pg_class SET relchecks = %s WHERE oid = %L::regclass') statement
+    WHERE relchecks > 0
+-- A published table without a replica identity rejects DELETE.
+UNION ALL SELECT oid, format(statement, oid::regclass, 'FULL'),
+    format(statement, oid::regclass, CASE relreplident WHEN 'n' THEN 'NOTHING' ELSE 'DEFAULT' END)
+    FROM pg_class, concat('ALTER TABLE ONLY %s REPLICA IDENTITY %s') statement
+    WHERE relkind = 'r' AND relreplident IN ('d', 'n') AND oid NOT IN (SELECT oid FROM keys)
+        AND EXISTS (SELECT FROM pg_publication WHERE pubdelete)
+UNION ALL SELECT DISTINCT part.refobjid,
+    format('SELECT set_config(%L, %L, false)', 'search_path', ({_OWNER_SEARCH_PATH})),
+    'RESET search_path'
+    FROM pg_depend part JOIN pg_depend call USING (classid, objid)
+    WHERE part.refclassid = 'pg_class'::regclass AND call.refclassid = 'pg_proc'::regclass
+        AND classid IN ('pg_class'::regclass, 'pg_attrdef'::regclass)
+"""
+
 _TABLES_QUERY = f"""
-WITH columns AS (
+WITH RECURSIVE columns AS (
     SELECT attrelid AS oid, json_agg(json_build_array(
         quote_ident(attname), format_type(atttypid, atttypmod), attgenerated <> '')
         ORDER BY attnum) AS items
     FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
     WHERE {_STORED_RELATIONS} AND attnum > 0 AND NOT attisdropped GROUP BY 1),
+base_types(type_id, base_id) AS (
+    SELECT oid, oid FROM pg_type WHERE typtype <> 'd'
+    UNION ALL SELECT oid, base_id FROM pg_type JOIN base_types ON typbasetype = type_id),
 keys AS (
     SELECT indrelid AS oid, json_agg(json_build_array(
-        quote_ident(attname), format_type(atttypid, atttypmod),
+        quote_ident(attname), format_type(base_id, -1),
         (SELECT format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname)
          FROM pg_opclass oc
          JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy)
                        = (opcfamily, opcintype, opcintype, 3)
-         JOIN pg_operator o ON o.oid = amopopr WHERE oc.oid = indclass[position]))) AS items
+         JOIN pg_operator o ON o.oid = amopopr WHERE oc.oid = indclass[position]),
+        coalesce('COLLATE ' || nullif(indcollation[position], 0)::regcollation, ''))) AS items
     FROM pg_index JOIN pg_class c ON c.oid = indrelid
     CROSS JOIN generate_series(0, indnkeyatts - 1) position
     JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[position]
+    JOIN base_types ON type_id = atttypid
     WHERE {_STORED_RELATIONS} AND indimmediate AND CASE relreplident
         WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END
     GROUP BY 1),
-actions AS (
-    SELECT oid, json_object_agg(name, CASE mode WHEN 'A' THEN 'ALWAYS' ELSE 'REPLICA' END) AS items
-    FROM (SELECT tgrelid, format('TRIGGER %I', tgname), tgenabled FROM pg_trigger
-          UNION ALL SELECT ev_class, format('RULE %I', rulename), ev_enabled FROM pg_rewrite
-         ) a(oid, name, mode)
-    WHERE mode IN ('A', 'R') GROUP BY 1)
+adjustments AS (
+    SELECT oid, json_agg(json_build_array(statement, reverse)) AS items
+    FROM ({_WRITE_ADJUSTMENTS}) a(oid, statement, reverse) GROUP BY 1)
 SELECT coalesce(json_agg(json_strip_nulls(json_build_object(
     'name', format('%I.%I', nspname, relname),
     'columns', columns.items,
     'key', keys.items,
-    'replica_actions', actions.items,
+    'write_adjustments', adjustments.items,
     'size_bytes', pg_relation_size(c.oid),
     'is_logged', relpersistence = 'p',
     'is_materialized_view', relkind = 'm',
@@ -55,7 +96,7 @@ SELECT coalesce(json_agg(json_strip_nulls(json_build_object(
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 LEFT JOIN columns ON columns.oid = c.oid
 LEFT JOIN keys ON keys.oid = c.oid
-LEFT JOIN actions ON actions.oid = c.oid
+LEFT JOIN adjustments ON adjustments.oid = c.oid
 WHERE {_STORED_RELATIONS}
 """
 
@@ -71,8 +112,16 @@ class Column(Struct, frozen=True, array_like=True):
 
 class KeyColumn(Struct, frozen=True, array_like=True):
     name: str
-    type_name: str
+    type_name: str  # never a domain, because a domain over an enum has no operators
     equality_operator: str = "="
+    collate_clause: str = ""
+
+
+class WriteAdjustment(Struct, frozen=True, array_like=True):
+    """Runs on the target around each write to a table."""
+
+    statement: str
+    reverse_statement: str
 
 
 class Table(Struct, frozen=True):
@@ -81,7 +130,7 @@ class Table(Struct, frozen=True):
     name: str
     columns: list[Column] = []
     key: list[KeyColumn] = []  # empty unless the change stream identifies updated rows
-    replica_actions: dict[str, str] = {}  # triggers and rules that a replica fires, with their mode
+    write_adjustments: list[WriteAdjustment] = []
     size_bytes: int = 0
     is_logged: bool = True
     is_materialized_view: bool = False
@@ -93,9 +142,13 @@ class Table(Struct, frozen=True):
 
     def build_key_condition(self, keys: Iterable[Literals]) -> str:
         comparisons = " AND ".join(
-            f"t.{column.name} {column.equality_operator} k.{column.name}" for column in self.key
+            f"t.{c.name}::{c.type_name} {c.equality_operator} k.{c.name} {c.collate_clause}"
+            for c in self.key
         )
         return f"EXISTS (SELECT FROM ({_build_values(self.key, keys)}) k WHERE {comparisons})"
+
+    def build_key_hash(self) -> str:
+        return _build_row_hash(self.key)
 
     def build_delete(self, condition: str) -> str:
         return f"DELETE FROM ONLY {self.name} t WHERE {condition}"
@@ -124,7 +177,7 @@ class Table(Struct, frozen=True):
         )
 
 
-def _join_names(columns: Iterable[Column]) -> str:
+def _join_names(columns: Iterable[Column | KeyColumn]) -> str:
     return ", ".join(column.name for column in columns)
 
 
@@ -133,12 +186,16 @@ def _build_values(columns: Sequence[Column | KeyColumn], rows: Iterable[Literals
     first_row, *other_rows = rows
     casts = tuple(f"{v}::{column.type_name}" for v, column in zip(first_row, columns, strict=True))
     values = "), (".join(map(", ".join, (casts, *other_rows)))
-    return f"SELECT * FROM (VALUES ({values})) v({', '.join(column.name for column in columns)})"
+    return f"SELECT * FROM (VALUES ({values})) v({_join_names(columns)})"
+
+
+def _build_row_hash(columns: Iterable[Column | KeyColumn]) -> str:
+    return f'hashtextextended(ROW({_join_names(columns)})::text COLLATE "C", 0)'
 
 
 def _build_digest_query(columns: list[Column], source: str) -> str:
     """The digest is independent of the order of the rows."""
-    row_hash = f'hashtextextended(ROW({_join_names(columns)})::text COLLATE "C", 0)'
+    row_hash = _build_row_hash(columns)
     return f"SELECT count(*) || ' rows, hash ' || coalesce(sum({row_hash}), 0) FROM {source}"
 
 

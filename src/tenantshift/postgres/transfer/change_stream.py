@@ -100,7 +100,9 @@ class ChangeStream:
         encoding = self._walsender.info.encoding
         while True:
             message = await self._read_message()
-            line = str(message[_WAL_DATA_HEADER.size :], encoding)
+            data = bytes(message[_WAL_DATA_HEADER.size :])
+            # An application's message can be binary, and Python's codecs lack some characters.
+            line = data.decode(encoding, "replace")
             if line.startswith("BEGIN "):
                 xid = int(line.removeprefix("BEGIN "))
                 destination = None if self._previous_snapshot.includes(xid) else changes
@@ -111,7 +113,7 @@ class ChangeStream:
                 self._consumed_lsn = _WAL_DATA_HEADER.unpack_from(message)[1]
                 return changes
             elif destination:
-                destination.add_change(line)
+                destination.add_change(line, line.encode(encoding, "replace") == data)
 
     async def _write_barrier(self, session: Session) -> str:
         """Log a message that follows the commit of every transaction in the snapshot."""

@@ -42,6 +42,7 @@ class ChangeSet:
         self._tables = tables
         self.invalid_tables: set[str] = set()
         """Tables with a change that names no row. They must be copied again in full."""
+        self.tables_with_unknown_deletions: set[str] = set()
         self._batch: RowBatch = defaultdict(list)
         self._row_count = self._size_bytes = 0
         self._spool = tempfile.SpooledTemporaryFile(MAX_BATCH_BYTES)  # noqa: SIM115
@@ -50,7 +51,7 @@ class ChangeSet:
     def close(self) -> None:
         self._spool.close()
 
-    def add_change(self, line: str) -> None:
+    def add_change(self, line: str, is_decoded_exactly: bool) -> None:
         """TRUNCATE and renamed tables are ignored here, because the table's version shows them."""
         match = _CHANGE.match(line)
         if not match or match[1] not in self._tables or match[1] in self.invalid_tables:
@@ -63,12 +64,19 @@ class ChangeSet:
             tuple(values.get(column.name, "") for column in columns)
             for values in _parse_tuples(line, match.end())
         ]
-        size_bytes = sum(len(value) for row in rows for value in row)
-        if not columns or not rows or not all(map(all, rows)) or size_bytes > MAX_BATCH_BYTES:
+        if not (is_decoded_exactly and columns and rows and all(map(all, rows))):
             self.invalid_tables.add(table.name)
             return
-        self._batch[table.name] += rows
-        self._row_count += len(rows)
+        for row in rows:
+            self.add_row(table.name, row)
+
+    def add_row(self, table_name: str, row: Literals) -> None:
+        size_bytes = sum(map(len, row))
+        if size_bytes > MAX_BATCH_BYTES:
+            self.invalid_tables.add(table_name)
+            return
+        self._batch[table_name].append(row)
+        self._row_count += 1
         self._size_bytes += size_bytes
         if self._row_count >= MAX_BATCH_ROWS or self._size_bytes >= MAX_BATCH_BYTES:
             pickle.dump(self._batch, self._spool)

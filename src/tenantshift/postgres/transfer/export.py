@@ -89,9 +89,8 @@ class Export:
         self._sidecars = await self._context.poolers.find_sidecars(self._move.tenant)
         if blocker := await self._fence.find_long_transaction(self._grace_seconds):
             raise UnavailableError(f"the cutover waits, because {blocker}")
-        if self._stream:
-            self._copying = self._start_task(self._shorten_rounds())
-            await self._wait_for_task(self._copying)
+        self._copying = self._start_task(self._shorten_rounds())
+        await self._wait_for_task(self._copying)
 
     async def freeze(self) -> FreezePoint:
         self._fencing = self._start_task(self._block_writes())
@@ -174,8 +173,8 @@ class Export:
         if tables and min(seconds, previous_seconds) * 1000 > self._move.max_write_pause_ms:
             raise RefusedError(
                 f"the write pause would last {seconds:.1f} s, because each change to "
-                f"{', '.join(tables[:3])} needs a full copy: make the table logged and give it a "
-                "primary key, or raise max_write_pause_ms"
+                f"{', '.join(tables[:3])} needs a full copy: give the table a primary key, "
+                "or raise max_write_pause_ms"
             )
 
     async def _block_writes(self) -> None:

@@ -1,24 +1,26 @@
 """Advances the target from one snapshot of the source to the next, in rounds.
 
 The first round copies everything. Later rounds copy what changed: with a change stream, the rows
-that it names; without one, the tables whose digest differs. The last round runs under the freeze.
+that it names; without one, the rows with a new version. The last round runs under the freeze.
 """
 
 import asyncio
 
-from tenantshift.postgres.schema.definition import dump_schema, refuse_unsupported_objects
+from tenantshift.postgres.schema.definition import dump_schema
 from tenantshift.postgres.schema.properties import DatabaseProperties, check_properties
 from tenantshift.postgres.schema.roles import read_database_roles
 from tenantshift.postgres.schema.stamp import check_schema_stamp, read_schema_stamp
 from tenantshift.postgres.schema.tables import Table, read_table_versions, read_tables
+from tenantshift.postgres.schema.unsupported import refuse_unsupported_objects
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT, ChangeStream
 from tenantshift.postgres.transfer.changes import ChangeSet
 from tenantshift.postgres.transfer.large_objects import LargeObjectCopier
 from tenantshift.postgres.transfer.messages import CreateDatabase, MeasureDatabase
-from tenantshift.postgres.transfer.rows import ALL_ROWS, EMPTY_DIGEST, RowCopier
-from tenantshift.postgres.transfer.scans import release_locks_afterwards, scan_relations
+from tenantshift.postgres.transfer.row_versions import RowVersionScanner
+from tenantshift.postgres.transfer.rows import ALL_ROWS, RowCopier
+from tenantshift.postgres.transfer.scans import release_locks_afterwards
 from tenantshift.postgres.transfer.sender import StepSender
 from tenantshift.postgres.transfer.sequences import SequenceCopier
 from tenantshift.protocol.errors import RefusedError
@@ -27,10 +29,6 @@ from tenantshift.protocol.types import Footprint
 
 MIN_ANALYZED_BYTES = 1 << 20
 """A smaller table is cheap to scan under any plan, so its statistics are left to autovacuum."""
-
-_NONEMPTY_TABLES_QUERY = (
-    "SELECT name FROM unnest(%s::text[]) name WHERE pg_relation_size(name::regclass) > 0"
-)
 
 
 class RoundCopier:
@@ -58,8 +56,7 @@ class RoundCopier:
         self._roles: list[Role] = []
         self._tables: dict[str, Table] = {}
         self._versions: dict[str, str] = {}
-        self._digests: dict[str, str] = {}  # as of each table's last full copy
-        self._streamed_tables: set[str] = set()  # changed row by row since their last full digest
+        self._patched_tables: set[str] = set()  # changed row by row since their last full digest
         self._round_started_at = self.last_round_seconds = 0.0
         self.recopied_tables: list[str] = []
         """The tables that the last round copied in full."""
@@ -68,16 +65,26 @@ class RoundCopier:
         await self._begin_round()
         await refuse_unsupported_objects(self._session)
         self._roles = await read_database_roles(self._server, self._database)
-        schema = await dump_schema(self._server, self._session, self._database, self._properties)
+        self._schema = await dump_schema(
+            self._server, self._session, self._database, self._properties
+        )
         await self._sender.add_step(
             CreateDatabase(
-                "the database", self._properties, self._roles, schema, footprint, original_name
+                "the database",
+                self._properties,
+                self._roles,
+                self._schema,
+                footprint,
+                original_name,
             )
         )
         await self._sender.flush()
         self._schema_stamp = await read_schema_stamp(self._session)
         self._tables = await read_tables(self._session)
         self._versions = await read_table_versions(self._session)
+        unstreamed = [t for t in self._tables.values() if not (self._stream and t.is_logged)]
+        self._scanner = RowVersionScanner(self._session, unstreamed)
+        await self._scanner.record_snapshot()
         for table in self._tables.values():
             if table.size_bytes or table.is_extension_member or table.is_materialized_view:
                 await self._replace_table(table, is_target_empty=not table.is_extension_member)
@@ -94,15 +101,17 @@ class RoundCopier:
         await self._begin_round()
         changes, _ = await asyncio.gather(self._find_changes(), self._check_shared_objects())
         try:
-            self._streamed_tables |= await self._rows.apply_changes(changes)
+            self._patched_tables |= await self._rows.apply_changes(changes)
         finally:
             changes.close()
+        for name in sorted(changes.tables_with_unknown_deletions - changes.invalid_tables):
+            await self._rows.delete_surplus_rows(self._tables[name])
         self.recopied_tables = sorted(changes.invalid_tables)
         for name in self.recopied_tables:
             await self._replace_table(self._tables[name])
-        while verify_whole_tables and self._streamed_tables:
+        while verify_whole_tables and self._patched_tables:
             async with release_locks_afterwards(self._session):
-                await self._rows.verify_rows(self._tables[self._streamed_tables.pop()], ALL_ROWS)
+                await self._rows.verify_rows(self._tables[self._patched_tables.pop()], ALL_ROWS)
         await self._finish_round()
 
     async def _begin_round(self) -> None:
@@ -122,8 +131,8 @@ class RoundCopier:
 
     async def _replace_table(self, table: Table, is_target_empty: bool = False) -> None:
         async with release_locks_afterwards(self._session):
-            self._digests[table.name] = await self._rows.replace_table(table, is_target_empty)
-        self._streamed_tables.discard(table.name)
+            await self._rows.replace_table(table, is_target_empty)
+        self._patched_tables.discard(table.name)
 
     async def _check_shared_objects(self) -> None:
         await check_properties(self._server, self._database, self._properties)
@@ -135,30 +144,12 @@ class RoundCopier:
         previous, self._versions = self._versions, await read_table_versions(self._session)
         for name in sorted(previous.keys() ^ self._versions.keys()):
             raise RefusedError(f"the schema changed during the move: table {name}")
-        await check_schema_stamp(self._session, self._schema_stamp)
-        await refuse_unsupported_objects(self._session)
+        await check_schema_stamp(self._session, self._schema_stamp, self._schema)
+        await refuse_unsupported_objects(self._session, is_schema_checked=True)
         if self._stream:
             changes = await self._stream.read_changes(self._session, self._tables)
         else:
             changes = ChangeSet(self._tables)
         changes.invalid_tables.update(name for name, _ in previous.items() - self._versions.items())
-        changes.invalid_tables.update(await self._compare_digests(changes.invalid_tables))
+        await self._scanner.collect_changes(changes)
         return changes
-
-    async def _compare_digests(self, skipped: set[str]) -> list[str]:
-        """Return the tables that changed, of those that no change stream covers."""
-        names = [
-            name
-            for name, table in self._tables.items()
-            if not (self._stream and table.is_logged) and name not in skipped
-        ]
-        queries = {
-            name: self._tables[name].build_digest_query(ALL_ROWS)
-            for (name,) in await self._session.fetch_rows(_NONEMPTY_TABLES_QUERY, names)
-        }
-        digests = await scan_relations(self._session, queries)
-        return [
-            name
-            for name in names
-            if digests.get(name, EMPTY_DIGEST) != self._digests.get(name, EMPTY_DIGEST)
-        ]

@@ -10,7 +10,8 @@ from tenantshift.postgres.transfer.changes import ChangeSet
 from tenantshift.postgres.transfer.sender import BATCH_BYTES, StepSender
 
 ALL_ROWS = "true"
-EMPTY_DIGEST = "0 rows, hash 0"
+MAX_KEY_HASH_COUNT = 750_000
+"""As text, this many hashes fit in `MAX_STEP_BYTES`."""
 
 
 class RowCopier:
@@ -18,14 +19,14 @@ class RowCopier:
         self._session = session
         self._sender = sender
 
-    async def replace_table(self, table: Table, is_target_empty: bool = False) -> str:
-        """Copy the whole table, and return its digest."""
+    async def replace_table(self, table: Table, is_target_empty: bool = False) -> None:
         if table.is_materialized_view:
-            return await self._replace_materialized_view(table)
-        async with self._suspend_replica_actions(table):
+            await self._replace_materialized_view(table)
+            return
+        async with self._adjust_for_writes(table):
             if not is_target_empty:
                 await self._sender.add_statements(table.name, table.build_delete(ALL_ROWS))
-            return await self.copy_rows(table, ALL_ROWS)
+            await self.copy_rows(table, ALL_ROWS)
 
     async def apply_changes(self, changes: ChangeSet) -> set[str]:
         """Return the names of the changed tables."""
@@ -33,41 +34,60 @@ class RowCopier:
             # A row may take a unique value from a row of a later batch, so delete them all first.
             for table, keys in changes.iterate_rows():
                 if table.key:
-                    async with self._suspend_replica_actions(table):
+                    async with self._adjust_for_writes(table):
                         await self._delete_keys(table, keys)
         names = set()
         for table, rows in changes.iterate_rows():
             names.add(table.name)
-            async with self._suspend_replica_actions(table):
+            async with self._adjust_for_writes(table):
                 if table.key:
                     await self.copy_rows(table, await self._delete_keys(table, rows))
                 else:
                     await self._compare_queries(table, *table.build_append(rows))
         return names
 
-    async def copy_rows(self, table: Table, condition: str) -> str:
-        """Copy rows that the target lacks, and return their digest."""
+    async def delete_surplus_rows(self, table: Table) -> None:
+        """The target has all of the source's rows. Delete any others."""
+        count_query = f"SELECT count(*)::text FROM ONLY {table.name}"
+        row_count = await self._session.fetch_value(count_query)
+        if await self._sender.fetch_value(table.name, count_query) == row_count:
+            return
+        if int(row_count) > MAX_KEY_HASH_COUNT:
+            await self.replace_table(table)
+            return
+        key_hash = table.build_key_hash()
+        hashes = await self._session.fetch_value(
+            f"SELECT ARRAY(SELECT {key_hash} FROM ONLY {table.name})::text"
+        )
+        condition = f"""t.ctid = ANY(ARRAY(
+            SELECT position FROM (SELECT ctid, {key_hash} FROM ONLY {table.name}) k(position, hash)
+            WHERE NOT EXISTS (SELECT FROM unnest('{hashes}'::int8[]) kept WHERE kept = hash)))"""
+        async with self._adjust_for_writes(table):
+            await self._sender.add_statements(table.name, table.build_delete(condition))
+        await self._sender.add_query(table.name, count_query)
+        self._sender.expect_result(table.name, row_count)
+
+    async def copy_rows(self, table: Table, condition: str) -> None:
+        """Copy rows that the target lacks."""
         try:
             async for data in self._session.copy_out(table.build_copy_out(condition)):
                 await self._sender.add_rows(table.name, table.build_copy_in(), data)
         except SqlError as error:
             raise SqlError(f"cannot read {table.name}: {error}") from None
-        return await self.verify_rows(table, condition)
+        await self.verify_rows(table, condition)
 
-    async def verify_rows(self, table: Table, condition: str) -> str:
+    async def verify_rows(self, table: Table, condition: str) -> None:
         query = table.build_digest_query(condition)
         is_slow = condition == ALL_ROWS and table.size_bytes > BATCH_BYTES
-        return await self._compare_queries(table, query, query, is_slow)
+        await self._compare_queries(table, query, query, is_slow)
 
     async def _compare_queries(
         self, table: Table, source_query: str, target_query: str, is_slow: bool = False
-    ) -> str:
+    ) -> None:
         await self._sender.add_query(table.name, target_query)
         if is_slow:
             await self._sender.flush()  # Both servers then scan at the same time.
-        digest: str = await self._session.fetch_value(source_query)
-        self._sender.expect_result(table.name, digest)
-        return digest
+        self._sender.expect_result(table.name, await self._session.fetch_value(source_query))
 
     async def _delete_keys(self, table: Table, keys: list[Literals]) -> str:
         condition = table.build_key_condition(dict.fromkeys(keys))
@@ -75,24 +95,21 @@ class RowCopier:
         return condition
 
     @contextlib.asynccontextmanager
-    async def _suspend_replica_actions(self, table: Table) -> AsyncIterator[None]:
-        alter, actions = f"ALTER TABLE ONLY {table.name}", table.replica_actions
-        await self._sender.add_statements(table.name, *(f"{alter} DISABLE {a}" for a in actions))
+    async def _adjust_for_writes(self, table: Table) -> AsyncIterator[None]:
+        adjustments = table.write_adjustments
+        await self._sender.add_statements(table.name, *(a.statement for a in adjustments))
         yield
-        await self._sender.add_statements(
-            table.name, *(f"{alter} ENABLE {mode} {action}" for action, mode in actions.items())
-        )
+        await self._sender.add_statements(table.name, *(a.reverse_statement for a in adjustments))
 
-    async def _replace_materialized_view(self, view: Table) -> str:
+    async def _replace_materialized_view(self, view: Table) -> None:
         """REFRESH would give newer rows than the source has, and COPY accepts only a table."""
         row = f"oid = {quote_literal(view.name)}::regclass"
         await self._sender.add_statements(
             view.name, f"REFRESH MATERIALIZED VIEW {view.name} WITH NO DATA"
         )
         if not await self._session.fetch_value(f"SELECT relispopulated FROM pg_class WHERE {row}"):
-            return EMPTY_DIGEST
+            return
         update = "UPDATE pg_class SET (relkind, relhasrules, relispopulated) ="
         await self._sender.add_statements(view.name, f"{update} ('r', false, true) WHERE {row}")
-        digest = await self.copy_rows(view, ALL_ROWS)
+        await self.copy_rows(view, ALL_ROWS)
         await self._sender.add_statements(view.name, f"{update} ('m', true, true) WHERE {row}")
-        return digest

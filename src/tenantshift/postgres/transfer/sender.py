@@ -74,6 +74,16 @@ class StepSender:
     def expect_result(self, subject: str, value: str) -> None:
         self._expected.append((subject, value))
 
+    async def fetch_value(self, subject: str, query: str) -> str:
+        """Return the value of `query` on the target, after all earlier steps."""
+        await self.add_query(subject, query)
+        await self._finish_steps()
+        return self._results.pop()
+
+    async def _finish_steps(self) -> None:
+        await self.flush()
+        await self.flush()
+
     async def flush(self) -> None:
         """Wait for the batch in flight, then send the steps that were added since."""
         if self._in_flight:
@@ -93,8 +103,7 @@ class StepSender:
 
     async def verify_results(self) -> None:
         """Return once the target has applied every step, with the expected results."""
-        await self.flush()
-        await self.flush()
+        await self._finish_steps()
         for (subject, expected), actual in zip(self._expected, self._results, strict=True):
             if actual != expected:
                 raise RefusedError(

@@ -6,7 +6,7 @@ from collections import Counter
 
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.databases import TEMPLATE_PREFIX
-from tenantshift.postgres.schema.definition import restore_schema
+from tenantshift.postgres.schema.restore import SchemaRestorer
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.transfer.messages import CreateDatabase
 from tenantshift.postgres.usage import UsageTracker
@@ -24,6 +24,7 @@ class TemplateCache:
 
     def __init__(self, server: PostgresServer, ledger: LocalLedger, usage: UsageTracker) -> None:
         self._server = server
+        self._restorer = SchemaRestorer(server)
         self._ledger = ledger
         self._usage = usage
         self._templates: set[str] = set()
@@ -64,7 +65,7 @@ class TemplateCache:
     async def _restore_database(self, database: str, template: str, step: CreateDatabase) -> None:
         properties, footprint = step.properties, step.footprint
         await self._server.execute(properties.build_create_statement(database, "template0"))
-        await restore_schema(self._server, database, step.schema, properties.client_encoding)
+        await self._restorer.restore_schema(database, step.schema, properties.client_encoding)
         is_shared = template in self._last_use_times or self._user_counts[template] > 1
         if not is_shared or len(self._templates) >= MAX_TEMPLATE_COUNT:
             return

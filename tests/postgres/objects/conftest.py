@@ -1,0 +1,26 @@
+import pytest
+
+from tenantshift.verification.postgres import PostgresServers
+from tests.postgres.objects.databases import REFERENCE, SOURCE, TARGET
+
+
+@pytest.fixture(
+    scope="module",
+    params=[
+        pytest.param((15, 15), id="15-15"),
+        pytest.param((15, 17), id="15-17", marks=pytest.mark.extended),
+        pytest.param((17, 17), id="17-17", marks=pytest.mark.extended),
+    ],
+)
+def servers(request, create_shared_cluster):
+    source_version, target_version = request.param
+    versions = {SOURCE: source_version, TARGET: target_version, REFERENCE: target_version}
+    cluster = create_shared_cluster(
+        servers=[{"name": name, "postgres_version": value} for name, value in versions.items()],
+        server_defaults={"driver": "postgres"},
+        orchestrator_count=1,
+        app_server_count=1,
+        pgbouncer={"shard_count": 1, "instance_count": 1},
+    )
+    cluster.create_tenants(REFERENCE, file_count=0)  # This creates the owner's role.
+    return PostgresServers(cluster)

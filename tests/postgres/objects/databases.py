@@ -1,0 +1,145 @@
+"""A tenant that moves, and a reference database that gets the same statements and never moves."""
+
+import contextlib
+import re
+import threading
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+from psycopg.conninfo import make_conninfo
+
+from tests.postgres.objects.comparison import describe_database, format_difference
+
+SOURCE, TARGET, REFERENCE = "source", "target", "reference"
+WRITE_INTERVAL_SECONDS = 0.01
+SECTION_NAMES = (
+    "database options",  # of CREATE DATABASE
+    "server setup",  # a script for the superuser, before the database exists
+    "setup",  # a script for the owner
+    "superuser setup",  # a script that follows the owner's
+    "during move",  # one transaction per line, repeated before, during and after the move
+    "check",  # one statement per line, whose rows or error code must equal the reference's
+    "must be refused",  # a pattern for the object's name in the reason
+    "may be refused",
+)
+
+
+def parse_case(text):
+    _, *parts = re.split(rf"^-- ({'|'.join(SECTION_NAMES)})\n", text, flags=re.MULTILINE)
+    sections = dict(zip(parts[::2], map(str.strip, parts[1::2]), strict=True))
+    return dict.fromkeys(SECTION_NAMES, "") | sections
+
+
+def open_connection(conninfo):
+    return psycopg.connect(
+        conninfo, autocommit=True, prepare_threshold=None, client_encoding="UTF8"
+    )
+
+
+class DatabasePair:
+    """In a script, `:tenant` is a unique prefix for role names and `:database` the database."""
+
+    def __init__(self, servers, case):
+        self._servers = servers
+        self._cluster = servers.cluster
+        self._case = case
+        (self.tenant,) = self._cluster.create_tenants(SOURCE, file_count=0)
+        self._role_prefix = self.tenant.replace("-", "_")
+        self._reference = self._create_database(REFERENCE, f"{self.tenant}_reference")
+        self._create_database(SOURCE, f"{self.tenant}_e1")
+        self._pooled = servers.wait_for_pooled_conninfo(self.tenant)
+        self.write_to_both(case["during move"])
+
+    def _create_database(self, server, name):
+        case, get_conninfo = self._case, self._servers.get_conninfo
+        self._run_scripts(
+            get_conninfo(server),
+            case["server setup"],
+            f'DROP DATABASE IF EXISTS "{name}" WITH (FORCE)',
+            f'CREATE DATABASE "{name}" TEMPLATE template0 OWNER tenant_owner '
+            + case["database options"],
+        )
+        owner_conninfo = make_conninfo(get_conninfo(server, name), **self._servers.owner_login)
+        self._run_scripts(owner_conninfo, case["setup"])
+        self._run_scripts(get_conninfo(server, name), case["superuser setup"])
+        return owner_conninfo
+
+    def _execute_script(self, connection, script):
+        if ":database" in script:
+            ((database,),) = connection.execute("SELECT quote_ident(current_database())")
+            script = script.replace(":database", database)
+        return connection.execute(script.replace(":tenant", self._role_prefix))
+
+    def _run_scripts(self, conninfo, *scripts):
+        with open_connection(conninfo) as connection:
+            for script in filter(None, scripts):
+                self._execute_script(connection, script)
+
+    def write_to_tenant(self, lines):
+        self._run_scripts(self._pooled, *lines.splitlines())
+
+    def write_to_reference(self, lines, repeat_count=1):
+        self._run_scripts(self._reference, *lines.splitlines() * repeat_count)
+
+    def write_to_both(self, lines):
+        self.write_to_tenant(lines)
+        self.write_to_reference(lines)
+
+    @contextlib.contextmanager
+    def write_continuously(self):
+        """The client has one connection to PgBouncer and never retries, so any error is raised."""
+        lines, is_stopped = self._case["during move"], threading.Event()
+
+        def repeat_writes():
+            repeat_count = 0
+            with open_connection(self._pooled) as connection:
+                while not is_stopped.wait(WRITE_INTERVAL_SECONDS):
+                    for line in lines.splitlines():
+                        self._execute_script(connection, line)
+                    repeat_count += 1
+            return repeat_count
+
+        with ThreadPoolExecutor(1) as executor:
+            writer = executor.submit(repeat_writes)
+            try:
+                yield
+            finally:
+                is_stopped.set()
+        assert writer.result() > 0
+        self.write_to_reference(lines, writer.result())
+
+    def start_move(self, strategy):
+        operation_id = uuid.uuid4().hex
+        spec = {"kind": "move", "tenant": self.tenant, "target": TARGET, "strategy": strategy}
+        admin = self._cluster.create_admin_client()
+        admin.send_request("PUT", f"/v1/operations/{operation_id}", spec)
+        return operation_id
+
+    def finish_move(self, operation_id):
+        self._cluster.wait_for_operation(operation_id)
+        (move,) = self._cluster.list_moves(tenant=self.tenant)
+        return move
+
+    def _describe_database(self, server, name, owner_conninfo):
+        lines = describe_database(self._servers.get_conninfo(server, name), f"{self._role_prefix}_")
+        with open_connection(owner_conninfo) as connection:
+            for query in self._case["check"].splitlines():
+                try:
+                    cursor = self._execute_script(connection, query)
+                    lines.append(f"{query} {cursor.description and cursor.fetchall()}")
+                except psycopg.IntegrityError as error:
+                    lines.append(f"{query} {error.sqlstate}")
+        return lines
+
+    def find_difference(self):
+        tenant = self._cluster.get_tenants()[self.tenant]
+        name = f"{self.tenant}_e{tenant['epoch']}"
+        return format_difference(
+            self._describe_database(REFERENCE, f"{self.tenant}_reference", self._reference),
+            self._describe_database(tenant["server"], name, self._pooled),
+        )
+
+    def assert_equal(self):
+        difference = self.find_difference()
+        assert not difference, difference

@@ -1,0 +1,89 @@
+"""One statement runs after the first copy and before the cutover. It must never be lost."""
+
+import re
+
+import pytest
+
+from tests.postgres.objects.databases import DatabasePair, parse_case
+
+CASE = parse_case("""
+-- setup
+CREATE TYPE mood AS ENUM ('sad');
+CREATE DOMAIN quantity AS int;
+CREATE TABLE item (id serial PRIMARY KEY, amount int);
+INSERT INTO item (amount) VALUES (1), (2);
+CREATE TABLE unused (id int);
+CREATE TABLE reading (id int) PARTITION BY LIST (id);
+CREATE TABLE reading_1 PARTITION OF reading FOR VALUES IN (1);
+CREATE VIEW answer AS SELECT 1 AS value;
+CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM item;
+CREATE FUNCTION get_one() RETURNS int RETURN 1;
+CREATE POLICY visible ON item USING (true);
+SELECT lo_from_bytea(1001, 'content');
+""")
+DATA_CHANGES = [
+    "UPDATE item SET amount = 3 - amount",
+    "DELETE FROM item",
+    "DELETE FROM item WHERE id = 1; INSERT INTO item DEFAULT VALUES",
+    "GRANT SELECT ON LARGE OBJECT 1001 TO PUBLIC",
+    "TRUNCATE item RESTART IDENTITY",
+    "INSERT INTO unused VALUES (1)",
+    "SELECT setval('item_id_seq', 2, false)",
+    "REFRESH MATERIALIZED VIEW total WITH NO DATA",
+    "SELECT lo_truncate(lo_open(1001, 131072), 3)",
+]
+# With the object that the reason for the rollback names.
+SCHEMA_CHANGES = {
+    "CREATE TABLE added ()": "added",
+    "DROP TABLE unused": "unused",
+    "DROP VIEW answer": "answer",
+    "DROP FUNCTION get_one": "get_one",
+    "ALTER TABLE item ADD note text DEFAULT 'a'": "item",
+    "ALTER TABLE item ALTER amount TYPE int USING amount * 2": "item",
+    "ALTER TABLE item ALTER id SET DEFAULT 0": "item",
+    "ALTER TABLE item ADD CHECK (amount > 0)": "item",
+    "ALTER TABLE item ENABLE ROW LEVEL SECURITY": "item",
+    "ALTER TABLE unused SET UNLOGGED": "unused",
+    "ALTER TABLE reading DETACH PARTITION reading_1": "reading_1",
+    "CREATE INDEX CONCURRENTLY by_amount ON item (amount)": "by_amount",
+    "ALTER SEQUENCE item_id_seq INCREMENT 5": "item_id_seq",
+    "ALTER SEQUENCE item_id_seq OWNED BY NONE": "item_id_seq",
+    "ALTER TYPE mood ADD VALUE 'fine'": "mood",
+    "ALTER DOMAIN quantity SET NOT NULL": "quantity",
+    "CREATE OR REPLACE VIEW answer AS SELECT 2 AS value": "answer",
+    "CREATE OR REPLACE FUNCTION get_one() RETURNS int RETURN 2": "get_one",
+    "ALTER POLICY visible ON item USING (false)": "visible",
+    "COMMENT ON TABLE item IS 'a'": "item",
+    "GRANT SELECT (id) ON item TO PUBLIC": "item",
+    "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC": "default privileges",
+    "CREATE EXTENSION tsm_system_rows": "system_rows",
+    "ALTER DATABASE :database SET work_mem = 99": "work_mem",
+}
+
+
+def move_with_change(servers, strategy, statement):
+    pair = DatabasePair(servers, CASE)
+    pair.write_to_reference(statement)
+    assert pair.find_difference(), "the comparison would not detect the loss of this statement"
+    failpoint = servers.cluster.arm_failpoint("server.before_freeze", "stop")
+    operation_id = pair.start_move(strategy)
+    with failpoint.keep_paused():
+        pair.write_to_tenant(statement)
+    move = pair.finish_move(operation_id)
+    pair.assert_equal()
+    return move
+
+
+@pytest.mark.parametrize("strategy", ["dump", "stream"])
+@pytest.mark.parametrize("statement", DATA_CHANGES)
+def test_data_change_arrives(servers, statement, strategy):
+    move = move_with_change(servers, strategy, statement)
+    assert move["phase"] == "succeeded", move["error"]
+
+
+@pytest.mark.parametrize("strategy", [pytest.param("dump", marks=pytest.mark.extended), "stream"])
+@pytest.mark.parametrize("statement", SCHEMA_CHANGES)
+def test_schema_change_rolls_move_back(servers, statement, strategy):
+    move = move_with_change(servers, strategy, statement)
+    assert move["phase"] == "rolled_back"
+    assert re.search(SCHEMA_CHANGES[statement], move["error"]), move["error"]

@@ -1,0 +1,29 @@
+"""Each kind of object arrives identical, or the move is refused with the object's name."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+from tests.postgres.objects.databases import DatabasePair, parse_case
+
+CASE_FILES = sorted(Path(__file__).with_name("cases").glob("*.sql"))
+
+
+@pytest.mark.parametrize("strategy", ["dump", "stream"])
+@pytest.mark.parametrize("case_file", CASE_FILES, ids=lambda path: path.stem)
+def test_database_equals_reference_after_move(servers, case_file, strategy):
+    case = parse_case(case_file.read_text())
+    pair = DatabasePair(servers, case)
+
+    with pair.write_continuously():
+        move = pair.finish_move(pair.start_move(strategy))
+
+    if move["phase"] == "succeeded":
+        pair.assert_equal()
+        assert not case["must be refused"]
+    else:
+        expected_name = case["must be refused"] or case["may be refused"]
+        assert expected_name and re.search(expected_name, move["error"]), move["error"]
+    pair.write_to_both(case["during move"])
+    pair.assert_equal()
