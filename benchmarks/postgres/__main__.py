@@ -1,0 +1,134 @@
+"""Times the drain of a PostgreSQL server, by tenantshift and by the standard tools.
+
+Each run has new servers and new rows. Prints one JSON object for each run.
+"""
+
+import argparse
+import json
+import os
+import statistics
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+
+from benchmarks.common import create_parser, start_cluster
+from benchmarks.postgres import tenants
+from benchmarks.postgres.peers import PEER_SCRIPTS, drain_with_peer
+from benchmarks.postgres.probes import probe_moving_tenants
+from tenantshift.verification.postgres import PostgresServers
+
+STRATEGIES = ("auto", "stream", "dump")
+SETUP_THREAD_COUNT = 8
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = create_parser(__doc__)
+    parser.add_argument("methods", nargs="+", choices=[*STRATEGIES, *PEER_SCRIPTS])
+    parser.add_argument("--tenant-count", type=int, default=64)
+    parser.add_argument("--concurrency", type=int, default=8)
+    return parser.parse_args()
+
+
+def create_databases(servers: PostgresServers, names: list[str]) -> dict[str, object]:
+    """Returns the contents of each database."""
+    password = servers.owner_login["password"]
+    for server in ("source", "target"):
+        creation = f"CREATE ROLE tenant_owner LOGIN PASSWORD '{password}'"
+        tenants.execute_statements(servers.get_conninfo(server), creation)
+
+    def create_database(name: str, template: str, statements: list[str]) -> object:
+        creation = f"CREATE DATABASE {name} TEMPLATE {template} OWNER tenant_owner"
+        tenants.execute_statements(servers.get_conninfo("source"), creation)
+        tenants.execute_statements(servers.get_conninfo("source", name), *statements, "ANALYZE")
+        return tenants.read_contents(servers.get_conninfo("source", name))[0]
+
+    create_database(tenants.TEMPLATE, "template0", tenants.build_schema_statements())
+    statements = tenants.build_row_statements()
+    with ThreadPoolExecutor(SETUP_THREAD_COUNT) as executor:
+        contents = executor.map(lambda n: create_database(n, tenants.TEMPLATE, statements), names)
+    tenants.execute_statements(servers.get_conninfo("source"), f"DROP DATABASE {tenants.TEMPLATE}")
+    return dict(zip(names, contents, strict=True))
+
+
+def drain_with_tenantshift(servers: PostgresServers, strategy: str, names: list[str]) -> None:
+    """`drain` always chooses the strategy, so a fixed one needs a `move` for each tenant."""
+    cluster, admin = servers.cluster, servers.cluster.create_admin_client()
+    if strategy == "auto":
+        cluster.run_json("drain", "source")
+        return
+    for name in names:
+        spec = {"kind": "move", "tenant": name, "target": "target", "strategy": strategy}
+        admin.send_request("PUT", f"/v1/operations/{name}", spec)
+    for name in names:
+        while not admin.send_request("GET", f"/v1/operations/{name}?wait_seconds=1")["finished_at"]:
+            pass
+
+
+def measure_cpu_seconds(servers: PostgresServers) -> float:
+    """Of the cluster's processes and of the finished commands, with all their children."""
+    roots = servers.cluster.get_processes()
+    processes = {process for root in roots for process in root.list_process_tree()}
+    times = [p.info["cpu_times"] for p in psutil.process_iter(["cpu_times"]) if p in processes]
+    return sum(sum(item[:4]) for item in times) + sum(os.times()[2:4])
+
+
+def measure_drain(servers: PostgresServers, method: str, arguments: argparse.Namespace) -> dict:
+    names = [f"tenant_{index}" for index in range(arguments.tenant_count)]
+    expected = create_databases(servers, names)
+    if method in STRATEGIES:
+        servers.cluster.run_json("tenant", "adopt", "--server", "source")
+    with probe_moving_tenants(servers) as probes:
+        initial_cpu_seconds, started_at = measure_cpu_seconds(servers), time.monotonic()
+        if method in STRATEGIES:
+            drain_with_tenantshift(servers, method, names)
+        else:
+            drain_with_peer(servers, method, names, arguments.concurrency)
+        result = {
+            "seconds": round(time.monotonic() - started_at, 1),
+            "cpu_seconds": round(measure_cpu_seconds(servers) - initial_cpu_seconds, 1),
+            "load_average": round(os.getloadavg()[0]),
+        }
+
+    def check_database(name: str) -> None:
+        database, write_count = name, 0
+        if method in STRATEGIES:
+            database, write_count = f"{name}_e2", probes[name].result().write_count
+        actual = tenants.read_contents(servers.get_conninfo("target", database))
+        assert actual == (expected[name], write_count), f"{name} differs on the target"
+
+    with ThreadPoolExecutor(SETUP_THREAD_COUNT) as executor:
+        list(executor.map(check_database, names))
+    admin = servers.cluster.create_admin_client()
+    if moves := admin.list_items("/v1/moves", include_finished="true"):
+        result["strategies"] = sorted({move["strategy"] for move in moves})
+        result["freeze_ms"] = summarize_pauses([move["write_pause_ms"] for move in moves])
+        longest_writes = [probe.result().longest_write_ms for probe in probes.values()]
+        result["longest_write_ms"] = summarize_pauses(longest_writes)
+    return result
+
+
+def summarize_pauses(values: list[float]) -> dict[str, int]:
+    return {"median": round(statistics.median(values)), "max": round(max(values))}
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    fleet_keys = {
+        "servers": [{"name": "source"}, {"name": "target"}],
+        "server_defaults": {
+            "driver": "postgres",
+            "replica_count": arguments.replica_count,
+            "max_inbound_moves": arguments.concurrency,
+            "max_outbound_moves": arguments.concurrency,
+        },
+    }
+    for method in arguments.methods:
+        with start_cluster(arguments, 0, [], **fleet_keys) as cluster:
+            result = measure_drain(PostgresServers(cluster), method, arguments)
+        scale = {"tenant_count": arguments.tenant_count, "concurrency": arguments.concurrency}
+        print(json.dumps({"method": method, **scale, **result}), flush=True)
+
+
+if __name__ == "__main__":
+    main()
