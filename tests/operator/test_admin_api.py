@@ -8,6 +8,7 @@ import re
 import resource
 import socket
 import threading
+import urllib.error
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -135,3 +136,14 @@ def test_metrics_cover_the_alert_rules_and_name_no_tenant(cluster, pytestconfig)
     exported_names = set(re.findall(r"^\w+", metrics, re.MULTILINE))
     assert set(re.findall(r"tenantshift_\w+", rules)) <= exported_names
     assert not any(tenant in metrics for tenant in cluster.tenants)
+
+
+def test_abandoned_attempt_cannot_undo_later_change(cluster):
+    admin, selection = cluster.create_admin_client(), {"servers": ["db-1"]}
+    admin.send_request("POST", "/v1/cordon?request_id=late&attempt_number=1", selection)
+    cluster.run_json("uncordon", "db-1")
+
+    with pytest.raises(urllib.error.HTTPError, match="409"):
+        admin.send_request("POST", "/v1/cordon?request_id=late&attempt_number=0", selection)
+
+    assert cluster.get_servers()["db-1"]["state"] == "active"

@@ -111,6 +111,13 @@ class ServerUpdate(Input, frozen=True, kw_only=True):
     remove_labels: Annotated[list[LabelText], Meta(max_length=64)] = []
 
 
+class RequestAttempt(Input, frozen=True, kw_only=True):
+    """Once an attempt has been applied, lower attempts with its `request_id` are refused."""
+
+    request_id: Identifier | None = None
+    attempt_number: Annotated[int, Meta(ge=0, le=1_000_000)] = 0
+
+
 class ServerSelection(Input, frozen=True, kw_only=True):
     """The servers that one request changes."""
 

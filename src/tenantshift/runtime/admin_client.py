@@ -5,6 +5,7 @@ It uses `http.client` because importing aiohttp would triple the start-up time o
 
 import contextlib
 import http.client
+import itertools
 import os
 import socket
 import ssl
@@ -147,10 +148,11 @@ class AdminClient:
         A request can run for minutes, so the default deadline counts from the first failure.
         """
         encoded_body = None if body is None else msgspec.json.encode(body)
+        paths = _generate_attempt_paths(method, path)
         delay_seconds = 0.05
         while True:
             try:
-                reply = self._send_to_any(method, path, encoded_body)
+                reply = self._send_to_any(method, paths, encoded_body)
                 return msgspec.json.decode(reply or b"null", type=reply_type)
             except UnavailableError:
                 deadline = deadline or time.monotonic() + DEFAULT_RETRY_SECONDS
@@ -159,7 +161,7 @@ class AdminClient:
             time.sleep(delay_seconds)
             delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
 
-    def _send_to_any(self, method: str, path: str, body: bytes | None) -> bytes:
+    def _send_to_any(self, method: str, paths: Iterator[str], body: bytes | None) -> bytes:
         """Try each running orchestrator once: one of them may be cut off from the catalog."""
         untried_urls = list(self.urls)
         failure = ""
@@ -170,7 +172,7 @@ class AdminClient:
                 failure = failure or f"region {self.region} is unavailable ({error})"
                 break
             try:
-                return self._send_while_live(method, url, path, body)
+                return self._send_while_live(method, url, next(paths), body)
             except TRANSIENT_ERRORS as error:
                 failure = f"region {self.region}: {error}"
                 untried_urls.remove(url)
@@ -195,6 +197,14 @@ class AdminClient:
         while not wait([reply], PROBE_INTERVAL_SECONDS).done:
             self.transport.check_health(url)
         return reply.result()
+
+
+def _generate_attempt_paths(method: str, path: str) -> Iterator[str]:
+    """Number the attempts of a change, so that an abandoned one cannot be applied later."""
+    request_id = os.urandom(8).hex()
+    for number in itertools.count():
+        query = {"request_id": request_id, "attempt_number": number}
+        yield path + _encode_query(query if method in ("POST", "PATCH") else {})
 
 
 def _encode_query(query: Mapping[str, Any]) -> str:

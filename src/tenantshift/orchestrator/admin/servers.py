@@ -16,6 +16,7 @@ from tenantshift.catalog.server_lifecycle import (
 )
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.tasks import map_concurrently
+from tenantshift.orchestrator.admin.attempts import transact_unless_repeated
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.workflows.server_removal import remove_server
 from tenantshift.protocol import admin
@@ -44,10 +45,14 @@ class ServerAdmin:
         await self._core.catalog.transact(get_lifecycle_keys(spec.name), add)
         return self._build_view(spec.name)
 
-    async def update_server(self, name: str, update: admin.ServerUpdate) -> admin.ServerView:
+    async def update_server(
+        self, name: str, update: admin.ServerUpdate, attempt: admin.RequestAttempt | None = None
+    ) -> admin.ServerView:
         """New limits take effect once the server, which knows its exact usage, accepts them."""
         request = partial(server_lifecycle.update_server, name=name, update=update)
-        await self._core.catalog.transact(get_lifecycle_keys(name), request)
+        await transact_unless_repeated(
+            self._core.catalog, attempt, get_lifecycle_keys(name), request
+        )
         server = await self._wait_while_available(name, lambda server: bool(server.pending_limits))
         if not server.pending_limits and override_limits(server.limits, update) != server.limits:
             raise RefusedError(f"server {name} refused the limits: its usage exceeds a new budget")
@@ -58,12 +63,16 @@ class ServerAdmin:
         if self._core.catalog.mirror.get_record(REMOVED_SERVERS[name]) is None:
             await remove_server(self._core, name, self._fleet.get_server(name).incarnation)
 
-    async def cordon_servers(self, names: list[str]) -> list[admin.ServerView]:
-        await self._change_servers(names, server_lifecycle.cordon_server)
+    async def cordon_servers(
+        self, names: list[str], attempt: admin.RequestAttempt | None = None
+    ) -> list[admin.ServerView]:
+        await self._change_servers(names, server_lifecycle.cordon_server, attempt)
         return [self._build_view(name) for name in names]
 
-    async def uncordon_servers(self, names: list[str]) -> list[admin.ServerView]:
-        await self._change_servers(names, server_lifecycle.uncordon_server)
+    async def uncordon_servers(
+        self, names: list[str], attempt: admin.RequestAttempt | None = None
+    ) -> list[admin.ServerView]:
+        await self._change_servers(names, server_lifecycle.uncordon_server, attempt)
         for name in names:
             server = await self._wait_while_available(name, lambda server: server.needs_unseal)
             if server.state is ServerState.DRAINED:
@@ -71,11 +80,16 @@ class ServerAdmin:
         return [self._build_view(name) for name in names]
 
     async def _change_servers(
-        self, names: list[str], change: Callable[[RecordTransaction, str], None]
+        self,
+        names: list[str],
+        change: Callable[[RecordTransaction, str], None],
+        attempt: admin.RequestAttempt | None,
     ) -> None:
         async def change_server(name: str) -> None:
             keys = get_lifecycle_keys(name)
-            await self._core.catalog.transact(keys, lambda transaction: change(transaction, name))
+            await transact_unless_repeated(
+                self._core.catalog, attempt, keys, lambda transaction: change(transaction, name)
+            )
 
         await self._core.catalog.synchronize_mirror()
         for name in names:  # A misspelled name changes no server.

@@ -15,7 +15,13 @@ from tenantshift.orchestrator.api.authorization import authorize_request
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.event_log import record_event
 from tenantshift.orchestrator.api.routes import Route
-from tenantshift.protocol.admin import ACTOR_HEADER, ErrorView, EventView, describe_validation_error
+from tenantshift.protocol.admin import (
+    ACTOR_HEADER,
+    ErrorView,
+    EventView,
+    RequestAttempt,
+    describe_validation_error,
+)
 from tenantshift.protocol.errors import (
     InvalidRequestError,
     NotFoundError,
@@ -130,6 +136,6 @@ def _summarize_arguments(arguments: dict[str, Any]) -> str:
     summary = " ".join(
         f"{name}={msgspec.json.encode(value).decode()}"
         for name, value in values.items()
-        if value not in (None, [], {}, "")
+        if value not in (None, [], {}, "") and name not in RequestAttempt.__struct_fields__
     )
     return summary[:MAX_ARGUMENTS_LENGTH]

@@ -22,9 +22,11 @@ async def get_region(context: AdminContext) -> admin.RegionView:
 
 
 @routes.add_route("PATCH", "/v1/region")
-async def update_region(context: AdminContext, body: admin.RegionUpdate) -> admin.RegionView:
+async def update_region(
+    context: AdminContext, query: admin.RequestAttempt, body: admin.RegionUpdate
+) -> admin.RegionView:
     """Pause or resume all moves in this region."""
-    return await context.get_services().region_admin.update_region(body)
+    return await context.get_services().region_admin.update_region(body, query)
 
 
 @routes.add_route("GET", "/v1/audit")
@@ -59,10 +61,10 @@ async def get_server(context: AdminContext, name: admin.Name) -> admin.ServerVie
 
 @routes.add_route("PATCH", "/v1/servers/{name}")
 async def update_server(
-    context: AdminContext, name: admin.Name, body: admin.ServerUpdate
+    context: AdminContext, name: admin.Name, query: admin.RequestAttempt, body: admin.ServerUpdate
 ) -> admin.ServerView:
     """Change a server's limits or labels."""
-    return await context.get_services().servers.update_server(name, body)
+    return await context.get_services().servers.update_server(name, body, query)
 
 
 @routes.add_route("DELETE", "/v1/servers/{name}")
@@ -73,15 +75,15 @@ async def remove_server(context: AdminContext, name: admin.Name) -> None:
 
 @routes.add_route("POST", "/v1/cordon")
 async def cordon_servers(
-    context: AdminContext, body: admin.ServerSelection
+    context: AdminContext, query: admin.RequestAttempt, body: admin.ServerSelection
 ) -> list[admin.ServerView]:
     """Stop placing tenants on servers."""
-    return await context.get_services().servers.cordon_servers(body.servers)
+    return await context.get_services().servers.cordon_servers(body.servers, query)
 
 
 @routes.add_route("POST", "/v1/uncordon")
 async def uncordon_servers(
-    context: AdminContext, body: admin.ServerSelection
+    context: AdminContext, query: admin.RequestAttempt, body: admin.ServerSelection
 ) -> list[admin.ServerView]:
     """Allow new tenants on servers, and cancel their drains."""
-    return await context.get_services().servers.uncordon_servers(body.servers)
+    return await context.get_services().servers.uncordon_servers(body.servers, query)

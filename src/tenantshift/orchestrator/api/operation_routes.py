@@ -33,10 +33,13 @@ async def get_operation(
 
 @routes.add_route("POST", "/v1/operations/{operation_id}/{action}")
 async def control_operation(
-    context: AdminContext, operation_id: admin.Identifier, action: admin.ControlAction
+    context: AdminContext,
+    operation_id: admin.Identifier,
+    action: admin.ControlAction,
+    query: admin.RequestAttempt,
 ) -> admin.OperationView:
     """Pause, resume or cancel an operation."""
-    return await context.get_services().operations.control_operation(operation_id, action)
+    return await context.get_services().operations.control_operation(operation_id, action, query)
 
 
 @routes.add_route("POST", "/v1/preview", is_read_only=True)

@@ -8,6 +8,7 @@ from functools import partial
 
 from tenantshift.catalog.tables import RecordT
 from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.admin.attempts import transact_unless_repeated
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.engine import Workflow
 from tenantshift.orchestrator.operations.move_history import MoveHistory
@@ -31,7 +32,7 @@ from tenantshift.orchestrator.operations.targets import TargetCache, Targets
 from tenantshift.planner.campaign import Stage
 from tenantshift.planner.fleet import Plan
 from tenantshift.planner.steps import Planning
-from tenantshift.protocol.admin import DrainSpec, OperationState, RebuildSpec
+from tenantshift.protocol.admin import DrainSpec, OperationState, RebuildSpec, RequestAttempt
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.types import DriverName
 
@@ -84,13 +85,23 @@ class OperationContext:
         return sorted({records[name].driver for name in servers or records if name in records})
 
     async def set_state(
-        self, operation_id: str, state: OperationState, reason: str | None = None
+        self,
+        operation_id: str,
+        state: OperationState,
+        reason: str | None = None,
+        attempt: RequestAttempt | None = None,
     ) -> None:
         change = partial(set_operation_state, operation_id=operation_id, state=state, reason=reason)
-        await self.core.catalog.transact([OPERATIONS[operation_id]], change)
+        await transact_unless_repeated(
+            self.core.catalog, attempt, [OPERATIONS[operation_id]], change
+        )
 
     async def conclude_state(
-        self, record: OperationRecord, state: OperationState, reason: str | None = None
+        self,
+        record: OperationRecord,
+        state: OperationState,
+        reason: str | None = None,
+        attempt: RequestAttempt | None = None,
     ) -> None:
         """Set a state that a workflow derived from `record`, unless `record` is out of date."""
 

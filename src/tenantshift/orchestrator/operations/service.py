@@ -99,11 +99,14 @@ class OperationService(OperationReader):
         return await submission.preview_operation(self._context, spec)
 
     async def control_operation(
-        self, operation_id: str, action: admin.ControlAction
+        self,
+        operation_id: str,
+        action: admin.ControlAction,
+        attempt: admin.RequestAttempt | None = None,
     ) -> admin.OperationView:
         """Pausing lets open moves finish. Cancelling rolls back those that have not cut over."""
         state, reason = _ACTION_RESULTS[action]
-        await self._context.set_state(operation_id, state, reason)
+        await self._context.set_state(operation_id, state, reason, attempt)
         record = self._context.operations.get(operation_id)
         if record is not None and record.state is OperationState.CANCELLED:
             with contextlib.suppress(*TRANSIENT_ERRORS):
