@@ -103,7 +103,7 @@ class PostgresDriver:
 
     async def commit(self, record: records.Record) -> None:
         if isinstance(record, records.HandoffCommitted):
-            await self.close_export(record.move)
+            await self._stop_export(record.move)
             await self._get_fence(record.move).terminate_sessions()  # Autovacuum ignores the fence.
         await asyncio.shield(self._commit_in_order(record))
 
@@ -241,6 +241,11 @@ class PostgresDriver:
             cutover.set()
 
     async def close_export(self, move: MoveSpec) -> None:
+        await self._stop_export(move)
+        # A backend does not notice a closed connection while it runs a query.
+        await self.server.terminate_own_sessions(self.names.get_name(move.source_copy))
+
+    async def _stop_export(self, move: MoveSpec) -> None:
         if export := self._exports.get(move.target_copy):
             await export.close()
             self._exports.pop(move.target_copy, None)

@@ -35,8 +35,9 @@ SELECT pid FROM pg_stat_activity
 WHERE substring(application_name FROM '^{APPLICATION_NAME} (\d{{1,18}})$')::bigint < %s
 """
 _LAGGING_STANDBY_QUERY = """
-SELECT true FROM pg_stat_replication JOIN pg_stat_activity a USING (pid)
-WHERE a.datid IS NULL AND pg_stat_replication.state = 'streaming' AND flush_lsn < %s::pg_lsn
+SELECT lsn::text FROM pg_stat_get_wal_senders() w, coalesce(%s, pg_current_wal_flush_lsn()) lsn
+WHERE state = 'streaming' AND flush_lsn < lsn
+    AND (SELECT datid FROM pg_stat_get_activity(w.pid)) IS NULL
 """
 
 _decode_record = msgspec.msgpack.Decoder(Record).decode
@@ -158,9 +159,9 @@ class LedgerStore:
 
     async def _wait_for_standbys(self) -> None:
         """Any streaming standby may be promoted, not only those of the synchronous quorum."""
+        lsn = None
         try:
-            lsn = await self._session.fetch_value("SELECT pg_current_wal_flush_lsn()::text")
-            while await self._session.fetch_value(_LAGGING_STANDBY_QUERY, lsn):
+            while lsn := await self._session.fetch_value(_LAGGING_STANDBY_QUERY, lsn):
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
         except SqlError as error:  # It must not look like a refusal of the committed record.
             raise NotPrimaryError(f"cannot confirm the standbys: {error}") from None

@@ -105,6 +105,11 @@ class PostgresServer:
         while pids and (pids := await self.fetch_column(query, pids)):
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
+    async def terminate_own_sessions(self, database: str) -> None:
+        query = "SELECT pid FROM pg_stat_activity WHERE datname = %s AND application_name = %s"
+        pids = await self.fetch_column(query, database, self._parameters["application_name"])
+        await self.terminate_backends(pids)
+
     async def run_client_program(
         self, name: str, database: str, *arguments: str, standard_input: bytes = b""
     ) -> bytes:

@@ -165,6 +165,7 @@ class ConnectionPool:
                 host=reply.location.host,
                 port=reply.location.port,
                 dbname=reply.location.database,
+                target_session_attrs="primary",  # A demoted server would give stale reads.
                 autocommit=True,
                 **self._get_parameters(reply.owner),
             )

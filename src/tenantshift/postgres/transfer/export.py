@@ -105,12 +105,10 @@ class Export:
             await asyncio.wait([self._fencing])
 
     async def close(self) -> None:
-        """Return once the sessions have ended, and with them the snapshot and the slot."""
+        """End the sessions, and with them the snapshot and the slot."""
         self._stop(RefusedError("the export was closed"))
         if self._tasks:
             await asyncio.wait(self._tasks)
-        pids, self._sessions = [session.pid for session in self._sessions], []
-        await self._server.terminate_backends(pids)
 
     def _stop(self, failure: TenantshiftError) -> None:
         self._failure = self._failure or failure

@@ -1,0 +1,88 @@
+"""Connections to the servers and tenants of a PostgreSQL test cluster."""
+
+import json
+
+import psycopg
+
+from tenantshift.verification.polling import wait_until
+
+
+def create_postgres_cluster(create_cluster, server_count=2, server_defaults=(), **fleet_overrides):
+    server_defaults = {"driver": "postgres", **dict(server_defaults)}
+    return create_cluster(server_count, server_defaults=server_defaults, **fleet_overrides)
+
+
+def get_password(cluster, role="tenant_owner"):
+    return json.loads((cluster.state_directory / "credentials.json").read_text())["passwords"][role]
+
+
+def get_sql_ports(cluster, name_prefix):
+    """Returns the ports of PostgreSQL instances or PgBouncers, by process name."""
+    ports = json.loads((cluster.state_directory / "deployment.json").read_text())["ports"]
+    return {
+        key.removesuffix("/sql"): port
+        for key, port in ports["127.0.0.1"].items()
+        if key.startswith(name_prefix) and key.endswith("/sql")
+    }
+
+
+def connect_to_server(cluster, server, database="postgres", user="postgres", **parameters):
+    """Connects directly to the server's primary, in autocommit mode."""
+    ports = [str(port) for port in get_sql_ports(cluster, f"{server}-postgres-").values()]
+    defaults = {
+        "host": ",".join("127.0.0.1" for _ in ports),
+        "port": ",".join(ports),
+        "target_session_attrs": "primary",
+        "password": parameters.get("password") or get_password(cluster, user),
+        "autocommit": True,
+    }
+    return psycopg.connect(dbname=database, user=user, **defaults | parameters)
+
+
+def connect_to_tenant(cluster, tenant, **parameters):
+    """Connects through PgBouncer, once it has the tenant's route."""
+    url = cluster.get_tenants()[tenant]["connection_url"]
+    defaults = {"password": get_password(cluster), "autocommit": True, "prepare_threshold": None}
+
+    def try_connect():
+        try:
+            return psycopg.connect(url, **defaults | parameters)
+        except psycopg.OperationalError:
+            return None
+
+    return wait_until(try_connect, f"{url} accepts connections")
+
+
+def fetch_value(connection, query, *parameters):
+    return connection.execute(query, parameters or None).fetchone()[0]
+
+
+def list_databases(cluster, server):
+    with connect_to_server(cluster, server) as connection:
+        return fetch_value(
+            connection,
+            "SELECT ARRAY(SELECT datname FROM pg_database WHERE oid >= 16384 ORDER BY 1)",
+        )
+
+
+def assert_nothing_leaked(cluster):
+    """Each server has exactly its tenants' databases and no replication slot. Templates expire."""
+    cluster.assert_converged()
+    tenants = cluster.get_tenants().values()
+    for server in cluster.get_servers():
+        expected = {f"{t['name']}_e{t['epoch']}" for t in tenants if t["server"] == server}
+        names = list_databases(cluster, server)
+        assert {name for name in names if not name.startswith("tenantshift_template_")} == expected
+        with connect_to_server(cluster, server) as connection:
+            assert fetch_value(connection, "SELECT count(*) FROM pg_replication_slots") == 0
+
+
+def get_primary_instance(cluster, server):
+    with connect_to_server(cluster, server) as connection:
+        names = {port: name for name, port in get_sql_ports(cluster, server).items()}
+        return cluster.get_process(names[connection.info.port])
+
+
+def promote_standby(cluster, server):
+    with connect_to_server(cluster, server, target_session_attrs="standby") as connection:
+        assert fetch_value(connection, "SELECT pg_promote()")

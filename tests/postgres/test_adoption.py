@@ -1,0 +1,166 @@
+"""A user brings servers that tenantshift did not start, drains one, and leaves again."""
+
+import csv
+import json
+import subprocess
+
+import psutil
+import pytest
+
+from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
+from tenantshift.verification.polling import wait_until
+from tests.postgres.support import (
+    connect_to_server,
+    connect_to_tenant,
+    create_postgres_cluster,
+    fetch_value,
+    get_password,
+    get_sql_ports,
+    list_databases,
+)
+
+APP_PASSWORD = 'app "secret"'
+SERVERS = ("db-0", "db-1")
+
+
+@pytest.fixture
+def existing(create_cluster):
+    """Two plain PostgreSQL servers: a cluster of which only the instances still run."""
+    postgres = {"parameters": {"wal_level": "replica"}}
+    cluster = create_postgres_cluster(
+        create_cluster, app_server_count=0, orchestrator_count=1, postgres=postgres
+    )
+    for process in cluster.get_processes():
+        if "-postgres-" not in process.name:
+            process.kill()
+    for server in SERVERS:
+        with connect_to_server(cluster, server) as connection:
+            connection.execute("DROP SCHEMA tenantshift CASCADE")
+            connection.execute(f"CREATE ROLE app LOGIN PASSWORD '{APP_PASSWORD}'")
+    return cluster
+
+
+@pytest.fixture
+def fleet(create_cluster, existing):
+    cluster = create_cluster(0, app_server_count=0, orchestrator_count=1)
+    for server in SERVERS:
+        cluster.run_json(
+            "server", "add", server, "--connection-string", build_url(existing, server)
+        )
+    return cluster
+
+
+def build_url(existing, server, user="postgres", password=None):
+    (port,) = get_sql_ports(existing, server).values()
+    return f"postgresql://{user}:{password or get_password(existing, user)}@127.0.0.1:{port}"
+
+
+def create_database(existing, server, name):
+    with connect_to_server(existing, server) as connection:
+        connection.execute(f'CREATE DATABASE "{name}" OWNER app')
+    with connect_as_app(existing, server, name) as connection:
+        connection.execute("CREATE TABLE note AS SELECT current_database()::text AS body")
+
+
+def connect_as_app(existing, server, database):
+    return connect_to_server(existing, server, database, "app", password=APP_PASSWORD)
+
+
+def run_failing_command(fleet, *arguments, expected_status=1):
+    result = fleet.run_command(*arguments, "--json")
+    assert result.returncode == expected_status, result.stderr
+    return json.loads(result.stdout)
+
+
+def test_adopt_drain_and_release(existing, fleet):
+    for name in ("acme", "O'Brien & Söhne"):
+        create_database(existing, "db-0", name)
+
+    planned = fleet.run_json("tenant", "adopt", "--server=db-0", "--dry-run")
+    assert {view["tenant"] for view in planned} == {"acme", "o-brien-sohne"}
+    assert fleet.get_tenants() == {}
+    with connect_as_app(existing, "db-0", "acme") as open_session:
+        fleet.run_json("tenant", "adopt", "--server=db-0")
+        assert fetch_value(open_session, "SELECT current_database()") == "acme"
+    assert fleet.run_json("tenant", "adopt", "acme", "--server=db-0") == []
+
+    fixes = " ".join(finding["fix"] for finding in run_failing_command(fleet, "doctor"))
+    assert "wal_level = 'logical'" in fixes and "tenantshift role password app" in fixes
+    assert fleet.run_command("move", "acme", "--to=db-1").returncode == 1
+    assert 'role "app"' in fleet.list_moves()[0]["error"]
+    store_app_password(fleet)
+    connect_to_tenant(fleet, "o-brien-sohne", password=APP_PASSWORD).close()
+
+    fleet.run_json("drain", "db-0")
+    assert list_databases(existing, "db-0") == []
+    with connect_to_tenant(fleet, "o-brien-sohne", password=APP_PASSWORD) as connection:
+        assert fetch_value(connection, "SELECT body FROM note") == "O'Brien & Söhne"
+    route = next(csv.DictReader(fleet.run_command("routes", "export").stdout.splitlines()))
+    with connect_as_app(existing, route["server"], route["database"]) as connection:
+        assert (route["tenant"], route["port"]) == ("acme", str(connection.info.port))
+
+    released = fleet.run_json("tenant", "release", "o-brien-sohne")
+    assert released == {"server": "db-1", "database": "O'Brien & Söhne"}
+    with connect_as_app(existing, "db-1", "O'Brien & Söhne") as connection:
+        assert fetch_value(connection, "SELECT count(*) FROM note") == 1
+    assert list(fleet.get_tenants()) == ["acme"]
+    fleet.assert_converged()
+    assert_password_is_hidden(fleet, get_password(existing, "postgres"))
+
+
+def store_app_password(fleet):
+    argv = [DEFAULT_EXECUTABLE, "role", "password", "app"]
+    subprocess.run(argv, input=f"{APP_PASSWORD}\n", text=True, env=fleet.environment, check=True)
+    wait_until(lambda: "role password" not in fleet.run_command("doctor").stdout, "agents reload")
+
+
+def assert_password_is_hidden(fleet, password):
+    processes = psutil.process_iter(["cmdline"])
+    assert not any(password in " ".join(process.info["cmdline"] or ()) for process in processes)
+    files = [path for path in fleet.state_directory.rglob("[!.]*") if path.is_file()]
+    assert [path.name for path in files if password.encode() in path.read_bytes()] == [
+        "credentials.json"
+    ]
+
+
+def test_unmanaged_databases_are_never_dropped_or_erased(existing, fleet):
+    for server, name in (
+        ("db-0", "acme"),
+        ("db-0", "legacy"),
+        ("db-1", "acme"),
+        ("db-1", "acme_e2"),
+    ):
+        create_database(existing, server, name)
+    store_app_password(fleet)
+    fleet.run_json("tenant", "adopt", "--server=db-0", "--exclude=leg*")
+
+    (conflict,) = run_failing_command(fleet, "tenant", "adopt", "acme", "--server=db-1")
+    assert "already exists on db-0" in conflict["error"]
+    run_failing_command(fleet, "tenant", "adopt", "absent", "--server=db-1", expected_status=2)
+
+    operation_id = fleet.start_operation("rebuild", "db-0")
+    wait_until(
+        lambda: (
+            "legacy" in (fleet.wait_for_operation(operation_id, "blocked")["blocked_reason"] or "")
+        ),
+        "the unmanaged database blocks the seal",
+    )
+    assert "acme_e2" in fleet.list_moves()[0]["error"]
+    assert '"acme"' in run_failing_command(fleet, "tenant", "release", "acme")["message"]
+    assert list_databases(existing, "db-0") == ["legacy"]
+    assert list_databases(existing, "db-1") == ["acme", "acme_e2", "acme_e3"]
+
+
+def test_unusable_connection_strings_are_refused(existing, fleet):
+    with connect_to_server(existing, "db-0") as connection:
+        connection.execute("CREATE ROLE plain LOGIN PASSWORD 'hunter2'")
+    for connection_string, expected_status, expected_text in (
+        ("host=127.0.0.1 password=hunter2 oops", 2, "invalid connection string"),
+        (build_url(existing, "db-0", password="hunter2"), 1, "password authentication failed"),
+        (build_url(existing, "db-0", "plain", "hunter2"), 1, "SUPERUSER"),
+        (build_url(existing, "db-0"), 1, "belongs to server=db-0"),
+    ):
+        arguments = ("server", "add", "db-2", "--connection-string", connection_string)
+        message = run_failing_command(fleet, *arguments, expected_status=expected_status)["message"]
+        assert expected_text in message and "hunter2" not in message
+    assert tuple(fleet.get_servers()) == SERVERS

@@ -1,0 +1,144 @@
+"""Kills or pauses each process at each step of a cutover, while clients write to both copies.
+
+The default run covers every step and every fault once. `-m extended` runs all combinations.
+"""
+
+import contextlib
+import itertools
+import time
+
+import psutil
+import pytest
+
+from tenantshift.verification.polling import wait_until
+from tests.postgres.support import (
+    assert_nothing_leaked,
+    create_postgres_cluster,
+    get_primary_instance,
+    promote_standby,
+)
+from tests.postgres.writers import Write, check_writers, find_violations
+
+STEPS = [
+    "postgres.after_fence",
+    "server.before_handoff_committed",
+    "server.after_handoff_committed",
+    "server.before_import_activated",
+    "sidecar.after_pause",
+    "sidecar.before_resume",
+    "server.after_import_prepared",
+    "server.after_freeze",
+    "server.after_import_activated",
+    "postgres.after_pause",
+    "postgres.after_first_round",
+]
+REDUNDANT_VICTIMS = ["source-agent", "target-agent", "sidecar"]
+VICTIMS = [*REDUNDANT_VICTIMS, "source-postgres", "target-postgres", "pgbouncer", "orchestrators"]
+SERVERS = {"source": "db-0", "target": "db-1"}
+PAUSE_SECONDS = 7  # longer than max_write_pause and than every failure timeout
+
+
+def list_cases(faults):
+    return [
+        pytest.param(
+            step, *fault, marks=[] if step_index == index % len(STEPS) else pytest.mark.extended
+        )
+        for index, fault in enumerate(faults)
+        for step_index, step in enumerate(STEPS)
+    ]
+
+
+@pytest.fixture(scope="module")
+def cluster(create_shared_cluster):
+    return create_postgres_cluster(
+        create_shared_cluster, 2, {"replica_count": 2}, app_server_count=0
+    )
+
+
+@pytest.fixture
+def tenant(cluster):
+    cluster.start()
+    return cluster.create_tenants("db-0", file_count=0)[0]
+
+
+def find_victims(cluster, victim):
+    side, _, kind = victim.rpartition("-")
+    if kind == "orchestrators":
+        return cluster.get_processes("orchestrator")
+    if kind == "agent":
+        return [cluster.get_primary(SERVERS[side])]
+    if kind == "postgres":
+        return [get_primary_instance(cluster, SERVERS[side])]
+    return [cluster.get_process("pgbouncer-default-0-0" + "-sidecar-0" * (kind == "sidecar"))]
+
+
+def pause_move_at(cluster, tenant, step):
+    strategy = ("stream", "dump")[STEPS.index(step) % 2]
+    return cluster.pause_operation_at(step, "move", tenant, "--to=db-1", f"--strategy={strategy}")
+
+
+def inject_fault(cluster, tenant, step, victims, action, repairs):
+    """The process that has reached `step` continues, unless it is a victim itself."""
+    with contextlib.ExitStack() as failpoint:
+        operation = failpoint.enter_context(pause_move_at(cluster, tenant, step))
+        for process in victims:
+            if process.find_process().status() == psutil.STATUS_STOPPED:
+                repairs.push(failpoint.pop_all())
+            repairs.callback(process.start if action == "kill" else process.resume)
+            getattr(process, action)()
+    return operation
+
+
+def assert_move_ends(cluster, tenant, operation):
+    state = cluster.wait_for_operation(operation.id)["state"]
+    assert_nothing_leaked(cluster)
+    assert cluster.get_tenants()[tenant]["server"] == {"succeeded": "db-1", "failed": "db-0"}[state]
+
+
+@pytest.mark.parametrize(
+    ("step", "victim", "action"), list_cases(itertools.product(VICTIMS, ["kill", "pause"]))
+)
+def test_fault_during_cutover(cluster, tenant, step, victim, action):
+    victims = find_victims(cluster, victim)
+    # A crash of PostgreSQL may lose asynchronous commits with or without a move.
+    synchronous_commit = "on" if victim.endswith("postgres") and action == "kill" else "off"
+
+    with check_writers(cluster, tenant, synchronous_commit) as writers:
+        with contextlib.ExitStack() as repairs:
+            operation = inject_fault(cluster, tenant, step, victims, action, repairs)
+            if victim.endswith("agent"):
+                (agent,) = victims
+                wait_until(
+                    lambda: cluster.get_primary(agent.server) != agent, "the other agent leads"
+                )
+            if victim in REDUNDANT_VICTIMS:
+                cluster.wait_for_operation(operation.id)
+            elif action == "pause":
+                time.sleep(PAUSE_SECONDS)
+            if victim in (*REDUNDANT_VICTIMS, "orchestrators"):
+                writers.wait_for_pooled_write()
+        assert_move_ends(cluster, tenant, operation)
+
+    print(f"longest write gap: {writers.get_longest_gap_seconds():.2f} s {victim} {action} {step}")
+
+
+@pytest.mark.parametrize(("step", "side"), list_cases([["source"], ["target"]]))
+def test_standby_promotion_during_cutover(cluster, tenant, step, side):
+    old_primary = get_primary_instance(cluster, SERVERS[side])
+
+    with check_writers(cluster, tenant):
+        with pause_move_at(cluster, tenant, step) as operation:
+            old_primary.kill()
+            promote_standby(cluster, SERVERS[side])
+            old_primary.start()  # It becomes the synchronous standby that commits wait for.
+        assert_move_ends(cluster, tenant, operation)
+
+    assert get_primary_instance(cluster, SERVERS[side]) != old_primary
+
+
+def test_checker_detects_a_lost_write_and_a_second_writer():
+    first, second = Write("a", 1, epoch=1, server_time=1.0), Write("b", 2, epoch=2, server_time=2.0)
+    rows = {"a": 1, "b": 2}
+    assert find_violations([first, second], rows) == []
+    assert len(find_violations([first, second], {"b": 2})) == 1
+    assert len(find_violations([first._replace(server_time=3.0), second], rows)) == 1

@@ -1,0 +1,52 @@
+"""The data API and the file budget on PostgreSQL."""
+
+import pytest
+
+from tests.postgres.support import assert_nothing_leaked, create_postgres_cluster
+
+
+@pytest.fixture(scope="module")
+def cluster(create_shared_cluster):
+    return create_postgres_cluster(create_shared_cluster)
+
+
+def count_files(cluster, server):
+    return sum(1 for _ in cluster.get_process(f"{server}-postgres-0").data_directory.rglob("*"))
+
+
+def test_rows_keep_their_etags_and_lsns_across_a_move(cluster):
+    (tenant,) = cluster.create_tenants("db-1", file_count=0)
+    api, row = cluster.get_data_api(), (tenant, "order", "'; --%s\x00\\")
+    assert api.get_row(*row).status == api.delete_row(*row).status == 404
+    created = api.put_row(*row, bytes(range(256)), headers={"If-None-Match": "*"})
+    assert api.put_row(*row, b"", headers={"If-None-Match": "*"}).status == 412
+
+    cluster.run_json("move", tenant, "--to=db-0")
+
+    assert api.get_row(*row).body == bytes(range(256))
+    condition = {"If-Match": created.headers["etag"]}
+    updated = api.put_row(*row, b"", headers=condition)
+    assert updated.headers["tenant-server"] == "db-0"
+    assert int(updated.headers["tenant-lsn"]) > int(created.headers["tenant-lsn"])
+    assert api.delete_row(*row, headers=condition).status == 412
+    assert api.get_row(*row).body == b""
+    assert (api.delete_row(*row).status, api.get_row(*row).status) == (204, 404)
+
+
+def test_file_budget_refuses_tables_and_imports(cluster):
+    (tenant,) = cluster.create_tenants("db-1", file_count=400)
+    (other_tenant,) = cluster.create_tenants("db-0", file_count=0)
+    assert 350 < cluster.get_tenants()[tenant]["file_count"] <= 408
+    file_budget = count_files(cluster, "db-1") + 300
+    cluster.run_json("server", "set", "db-1", f"--file-budget={file_budget}")
+
+    api = cluster.get_data_api()
+    statuses = [api.put_row(tenant, f"table-{index}", "key", b"").status for index in range(40)]
+
+    assert (statuses[0], statuses[-1]) == (204, 507)
+    assert api.put_row(tenant, "table-0", "key", b"still writable").status == 204
+    assert cluster.run_command("move", other_tenant, "--to=db-1").returncode == 1
+    assert cluster.run_command("tenant", "create", "extra", "--server=db-1").returncode == 1
+    assert count_files(cluster, "db-1") <= file_budget
+    cluster.run_json("tenant", "delete", tenant)
+    assert_nothing_leaked(cluster)

@@ -1,0 +1,171 @@
+"""Sessions and transactions that are open when a cutover begins."""
+
+import asyncio
+import contextlib
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from tenantshift.postgres.fence import Fence
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.router import connect_router
+from tenantshift.router.postgres import PostgresClient
+from tenantshift.verification.polling import wait_until
+from tests.postgres.support import (
+    assert_nothing_leaked,
+    connect_to_server,
+    connect_to_tenant,
+    create_postgres_cluster,
+    fetch_value,
+    get_password,
+)
+from tests.postgres.writers import check_writers
+
+INSERT = "INSERT INTO note DEFAULT VALUES"
+
+
+@pytest.fixture(scope="module")
+def cluster(create_shared_cluster):
+    postgres = {"max_retained_wal_bytes": 64 << 20}
+    return create_postgres_cluster(create_shared_cluster, app_server_count=0, postgres=postgres)
+
+
+@pytest.fixture
+def tenant(cluster):
+    (name,) = cluster.create_tenants("db-0", file_count=0)
+    with connect_to_tenant(cluster, name) as connection:
+        connection.execute("CREATE TABLE note (id serial PRIMARY KEY)")
+    return name
+
+
+def connect_to_source(cluster, tenant, user="tenant_owner"):
+    return connect_to_server(cluster, "db-0", f"{tenant}_e1", user)
+
+
+def count_notes(cluster, tenant):
+    with connect_to_tenant(cluster, tenant) as connection:
+        return fetch_value(connection, "SELECT count(*) FROM note")
+
+
+def pause_before_freeze(cluster, tenant, strategy="stream"):
+    arguments = ("move", tenant, "--to=db-1", f"--strategy={strategy}")
+    return cluster.pause_operation_at("server.before_freeze", *arguments)
+
+
+@pytest.fixture
+def single_agent(cluster):
+    """Keeps the other agent from taking over while a test holds the primary at a failpoint."""
+    cluster.wait_until_in_sync()
+    standby = cluster.get_process(
+        "db-0-1" if cluster.get_primary("db-0").name == "db-0-0" else "db-0-0"
+    )
+    standby.kill()
+    yield
+    standby.start()
+    assert_nothing_leaked(cluster)
+
+
+@pytest.mark.usefixtures("single_agent")
+@pytest.mark.parametrize("kind", ["pooled", "direct", "prepared"])
+def test_open_transaction_delays_the_cutover_and_then_commits(cluster, tenant, kind):
+    connect = connect_to_tenant if kind == "pooled" else connect_to_source
+    agent_log = cluster.get_primary("db-0").log_file
+    with check_writers(cluster, tenant) as writers, connect(cluster, tenant) as connection:
+        with pause_before_freeze(cluster, tenant) as operation:
+            connection.execute(
+                f"BEGIN; {INSERT}" + "; PREPARE TRANSACTION 'x'" * (kind == "prepared")
+            )
+            retry_count = agent_log.read_text().count("export_retrying")
+        wait_until(
+            lambda: agent_log.read_text().count("export_retrying") > retry_count, "it unfreezes"
+        )
+        writers.wait_for_pooled_write()
+        assert cluster.get_tenants()[tenant]["server"] == "db-0"
+
+        connection.execute("COMMIT PREPARED 'x'" if kind == "prepared" else "COMMIT")
+        operation.assert_ends_in("succeeded")
+
+    assert count_notes(cluster, tenant) == 1
+
+
+@pytest.mark.usefixtures("single_agent")
+def test_fence_stops_a_superuser(cluster, tenant):
+    arguments = ("move", tenant, "--to=db-1")
+    with (
+        connect_to_source(cluster, tenant, "postgres") as connection,
+        cluster.pause_operation_at("postgres.after_fence", *arguments) as operation,
+    ):
+        with pytest.raises(psycopg.OperationalError):
+            connection.execute(INSERT)
+        with pytest.raises(psycopg.OperationalError, match="not currently accepting connections"):
+            connect_to_source(cluster, tenant, "postgres")
+    operation.assert_ends_in("succeeded")
+
+
+async def test_fence_stops_a_backend_that_is_still_starting(cluster, tenant):
+    database = f"{tenant}_e1"
+    arguments = (cluster, "db-0", database, "tenant_owner")
+    with ThreadPoolExecutor() as executor, connect_to_server(cluster, "db-0") as connection:
+        starting = executor.submit(connect_to_server, *arguments, options="-c post_auth_delay=30")
+        query = "SELECT count(*) FROM pg_locks JOIN pg_database ON oid = objid WHERE datname = %s"
+        wait_until(lambda: fetch_value(connection, query, database), "the backend is starting")
+        parameters = connection.info.get_parameters() | {"password": connection.info.password}
+        generation = fetch_value(connection, "SELECT generation FROM tenantshift.server")
+
+        with contextlib.closing(PostgresServer(parameters, 15, generation)) as server:
+            await Fence(server, database).block_writes(grace_seconds=60)
+            with pytest.raises(psycopg.OperationalError):
+                starting.result().execute(INSERT)
+            await Fence(server, database).unblock_writes()
+
+
+def test_stuck_move_drops_its_slot_before_the_disk_fills(cluster, tenant):
+    target = cluster.get_process("db-1-postgres-0")
+    arguments = ("move", tenant, "--to=db-1", "--strategy=stream")
+    with connect_to_server(cluster, "db-0") as connection, contextlib.ExitStack() as repairs:
+        with cluster.pause_operation_at("server.before_export_started", *arguments) as operation:
+            repairs.enter_context(target.keep_paused())
+        query = "SELECT max(slot_name::text) FROM pg_replication_slots WHERE restart_lsn > '0/0'"
+        slot = wait_until(lambda: fetch_value(connection, query), "the move has a slot")
+        connection.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 80 << 20))")
+        wait_until(lambda: fetch_value(connection, query) != slot, "the slot is dropped")
+    cluster.wait_for_operation(operation.id)
+
+    assert "max_retained_wal_bytes" in cluster.list_moves(tenant=tenant)[0]["error"]
+    assert_nothing_leaked(cluster)
+
+
+async def test_library_transactions_follow_moves_without_an_error(cluster, tenant):
+    cluster_file = json.loads((cluster.state_directory / "cluster.json").read_text())
+    addresses = [p["rpc_address"] for p in cluster_file["processes"] if p["role"] == "orchestrator"]
+    databases = []
+
+    def move_there_and_back():
+        cluster.run_json("move", tenant, "--to=db-1", "--strategy=stream")
+        cluster.run_json("move", tenant, "--to=db-0", "--strategy=dump")
+
+    async def insert_note(client):
+        async with client.begin_transaction(tenant, timeout_seconds=120) as connection:
+            cursor = await connection.execute(f"{INSERT} RETURNING current_database()")
+            await asyncio.sleep(0.01)
+        databases.append((await cursor.fetchone())[0])
+
+    async def insert_notes(client, moves):
+        while not moves.done():
+            await insert_note(client)
+        await insert_note(client)
+
+    async with connect_router(addresses, cluster_file["data_token"]) as router:
+        with contextlib.closing(PostgresClient(router, password=get_password(cluster))) as client:
+            await insert_note(client)
+            with pytest.raises(ZeroDivisionError):
+                async with client.begin_transaction(tenant) as connection:
+                    await connection.execute(INSERT)
+                    raise ZeroDivisionError
+            moves = asyncio.create_task(asyncio.to_thread(move_there_and_back))
+            await asyncio.gather(moves, *(insert_notes(client, moves) for _ in range(3)))
+
+    assert len(set(databases)) == 3
+    assert count_notes(cluster, tenant) == len(databases)
