@@ -3,6 +3,7 @@
 import asyncio
 from typing import NamedTuple
 
+from tenantshift.handoff.state import LedgerState
 from tenantshift.protocol.types import CopyId
 
 RETENTION_SECONDS = 30.0
@@ -27,11 +28,13 @@ class RecentActivations:
     def observe_release(self, released_revision: int) -> None:
         self._released_revision = max(self._released_revision, released_revision)
 
-    def list_copies(self) -> tuple[CopyId, ...]:
+    def list_copies(self, state: LedgerState) -> tuple[CopyId, ...]:
+        """Return the added copies whose activation has taken effect in `state`."""
         expiry = asyncio.get_running_loop().time() - RETENTION_SECONDS
         while self._activations:
             copy, oldest = next(iter(self._activations.items()))
             if oldest.catalog_revision > self._released_revision and oldest.time > expiry:
                 break
             del self._activations[copy]
-        return tuple(self._activations)
+        entries = map(state.copies.get, self._activations)
+        return tuple(entry.copy for entry in entries if entry and entry.reservation is None)

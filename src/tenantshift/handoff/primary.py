@@ -70,8 +70,9 @@ class Primary:
 
     async def commit_activation(self, record: Record, copy: CopyId) -> None:
         """Commit a record that turns the reservation of `copy` into usage."""
-        await self.commit(record)
+        # Added first, because a report can be built between the record's effect and this return.
         self.activations.add_copy(copy, self.state.catalog.revision if self.state.catalog else 0)
+        await self.commit(record)
 
     def build_report(self) -> UsageReport:
         usage = self.driver.get_usage()
@@ -83,7 +84,7 @@ class Primary:
             size_bytes=usage.size_bytes,
             tenant_count=len(self.state.copies) - self.state.reserved_copy_count,
             request_rate=self.driver.get_request_rate(),
-            activated=self.activations.list_copies(),
+            activated=self.activations.list_copies(self.state),
         )
 
     def get_copy_status(self, copy: CopyId) -> CopyStatus:

@@ -9,6 +9,7 @@ from tenantshift.protocol.errors import (
     RefusedError,
     TenantNotFoundError,
 )
+from tenantshift.protocol.types import CopyId
 from tests.unit.orchestrator.region import simulate
 
 
@@ -34,6 +35,19 @@ async def test_server_can_be_filled_to_its_tenant_limit(region):
     specs = [admin.TenantSpec(name=f"n{index}", server="db-2") for index in range(240)]
     assert (await region.call("tenants.create_tenants", specs)).errors == {}
     assert "extra" in (await region.create_tenant("extra", server="db-2")).errors
+
+
+@simulate
+async def test_first_report_that_counts_a_copy_names_it(region):
+    reports = []
+    reached = region.arm_failpoint(
+        "server.after_creation_finished",
+        lambda node: reports.append(node.member.build_report().usage),
+    )
+    await region.create_tenant("a", server="db-2")
+    await reached
+    assert reports[0].tenant_count == 2
+    assert CopyId("a", 1) in reports[0].activated
 
 
 @simulate
