@@ -43,6 +43,9 @@ and a stopped region, and would still have to be followed by a rebuild.
 - An old catalog showed a refilled server that was down as `drained`. That state is now shown only
   after confirmation.
 - A drained server that was reimaged stayed `drained` without a seal. It is now sealed again.
+- Merging 1.5 million synthetic copies in one call took 10 s of CPU on a busy machine, and 542 MiB.
+  That outlasts a lease, so orchestrators could have superseded each other's attempts forever.
+  Inventories are now merged as they arrive.
 
 ## Not covered
 

@@ -109,7 +109,7 @@ def test_moving_tenant_outlives_a_lost_server(create_cluster, failpoint, lost, s
     cluster.wait_for_write(moving, survivor)
     assert data_api.get_row(moving, *ROW).body == b"value"
     assert data_api.get_row(stationary, *ROW).status == 404
-    cluster.assert_seeded_rows([moving])
     cluster.run_json("server", "add", lost)
+    cluster.assert_seeded_rows([moving])
     cluster.run_json("move", moving, "--to", lost)
     cluster.assert_converged()

@@ -44,16 +44,14 @@ class _Location(NamedTuple):
 
 
 class Reconstruction:
-    """`inventories` has every server of `servers` that was not declared lost."""
+    """Add the inventory of every server that was not declared lost, then `resolve_copies`.
 
-    def __init__(
-        self,
-        servers: Mapping[str, ServerRecord],
-        inventories: Mapping[str, Inventory],
-        wall_time: float,
-    ) -> None:
+    One call over a large region's inventories would block the event loop for longer than a lease.
+    """
+
+    def __init__(self, servers: Mapping[str, ServerRecord], wall_time: float) -> None:
         self._servers = servers
-        self._inventories = inventories
+        self._inventories: dict[str, Inventory] = {}  # without their copies
         self._wall_time = wall_time
         self._locations: dict[str, _Location] = {}
         self._inactive: dict[tuple[str, CopyId], CopyEntry] = {}
@@ -63,11 +61,22 @@ class Reconstruction:
         self.last_epochs: dict[str, int] = {}
         self.moves: list[MoveRecord] = []
         self.creations: list[CreationRecord] = []
-        for name, inventory in inventories.items():
-            self._add_inventory(name, inventory)
+
+    def add_inventory(self, server: str, inventory: Inventory) -> None:
+        self._inventories[server] = replace(inventory, copies=[])
+        for tenant, floor in inventory.epoch_floors.items():
+            self._raise_last_epoch(tenant, floor)
+        for entry in inventory.copies:
+            self._raise_last_epoch(entry.copy.tenant, entry.copy.epoch)
+            if entry.role is CopyRole.ACTIVE:
+                self._add_location(entry.copy.tenant, _Location(entry.copy.epoch, server))
+            else:
+                self._inactive[server, entry.copy] = entry
+
+    def resolve_copies(self) -> None:
         for (name, _), entry in self._inactive.items():
             if entry.role is CopyRole.CREATING:
-                self._discard_creation(servers[name], entry)
+                self._discard_creation(self._servers[name], entry)
             elif entry.move and entry.role is CopyRole.RETIRED:
                 self._resolve_handoff(entry.move)
             elif entry.move and entry.role is not CopyRole.DELETING:
@@ -106,16 +115,6 @@ class Reconstruction:
         )
         server = replace(server, limits=inventory.limits or server.limits, pending_limits=None)
         return ServerRecords(_match_seal(server, inventory), ledger)
-
-    def _add_inventory(self, server: str, inventory: Inventory) -> None:
-        for tenant, floor in inventory.epoch_floors.items():
-            self._raise_last_epoch(tenant, floor)
-        for entry in inventory.copies:
-            self._raise_last_epoch(entry.copy.tenant, entry.copy.epoch)
-            if entry.role is CopyRole.ACTIVE:
-                self._add_location(entry.copy.tenant, _Location(entry.copy.epoch, server))
-            else:
-                self._inactive[server, entry.copy] = entry
 
     def _raise_last_epoch(self, tenant: str, epoch: int) -> None:
         self.last_epochs[tenant] = max(epoch, self.last_epochs.get(tenant, 0))
@@ -214,7 +213,7 @@ def _match_seal(server: ServerRecord, inventory: Inventory) -> ServerRecord:
     """Correct a state that contradicts the server's seal, since `drained` means safe to erase."""
     accepts_copies = server.state in (ServerState.ACTIVE, ServerState.CORDONED)
     had_failed = server.state is ServerState.REBUILDING and server.state_reason is not None
-    was_refilled = had_failed and bool(inventory.copies)
+    was_refilled = had_failed and inventory.report.tenant_count > 0
     if inventory.sealed and accepts_copies and not server.needs_unseal:
         state = ServerState.DRAINED
     elif was_refilled or (server.state is ServerState.DRAINED and not inventory.sealed):

@@ -37,7 +37,6 @@ from tenantshift.protocol.commands import (
     AdoptCatalog,
     GetCatalogVersion,
     GetInventory,
-    Inventory,
 )
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
@@ -83,11 +82,10 @@ class _Attempt:
         survivors = {name: server for name, server in servers.items() if not server.is_lost}
         await map_concurrently(self._fence_server, survivors.values(), MAX_CONCURRENT_CALLS)
         reach_failpoint("orchestrator.after_recovery_fence")
-        replies = await map_concurrently(
-            self._get_inventory, survivors.values(), MAX_CONCURRENT_CALLS
-        )
-        inventories = dict(zip(survivors, replies, strict=True))
-        rebuilt = Reconstruction(servers, inventories, self._core.environment.get_wall_time())
+        rebuilt = Reconstruction(servers, self._core.environment.get_wall_time())
+        add_inventory = partial(self._add_inventory, rebuilt)
+        await map_concurrently(add_inventory, survivors.values(), MAX_CONCURRENT_CALLS)
+        rebuilt.resolve_copies()
         await self._replace_placements(rebuilt)
         reach_failpoint("orchestrator.after_recovery_placements")
         await self._replace_workflows(rebuilt)
@@ -135,8 +133,8 @@ class _Attempt:
             for move in (await self._send(adoption)).exports
         )
 
-    async def _get_inventory(self, server: ServerRecord) -> Inventory:
-        return await self._send(GetInventory(**get_recipient(server)))
+    async def _add_inventory(self, rebuilt: Reconstruction, server: ServerRecord) -> None:
+        rebuilt.add_inventory(server.name, await self._send(GetInventory(**get_recipient(server))))
 
     async def _replace_placements(self, rebuilt: Reconstruction) -> None:
         unseen = dict.fromkeys(rebuilt.last_epochs, Placement())
