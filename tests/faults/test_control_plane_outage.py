@@ -7,6 +7,7 @@ import pytest
 
 from tenantshift.verification.checks.termination import MAX_WRITE_OUTAGE_SECONDS
 from tenantshift.verification.checks.violation import Promise
+from tenantshift.verification.history import Origin
 from tenantshift.verification.recording import Recording
 from tenantshift.verification.workload import Workload
 
@@ -29,11 +30,19 @@ def move_without_control_plane(cluster, failpoint_name, strategy, outage_seconds
                 operation_id = move.id
                 for process in cluster.get_processes("orchestrator", "catalog"):
                     outage.enter_context(process.keep_paused())
+            server_resumed_at = time.monotonic()
             cluster.wait_for_write(tenant, "db-1")
             time.sleep(outage_seconds)
             cluster.wait_for_write(tenant, "db-1")
         cluster.assert_operation_reaches(operation_id, "succeeded")
-    assert recording.report.errors == {}
+    # Earlier requests reached a server that the failpoint had paused for an unbounded time.
+    assert not [
+        request
+        for request in recording.history.operations
+        if request.origin in (Origin.LOAD, Origin.PAUSE_PROBE)
+        and request.sent_at > server_resumed_at
+        and request.is_error
+    ]
     cluster.assert_converged()
 
 

@@ -6,6 +6,7 @@ import pytest
 
 from tenantshift.verification.polling import wait_until
 from tests.support.cluster import BULK_FILE_COUNT, COPY_FAILPOINT
+from tests.support.data_api import wait_for_response
 
 DISK_STATES = ["empty", "old"]
 
@@ -18,6 +19,14 @@ def create_loaded_cluster(create_cluster, catalog, replica_count):
     return cluster, tenants
 
 
+def replace_disk(process, disk_state, snapshot):
+    if disk_state == "old":
+        process.restore_disk(snapshot)
+    else:
+        process.wipe_disk()
+    process.start()
+
+
 def replace_disk_during_drain(cluster, process, disk_state, tenants):
     """The old disk lacks one whole move, and the writes that follow it."""
     snapshot = process.snapshot_disk()
@@ -25,11 +34,7 @@ def replace_disk_during_drain(cluster, process, disk_state, tenants):
     cluster.wait_until_in_sync()
     with cluster.pause_operation_at(COPY_FAILPOINT, "drain", "db-0") as drain:
         drain_id = drain.id
-        if disk_state == "old":
-            process.restore_disk(snapshot)
-        else:
-            process.wipe_disk()
-        process.start()
+        replace_disk(process, disk_state, snapshot)
     return drain_id
 
 
@@ -76,6 +81,23 @@ def test_sqlite_catalog_is_rebuilt_from_the_servers(create_cluster, disk_state):
         cluster.run_json("drain", "db-0")
     assert cluster.count_tenants_by_server() == {"db-1": len(tenants)}
     cluster.assert_converged()
+
+
+@pytest.mark.parametrize("disk_state", DISK_STATES)
+def test_catalog_denies_no_tenant_before_the_servers_confirm_it(create_cluster, disk_state):
+    cluster = create_cluster(2)
+    (catalog,) = cluster.get_processes("catalog")
+    snapshot = catalog.snapshot_disk()
+    (tenant,) = cluster.create_tenants("db-0")
+    with cluster.get_primary("db-0").keep_paused():
+        replace_disk(catalog, disk_state, snapshot)
+        for process in cluster.get_processes("orchestrator", "app_server"):
+            process.restart()
+        cluster.get_servers()  # Waits for the control plane.
+        response = wait_for_response(lambda: cluster.get_data_api().get_row(tenant, "seed-0", "0"))
+        assert response.status == 503, response.body
+    cluster.start()
+    cluster.assert_seeded_rows([tenant])
 
 
 @pytest.mark.parametrize("disk_state", DISK_STATES)

@@ -5,8 +5,20 @@ import contextlib
 import json
 
 from tenantshift.verification.data_client import format_row_path
-from tenantshift.verification.http_client import HttpClient
+from tenantshift.verification.http_client import HttpClient, NoResponseError, RequestNotSentError
 from tenantshift.verification.parallel import apply_concurrently
+from tenantshift.verification.polling import wait_until
+
+
+def wait_for_response(send_request, retried_statuses=()):
+    """Repeats `send_request` until it has a response whose status is not in `retried_statuses`."""
+
+    def try_request():
+        with contextlib.suppress(NoResponseError, RequestNotSentError):
+            response = send_request()
+            return None if response.status in retried_statuses else response
+
+    return wait_until(try_request, "the request is answered")
 
 
 class DataApi:

@@ -6,6 +6,7 @@ import threading
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
+from urllib.error import HTTPError
 
 from tenantshift.verification.admin_client import AdminClient, ControlPlaneUnavailableError
 from tenantshift.verification.checks.violation import Promise, Violation
@@ -29,7 +30,8 @@ class RollingRebuild:
 
         def restart_until_stopped() -> None:
             while not is_stopped.wait(_POLL_INTERVAL_SECONDS):
-                with contextlib.suppress(ControlPlaneUnavailableError):
+                # An empty catalog refuses the rebuild until a heartbeat reveals the loss.
+                with contextlib.suppress(ControlPlaneUnavailableError, HTTPError):
                     self._start_unless_running()
             retry_while_unavailable(self._start_unless_running)
 
@@ -82,4 +84,8 @@ class RollingRebuild:
         operations = self._admin.list_items("/v1/operations")
         # An operation from an old catalog cancels itself if its servers have moved on.
         end_states = ("succeeded", "cancelled") if self.catalog_recovery_count else ("succeeded",)
-        return [operation for operation in operations if operation["state"] not in end_states]
+        return [
+            operation
+            for operation in operations
+            if operation["kind"] == "rebuild" and operation["state"] not in end_states
+        ]
