@@ -111,7 +111,13 @@ class OsDisk:
         await asyncio.to_thread(self._sync_paths, paths)
 
     async def write_back(self, descriptors: Sequence[int]) -> None:
-        await asyncio.to_thread(_write_back, descriptors)
+        work = asyncio.get_running_loop().run_in_executor(None, _write_back, descriptors)
+        try:
+            await asyncio.shield(work)
+        finally:
+            while not work.done():  # A cancelled caller would close the descriptors under it.
+                with contextlib.suppress(asyncio.CancelledError):
+                    await asyncio.shield(work)
 
     def _remove_files(self, paths: Sequence[str]) -> None:
         for path in paths:
@@ -152,14 +158,21 @@ def _exit_after_failed_sync(error: Exception) -> NoReturn:
 
 
 def _sync_file_system(descriptor: int) -> None:
-    if _libc.syncfs(descriptor) != 0:
-        error_number = ctypes.get_errno()
-        raise OSError(error_number, os.strerror(error_number))
+    _check_sync_result(_libc.syncfs(descriptor))
 
 
 def _write_back(descriptors: Sequence[int]) -> None:
-    """Start writeback of all files, then wait for it. The later sync reports any I/O error."""
+    """Start writeback of all files, then wait for it.
+
+    The wait consumes an I/O error: a later fsync on a new descriptor would not report it.
+    """
     whole_file = ctypes.c_int64(0)
     for flags in (_SYNC_FILE_RANGE_WRITE, _SYNC_FILE_RANGE_WRITE_AND_WAIT):
         for descriptor in descriptors:
-            _libc.sync_file_range(descriptor, whole_file, whole_file, flags)
+            _check_sync_result(_libc.sync_file_range(descriptor, whole_file, whole_file, flags))
+
+
+def _check_sync_result(return_value: int) -> None:
+    if return_value != 0:
+        error_number = ctypes.get_errno()
+        _exit_after_failed_sync(OSError(error_number, os.strerror(error_number)))
