@@ -182,6 +182,46 @@ async def test_tenant_that_outruns_the_stream_is_throttled_until_cutover(create_
     assert {key: await target.get_value("a", key, epoch=2) for key in rows} == rows
 
 
+@pytest.mark.parametrize("strategy", [Strategy.DUMP, Strategy.STREAM])
+async def test_late_rounds_transfer_only_the_tail_of_an_overwritten_table(
+    create_server, network, strategy
+):
+    source, target = await create_server(flush_threshold_bytes=0), await create_server()
+    await source.create_tenant(table_count=1, size_bytes=100)
+    range_offsets = []
+
+    async def overwrite_during_reads(request):
+        if isinstance(request, ReadTables):
+            range_offsets.append(request.ranges[0].offset)
+            if len(range_offsets) < 8:
+                await source.put_row("seed-0", b"key", os.urandom(100_000))
+                await source.wait_until_flushed()
+
+    network.intercept = overwrite_during_reads
+    assert (await move_tenant(source, target, strategy)).state is ExportState.HANDED_OFF
+    assert range_offsets.count(0) == 1
+
+
+async def test_move_aborts_if_throttling_does_not_reduce_the_lag(
+    create_server, network, monkeypatch
+):
+    monkeypatch.setattr("tenantshift.dbserver.serving.exports._MAX_WRITE_INTERVAL_SECONDS", 0.001)
+    source, target = await create_server(), await create_server()
+    await source.create_tenant()
+    round_numbers = itertools.count()
+
+    async def write_faster_than_the_transfer(request):
+        if isinstance(request, ImportChanges | ImportFiles):
+            lsn = source.primary.engine.store.copies[FIRST_COPY].summary.lsn
+            ends_round = isinstance(request, ImportFiles) or request.changes[-1].lsn == lsn
+            if ends_round and next(round_numbers) < 200:
+                for key in (b"1", b"2"):
+                    await source.put_row("a", key, bytes(70_000))
+
+    network.intercept = write_faster_than_the_transfer
+    assert (await move_tenant(source, target)).state is ExportState.ABORTED
+
+
 async def test_freeze_holds_writes_and_the_handoff_commit_holds_reads(create_server, network):
     source, target = await create_server(), await create_server()
     await source.create_tenant()

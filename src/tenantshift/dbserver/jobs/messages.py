@@ -17,7 +17,7 @@ class FlushJob(_CopyJob, frozen=True):
     """Append `changes`, which are consecutive and not empty, to the table files."""
 
     changes: list[Change]
-    may_compact: bool  # not during an export, whose reads rely on stable offsets
+    may_compact: bool  # not during a move, whose rounds rely on files that only grow
 
 
 class PullJob(_CopyJob, frozen=True):

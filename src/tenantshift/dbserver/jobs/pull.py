@@ -58,7 +58,7 @@ async def pull_tables(context: JobContext, job: PullJob) -> CopySummary:
         manifest = read_manifest(context.disk, job.copy)
     except CorruptDataError:
         manifest = Manifest()
-    context.copied_bytes = sum(entry.live_size for entry in manifest.tables.values())
+    context.copied_bytes = sum(entry.size for entry in manifest.tables.values())
     with TableWriter(context, job.copy) as writer:
         await _Pull(context, job, writer, manifest).run()
     return manifest.summary
@@ -89,7 +89,8 @@ class _Pull:
             raise
         self._manifest.advance_summary(remote.summary)
         await self._writer.commit_manifest(self._manifest)
-        await compact_tables(self._writer, self._manifest, list(filter(self._has_garbage, tables)))
+        compacted_tables = list(filter(self._should_compact, tables))
+        await compact_tables(self._writer, self._manifest, compacted_tables)
 
     async def _receive_mismatched_tables(self) -> None:
         """Fetch whole tables again. The first mismatch normally means that a side compacted."""
@@ -129,9 +130,12 @@ class _Pull:
             or table in corrupt_tables
         ]
 
-    def _has_garbage(self, table: str) -> bool:
-        entry = self._manifest.tables[table]
-        return entry.end > entry.live_size if self._job.live_rows_only else needs_compaction(entry)
+    def _should_compact(self, table: str) -> bool:
+        """A streamed import stays a prefix of its source, or each round would copy all of it."""
+        job, entry = self._job, self._manifest.tables[table]
+        if job.live_rows_only:
+            return entry.end > entry.live_size
+        return job.sender_copy == job.copy and needs_compaction(entry)
 
     def _plan_transfer(self, table: str, remote: TableEntry, reuse_prefix: bool) -> _TableTransfer:
         """Extend the local records if they may be a prefix. Otherwise write anew after them."""

@@ -17,12 +17,13 @@ from tenantshift.dbserver.store.files import FileManager
 from tenantshift.dbserver.tables.records import Change
 from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.protocol.commands import FreezePoint
-from tenantshift.protocol.errors import TRANSIENT_ERRORS, UnavailableError
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, RefusedError, UnavailableError
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import MoveSpec, Strategy
 
 _CALL_TIMEOUT_SECONDS = POLL_TIMEOUT_SECONDS + 1.0
 _UNTHROTTLED_ROUND_COUNT = 3
+_MAX_ROUND_COUNT = 50  # The throttle has a floor, which a slow transfer may not exceed.
 _MAX_UNDUMPED_BYTES = 128 * 1024
 _MAX_STREAMED_BACKLOG_BYTES = 8 * 1024 * 1024  # More is flushed, and bypasses the target's WAL.
 _MAX_LAG_RATIO = 0.5
@@ -58,7 +59,7 @@ class Export:
         """Each round sends what was committed when it began. The lag must halve in each round."""
         copy, gate, get_time = self._copy, self._gate, asyncio.get_running_loop().time
         lag_bytes = copy.summary.size_bytes + copy.change_bytes
-        for round_number in itertools.count(1):
+        for round_number in range(1, _MAX_ROUND_COUNT + 1):
             started_at, last_lsn, gate.written_bytes = get_time(), copy.summary.lsn, 0
             try:
                 await self._send_through(last_lsn, move, report)
@@ -72,6 +73,10 @@ class Export:
             if is_urgent or round_number >= _UNTHROTTLED_ROUND_COUNT:
                 write_count = max(1, copy.summary.lsn - last_lsn)
                 self._slow_writes((get_time() - started_at) / write_count, lag_ratio)
+        raise RefusedError(
+            f"the tenant writes faster than it can be copied, even throttled: "
+            f"{lag_bytes=} after {_MAX_ROUND_COUNT} rounds"
+        )
 
     def _slow_writes(self, observed_interval_seconds: float, lag_ratio: float) -> None:
         factor = min(lag_ratio / _MAX_LAG_RATIO, _MAX_SLOWDOWN_PER_ROUND)
@@ -121,6 +126,8 @@ class Export:
 
     async def _send_files(self, move: MoveSpec, report: ProgressCallback) -> None:
         target, min_lsn = move.target, self._copy.base_lsn
+        # Later rounds must leave each file a prefix of the source's, so that only tails follow.
+        is_dump = move.strategy is Strategy.DUMP and self._target_lsn <= 0
         while self._target_lsn < min_lsn:
             job = PullJob(
                 move.target_copy,
@@ -128,7 +135,7 @@ class Export:
                 sender_copy=move.source_copy,
                 min_lsn=min_lsn,
                 footprint=self._copy.summary.footprint,
-                live_rows_only=move.strategy is Strategy.DUMP,
+                live_rows_only=is_dump,
             )
             request = ImportFiles(job, server=target.name, incarnation=target.incarnation)
             progress = await self._client.call(target, request, _CALL_TIMEOUT_SECONDS)

@@ -29,6 +29,7 @@ from tenantshift.dbserver.tables.manifest import (
     get_copy_directory,
     list_copy_directories,
 )
+from tenantshift.handoff.records import IMPORT_ROLES
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.types import CopyId, Footprint
 
@@ -126,8 +127,9 @@ class FileManager:
     async def flush_changes(self, copy: TenantCopy) -> None:
         """Write the oldest changes of `copy`, which has some, to its files. See `join_job`."""
         changes = next(split_batches(copy.changes, _MAX_FLUSH_BYTES, estimate_change_bytes))
-        may_compact = copy.id.tenant not in self._store.ledger.state.exports
-        await self.join_job(FlushJob(copy.id, changes, may_compact))
+        state = self._store.ledger.state
+        is_moving = copy.id.tenant in state.exports or state.get_role(copy.id) in IMPORT_ROLES
+        await self.join_job(FlushJob(copy.id, changes, may_compact=not is_moving))
 
     async def flush_through(self, copy_id: CopyId, lsn: int) -> None:
         """Return once the copy's durable manifest has reached `lsn`."""
