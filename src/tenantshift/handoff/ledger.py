@@ -61,6 +61,9 @@ class LocalLedger:
         token = compute_token(self.state.server_key, CopyId(tenant, handoff.epoch))
         return Redirect(handoff.target, handoff.epoch, token)
 
+    def is_changing_limits(self) -> bool:
+        return bool(self._pending_limits)
+
     def get_reserved(self) -> Footprint:
         """Return the committed reservations plus those that are being committed."""
         return sum((held for _, held in self._holds.values()), self.state.reserved)

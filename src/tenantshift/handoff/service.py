@@ -108,6 +108,8 @@ class ServerService:
     async def apply_assignment(self, limits: ServerLimits, catalog: CatalogVersion) -> None:
         """Persist the limits and catalog version of a heartbeat reply, if they are new."""
         primary = self._get_handlers().primary
+        if primary.driver.ledger.is_changing_limits():
+            return  # The reply may have the previous limits at the revision of the new ones.
         if primary.state.limits is None or catalog.revision > primary.state.limits_revision:
             await self.handle_request(
                 commands.SetLimits(

@@ -67,7 +67,9 @@ class Member:
 
     def start(self):
         server = self.server
-        service = ServerService(server.name, Environment(server.network, Random(0)), None)
+        self.service = service = ServerService(
+            server.name, Environment(server.network, Random(0)), None
+        )
         self.engine = StorageEngine(
             server=server.name,
             incarnation=1,
