@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Sequence
+from typing import NoReturn
 
 import structlog
 
@@ -37,6 +38,7 @@ class LocalLog:
         self._state_machine = state_machine
         self._entries: dict[int, LogEntry] = {}
         self._commit_index = 0
+        self._failure: asyncio.Future[NoReturn] = asyncio.get_running_loop().create_future()
         self._writer_wakeup = Wakeup()
         self._checkpoint_wakeup = Wakeup()
         self._checkpoint_lock = asyncio.Lock()
@@ -47,10 +49,11 @@ class LocalLog:
         self.commit_through(max((e.position.index - 1 for e in recovered if e.records), default=0))
 
     async def run(self) -> None:
-        """Write entries and checkpoints until cancelled. A failed WAL write propagates."""
+        """Write entries and checkpoints until cancelled. A failed write or apply propagates."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._write_entries())
             tasks.create_task(self._write_checkpoints())
+            await self._failure
 
     def get_position(self, index: int) -> LogPosition:
         return self.base if index == self.base.index else self._entries[index].position
@@ -102,9 +105,7 @@ class LocalLog:
         """Apply the entries up to `index`, each as soon as it is durable here."""
         self._commit_index = max(self._commit_index, index)
         while self.applied.index < min(self._commit_index, self.durable.index):
-            entry = self._entries[self.applied.index + 1]
-            self.applied = entry.position
-            self._state_machine.apply_entry(entry.position, entry.records)
+            self._apply_entry(self._entries[self.applied.index + 1])
         if self._is_checkpoint_due():
             self._checkpoint_wakeup.notify()
 
@@ -126,6 +127,16 @@ class LocalLog:
         self.base = self.applied = self.durable = self.end = position
         self._entries.clear()
         self.retained_bytes = 0
+
+    def _apply_entry(self, entry: LogEntry) -> None:
+        self.applied = entry.position
+        try:
+            self._state_machine.apply_entry(entry.position, entry.records)
+        except Exception as error:
+            # The caller may be an RPC handler, which would leave the member in sync without it.
+            if not self._failure.done():
+                self._failure.set_exception(error)
+            raise
 
     async def _write_entries(self) -> None:
         while True:
