@@ -110,7 +110,10 @@ def _refuse_old_log(
     if not has_tenants and (is_empty or (is_only_disk and is_confirmed)):
         # An empty disk confirms an empty ledger. The new incarnation fences delayed commands.
         _put_server(transaction, replace(server, confirmed_boot_id=transaction.boot_id))
-        return start_next_incarnation(transaction, server.name), None
+        successor = start_next_incarnation(transaction, server.name)
+        if not is_confirmed:  # The ledger may be old, and the real disk only unmounted.
+            successor = replace(successor, erasable_incarnation=server.erasable_incarnation)
+        return _put_server(transaction, successor), None
     finding = (
         "is empty, but the server has committed data"
         if is_empty

@@ -102,3 +102,10 @@ def test_old_disk_without_tenants_starts_the_next_incarnation():
     transaction = create_transaction(MEMBERS[:1], placement_count=0)
     server, refusal = request_promotion(transaction, log_end=LogPosition(1, 1))
     assert (refusal, server.incarnation, server.erasable_incarnation) == (None, 2, 1)
+
+
+def test_empty_disk_and_unconfirmed_catalog_do_not_allow_erasing_the_real_disk():
+    transaction = create_transaction(MEMBERS[:1], placement_count=0)
+    transaction.boot_id = "restored from an old backup"
+    server, refusal = request_promotion(transaction, log_end=EMPTY_LOG_POSITION)
+    assert (refusal, server.incarnation, server.erasable_incarnation) == (None, 2, 0)
