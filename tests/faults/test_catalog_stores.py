@@ -8,6 +8,8 @@ import random
 
 import pytest
 
+from tenantshift.catalog.etcd import membership
+from tenantshift.catalog.etcd.client import connect_members
 from tenantshift.catalog.etcd.rules import ABSENT_MEMBER_TIMEOUT_SECONDS
 from tenantshift.catalog.store import (
     ABSENT_VERSION,
@@ -215,6 +217,29 @@ async def test_etcd_member_crashes_while_joining(etcd, tmp_path, failpoint_name)
         etcd.processes[0].kill()
         await traffic.wait_for_progress()
         await etcd.start_processes(etcd.processes)
+
+
+async def test_last_voter_of_a_cluster_stops_serving(etcd):
+    """A supervisor can remove a learner that was just promoted. The other two may then form a
+    second cluster."""
+    async with (
+        etcd.run_store() as store,
+        connect_members(etcd.addresses[:1], etcd.tls_directory) as (client,),
+    ):
+        session = await connect_session(store)
+        await write_key(session, "key/acknowledged")
+        for process in etcd.processes[1:]:
+            process.find_process().suspend()  # Only the supervisor, so that it does not rejoin.
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            while etcd.processes[0].find_process().children():
+                with contextlib.suppress(*TRANSIENT_ERRORS):
+                    for member in await membership.list_members(client):
+                        if member.name != etcd.processes[0].name:
+                            await membership.remove_member(client, member.ID)
+                await asyncio.sleep(0.1)
+        etcd.kill_processes(etcd.processes[1:])
+        await etcd.start_processes(etcd.processes)
+        await assert_new_boot(store, session, ["key/acknowledged"])
 
 
 async def test_etcd_recovers_from_its_space_quota_by_compacting(tmp_path):

@@ -189,15 +189,21 @@ class EtcdSupervisor:
             self._set_state(await self._read_voter_state())
             if rules.should_stop(self.status, peers, self._get_time() - self._state_since):
                 raise UnavailableError(f"leaving the cluster in state={self._state}; peers={peers}")
-            if self._state is MemberState.BOOTSTRAPPING:
-                with contextlib.suppress(*TRANSIENT_ERRORS):
-                    await self._start_boot_if_replicated()
+            await self._serve_only_with_two_voters()
             await process.sleep_while_running(CHECK_INTERVAL_SECONDS)
 
-    async def _start_boot_if_replicated(self) -> None:
-        members = await membership.list_members(self._own_client)
-        if sum(not member.isLearner for member in members) > 1:
-            await start_boot(self._own_client)
+    async def _serve_only_with_two_voters(self) -> None:
+        """A peer can remove a learner that was just promoted, and leave this voter alone."""
+        if self._state is MemberState.WITHOUT_QUORUM:
+            return
+        voter_count = None
+        with contextlib.suppress(*TRANSIENT_ERRORS):
+            members = await membership.list_members(self._own_client)
+            voter_count = sum(not member.isLearner for member in members)
+            if voter_count > 1 and self._state is MemberState.BOOTSTRAPPING:
+                await start_boot(self._own_client)
+        if voter_count == 1 and self._state is MemberState.SERVING:
+            raise UnavailableError("leaving a serving cluster with voter_count=1")
 
     async def _is_answering(self) -> bool:
         try:
