@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 import subprocess
 import sys
 
@@ -24,29 +25,30 @@ class WorkerProcess:
     async def _run(self, settings: WorkerSettings, lock_descriptor: int) -> None:
         """Return once the process has exited. Cancellation kills it."""
         try:
-            # Starting a process takes milliseconds, for which live requests must not wait.
-            process = await asyncio.to_thread(_start_process, settings, lock_descriptor)
-            with process:
-                try:
-                    await self._follow_output(process, settings.rpc_address.rpartition(":")[0])
-                finally:
-                    process.kill()
+            # Not pipes: uvloop closes a pipe twice, which could close another thread's file.
+            own_socket, worker_socket = socket.socketpair()
+            output, writer = await asyncio.open_connection(sock=own_socket)
+            with contextlib.closing(writer):
+                # Starting a process takes milliseconds, for which live requests must not wait.
+                process = await asyncio.to_thread(
+                    _start_process, settings, worker_socket, lock_descriptor
+                )
+                with process:
+                    try:
+                        await self._follow_output(output, settings.rpc_address.rpartition(":")[0])
+                    finally:
+                        process.kill()
         except (OSError, ValueError) as error:
             self._start_error = error
         finally:
             self._start_finished.set()
 
-    async def _follow_output(self, process: subprocess.Popen[bytes], host: str) -> None:
+    async def _follow_output(self, output: asyncio.StreamReader, host: str) -> None:
         """Read the port that the worker prints, then wait for the end of its output."""
-        output = asyncio.StreamReader()
-        transport, _ = await asyncio.get_running_loop().connect_read_pipe(
-            lambda: asyncio.StreamReaderProtocol(output), process.stdout
-        )
-        with contextlib.closing(transport):
-            async with asyncio.timeout(_START_TIMEOUT_SECONDS):
-                self._address = f"{host}:{int(await output.readline())}"
-            self._start_finished.set()
-            await output.read()
+        async with asyncio.timeout(_START_TIMEOUT_SECONDS):
+            self._address = f"{host}:{int(await output.readline())}"
+        self._start_finished.set()
+        await output.read()
 
     async def get_address(self) -> str:
         await self._start_finished.wait()
@@ -61,10 +63,13 @@ class WorkerProcess:
         await cancel_tasks(self._task)
 
 
-def _start_process(settings: WorkerSettings, lock_descriptor: int) -> subprocess.Popen[bytes]:
-    return subprocess.Popen(
-        [sys.executable, "-m", "tenantshift.dbserver.workers", *build_flags(settings)],
-        stdin=subprocess.PIPE,
-        stdout=subprocess.PIPE,
-        pass_fds=[lock_descriptor],
-    )
+def _start_process(
+    settings: WorkerSettings, worker_socket: socket.socket, lock_descriptor: int
+) -> subprocess.Popen[bytes]:
+    with worker_socket:
+        return subprocess.Popen(
+            [sys.executable, "-P", "-m", "tenantshift.dbserver.workers", *build_flags(settings)],
+            stdin=worker_socket.fileno(),
+            stdout=worker_socket.fileno(),
+            pass_fds=[lock_descriptor],
+        )
