@@ -1,9 +1,15 @@
 """The process of one member of a stand-in database server."""
 
+import contextlib
+import os
+import sys
 from pathlib import Path
 
+import psutil
+import structlog
 from prometheus_client import Gauge
 
+from tenantshift.dbserver.data_directory import WAL_PATH
 from tenantshift.dbserver.member import Member
 from tenantshift.dbserver.os_disk import OsDisk
 from tenantshift.dbserver.settings import DbServerSettings
@@ -37,6 +43,19 @@ def register_metrics(member: Member, workers: ProcessPool) -> None:
     )
 
 
+def restart_if_erased(directory: Path, lock_descriptor: int) -> None:
+    """Start over if `directory` was emptied or replaced, instead of writing to unlinked files."""
+    has_wal = (directory / WAL_PATH).exists()
+    if has_wal and os.path.samestat(directory.stat(), os.fstat(lock_descriptor)):
+        return
+    structlog.get_logger().info("restarting_after_erasure", data_directory=directory)
+    for worker in psutil.Process().children():  # The next program image would not reap them.
+        with contextlib.suppress(psutil.NoSuchProcess):
+            worker.kill()
+            worker.wait()
+    os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+
+
 async def serve_member(settings: DbServerSettings, context: ProcessContext) -> None:
     directory = Path(settings.data_directory)
     with lock_data_directory(directory, LOCK_TIMEOUT_SECONDS) as lock_descriptor:
@@ -49,6 +68,7 @@ async def serve_member(settings: DbServerSettings, context: ProcessContext) -> N
             run_hook=HookRunner(settings.hooks, settings.hook_timeout_seconds).run_hook,
             limits=StorageLimits(),
             workers=workers,
+            before_reuse=lambda: restart_if_erased(directory, lock_descriptor),
         )
         register_metrics(member, workers)
         data_api = DataApi(context.get_credentials, member.execute_row_request, requires_epoch=True)

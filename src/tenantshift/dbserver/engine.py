@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -72,6 +72,7 @@ class StorageEngine:
         service: ServerService,
         limits: StorageLimits,
         workers: JobExecutor | None,
+        on_unseal: Callable[[], None] = lambda: None,
     ) -> None:
         """Without `workers`, every job runs in this process."""
         self.store = store = Store(limits)
@@ -79,7 +80,7 @@ class StorageEngine:
         self._runner = JobRunner(disk, network, member.rpc_address)
         self._workers = workers or self._runner
         self._files = FileManager(store, disk, self._runner, self._workers)
-        self._applier = RecordApplier(store, self._files)
+        self._applier = RecordApplier(store, self._files, on_unseal)
         cache = TableCache(store, disk)
         self._peer_service = PeerService(member.name, disk, store, self._files, cache)
         members = InSyncMembers(log, network, self._peer_service)

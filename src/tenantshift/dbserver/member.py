@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 import structlog
@@ -61,7 +61,9 @@ class Member:
         limits: StorageLimits,
         workers: JobExecutor | None = None,
         wal_bytes: int = DEFAULT_WAL_BYTES,
+        before_reuse: Callable[[], None] = lambda: None,
     ) -> None:
+        """`before_reuse` is called when a server that was safe to erase returns to service."""
         self.dispatcher = ForwardingDispatcher(lambda: self.require_incarnation().dispatcher)
         self.incarnation: Incarnation | None = None
         self._settings = settings
@@ -70,6 +72,7 @@ class Member:
         self._run_hook = run_hook
         self._limits = limits
         self._workers = workers
+        self._before_reuse = before_reuse
         self._directory = DataDirectory(disk, settings.name, environment.random, wal_bytes)
         self._assignment = self._stored_assignment = self._directory.read_assignment()
         self._control_plane = ControlPlaneClient(
@@ -136,6 +139,7 @@ class Member:
                 await self._handle_damage(assignment, error)
             else:
                 await self._serve_incarnation(incarnation)
+                self._before_reuse()
 
     async def _open_incarnation(
         self, assignment: ServerAssignment, resources: contextlib.ExitStack
@@ -161,6 +165,7 @@ class Member:
             service=service,
             limits=self._limits,
             workers=self._workers,
+            on_unseal=self._before_reuse,
         )
         dispatcher = Dispatcher()
         replica.attach(

@@ -5,12 +5,32 @@ import contextlib
 import os
 import signal
 import tempfile
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 from tenantshift.protocol.errors import RefusedError
 
 OUTPUT_TAIL_BYTES = 500
+_WATCHDOG_SCRIPT = 'read -r group && ! read -r _ && kill -KILL "-$group"'
+
+
+@contextlib.asynccontextmanager
+async def _run_watchdog() -> AsyncIterator[Callable[[int], None]]:
+    """Yield a function that names a process group to kill if this process dies in the block.
+
+    An orphaned conversion hook could erase its server after that has been refilled.
+    """
+    watchdog = await asyncio.create_subprocess_shell(
+        _WATCHDOG_SCRIPT, stdin=asyncio.subprocess.PIPE, start_new_session=True
+    )
+    pipe = watchdog.stdin
+    assert pipe is not None
+    try:
+        yield lambda group_id: pipe.write(b"%d\n" % group_id)
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            watchdog.kill()
+        await watchdog.wait()
 
 
 @dataclass(frozen=True)
@@ -25,7 +45,10 @@ class HookRunner:
         variables = {"TENANTSHIFT_SERVER": server, "TENANTSHIFT_INCARNATION": str(incarnation)}
         # A file rather than a pipe: a daemon that the hook starts would keep a pipe open.
         with tempfile.TemporaryFile() as output:
-            failure = await self._run_command(self.commands[name], variables, output.fileno())
+            async with _run_watchdog() as watch_group:
+                failure = await self._run_command(
+                    self.commands[name], variables, output.fileno(), watch_group
+                )
             if failure is not None:
                 output.seek(max(0, output.seek(0, os.SEEK_END) - OUTPUT_TAIL_BYTES))
                 tail = output.read().decode(errors="replace").strip()
@@ -34,7 +57,11 @@ class HookRunner:
                 )
 
     async def _run_command(
-        self, argv: Sequence[str], variables: dict[str, str], output_descriptor: int
+        self,
+        argv: Sequence[str],
+        variables: dict[str, str],
+        output_descriptor: int,
+        watch_group: Callable[[int], None],
     ) -> str | None:
         """Return how the command failed, or None."""
         try:
@@ -48,6 +75,7 @@ class HookRunner:
             )
         except OSError as error:
             return f"could not start {argv[0]!r} ({error.strerror})"
+        watch_group(process.pid)
         try:
             status = await asyncio.wait_for(process.wait(), self.timeout_seconds)
         except TimeoutError:

@@ -1,5 +1,7 @@
 """The effect of each committed record on the store. It is the same on every member."""
 
+from collections.abc import Callable
+
 from tenantshift.dbserver.store.copy import StoredCopy
 from tenantshift.dbserver.store.files import FileManager
 from tenantshift.dbserver.store.log_records import (
@@ -19,9 +21,10 @@ from tenantshift.protocol.types import CopyId, CopyRole
 class RecordApplier:
     """Applying a record reads no file, so a member follows the log even while it lacks files."""
 
-    def __init__(self, store: Store, files: FileManager) -> None:
+    def __init__(self, store: Store, files: FileManager, on_unseal: Callable[[], None]) -> None:
         self._store = store
         self._files = files
+        self._on_unseal = on_unseal
 
     def apply_record(self, record: LogRecord) -> RefusedError | None:
         """Return the reason if the ledger refuses a decision."""
@@ -63,6 +66,8 @@ class RecordApplier:
                 store.release_usage(record.copy)
             case records.CopyRevived():
                 self._revive_copy(record.copy, record.revived)
+            case records.SealSet(sealed=False):
+                self._on_unseal()
 
     def _add_empty_copy(self, copy_id: CopyId) -> None:
         self._store.add_copy(StoredCopy(copy_id))
