@@ -11,7 +11,7 @@ The conventional cutover commits the new route to the catalog inside the pause. 
 cannot learn that decision must stay frozen, so the pause includes every control plane failure. Here
 the source's own log holds the decision. `tests/simulation/test_outages.py` cuts the power of the
 catalog and both orchestrators at each of 12 steps for 200 s, and writes continue in every case.
-[conventional-cutover.md](conventional-cutover.md) measures both designs.
+[write-pause.md](write-pause.md) measures both designs.
 
 ## Where the rules are checked
 
