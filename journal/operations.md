@@ -40,4 +40,6 @@ One crash rolls back every open move of a server, so a plain count of rollbacks 
 campaigns that should finish unattended. The rule counts repeats of one tenant instead.
 
 A tenant keeps its request rate from before its move for 120 s. Its average restarts on the target,
-and a burst around the cutover would dominate it.
+and a burst around the cutover would dominate it. A fixed rate goes stale while the others change,
+for example while their averages warm up, which is the suspected reason why 3 of 12 reference
+rebuilds ended just outside the band. It is now scaled by the median change of the other tenants.

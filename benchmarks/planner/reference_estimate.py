@@ -1,6 +1,6 @@
 """Runs `tenantshift plan` on the fleet of the reference benchmark.
 
-Usage: python -m benchmarks.planner.reference_estimate SEED [OPTIONS OF PLAN]
+Usage: python -m benchmarks.planner.reference_estimate SEED SCALE [OPTIONS OF PLAN]
 """
 
 import subprocess
@@ -16,8 +16,8 @@ REQUESTS_PER_SECOND = 2000
 
 
 def main():
-    seed, *options = sys.argv[1:]
-    tenants = generate_tenants(int(seed), scale=1)
+    seed, scale, *options = sys.argv[1:]
+    tenants = generate_tenants(int(seed), float(scale))
     file_budget = create_fleet(tenants, 1, "standin")["server_defaults"]["file_budget"]
     weights = compute_load_weights(tenants)
     factor = REQUESTS_PER_SECOND / sum(weights.values())

@@ -64,7 +64,7 @@ REBALANCE_POLICY = BalancePolicy(
 # band leaves a margin for the error of the measured request rates.
 REFILL_POLICY = BalancePolicy(
     trigger=Tolerance(above=(0.085, 0.1, inf, inf), below=(0.085, 0.1, inf, inf)),
-    goal=Tolerance(above=(0.07, 0.095, inf, inf), below=(0.07, 0.095, inf, inf)),
+    goal=Tolerance(above=(0.07, 0.09, inf, inf), below=(0.07, 0.09, inf, inf)),
     is_time_critical=True,
 )
 

@@ -1,7 +1,9 @@
 """What recent moves say about tenants and servers. Lost on restart, which only costs efficiency."""
 
 import asyncio
+import statistics
 from collections import Counter, OrderedDict, deque
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from tenantshift.catalog.keys import OPEN_MOVES
@@ -11,6 +13,8 @@ from tenantshift.protocol.types import MovePhase
 
 # A moved tenant's load average restarts on its target and includes the cutover's retries.
 RATE_SETTLING_SECONDS = 120.0
+_MIN_SAMPLED_RATE = 1.0
+_MIN_SAMPLE_COUNT = 10
 ROLLBACK_WINDOW_SECONDS = 600.0
 TARGET_AVOIDANCE_SECONDS = 120.0
 # One crash rolls back every open move of a server once, which must not stop an operation.
@@ -28,6 +32,7 @@ class _Rollback(NamedTuple):
 class MoveHistory:
     def __init__(self, mirror: Mirror) -> None:
         self._rates: OrderedDict[str, tuple[float, float]] = OrderedDict()
+        self._stationary_rates: dict[str, float] = {}
         self._rollbacks: deque[_Rollback] = deque(maxlen=10_000)
         self._last_success_time = 0.0
         self._loop = asyncio.get_running_loop()
@@ -42,10 +47,23 @@ class MoveHistory:
         while next(iter(self._rates.values()))[1] < now:
             self._rates.popitem(last=False)
 
-    def get_settled_rates(self) -> dict[str, float]:
-        """Return the request rates that recently moved tenants had before their moves."""
-        now = self._loop.time()
-        return {tenant: rate for tenant, (rate, expiry) in self._rates.items() if expiry > now}
+    def estimate_moved_rates(self, measured_rates: Mapping[str, float]) -> dict[str, float]:
+        """Return the rates of recently moved tenants, given a new sample of tenants' rates.
+
+        Each is the rate before the move, scaled by how the other tenants' load has changed since.
+        """
+        now, previous = self._loop.time(), self._stationary_rates
+        moved = {tenant: entry for tenant, entry in self._rates.items() if entry[1] > now}
+        current = {tenant: rate for tenant, rate in measured_rates.items() if tenant not in moved}
+        ratios = [rate / previous[tenant] for tenant, rate in current.items() if tenant in previous]
+        factor = statistics.median(ratios) if len(ratios) >= _MIN_SAMPLE_COUNT else 1.0
+        self._stationary_rates = {
+            t: rate for t, rate in current.items() if rate >= _MIN_SAMPLED_RATE
+        }
+        self._rates = OrderedDict(
+            (tenant, (rate * factor, expiry)) for tenant, (rate, expiry) in moved.items()
+        )
+        return {tenant: rate for tenant, (rate, _) in self._rates.items()}
 
     def list_rollbacks(
         self, operation_id: str, window_seconds: float = ROLLBACK_WINDOW_SECONDS

@@ -30,7 +30,7 @@ RECENT_MOVE_SECONDS = 30.0
 MAX_CONCURRENT_READS = 8
 READ_TIMEOUT_SECONDS = 3.0
 # A step takes up to about 1 ms, and one iteration of a busy event loop takes several.
-PLANNING_STEPS_PER_YIELD = 16
+PLANNING_STEPS_PER_YIELD = 8
 
 # In these phases the catalog still places the tenant on the source.
 UNPUBLISHED_PHASES = (MovePhase.COPYING, MovePhase.HANDED_OFF)
@@ -75,7 +75,7 @@ class Snapshot:
     fleet: Fleet
     moving_tenants: set[str]
     usage_by_server: dict[str, list[TenantUsage]]
-    settled_rates: dict[str, float]
+    moved_rates: dict[str, float]
     cooldown_start: float
     constraints: Constraints = field(default_factory=Constraints)
     write_rates: dict[str, float] = field(default_factory=dict)
@@ -84,7 +84,7 @@ class Snapshot:
         usages = [usage for usage in usages if usage.tenant not in self.moving_tenants]
         return Inventory.from_columns(
             [usage.tenant for usage in usages],
-            [self.settled_rates.get(usage.tenant, usage.request_rate) for usage in usages],
+            [self.moved_rates.get(usage.tenant, usage.request_rate) for usage in usages],
             [usage.file_count for usage in usages],
             [usage.size_bytes for usage in usages],
         )
@@ -133,14 +133,15 @@ class SnapshotReader:
 
     async def take_snapshot(self, driver: DriverName, cooldown_seconds: float = 0.0) -> Snapshot:
         # A move that finishes during the reads may appear on both of its servers or on neither.
-        rates = self._history.get_settled_rates()
-        moves = self._list_unfinished_moves(rates)
+        moves = self._list_unfinished_moves()
         names = self._select_measured_servers(driver)
         usages = await asyncio.gather(*map(self._read_usage, names))
         usage_by_server = {
             n: usage for n, usage in zip(names, usages, strict=True) if usage is not None
         }
-        moves = self._list_unfinished_moves(rates) | moves
+        moves = self._list_unfinished_moves() | moves
+        measured_rates = {u.tenant: u.request_rate for usage in usages for u in usage or ()}
+        rates = self._history.estimate_moved_rates(measured_rates)
         fleet = self.build_reported_fleet(driver)
         fleet.is_active &= ~fleet.build_mask(name for name in names if name not in usage_by_server)
         now = self._core.environment.get_wall_time()
@@ -184,17 +185,15 @@ class SnapshotReader:
                 fleet.usage[known[name]] = snapshot.build_inventory(usages).demand.sum(axis=0)
         for move in moves:
             if move.target in measured and move.target in known:
-                fleet.usage[known[move.target]] += move.demand
+                rate = snapshot.moved_rates.get(move.tenant, move.request_rate)
+                fleet.usage[known[move.target]] += move._replace(request_rate=rate).demand
 
-    def _list_unfinished_moves(self, rates: dict[str, float]) -> dict[str, PlannedMove]:
+    def _list_unfinished_moves(self) -> dict[str, PlannedMove]:
         moves = {move.tenant: move for move in self._list_queued_moves()}
         for move in self._core.fleet.open_moves.values():
             if move.phase in UNPUBLISHED_PHASES:
                 sizes = move.footprint.file_count, move.footprint.size_bytes
-                rate = rates.get(move.tenant, 0.0)
-                moves[move.tenant] = PlannedMove(
-                    move.tenant, move.source, move.target, rate, *sizes
-                )
+                moves[move.tenant] = PlannedMove(move.tenant, move.source, move.target, 0.0, *sizes)
         return moves
 
     def _select_measured_servers(self, driver: DriverName) -> list[str]:
