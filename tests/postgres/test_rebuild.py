@@ -1,6 +1,7 @@
 """The main job on real PostgreSQL servers."""
 
 from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
+from tenantshift.verification.polling import wait_until
 from tests.postgres.pgbench import check_pgbench
 from tests.postgres.support import (
     assert_nothing_leaked,
@@ -10,6 +11,7 @@ from tests.postgres.support import (
 )
 
 NEWER_VERSION = 17
+UPGRADE = [str(DEFAULT_EXECUTABLE), "server", "reinstall", f"--postgres-version={NEWER_VERSION}"]
 
 
 def test_rebuild_under_pgbench_through_two_shards_of_two_instances(create_cluster):
@@ -32,14 +34,13 @@ def test_rebuild_under_pgbench_through_two_shards_of_two_instances(create_cluste
 
 
 def test_campaign_upgrades_the_major_version_under_pgbench(create_cluster):
-    hook = [str(DEFAULT_EXECUTABLE), "server", "reinstall", f"--postgres-version={NEWER_VERSION}"]
     defaults = {"postgres_version": 15, "replica_count": 2, "labels": {"version": "old"}}
     cluster = create_postgres_cluster(
-        create_cluster, 2, defaults, app_server_count=0, hooks={"upgrade": hook}
+        create_cluster, 2, defaults, app_server_count=0, hooks={"upgrade": UPGRADE}
     )
     tenants = cluster.create_tenants("db-0", count=2, file_count=0)
     tenants += cluster.create_tenants("db-1", file_count=0)
-    refused = cluster.run_command(*hook[1:], "db-0", "--incarnation=1")
+    refused = cluster.run_command(*UPGRADE[1:], "db-0", "--incarnation=1")
     assert refused.returncode == 1
 
     with check_pgbench(cluster, tenants):
@@ -53,6 +54,43 @@ def test_campaign_upgrades_the_major_version_under_pgbench(create_cluster):
             with connect_to_server(cluster, name, target_session_attrs=role) as connection:
                 assert connection.info.server_version // 10_000 == NEWER_VERSION
     assert_nothing_leaked(cluster)
+
+
+def test_failed_hook_runs_again_while_postgres_is_down(create_cluster):
+    script = "touch started; until [ -e stopped ]; do sleep 0.1; done; test -e repaired"
+    cluster = create_postgres_cluster(
+        create_cluster, app_server_count=0, hooks={"convert": ["sh", "-c", script]}
+    )
+    cluster.create_tenants("db-0", count=2, file_count=0)
+    instance = cluster.get_process("db-0-postgres-0")
+    operation_id = cluster.start_operation("rebuild", "db-0", "--hook=convert")
+    wait_until((cluster.directory / "started").exists, "the hook has started")
+    instance.wipe_disk()
+    (cluster.directory / "stopped").touch()
+    cluster.assert_operation_reaches(operation_id, "paused")
+
+    (cluster.directory / "repaired").touch()
+    cluster.run_json("resume", operation_id)
+    wait_until(lambda: cluster.get_servers()["db-0"]["incarnation"] == 2, "the hook has succeeded")
+    instance.start()
+
+    cluster.assert_operation_reaches(operation_id, "succeeded")
+    assert_nothing_leaked(cluster)
+
+
+def test_paused_agent_does_not_run_the_hook_in_the_next_incarnation(create_cluster):
+    hooks = {"upgrade": ["sh", "-c", 'echo run >> runs; exec "$@"', "sh", *UPGRADE]}
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0, hooks=hooks)
+    cluster.create_tenants("db-0", count=2, file_count=0)
+
+    with cluster.pause_operation_at(
+        "server.after_conversion_started", "rebuild", "db-0", "--hook=upgrade"
+    ) as operation:
+        wait_until(lambda: cluster.get_servers()["db-0"]["incarnation"] == 2, "the hook has run")
+
+    operation.assert_ends_in("succeeded")
+    assert_nothing_leaked(cluster)
+    assert (cluster.directory / "runs").read_text() == "run\n"
 
 
 def test_rebuild_under_data_api_traffic(create_cluster):

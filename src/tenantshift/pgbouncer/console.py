@@ -7,10 +7,9 @@ import psycopg
 from psycopg.rows import dict_row
 
 from tenantshift.protocol.errors import RefusedError, UnavailableError
-from tenantshift.protocol.postgres import POOLER_ADMIN_ROLE, format_connection_url
+from tenantshift.protocol.postgres import CONSOLE_DATABASE, POOLER_ADMIN_ROLE, format_connection_url
 from tenantshift.runtime.libpq import Connection, abort_after_timeout, describe_error
 
-CONSOLE_DATABASE = "pgbouncer"
 COMMAND_TIMEOUT_SECONDS = 5.0
 
 

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable, Mapping
 
-from tenantshift.pgbouncer.console import CONSOLE_DATABASE, Console
+from tenantshift.pgbouncer.console import Console
 from tenantshift.pgbouncer.files import Configuration, ConfigurationFiles, Locations
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.failpoints import reach_failpoint
@@ -28,12 +28,17 @@ class Pooler:
         locations = self._files.read_configuration().locations
         return {tenant: location.epoch for tenant, location in locations.items()}
 
-    async def add_routes(self, locations: Locations, verifiers: Mapping[str, str]) -> None:
+    async def add_routes(
+        self, locations: Locations, verifiers: Mapping[str, str], is_complete: bool = False
+    ) -> None:
+        """With `is_complete`, a role that `verifiers` omits can no longer log in."""
         async with self._edit_configuration() as configuration:
+            if is_complete:
+                configuration.verifiers.clear()
             configuration.verifiers |= verifiers
             for tenant, location in locations.items():
                 current = configuration.locations.get(tenant, location)
-                if location.epoch >= current.epoch and tenant != CONSOLE_DATABASE:
+                if location.epoch >= current.epoch:
                     configuration.locations[tenant] = location
 
     async def remove_routes(self, max_epochs: Mapping[str, int]) -> None:

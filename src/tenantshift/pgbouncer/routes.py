@@ -72,7 +72,8 @@ class RouteFollower:
                     and location.epoch >= locations.get(tenant, location).epoch
                 ):
                     locations[tenant] = location
-        await self._pooler.add_routes(locations, verifiers)
+        is_complete = locations.keys() >= self._pooler.get_epochs().keys()
+        await self._pooler.add_routes(locations, verifiers, is_complete)
 
     async def _load_all_routes(self) -> None:
         unlisted = self._pooler.get_epochs() | {r.tenant: r.epoch for r in self._routes.values()}

@@ -65,7 +65,8 @@ class Agent:
         self._settings = settings
         self._network = environment.network
         self._get_passwords = get_passwords
-        self._service = ServerService(settings.server, environment, run_hook)
+        self._service = ServerService(settings.server, environment, self._run_fenced_hook)
+        self._run_hook = run_hook
         self._poolers = PoolerClient(environment, settings.orchestrator_addresses)
         self._control_plane = ControlPlaneClient(
             environment.network,
@@ -161,6 +162,12 @@ class Agent:
         assert self._primary is not None
         return await REQUEST_ROUTES[type(request)](self._primary)(request)
 
+    async def _run_fenced_hook(self, name: str, server: str, incarnation: int) -> None:
+        """A hook may erase the ledger, so only the catalog can stop an agent that was paused."""
+        await self._control_plane.call(membership.ReadAssignment(server))
+        self._require_incarnation(incarnation)
+        await self._run_hook(name, server, incarnation)
+
     def _get_connection_parameters(self) -> dict[str, Any]:
         key = self._settings.password_key or format_password_key(self._settings.server)
         password = self._get_passwords().get(key)
@@ -229,7 +236,7 @@ class Agent:
             self._is_leading = True
             if not await self._request_approval(assignment, log_end):
                 return None
-            generation = max(stored_generation, assignment.configuration.generation) + 1
+            generation = takeover.choose_generation(stored_generation, assignment)
             await start_generation(session, stored, assignment, generation)
             parameters |= {"host": session.info.host, "port": session.info.port}
             return PostgresServer(parameters, session.major_version, generation)

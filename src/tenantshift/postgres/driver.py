@@ -24,12 +24,15 @@ from tenantshift.postgres.transfer.templates import TemplateCache
 from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.commands import CopyEntry, DiskScan, FreezePoint
 from tenantshift.protocol.errors import (
+    InvalidRequestError,
     NotPrimaryError,
     OutcomeUnknownError,
     RefusedError,
     StaleEpochError,
+    UnavailableError,
 )
 from tenantshift.protocol.membership import ServerAssignment
+from tenantshift.protocol.postgres import CONSOLE_DATABASE
 from tenantshift.protocol.types import (
     CopyId,
     CopyRole,
@@ -38,6 +41,8 @@ from tenantshift.protocol.types import (
     TenantSpec,
     TenantUsage,
 )
+
+CUTOVER_WAIT_SECONDS = 1.0
 
 
 class PostgresDriver:
@@ -98,8 +103,12 @@ class PostgresDriver:
             await self.store.store_assignment(assignment)
 
     async def wait_for_cutover(self, copy: CopyId) -> None:
-        while cutover := self._cutovers.get(copy):
-            await cutover.wait()
+        try:
+            async with asyncio.timeout(CUTOVER_WAIT_SECONDS):
+                while cutover := self._cutovers.get(copy):
+                    await cutover.wait()
+        except TimeoutError:
+            raise UnavailableError(f"copy {copy} is frozen for its cutover") from None
 
     async def commit(self, record: records.Record) -> None:
         if isinstance(record, records.HandoffCommitted):
@@ -200,6 +209,10 @@ class PostgresDriver:
         return await list_unmanaged_data(self.server, self.names)
 
     async def create_copy(self, spec: TenantSpec) -> None:
+        if spec.copy.tenant == CONSOLE_DATABASE:
+            raise InvalidRequestError(
+                f"PgBouncer reserves the name {CONSOLE_DATABASE}: use another"
+            )
         if spec.adopted_database is None:
             await self.lifecycle.create_database(spec)
         else:

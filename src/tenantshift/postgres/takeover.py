@@ -11,6 +11,7 @@ from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.membership import EMPTY_LOG_POSITION, LogPosition, ServerAssignment
 
 MIN_MAJOR_VERSION = 15
+GENERATIONS_PER_INCARNATION = 1_000_000
 FAILURE_TIMEOUT_SECONDS = 2.5
 _DEFAULT_PARAMETERS = {
     "dbname": "postgres",
@@ -39,6 +40,12 @@ def check_server_support(session: Session) -> None:
     if session.info.parameter_status("is_superuser") != "on":
         role = session.info.user
         raise RefusedError(f'the agent needs a superuser: ALTER ROLE "{role}" SUPERUSER')
+
+
+def choose_generation(stored_generation: int, assignment: ServerAssignment) -> int:
+    """An erased server must not reuse a number, which would admit a paused agent's sessions."""
+    floor = (assignment.incarnation - 1) * GENERATIONS_PER_INCARNATION
+    return max(stored_generation, floor + assignment.configuration.generation) + 1
 
 
 async def is_generation_active(session: Session, generation: int) -> bool:

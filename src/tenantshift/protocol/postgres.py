@@ -16,6 +16,7 @@ OWNER_ROLE = "tenant_owner"
 SUPERUSER_ROLE = "postgres"
 """Of the servers that `up` starts."""
 POOLER_ADMIN_ROLE = "tenantshift_sidecar"
+CONSOLE_DATABASE = "pgbouncer"
 AGENT_COUNT = SIDECAR_COUNT = 2
 CUTOVER_LOCK_KEY = 0x74656E616E747368
 """An advisory lock. A cutover waits for the transactions that hold it in shared mode."""

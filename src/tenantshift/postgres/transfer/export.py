@@ -16,7 +16,12 @@ from tenantshift.postgres.transfer.change_stream import ChangeStream
 from tenantshift.postgres.transfer.rounds import RoundCopier
 from tenantshift.postgres.transfer.sender import StepSender
 from tenantshift.protocol.commands import FreezePoint
-from tenantshift.protocol.errors import RefusedError, TenantshiftError, UnavailableError
+from tenantshift.protocol.errors import (
+    NotPrimaryError,
+    RefusedError,
+    TenantshiftError,
+    UnavailableError,
+)
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.network import Network
 from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY
@@ -130,7 +135,7 @@ class Export:
         error = None if task.cancelled() else task.exception()
         if isinstance(error, SessionLostError):  # Its snapshot and slot cannot be restored.
             self._stop(RefusedError(f"the source {error}"))
-        elif isinstance(error, RefusedError):
+        elif isinstance(error, RefusedError | NotPrimaryError):
             self._stop(error)
 
     async def _wait_for_task(self, task: asyncio.Task[None]) -> None:
