@@ -200,7 +200,15 @@ class Committer:
                     continue
             except StoreUnavailableError:
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
+            except TransactionTooLargeError:
+                if len(batch.submissions) == 1:
+                    raise
+                self._requeue_submissions(batch, len(batch.submissions) // 2)
             cached_records = None
+
+    def _requeue_submissions(self, batch: _Batch, start_index: int) -> None:
+        self._waiting[:0] = batch.submissions[start_index:]
+        del batch.submissions[start_index:]
 
     def _run_functions(self, batch: _Batch, records: Records) -> dict[AnyKey, Any]:
         """Return the merged writes. Requeue the submissions whose writes do not fit."""
@@ -218,8 +226,7 @@ class Committer:
                 submission.error = error
                 continue
             if writes and len(writes) + len(transaction.writes) > MAX_KEYS_PER_TRANSACTION:
-                self._waiting[:0] = batch.submissions[index:]
-                del batch.submissions[index:]
+                self._requeue_submissions(batch, index)
                 break
             writes |= transaction.writes
             current |= transaction.writes
@@ -240,7 +247,7 @@ class Committer:
         batch.set_may_have_committed(True)
         try:
             revision = await self._commit_once(transaction, marker.path)
-        except (ConflictError, StoreUnavailableError):
+        except (ConflictError, StoreUnavailableError, TransactionTooLargeError):
             batch.set_may_have_committed(False)
             raise
         COMMITS.inc()

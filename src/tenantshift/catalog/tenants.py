@@ -12,7 +12,7 @@ from tenantshift.catalog.tables import AnyKey
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.protocol.types import UsageReport
 
-MAX_TENANTS_PER_CREATION = 60  # each writes a placement and an index entry
+MAX_TENANTS_PER_CREATION = 40  # each writes a placement and an index entry, of up to 9 kB each
 
 
 def get_creation_keys(creation: CreationRecord) -> list[AnyKey]:

@@ -11,7 +11,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from tenantshift.catalog.keys import LEDGERS, SERVERS
+from tenantshift.catalog.keys import LEDGERS, REMOVED_SERVERS, SERVERS
 from tenantshift.catalog.records import Ledger, ServerRecord
 from tenantshift.catalog.servers import (
     build_unknown_server_error,
@@ -216,6 +216,11 @@ class Failover:
     def _merge_positions(self, transaction: RecordTransaction) -> None:
         stored = transaction.get(REPORTED_POSITIONS) or {}
         merged = {name: self._get_position(stored, name) for name in stored | self._positions}
+        for name, removed in self._catalog.mirror.get_records(REMOVED_SERVERS).items():
+            incarnation, _ = merged.get(name, _NO_POSITION)
+            if incarnation <= removed.incarnation:
+                merged.pop(name, None)
+                self._positions.pop(name, None)
         if merged != stored:
             transaction.put(REPORTED_POSITIONS, merged)
 

@@ -63,6 +63,19 @@ async def test_contending_transactions_share_commits_within_the_key_limit(catalo
     assert shared_store.commit_count == 4
 
 
+async def test_oversized_transaction_fails_alone(catalog):
+    table = Table("text/", str)
+
+    def write_text(transaction, size_bytes):
+        transaction.put(table[str(add_one(transaction, [KEY]))], "x" * size_bytes)
+
+    sizes = (600_000, 600_000, 2_000_000, 1)
+    calls = (catalog.transact([KEY], partial(write_text, size_bytes=size)) for size in sizes)
+    outcomes = await asyncio.gather(*calls, return_exceptions=True)
+    assert [outcome is None for outcome in outcomes] == [True, True, False, True]
+    assert await catalog.read_record(KEY) == 3
+
+
 async def test_undeclared_writes_are_split_across_commits(catalog):
     def write_entries(transaction):
         number = add_one(transaction, [KEY])

@@ -2,6 +2,7 @@ import asyncio
 
 import pytest
 
+from tenantshift.orchestrator.failover import REPORTED_POSITIONS
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import (
     NotFoundError,
@@ -48,6 +49,28 @@ async def test_first_report_that_counts_a_copy_names_it(region):
     await reached
     assert reports[0].tenant_count == 2
     assert CopyId("a", 1) in reports[0].activated
+
+
+@simulate
+async def test_batch_with_the_largest_selectors_fits_its_transactions(region):
+    labels = {f"{index:063}": "v" * 63 for index in range(64)}
+    await region.call("servers.update_server", "db-2", admin.ServerUpdate(set_labels=labels))
+    specs = [admin.TenantSpec(name=f"{index:048}", selector=labels) for index in range(480)]
+    calls = (region.call("tenants.create_tenants", specs[index::4]) for index in range(4))
+    results = await asyncio.wait_for(asyncio.gather(*calls), 30)
+    assert [result.errors for result in results] == [{}] * 4
+
+
+@simulate
+async def test_log_positions_of_removed_servers_are_dropped(region):
+    await region.move_tenant("t1", "db-1", "db-2")
+    await region.wait_for("servers.remove_server", "db-1")
+    await region.write_value()
+    await asyncio.sleep(5)
+    positions = await region.call_with_core(
+        lambda core: core.catalog.read_record(REPORTED_POSITIONS)
+    )
+    assert sorted(positions) == ["db-0", "db-2"]
 
 
 @simulate
