@@ -40,9 +40,13 @@ def connect_to_server(cluster, server, database="postgres", user="postgres", **p
 
 
 def connect_to_tenant(cluster, tenant, **parameters):
-    """Connects through PgBouncer, once it has the tenant's route."""
     url = cluster.get_tenants()[tenant]["connection_url"]
-    defaults = {"password": get_password(cluster), "autocommit": True, "prepare_threshold": None}
+    return connect_to_url(url, **{"password": get_password(cluster)} | parameters)
+
+
+def connect_to_url(url, **parameters):
+    """Connects through PgBouncer, once it has the tenant's route."""
+    defaults = {"autocommit": True, "prepare_threshold": None}
 
     def try_connect():
         try:

@@ -85,6 +85,9 @@ def install_host_secrets(secrets_directory: Path, host: str, state: StateDirecto
             "copy that directory to this host, or give its location with --secrets-dir"
         )
     credentials = read_credentials(host_directory / CREDENTIALS_FILE_NAME)
+    if state.credentials_file.exists():  # Keep what `role password` has stored on this host.
+        passwords = read_credentials(state.credentials_file).passwords | credentials.passwords
+        credentials = msgspec.structs.replace(credentials, passwords=passwords)
     write_json_file(state.credentials_file, credentials)
     for name in (CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME):
         write_private_file(state.tls_directory / name, (host_directory / name).read_bytes())
