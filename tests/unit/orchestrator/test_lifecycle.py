@@ -1,6 +1,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from tenantshift.orchestrator.failover import REPORTED_POSITIONS
 from tenantshift.protocol import admin
@@ -54,8 +55,11 @@ async def test_first_report_that_counts_a_copy_names_it(region):
 @simulate
 async def test_batch_with_the_largest_selectors_fits_its_transactions(region):
     labels = {f"{index:063}": "v" * 63 for index in range(64)}
-    await region.call("servers.update_server", "db-2", admin.ServerUpdate(set_labels=labels))
-    specs = [admin.TenantSpec(name=f"{index:048}", selector=labels) for index in range(320)]
+    (member,) = region.get_nodes("db-2")
+    member.server = replace(member.server, file_budget=2000)  # The checker reads this limit.
+    update = admin.ServerUpdate(set_labels=labels, file_budget=2000)
+    await region.call("servers.update_server", "db-2", update)
+    specs = [admin.TenantSpec(name=f"{index:048}", selector=labels) for index in range(480)]
     calls = (region.call("tenants.create_tenants", specs[index::4]) for index in range(4))
     results = await asyncio.wait_for(asyncio.gather(*calls), 30)
     assert [result.errors for result in results] == [{}] * 4
