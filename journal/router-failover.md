@@ -28,7 +28,7 @@ find the primary over a slow network; `tests/unit/router/test_router.py` covers 
 
 - A router applies changes only to tenants that it has cached. An absent route cannot be stale, and
   creating 1.5 million tenants would otherwise fill every cache.
-- An orchestrator publishes at most once per 0.6 ms of each waiting subscriber, up to 0.4 s. A small
+- An orchestrator publishes at most once per 2 ms of each waiting subscriber, up to 0.6 s. A small
   fleet gets routes at once, and the feed's CPU use stops growing in a large one.
 - When changes were missed, clearing the caches would send every router to the catalog just after it
   restarted. A router keeps its routes and looks them up again in the background instead.

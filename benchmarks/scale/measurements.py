@@ -10,6 +10,7 @@ import numpy as np
 from benchmarks.scale.subscribers import RunTraffic, TakeRouteUpdates, WarmCaches
 from benchmarks.scale.testbed import Testbed, create_admin_client
 from benchmarks.scale.workers import WorkerPool
+from tenantshift.protocol.membership import get_heartbeat_interval
 from tenantshift.verification.polling import wait_until
 
 Figures = dict[str, object]
@@ -40,8 +41,9 @@ def measure_heartbeats(testbed: Testbed, replica_count: int) -> Figures:
     time.sleep(IDLE_SECONDS)
     cpu_seconds = testbed.get_cpu_seconds("orchestrator") - cpu_seconds
     cores = cpu_seconds / IDLE_SECONDS / orchestrator_count
-    member_count = len(testbed.tenants_by_server) * replica_count
-    return {"idle_cores": cores, "cpu_us_per_heartbeat": 1e6 * cores / member_count}
+    server_count = len(testbed.tenants_by_server)
+    rate = server_count * replica_count / get_heartbeat_interval(server_count, replica_count)
+    return {"idle_cores": cores, "cpu_us_per_heartbeat": 1e6 * cores / rate}
 
 
 def measure_commands(testbed: Testbed) -> Figures:

@@ -32,7 +32,13 @@ def get_tenants_per_server(region: str) -> int:
 
 
 def build_fleet(host_names: list[str], scale: float, region_count: int) -> dict[str, Any]:
-    fleet = {"catalog": "etcd", "rebalancer": {"enabled": False}, "hosts": [], "servers": []}
+    fleet = {
+        "catalog": "etcd",
+        "rebalancer": {"enabled": False},
+        "network": {"listen_host": "0.0.0.0"},
+        "hosts": [],
+        "servers": [],
+    }
     server_counts = split_by_region(round(FULL_SERVER_COUNT * scale), region_count)
     remaining_names = iter(host_names)
     for index, host_count in enumerate(split_by_region(len(host_names), region_count)):

@@ -20,9 +20,9 @@ from tenantshift.protocol.routing import FeedCursor, Route, RouteChanges
 
 RETAINED_CHANGE_COUNT = 100_000
 MAX_REPLY_ROUTES = 5000
-PUBLISH_SECONDS_PER_SUBSCRIBER = 0.0006
+PUBLISH_SECONDS_PER_SUBSCRIBER = 0.002
 """Spaces publications by their cost, which bounds the feed's share of the CPU."""
-MAX_PUBLISH_INTERVAL_SECONDS = 0.4
+MAX_PUBLISH_INTERVAL_SECONDS = 0.6
 RETRY_DELAY_SECONDS = 0.25
 
 
