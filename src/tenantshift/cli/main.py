@@ -1,6 +1,7 @@
 """Builds the typer application from the command table, and maps errors to exit codes."""
 
 import inspect
+import json
 import os
 import pkgutil
 import sys
@@ -18,6 +19,24 @@ _CONTEXT_SETTINGS = {"help_option_names": ["-h", "--help"], "max_content_width":
 
 
 def main() -> None:
+    try:
+        _run_application()
+    except SystemExit as exit_request:
+        # typer has printed the usage error. `Session` prints the document for any other error.
+        if (
+            isinstance(error := exit_request.__context__, typer.TyperException)
+            and "--json" in sys.argv
+        ):
+            document = {
+                "code": "invalid_request",
+                "message": error.format_message(),
+                "retryable": False,
+            }
+            typer.echo(json.dumps(document, indent=2))
+        raise
+
+
+def _run_application() -> None:
     for command in COMMANDS:
         words = command.path.split()
         if sys.argv[1 : len(words) + 1] == words:

@@ -12,9 +12,13 @@ from tests.postgres.objects.databases import REFERENCE, SOURCE, TARGET
         pytest.param((17, 17), id="17-17", marks=pytest.mark.extended),
     ],
 )
-def servers(request, create_shared_cluster):
+def versions(request):
     source_version, target_version = request.param
-    versions = {SOURCE: source_version, TARGET: target_version, REFERENCE: target_version}
+    return {SOURCE: source_version, TARGET: target_version, REFERENCE: source_version}
+
+
+@pytest.fixture(scope="module")
+def servers(versions, create_shared_cluster):
     cluster = create_shared_cluster(
         servers=[{"name": name, "postgres_version": value} for name, value in versions.items()],
         server_defaults={"driver": "postgres"},

@@ -94,7 +94,7 @@ class DatabasePair:
         def repeat_writes():
             repeat_count = 0
             with open_connection(self._pooled) as connection:
-                while not is_stopped.wait(WRITE_INTERVAL_SECONDS):
+                while not repeat_count or not is_stopped.wait(WRITE_INTERVAL_SECONDS):
                     for line in lines.splitlines():
                         self._execute_script(connection, line)
                     repeat_count += 1
@@ -106,20 +106,18 @@ class DatabasePair:
                 yield
             finally:
                 is_stopped.set()
-        assert writer.result() > 0
         self.write_to_reference(lines, writer.result())
 
-    def start_move(self, strategy):
+    def start_move(self, strategy, target=TARGET):
         operation_id = uuid.uuid4().hex
-        spec = {"kind": "move", "tenant": self.tenant, "target": TARGET, "strategy": strategy}
+        spec = {"kind": "move", "tenant": self.tenant, "target": target, "strategy": strategy}
         admin = self._cluster.create_admin_client()
         admin.send_request("PUT", f"/v1/operations/{operation_id}", spec)
         return operation_id
 
     def finish_move(self, operation_id):
         self._cluster.wait_for_operation(operation_id)
-        (move,) = self._cluster.list_moves(tenant=self.tenant)
-        return move
+        return self._cluster.list_moves(tenant=self.tenant)[-1]
 
     def _describe_database(self, server, name, owner_conninfo):
         lines = describe_database(self._servers.get_conninfo(server, name), f"{self._role_prefix}_")

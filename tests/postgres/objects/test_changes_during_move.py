@@ -12,6 +12,8 @@ CREATE TYPE mood AS ENUM ('sad');
 CREATE DOMAIN quantity AS int;
 CREATE TABLE item (id serial PRIMARY KEY, amount int);
 INSERT INTO item (amount) VALUES (1), (2);
+CREATE TABLE card (id int PRIMARY KEY, position int UNIQUE);
+INSERT INTO card SELECT n, n FROM generate_series(1, 6000) n;
 CREATE TABLE unused (id int);
 CREATE TABLE reading (id int) PARTITION BY LIST (id);
 CREATE TABLE reading_1 PARTITION OF reading FOR VALUES IN (1);
@@ -23,6 +25,7 @@ SELECT lo_from_bytea(1001, 'content');
 """)
 DATA_CHANGES = [
     "UPDATE item SET amount = 3 - amount",
+    "UPDATE card SET position = -position; UPDATE card SET position = 6001 + position",
     "DELETE FROM item",
     "DELETE FROM item WHERE id = 1; INSERT INTO item DEFAULT VALUES",
     "GRANT SELECT ON LARGE OBJECT 1001 TO PUBLIC",

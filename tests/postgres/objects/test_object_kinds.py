@@ -5,19 +5,22 @@ from pathlib import Path
 
 import pytest
 
-from tests.postgres.objects.databases import DatabasePair, parse_case
+from tests.postgres.objects.databases import SOURCE, TARGET, DatabasePair, parse_case
 
 CASE_FILES = sorted(Path(__file__).with_name("cases").glob("*.sql"))
 
 
 @pytest.mark.parametrize("strategy", ["dump", "stream"])
 @pytest.mark.parametrize("case_file", CASE_FILES, ids=lambda path: path.stem)
-def test_database_equals_reference_after_move(servers, case_file, strategy):
+def test_database_equals_reference_after_move(servers, versions, case_file, strategy):
     case = parse_case(case_file.read_text())
     pair = DatabasePair(servers, case)
 
     with pair.write_continuously():
         move = pair.finish_move(pair.start_move(strategy))
+        if versions[SOURCE] != versions[TARGET] and move["phase"] == "succeeded":
+            # Only equal versions are comparable, so reverse the upgrade.
+            move = pair.finish_move(pair.start_move(strategy, SOURCE))
 
     if move["phase"] == "succeeded":
         pair.assert_equal()

@@ -62,3 +62,10 @@ def test_shell_completion_offers_options():
 def test_reference_pages_are_current():
     outdated = [path.name for path, page in generate_pages().items() if path.read_text() != page]
     assert not outdated, "run `python scripts/generate_reference.py`"
+
+
+def test_usage_error_is_one_json_document():
+    command = [DEFAULT_EXECUTABLE, "tenant", "create", "Uppercase", "--json"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 2
+    assert json.loads(result.stdout)["code"] == "invalid_request"

@@ -11,7 +11,8 @@ from tenantshift.cli.commands.operations import describe_subject, format_remaini
 from tenantshift.cli.parameters import IdArgument, TimeoutOption, WatchOption
 from tenantshift.cli.session import Session
 from tenantshift.protocol import admin
-from tenantshift.protocol.errors import NotFoundError
+from tenantshift.protocol.errors import NotFoundError, RefusedError
+from tenantshift.protocol.types import MovePhase
 from tenantshift.runtime.admin_client import AdminClient
 
 MAX_SHOWN_QUEUED_MOVES = 20
@@ -111,6 +112,15 @@ def _control_workflow(session: Session, identifier: str, action: admin.ControlAc
         path = f"/v1/moves/{identifier}/{action}"
         move = clients[workflow.region].call("POST", path, admin.MoveView)
         session.print_result(move, format_move(move))
+        if action == "cancel" and move.phase not in (
+            MovePhase.COPYING,
+            MovePhase.ABORTED,
+            MovePhase.ROLLED_BACK,
+        ):
+            raise RefusedError(
+                f"{identifier} is past its cutover: to undo it, run "
+                f"`tenantshift move {move.tenant} --to {move.source}`"
+            )
     else:
         path = f"/v1/operations/{identifier}/{action}"
         parts = [clients[part.region].call("POST", path, admin.OperationView) for part in workflow]

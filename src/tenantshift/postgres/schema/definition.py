@@ -4,6 +4,7 @@ import asyncio
 import hashlib
 import re
 import zlib
+from collections.abc import Awaitable, Callable
 
 import msgspec
 from msgspec import Struct
@@ -37,13 +38,25 @@ class SchemaDefinition(Struct, frozen=True):
 
 
 async def dump_schema(
-    server: PostgresServer, session: Session, database: str, properties: DatabaseProperties
+    server: PostgresServer,
+    session: Session,
+    database: str,
+    properties: DatabaseProperties,
+    use_session: Callable[[], Awaitable[None]],
 ) -> SchemaDefinition:
-    """Return the schema as the open transaction of `session` sees it."""
+    """Return the schema as the open transaction of `session` sees it.
+
+    `use_session` runs while pg_dump does.
+    """
+
+    async def read_catalogs() -> str:
+        await use_session()
+        return await read_inventory(session)
+
     snapshot = await session.fetch_value("SELECT pg_export_snapshot()")
     options = "--schema-only", f"--snapshot={snapshot}", f"--encoding={properties.client_encoding}"
     script, inventory = await asyncio.gather(
-        server.run_client_program("pg_dump", database, *options), read_inventory(session)
+        server.run_client_program("pg_dump", database, *options), read_catalogs()
     )
     script = await _pin_extensions(session, script)
     return await asyncio.to_thread(_build_definition, script, inventory, properties)

@@ -147,8 +147,9 @@ class Export:
     async def _copy_everything(self, footprint: Footprint, original_name: str | None) -> None:
         server, database = self._server, self._database
         properties = await read_properties(server, database)
-        session = await server.open_session(database, properties.client_encoding)
-        self._sessions.append(session)
+        for _ in range(2):
+            self._sessions.append(await server.open_session(database, properties.client_encoding))
+        session, schema_session = self._sessions
         if self._move.strategy is Strategy.STREAM:
             walsender = await server.open_session(
                 database, properties.client_encoding, replication="database"
@@ -158,7 +159,7 @@ class Export:
             await self._stream.start()
         self._fence = Fence(server, database, [own.pid for own in self._sessions])
         self._rounds = RoundCopier(
-            server, database, properties, session, self._stream, self._sender
+            server, database, properties, session, schema_session, self._stream, self._sender
         )
         await self._rounds.copy_everything(footprint, original_name)
         reach_failpoint("postgres.after_first_round")
@@ -172,11 +173,12 @@ class Export:
             seconds = self._rounds.last_round_seconds
             if seconds < SHORT_ROUND_SECONDS or seconds * MIN_ROUND_SPEEDUP > previous_seconds:
                 break
-        tables = self._rounds.recopied_tables
-        if tables and min(seconds, previous_seconds) * 1000 > self._move.max_write_pause_ms:
+        if min(seconds, previous_seconds) * 1000 > self._move.max_write_pause_ms:
+            cause = "rows change faster than they are copied: move the tenant when it is less busy"
+            if tables := ", ".join(self._rounds.recopied_tables[:3]):
+                cause = f"each change to {tables} needs a full copy: give the table a primary key"
             raise RefusedError(
-                f"the write pause would last {seconds:.1f} s, because each change to "
-                f"{', '.join(tables[:3])} needs a full copy: give the table a primary key, "
+                f"the write pause would last {seconds:.1f} s, because {cause}, "
                 "or raise max_write_pause_ms"
             )
 

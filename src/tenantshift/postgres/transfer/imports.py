@@ -1,10 +1,13 @@
 """The target's side of one move: runs the source's steps, in order and exactly once."""
 
 import asyncio
+import itertools
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
+from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.postgres.databases import DatabaseNames, format_database_name
+from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.schema.properties import apply_properties
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session, SessionLostError, SqlError
@@ -15,6 +18,10 @@ from tenantshift.protocol.commands import FreezePoint
 from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.protocol.postgres import Role
 from tenantshift.protocol.types import CopyId, Footprint
+
+MAX_SESSION_COUNT = 3
+"""Storing and indexing rows costs about three times as much as reading them."""
+BYTES_PER_SESSION = 16 << 20
 
 
 @dataclass(frozen=True)
@@ -31,6 +38,10 @@ def build_interruption_error(copy: CopyId) -> RefusedError:
     return RefusedError(f"an agent or server restarted during the transfer of copy {copy}")
 
 
+def _is_parallel(step: messages.Step) -> bool:
+    return getattr(step, "is_parallel", False)
+
+
 class Import:
     """Commits are asynchronous. The ledger's `ImportPrepared` record flushes them."""
 
@@ -41,7 +52,7 @@ class Import:
         self._transfer_id = transfer_id
         self._sequence = 0
         self._batch: asyncio.Task[list[str] | RefusedError] | None = None
-        self._session: Session | None = None
+        self._sessions: list[Session] = []
         self._partial_data = b""
 
     async def apply_batch(self, request: messages.ApplyBatch) -> list[str] | None:
@@ -69,42 +80,65 @@ class Import:
     async def close(self) -> None:
         if self._batch and self._batch.cancel():
             await asyncio.wait([self._batch])
-        if self._session:
-            self._session.close()
+        for session in self._sessions:
+            session.close()
 
     def _is_complete(self) -> bool:
         batch = self._batch
         return batch is None or (batch.done() and isinstance(batch.result(), list))
 
     async def _run_steps(self, steps: list[messages.Step]) -> list[str] | RefusedError:
-        results: list[str] = []
-        for step in steps:
-            try:
-                await self._run_step(step, results)
-            except (SqlError, SessionLostError) as error:
-                return RefusedError(f"the target cannot store {step.subject}: {error}")
-            except RefusedError as error:
-                return error
-        return results
+        results: list[str | None] = []
+        try:
+            for is_parallel, adjacent in itertools.groupby(steps, _is_parallel):
+                if is_parallel:
+                    results += await self._run_parallel_steps(list(adjacent))
+                else:
+                    results += [await self._run_step(step) for step in adjacent]
+        except RefusedError as error:
+            return error
+        return [result for result in results if result is not None]
 
-    async def _run_step(self, step: messages.Step, results: list[str]) -> None:
-        if isinstance(step, messages.CreateDatabase):
-            await self._create_database(step)
-            return
-        assert self._session is not None, "an import starts with CreateDatabase"
-        match step:
-            case messages.Execute():
-                await self._session.execute(*step.statements)
-            case messages.Evaluate():
-                results.append(await self._session.fetch_value(step.query))
-            case messages.CopyIn(is_partial=True):
-                self._partial_data += step.data
-            case messages.CopyIn():
-                data, self._partial_data = self._partial_data + step.data, b""
-                await self._session.copy_in(step.statement, data)
-            case messages.MeasureDatabase():
-                footprint = await self._context.usage.measure_database(self._database)
-                await self._context.extend_reservation(self._copy, footprint)
+    async def _run_parallel_steps(self, steps: list[messages.Step]) -> list[str | None]:
+        idle_indexes = list(range(len(self._sessions)))
+
+        async def run_step(step: messages.Step) -> str | None:
+            index = idle_indexes.pop()
+            try:
+                return await self._run_step(step, index)
+            finally:
+                idle_indexes.append(index)
+
+        copies = [step for step in steps if isinstance(step, messages.CopyIn)]
+        others = [step for step in steps if not isinstance(step, messages.CopyIn)]
+        await map_concurrently(run_step, copies, len(self._sessions))
+        return await map_concurrently(run_step, others, len(self._sessions))
+
+    async def _run_step(self, step: messages.Step, session_index: int = 0) -> str | None:
+        try:
+            match step:
+                case messages.CreateDatabase():
+                    await self._create_database(step)
+                case messages.Execute():
+                    await self._sessions[session_index].execute(*step.statements)
+                case messages.Evaluate():
+                    return str(await self._sessions[session_index].fetch_value(step.query))
+                case messages.CopyIn(is_partial=True):
+                    self._partial_data += step.data
+                case messages.CopyIn():
+                    data, self._partial_data = self._partial_data + step.data, b""
+                    await self._sessions[session_index].copy_in(step.statement, data)
+                case messages.FinishFirstRound():
+                    await self._finish_first_round()
+        except (SqlError, SessionLostError) as error:
+            raise RefusedError(f"the target cannot store {step.subject}: {error}") from None
+        return None
+
+    async def _finish_first_round(self) -> None:
+        while len(self._sessions) > 1:
+            self._sessions.pop().close()
+        footprint = await self._context.usage.measure_database(self._database)
+        await self._context.extend_reservation(self._copy, footprint)
 
     async def _create_database(self, step: messages.CreateDatabase) -> None:
         context, properties = self._context, step.properties
@@ -113,8 +147,11 @@ class Import:
         if step.original_name is not None:
             await context.names.store_original_name(self._copy, step.original_name)
         await context.templates.create_database(self._database, step)
-        self._session = await context.server.open_session(
-            self._database, properties.client_encoding
-        )
-        await self._session.execute("SET session_replication_role = replica")
+        session_count = 1 + step.footprint.size_bytes // BYTES_PER_SESSION
+        for _ in range(min(session_count, MAX_SESSION_COUNT)):
+            session = await context.server.open_session(self._database, properties.client_encoding)
+            self._sessions.append(session)
+            await session.execute("SET session_replication_role = replica")
         await apply_properties(context.server, self._database, properties)
+        own_pids = [session.pid for session in self._sessions]
+        await Fence(context.server, self._database, own_pids).terminate_sessions()

@@ -12,6 +12,11 @@ BATCH_WAIT_SECONDS = 1.0
 
 
 class BaseStep(Struct, frozen=True, tag=True):
+    """Steps run in order, except that adjacent ones with `is_parallel` use several sessions.
+
+    Of those, every `CopyIn` finishes before any other starts.
+    """
+
     subject: str  # the object that an error message names
 
 
@@ -27,25 +32,28 @@ class CreateDatabase(BaseStep, frozen=True):
 
 class Execute(BaseStep, frozen=True):
     statements: list[str]
+    is_parallel: bool = False
 
 
 class CopyIn(BaseStep, frozen=True):
     statement: str
     data: bytes
     is_partial: bool  # the next step continues `data`, which ends inside a row
+    is_parallel: bool = False
 
 
 class Evaluate(BaseStep, frozen=True):
     """Adds the text value of `query` to the reply."""
 
     query: str
+    is_parallel: bool = False
 
 
-class MeasureDatabase(BaseStep, frozen=True):
-    """Extends the reservation to what the import really uses."""
+class FinishFirstRound(BaseStep, frozen=True):
+    """Ends the parallel steps, and extends the reservation to what the import really uses."""
 
 
-Step = CreateDatabase | Execute | CopyIn | Evaluate | MeasureDatabase
+Step = CreateDatabase | Execute | CopyIn | Evaluate | FinishFirstRound
 
 
 class ApplyBatch(ServerRequest[list[str] | None], frozen=True):

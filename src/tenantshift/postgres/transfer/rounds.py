@@ -17,7 +17,7 @@ from tenantshift.postgres.session import Session
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT, ChangeStream
 from tenantshift.postgres.transfer.changes import ChangeSet
 from tenantshift.postgres.transfer.large_objects import LargeObjectCopier
-from tenantshift.postgres.transfer.messages import CreateDatabase, MeasureDatabase
+from tenantshift.postgres.transfer.messages import CreateDatabase, FinishFirstRound
 from tenantshift.postgres.transfer.row_versions import RowVersionScanner
 from tenantshift.postgres.transfer.rows import ALL_ROWS, RowCopier
 from tenantshift.postgres.transfer.scans import release_locks_afterwards
@@ -40,6 +40,7 @@ class RoundCopier:
         database: str,
         properties: DatabaseProperties,
         session: Session,
+        schema_session: Session,
         stream: ChangeStream | None,
         sender: StepSender,
     ) -> None:
@@ -47,6 +48,7 @@ class RoundCopier:
         self._database = database
         self._properties = properties
         self._session = session
+        self._schema_session = schema_session  # checks the schema while `session` reads rows
         self._stream = stream
         self._sender = sender
         self._rows = RowCopier(session, sender)
@@ -66,7 +68,7 @@ class RoundCopier:
         await refuse_unsupported_objects(self._session)
         self._roles = await read_database_roles(self._server, self._database)
         self._schema = await dump_schema(
-            self._server, self._session, self._database, self._properties
+            self._server, self._session, self._database, self._properties, self._read_catalogs
         )
         await self._sender.add_step(
             CreateDatabase(
@@ -79,19 +81,23 @@ class RoundCopier:
             )
         )
         await self._sender.flush()
+        for table in self._tables.values():
+            if table.size_bytes or table.is_extension_member or table.is_materialized_view:
+                async with release_locks_afterwards(self._session):
+                    await self._rows.fill_table(table)
+        for table in self._tables.values():
+            if table.size_bytes >= MIN_ANALYZED_BYTES:
+                await self._rows.analyze_table(table)
+        await self._sender.add_step(FinishFirstRound("the reservation"))
+        await self._finish_round()
+
+    async def _read_catalogs(self) -> None:
         self._schema_stamp = await read_schema_stamp(self._session)
         self._tables = await read_tables(self._session)
         self._versions = await read_table_versions(self._session)
         unstreamed = [t for t in self._tables.values() if not (self._stream and t.is_logged)]
         self._scanner = RowVersionScanner(self._session, unstreamed)
         await self._scanner.record_snapshot()
-        for table in self._tables.values():
-            if table.size_bytes or table.is_extension_member or table.is_materialized_view:
-                await self._replace_table(table, is_target_empty=not table.is_extension_member)
-            if table.size_bytes >= MIN_ANALYZED_BYTES:
-                await self._sender.add_statements(table.name, f"ANALYZE {table.name}")
-        await self._sender.add_step(MeasureDatabase("the reservation"))
-        await self._finish_round()
 
     async def copy_changes(self, verify_whole_tables: bool = False) -> None:
         """Each round verifies the rows that it copies.
@@ -99,7 +105,18 @@ class RoundCopier:
         `verify_whole_tables` also detects a row that it should have copied and did not.
         """
         await self._begin_round()
-        changes, _ = await asyncio.gather(self._find_changes(), self._check_shared_objects())
+        # A schema change is reported first, because it explains a failure to copy rows.
+        for error in await asyncio.gather(
+            self._check_schema(),
+            self._check_shared_objects(),
+            self._copy_changed_rows(verify_whole_tables),
+            return_exceptions=True,
+        ):
+            if error:
+                raise error
+
+    async def _copy_changed_rows(self, verify_whole_tables: bool) -> None:
+        changes = await self._find_changes()
         try:
             self._patched_tables |= await self._rows.apply_changes(changes)
         finally:
@@ -129,10 +146,14 @@ class RoundCopier:
         await self._sender.verify_results()
         self.last_round_seconds = asyncio.get_running_loop().time() - self._round_started_at
 
-    async def _replace_table(self, table: Table, is_target_empty: bool = False) -> None:
+    async def _replace_table(self, table: Table) -> None:
         async with release_locks_afterwards(self._session):
-            await self._rows.replace_table(table, is_target_empty)
+            await self._rows.replace_table(table)
         self._patched_tables.discard(table.name)
+
+    async def _check_schema(self) -> None:
+        await check_schema_stamp(self._schema_session, self._schema_stamp, self._schema)
+        await refuse_unsupported_objects(self._schema_session, is_schema_checked=True)
 
     async def _check_shared_objects(self) -> None:
         await check_properties(self._server, self._database, self._properties)
@@ -144,8 +165,6 @@ class RoundCopier:
         previous, self._versions = self._versions, await read_table_versions(self._session)
         for name in sorted(previous.keys() ^ self._versions.keys()):
             raise RefusedError(f"the schema changed during the move: table {name}")
-        await check_schema_stamp(self._session, self._schema_stamp, self._schema)
-        await refuse_unsupported_objects(self._session, is_schema_checked=True)
         if self._stream:
             changes = await self._stream.read_changes(self._session, self._tables)
         else:

@@ -19,13 +19,26 @@ class RowCopier:
         self._session = session
         self._sender = sender
 
-    async def replace_table(self, table: Table, is_target_empty: bool = False) -> None:
+    async def fill_table(self, table: Table) -> None:
+        """Copy a table for the first time."""
+        if table.is_materialized_view or table.is_extension_member:
+            await self.replace_table(table)
+            return
+        with self._sender.allow_parallel_steps(not table.write_adjustments):
+            async with self._adjust_for_writes(table):
+                await self.copy_rows(table, ALL_ROWS)
+
+    async def analyze_table(self, table: Table) -> None:
+        with self._sender.allow_parallel_steps(not table.write_adjustments):
+            async with self._adjust_for_writes(table):  # ANALYZE evaluates index expressions.
+                await self._sender.add_statements(table.name, f"ANALYZE {table.name}")
+
+    async def replace_table(self, table: Table) -> None:
         if table.is_materialized_view:
             await self._replace_materialized_view(table)
             return
         async with self._adjust_for_writes(table):
-            if not is_target_empty:
-                await self._sender.add_statements(table.name, table.build_delete(ALL_ROWS))
+            await self._sender.add_statements(table.name, table.build_delete(ALL_ROWS))
             await self.copy_rows(table, ALL_ROWS)
 
     async def apply_changes(self, changes: ChangeSet) -> set[str]:

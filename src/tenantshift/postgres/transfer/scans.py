@@ -16,10 +16,12 @@ async def release_locks_afterwards(session: Session) -> AsyncIterator[None]:
     await session.execute("ROLLBACK TO scan", "RELEASE scan")
 
 
-async def scan_relations(session: Session, queries: Mapping[str, str]) -> dict[str, str]:
+async def scan_relations(
+    session: Session, queries: Mapping[str, str], batch_size: int = SCAN_BATCH_SIZE
+) -> dict[str, str]:
     """Return the text value of each query, under the same key."""
     texts, values = list(queries.values()), []
-    for start in range(0, len(texts), SCAN_BATCH_SIZE):
+    for start in range(0, len(texts), batch_size):
         async with release_locks_afterwards(session):
-            values += await session.evaluate_queries(texts[start : start + SCAN_BATCH_SIZE])
+            values += await session.evaluate_queries(texts[start : start + batch_size])
     return dict(zip(queries, values, strict=True))

@@ -1,8 +1,9 @@
 """Batches an export's steps, and compares the target's results with the source's."""
 
 import asyncio
+import contextlib
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
 
@@ -21,7 +22,7 @@ from tenantshift.protocol.network import Network
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import MoveSpec
 
-BATCH_BYTES = 1 << 20
+BATCH_BYTES = 3 << 20
 BATCH_STEP_COUNT = 48
 MAX_STEP_BYTES = 16 << 20
 REPLY_TIMEOUT_SECONDS = BATCH_WAIT_SECONDS + 4
@@ -40,6 +41,7 @@ class StepSender:
         self._sequence = 0
         self._steps: list[Step] = []
         self._size_bytes = 0
+        self._is_parallel = False
         self._in_flight: asyncio.Task[None] | None = None
         self._expected: list[tuple[str, str]] = []
         self._results: list[str] = []
@@ -51,6 +53,12 @@ class StepSender:
     def get_freeze_point(self) -> FreezePoint:
         return FreezePoint(self._sequence, self._transfer_id)
 
+    @contextlib.contextmanager
+    def allow_parallel_steps(self, is_allowed: bool) -> Iterator[None]:
+        self._is_parallel = is_allowed
+        yield
+        self._is_parallel = False
+
     async def add_step(self, step: Step, size_bytes: int = 0) -> None:
         self._steps.append(step)
         self._size_bytes += size_bytes
@@ -59,17 +67,22 @@ class StepSender:
 
     async def add_statements(self, subject: str, *statements: str) -> None:
         if statements:
-            await self.add_step(Execute(subject, list(statements)), sum(map(len, statements)))
+            await self.add_step(
+                Execute(subject, list(statements), self._is_parallel), sum(map(len, statements))
+            )
 
     async def add_rows(self, subject: str, statement: str, data: bytes) -> None:
+        is_parallel = self._is_parallel and len(data) <= MAX_STEP_BYTES
         for start in range(0, len(data), MAX_STEP_BYTES):
             part = data[start : start + MAX_STEP_BYTES]
             is_partial = start + len(part) < len(data)
-            await self.add_step(CopyIn(subject, statement, part, is_partial), len(part))
+            await self.add_step(
+                CopyIn(subject, statement, part, is_partial, is_parallel), len(part)
+            )
 
     async def add_query(self, subject: str, query: str) -> None:
         """The caller then passes the value that `query` must have to `expect_result`."""
-        await self.add_step(Evaluate(subject, query), len(query))
+        await self.add_step(Evaluate(subject, query, self._is_parallel), len(query))
 
     def expect_result(self, subject: str, value: str) -> None:
         self._expected.append((subject, value))

@@ -5,6 +5,8 @@ from tenantshift.postgres.session import Session
 from tenantshift.postgres.transfer.scans import SCAN_BATCH_SIZE, scan_relations
 from tenantshift.postgres.transfer.sender import StepSender
 
+READ_BATCH_SIZE = 4 * SCAN_BATCH_SIZE  # A sequence has no indexes to lock.
+
 # An extension's script may have advanced its sequences, so their initial state is unknown.
 _INITIAL_STATES_QUERY = """
 SELECT seqrelid::regclass::text, CASE WHEN seqrelid NOT IN (
@@ -28,7 +30,9 @@ class SequenceCopier:
         if self._target_states is None:
             self._target_states = dict(await self._session.fetch_rows(_INITIAL_STATES_QUERY))
         known = self._target_states
-        states = await scan_relations(self._session, {n: _build_state_query(n) for n in known})
+        states = await scan_relations(
+            self._session, {n: _build_state_query(n) for n in known}, READ_BATCH_SIZE
+        )
         changed = [name for name, state in states.items() if state != known[name]]
         known.update(states)
         for start in range(0, len(changed), SCAN_BATCH_SIZE):

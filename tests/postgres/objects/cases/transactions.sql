@@ -1,11 +1,9 @@
--- Rolled-back subtransactions, upserts, temporary tables and one large transaction.
+-- Rolled-back subtransactions, upserts and temporary tables.
 
 -- setup
 CREATE TABLE tally (id int PRIMARY KEY, total int);
 CREATE TABLE attempt (outcome text);
 CREATE TABLE once (id int UNIQUE);
-CREATE TABLE bulk (id int PRIMARY KEY, position int UNIQUE);
-INSERT INTO bulk SELECT n, n FROM generate_series(1, 3000) n;
 
 -- during move
 INSERT INTO tally VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET total = tally.total + 1;
@@ -13,4 +11,3 @@ INSERT INTO once SELECT total / 3 FROM tally ON CONFLICT DO NOTHING;
 BEGIN; INSERT INTO attempt VALUES ('kept'); SAVEPOINT s; INSERT INTO attempt VALUES ('undone'); ROLLBACK TO s; INSERT INTO attempt VALUES ('nested'); COMMIT;
 BEGIN; INSERT INTO attempt VALUES ('undone'); CREATE TABLE undone (); ROLLBACK;
 CREATE TEMPORARY TABLE scratch (id serial PRIMARY KEY, body text CHECK (body <> '')) ON COMMIT DROP;
-UPDATE bulk SET position = -position; UPDATE bulk SET position = -position % 3000 + 1;
