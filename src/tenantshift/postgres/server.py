@@ -64,6 +64,8 @@ class PostgresServer:
         """Return a session that the caller closes."""
         session = await self._connect(dbname=database, client_encoding=encoding, **parameters)
         try:
+            if self.major_version >= 17:  # An older server would reject it as a start-up option.
+                await session.execute("SET transaction_timeout = 0")
             async with self.borrow_session() as maintenance:
                 await self.check_generation(maintenance)
         except BaseException:
