@@ -1,10 +1,13 @@
 """`plan` and `generate-inventory`: campaign planning without a running fleet."""
 
-import contextlib
 import csv
 import dataclasses
+import io
 import math
-from collections.abc import Callable, Iterator
+import multiprocessing
+import signal
+from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -28,6 +31,7 @@ from tenantshift.planner.simulation import Timing
 from tenantshift.planner.synthetic import generate_region, split_fleet
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
 
+MAX_WORKER_COUNT = 3
 _DEFAULT_TIMING = Timing()
 
 
@@ -89,25 +93,44 @@ def plan_campaign(
     labels = parse_labels(selector)
     regions = read_regions(servers_path, tenants_path)
     campaigns = _select_servers(regions, labels, server or [])
-    tenant_count = sum(
-        len(regions[region].inventories[name].names)
-        for region, names in campaigns.items()
-        for name in names
-    )
-    with _record_moves(moves_file, tenant_count) as on_moves_planned:
-        estimates = {
-            name: estimate_campaign(
-                regions[name].servers,
-                regions[name].inventories,
-                regions[name].constraints,
-                rebuilt=rebuilt,
-                max_unavailable=max_unavailable,
-                timing=timing,
-                on_moves_planned=on_moves_planned,
-            )
-            for name, rebuilt in campaigns.items()
-        }
+    estimate = partial(_estimate_region, max_unavailable, timing, moves_file is not None)
+    estimates = {}
+    with (
+        moves_file.open("x", newline="") if moves_file else io.StringIO() as output,
+        multiprocessing.get_context("spawn").Pool(
+            min(len(campaigns), MAX_WORKER_COUNT), signal.signal, (signal.SIGINT, signal.SIG_IGN)
+        ) as pool,
+        ProgressBar("regions") as bar,
+    ):
+        csv.writer(output).writerow(PlannedMove._fields)
+        bar.set_progress(0, len(campaigns))
+        results = pool.imap(estimate, ((regions[name], campaigns[name]) for name in campaigns))
+        for name, (result, move_rows) in zip(campaigns, results, strict=True):
+            estimates[name] = result
+            output.write(move_rows)
+            bar.set_progress(len(estimates), len(campaigns))
     _print_estimates(session, estimates)
+
+
+def _estimate_region(
+    max_unavailable: int,
+    timing: Timing,
+    lists_moves: bool,
+    campaign: tuple[RegionInventory, list[str]],
+) -> tuple[CampaignEstimate, str]:
+    """Run in a worker process. Also return the moves as CSV rows, if `lists_moves`."""
+    region, rebuilt = campaign
+    move_rows = io.StringIO()
+    estimate = estimate_campaign(
+        region.servers,
+        region.inventories,
+        region.constraints,
+        rebuilt=rebuilt,
+        max_unavailable=max_unavailable,
+        timing=timing,
+        on_moves_planned=csv.writer(move_rows).writerows if lists_moves else lambda _: None,
+    )
+    return estimate, move_rows.getvalue()
 
 
 def _select_servers(
@@ -128,29 +151,6 @@ def _select_servers(
     if not campaigns:
         raise InvalidRequestError("no server's `labels` column matches --selector")
     return campaigns
-
-
-@contextlib.contextmanager
-def _record_moves(
-    path: Path | None, expected_move_count: int
-) -> Iterator[Callable[[list[PlannedMove]], None]]:
-    """Yield a function that advances a progress bar and appends moves to `path`."""
-    move_count = 0
-
-    def record_moves(moves: list[PlannedMove]) -> None:
-        nonlocal move_count
-        move_count += len(moves)
-        bar.set_progress(move_count, max(move_count, expected_move_count))
-        if file is not None:
-            csv.writer(file).writerows(moves)
-
-    with (
-        path.open("x", newline="") if path else contextlib.nullcontext() as file,
-        ProgressBar("moves") as bar,
-    ):
-        if file is not None:
-            csv.writer(file).writerow(PlannedMove._fields)
-        yield record_moves
 
 
 def _print_estimates(session: Session, estimates: dict[str, CampaignEstimate]) -> None:
