@@ -54,3 +54,22 @@ async def test_moved_tenants_stay_for_the_cooldown(region):
     assert await region.get_server_fields("tenant_count") == [2, 0]
     await asyncio.sleep(150)
     assert await region.get_server_fields("tenant_count") == [1, 1]
+
+
+@simulate_region([30, 0, 0], file_count=50, max_inbound_moves=1, orchestrator_settings=ENABLED)
+async def test_dead_target_does_not_stop_rebalancing(region):
+    await region.call_admin(lambda api: api.servers.cordon_servers(["db-2"]))
+
+    def kill_target(node, failpoint_name):
+        if (node.name, failpoint_name) == ("db-1-0", "server.after_import_started"):
+            node.kill()
+
+    region.handle_failpoint = kill_target
+    await asyncio.sleep(60)
+    await region.call_admin(lambda api: api.servers.uncordon_servers(["db-2"]))
+    await asyncio.sleep(200)
+    assert not region.members[1].is_running()
+    assert (await region.get_server_fields("tenant_count"))[2] >= 13
+    region.handle_failpoint = lambda *_: None
+    region.members[1].start()
+    await asyncio.sleep(10)

@@ -45,7 +45,7 @@ async def balance_servers(
         snapshot.constraints.cooling_down.update(moved_tenants)
         return (yield from plan_balance(fleet, policy, snapshot.constraints, targets))
 
-    await context.wait_for_open_moves(operation_id)
+    await context.wait_for_running_moves(operation_id)
     for driver in context.list_drivers(list(filled)):
         round_count = 0
         while round_count < MAX_SMALL_ROUNDS:
@@ -56,7 +56,7 @@ async def balance_servers(
                 await context.wait_before_retry()
             elif not result.planned_count:
                 break
-            await context.wait_for_open_moves(operation_id)
+            await context.wait_for_running_moves(operation_id)
             rollbacks = context.history.list_rollbacks(operation_id)[rollback_count:]
             moved_tenants |= set(result.admitted_tenants) - {move.tenant for move in rollbacks}
             if not rollbacks and 0 < len(result.admitted_tenants) == result.planned_count:

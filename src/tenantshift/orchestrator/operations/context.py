@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 
+from tenantshift.catalog.records import MoveRecord
 from tenantshift.catalog.tables import RecordT
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.admin.attempts import transact_unless_repeated
@@ -25,6 +26,7 @@ from tenantshift.orchestrator.operations.scheduler import (
 )
 from tenantshift.orchestrator.operations.snapshot import (
     MAX_MEASURED_TENANTS,
+    UNPUBLISHED_PHASES,
     Snapshot,
     SnapshotReader,
 )
@@ -192,6 +194,25 @@ class OperationContext:
     async def wait_for_open_moves(self, operation_id: str) -> None:
         open_moves, move_ids = self.core.fleet.open_moves, self.list_open_move_ids(operation_id)
         await self.core.catalog.mirror.wait_until(lambda: open_moves.keys().isdisjoint(move_ids))
+
+    async def wait_for_running_moves(self, operation_id: str) -> None:
+        """Wait for the open moves, except those whose cleanup waits for a server that is down."""
+        view, move_ids = self.core.fleet, self.list_open_move_ids(operation_id)
+
+        def is_idle() -> bool:
+            moves = filter(None, map(view.open_moves.get, move_ids))
+            return all(
+                move.phase not in UNPUBLISHED_PHASES and self.find_unavailable_server(move)
+                for move in moves
+            )
+
+        while not is_idle():
+            await self.wait_until(is_idle, POLL_INTERVAL_SECONDS)
+
+    def find_unavailable_server(self, move: MoveRecord) -> str | None:
+        view = self.core.fleet
+        servers = filter(None, map(view.servers.get, (move.source, move.target)))
+        return next((server.name for server in servers if not view.is_available(server)), None)
 
     async def _react_to_rollbacks(self, operation_id: str) -> None:
         """Back off. A plain drain then tries again; any other operation pauses after a burst."""

@@ -123,7 +123,8 @@ class ProgressPublisher:
 
     def _find_blocked_reason(self, operation_id: str, work: _Work, limit: str | None) -> str | None:
         if work.open_moves or any(queue.admitting for queue in work.queues):
-            return self._find_unavailable_server(work.open_moves)
+            servers = list(map(self._context.find_unavailable_server, work.open_moves))
+            return f"server {servers[0]} is unavailable" if servers and all(servers) else None
         # A queue behind the moves of other operations is waiting its turn, not blocked.
         is_region_idle = not self._core.fleet.open_moves
         return self._context.get_blocker(operation_id) or (limit if is_region_idle else None)
@@ -138,16 +139,6 @@ class ProgressPublisher:
         for move in work.open_moves:
             cost += compute_cost(1, move.footprint.file_count, move.footprint.size_bytes) / 2
         return move_count, cost
-
-    def _find_unavailable_server(self, open_moves: Sequence[MoveRecord]) -> str | None:
-        """Name a server that is down, if every one of `open_moves` waits for such a server."""
-        view, name = self._core.fleet, None
-        for move in open_moves:
-            servers = filter(None, map(view.servers.get, (move.source, move.target)))
-            name = next((server.name for server in servers if not view.is_available(server)), None)
-            if name is None:
-                return None
-        return name and f"server {name} is unavailable"
 
     def _estimate_unplanned_work(self, record: OperationRecord) -> tuple[int, float]:
         """Return the move count and cost of a campaign's future drains and its last refill."""

@@ -77,7 +77,7 @@ class Rebalancer(OperationWorkflow):
         for driver in context.list_drivers():
             cooldown_seconds = self._settings.rebalancer_cooldown_seconds
             await context.run_round(driver, self._plan_moves, options, cooldown_seconds)
-        await context.wait_for_open_moves(record.id)
+        await context.wait_for_running_moves(record.id)
         await context.conclude_state(record, OperationState.SUCCEEDED)
 
     def _observe_creation(self, _: str, previous: CreationRecord | None, __: object) -> None:
@@ -86,7 +86,8 @@ class Rebalancer(OperationWorkflow):
 
     def _may_start_operation(self) -> bool:
         is_rebalancing = any(
-            isinstance(record.spec, RebalanceSpec) for record in self._context.operations.values()
+            isinstance(record.spec, RebalanceSpec) and not record.state.is_final
+            for record in self._context.operations.values()
         )
         is_paused = self._fleet.region.moves_paused_reason is not None
         is_seeding = any(map(_is_seeding, self._catalog.mirror.get_records(CREATIONS).values()))
