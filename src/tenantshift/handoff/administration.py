@@ -49,7 +49,7 @@ class Administration:
         if names := await self._driver.list_unmanaged_databases():
             raise RefusedError(
                 f"the server holds {len(names)} unmanaged databases that a rebuild would erase: "
-                f"{', '.join(names[:5])}. Adopt or remove them."
+                f"{', '.join(names[:5])}. Adopt or remove them"
             )
 
     async def run_conversion(self, command: RunConversion) -> bool:

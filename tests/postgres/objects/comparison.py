@@ -27,7 +27,7 @@ SELECT to_jsonb(r) - 'oid',
     (SELECT setconfig FROM pg_db_role_setting WHERE setrole = r.oid AND setdatabase = 0)
 FROM pg_authid r WHERE starts_with(rolname, %(role_prefix)s)
 """
-COPY_DATA = re.compile(r"^(COPY [^\n]* FROM stdin;)\n(.*?)^\\\.$", re.MULTILINE | re.DOTALL)
+COPY_DATA = re.compile(r"(\nCOPY .* FROM stdin;)\n((?:.*\n)*?)\\\.(?=\n)")
 GENERATED_TEXT = re.compile(r"(pg_toast_|ConstraintTrigger_\D*)\d+|\\(un)?restrict \w+")
 
 

@@ -27,4 +27,7 @@ def servers(versions, create_shared_cluster):
         pgbouncer={"shard_count": 1, "instance_count": 1},
     )
     cluster.create_tenants(REFERENCE, file_count=0)  # This creates the owner's role.
+    # Tests pause the source's agent, and the other agent would take over on a slow machine.
+    standby = ({f"{SOURCE}-0", f"{SOURCE}-1"} - {cluster.get_primary(SOURCE).name}).pop()
+    cluster.get_process(standby).kill()
     return PostgresServers(cluster)

@@ -41,7 +41,7 @@ WITH own AS (
 SELECT
     EXISTS (SELECT FROM own WHERE state = 'active' AND backend_type = 'client backend'
             AND wait_event_type IS DISTINCT FROM 'Lock'),
-    (SELECT min(pid) FROM pg_stat_activity
+    (SELECT min(format('pid %%s (%%s)', pid, left(query, 60))) FROM pg_stat_activity
      WHERE CASE WHEN wait_event = 'relation' AND query_start < now() - interval '0.5 s'
            THEN pg_blocking_pids(pid) && ARRAY(SELECT pid FROM own) END),
     (SELECT coalesce(max(pg_current_wal_lsn() - restart_lsn), 0) FROM pg_replication_slots
@@ -204,10 +204,10 @@ class Export:
             if self._stream:
                 self._stream.send_status()
             rows = await self._server.fetch_rows(_WATCHDOG_QUERY, self._database)
-            is_working, blocked_pid, retained_bytes = rows[0]
-            if blocked_pid:
+            is_working, blocked_session, retained_bytes = rows[0]
+            if blocked_session:
                 raise RefusedError(
-                    f"pid {blocked_pid} needs an exclusive lock on a table being copied"
+                    f"{blocked_session} needs an exclusive lock on a table being copied"
                 )
             if retained_bytes > self._context.max_retained_wal_bytes:
                 raise RefusedError(

@@ -2,7 +2,7 @@
 -- A new column stops the apply worker; a new table does not exist on the target.
 
 -- may be refused
-project|feature_
+project|feature_|apply_migration
 
 -- setup
 CREATE TABLE project (id int PRIMARY KEY, revision int NOT NULL);

@@ -11,6 +11,9 @@ CREATE UNIQUE INDEX ON concurrent (bucket);
 CREATE MATERIALIZED VIEW unpopulated AS SELECT * FROM sale WITH NO DATA;
 CREATE MATERIALIZED VIEW empty AS SELECT * FROM sale WHERE false;
 
+-- may be refused
+needs an exclusive lock
+
 -- during move
 REFRESH MATERIALIZED VIEW refreshed;
 REFRESH MATERIALIZED VIEW CONCURRENTLY concurrent;

@@ -4,6 +4,9 @@
 CREATE TABLE staging (id serial);
 CREATE PUBLICATION staging_changes FOR TABLE staging;
 
+-- may be refused
+needs an exclusive lock
+
 -- during move
 TRUNCATE staging;
 INSERT INTO staging DEFAULT VALUES;

@@ -5,6 +5,9 @@ CREATE TABLE cache (id serial PRIMARY KEY, revision int);
 CREATE TABLE cache_tag (cache_id int REFERENCES cache);
 CREATE TABLE counter (id serial PRIMARY KEY);
 
+-- may be refused
+needs an exclusive lock
+
 -- during move
 INSERT INTO counter DEFAULT VALUES;
 TRUNCATE cache RESTART IDENTITY CASCADE;
