@@ -29,7 +29,7 @@ from tenantshift.catalog.servers import (
 )
 from tenantshift.catalog.tables import AnyKey, Key
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.protocol.types import MovePhase, UsageReport
+from tenantshift.protocol.types import MovePhase, PauseState, UsageReport
 
 _PREVIOUS_PHASES = {
     MovePhase.HANDED_OFF: MovePhase.COPYING,
@@ -67,6 +67,12 @@ class MoveTransitions:
     def request_abort(self, reason: str) -> None:
         if self.move.phase is MovePhase.COPYING and self.move.abort_reason is None:
             self._save(replace(self.move, abort_reason=reason), "abort_requested", reason)
+
+    def set_paused(self, is_paused: bool) -> None:
+        move = self.move
+        if move.phase is MovePhase.COPYING and move.pause.is_paused != is_paused:
+            pause = PauseState(is_paused, move.pause.version + 1)
+            self._save(replace(move, pause=pause), "paused" if is_paused else "resumed", "")
 
     def record_handoff(self, token: bytes, write_pause_ms: float | None) -> None:
         """The source committed its handoff. `token` may be empty if the target is active."""

@@ -8,6 +8,7 @@ from tenantshift.protocol.types import (
     DriverName,
     Footprint,
     MovePhase,
+    PauseState,
     ServerLimits,
     ServerState,
     Strategy,
@@ -154,6 +155,7 @@ class MoveRecord(Record, frozen=True, kw_only=True):
     abort_reason: str | None = None  # in `copying`: an abort was requested, and may be too late
     token: bytes = b""  # only in `handed_off`
     write_pause_ms: float | None = None
+    pause: PauseState = PauseState()  # set by an operator; matters only in `copying`
     revival_epoch: int | None = None  # issued to the surviving copy if a server was declared lost
 
     @property

@@ -21,6 +21,7 @@ FREEZE_TIMEOUT_FRACTION = 0.9
 """The part of `max_write_pause` after which a freeze ends. The rest is for the queued writes."""
 UNFROZEN_TO_FROZEN_RATIO = 4
 """After a failed freeze the tenant runs this many times as long, which keeps 80% of its goodput."""
+PAUSED_CATCH_UP_INTERVAL_SECONDS = 1.0
 TOKEN_TIMEOUT_SECONDS = 1.0
 
 logger = structlog.get_logger()
@@ -52,6 +53,10 @@ class Cutover:
         await self.unfreeze()  # A PostgreSQL freeze outlives the primary that began it.
         for delay_seconds in RETRY_DELAYS_SECONDS:
             await self._catch_up()
+            while self._is_paused():
+                await self.unfreeze()  # Also ends any throttling of the tenant.
+                await asyncio.sleep(PAUSED_CATCH_UP_INTERVAL_SECONDS)
+                await self._catch_up()
             frozen_at = self._get_time()
             if await self._freeze_and_prepare():
                 # No timeout: once this write has started, only its outcome may end the freeze.
@@ -67,6 +72,10 @@ class Cutover:
         raise RefusedError(
             f"{len(RETRY_DELAYS_SECONDS)} cutover attempts failed: {self.last_error}"
         )
+
+    def _is_paused(self) -> bool:
+        export = self._primary.state.find_export(self.move)
+        return export is not None and export.move.pause.is_paused
 
     async def unfreeze(self) -> None:
         await retry_transient_errors(lambda: self._driver.unfreeze(self.move), self._record_error)

@@ -209,6 +209,18 @@ class ExportStarted(BaseRecord, frozen=True):
         state.exports[self.move.tenant] = Export(self.move)
 
 
+class ExportPauseSet(BaseRecord, frozen=True):
+    move: MoveSpec
+
+    def check(self, state: LedgerState) -> None:
+        export = state.find_export(self.move)
+        if export is None or export.move.pause.version >= self.move.pause.version:
+            raise AlreadyAppliedError(f"move {self.move.move_id} has ended or has this pause state")
+
+    def apply(self, state: LedgerState) -> None:
+        state.exports[self.move.tenant].move = self.move
+
+
 class HandoffCommitted(BaseRecord, frozen=True):
     """The commit point of a move."""
 
@@ -380,6 +392,7 @@ Record = (
     | ImportActivated
     | ImportDiscarded
     | ExportStarted
+    | ExportPauseSet
     | HandoffCommitted
     | ExportAborted
     | ExportClosed

@@ -5,7 +5,13 @@ import structlog
 from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.handoff.cutover import Cutover
 from tenantshift.handoff.primary import Primary
-from tenantshift.handoff.records import ExportAborted, ExportClosed, ExportStarted, KeyGenerated
+from tenantshift.handoff.records import (
+    ExportAborted,
+    ExportClosed,
+    ExportPauseSet,
+    ExportStarted,
+    KeyGenerated,
+)
 from tenantshift.handoff.tokens import SERVER_KEY_BYTES
 from tenantshift.protocol.commands import AbortExport, ExportState, ExportStatus, RunExport
 from tenantshift.protocol.environment import Environment
@@ -44,6 +50,7 @@ class Source:
             await self._abort(earlier.move, f"superseded by move {move.move_id}", command.catalog)
             await self._wait_for_status(earlier.move, command.wait_seconds)
         await primary.commit(ExportStarted(move, catalog=command.catalog))
+        await primary.commit(ExportPauseSet(move, catalog=command.catalog))
         return await self._wait_for_status(move, command.wait_seconds)
 
     async def abort_export(self, command: AbortExport) -> ExportStatus:

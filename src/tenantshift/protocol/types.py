@@ -141,6 +141,13 @@ class UsageReport(Struct, frozen=True):
         return self.incarnation, self.generation, self.sequence
 
 
+class PauseState(Struct, frozen=True, array_like=True, gc=False):
+    """A paused move keeps its import current and does not cut over. The higher `version` wins."""
+
+    is_paused: bool = False
+    version: int = 0
+
+
 class MoveSpec(Struct, frozen=True, kw_only=True):
     """Everything that the two servers need to carry out a move without the control plane."""
 
@@ -154,6 +161,7 @@ class MoveSpec(Struct, frozen=True, kw_only=True):
     footprint: Footprint  # the initial reservation on the target
     max_write_pause_ms: int = 1000
     progress_timeout_seconds: float = 60.0
+    pause: PauseState = PauseState()
 
     @property
     def source_copy(self) -> CopyId:

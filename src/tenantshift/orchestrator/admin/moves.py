@@ -5,9 +5,10 @@ from datetime import UTC, datetime
 from tenantshift.catalog.keys import FINISHED_MOVES, OPEN_MOVES, get_history_name
 from tenantshift.catalog.records import MoveRecord
 from tenantshift.orchestrator.core import Core
-from tenantshift.orchestrator.moves import cancel_move
+from tenantshift.orchestrator.moves import advance_move, cancel_move
 from tenantshift.protocol import admin
-from tenantshift.protocol.errors import NotFoundError, RefusedError
+from tenantshift.protocol.errors import NotFoundError
+from tenantshift.protocol.types import MovePhase
 
 FILTERED_SCAN_SIZE = 5000
 
@@ -42,10 +43,10 @@ class MoveAdmin:
         move = await self._read_move(move_id)
         if action == "cancel":
             await cancel_move(self._core, move, "cancelled by an operator")
-        elif action == "pause" and not move.is_finished:
-            raise RefusedError(
-                f"{move_id} has started and holds reservations, so it cannot wait; cancel it, "
-                f"or pause its operation {move.operation_id}"
+        else:
+            is_paused = action == "pause"
+            await advance_move(
+                self._core, move, action, lambda change: change.set_paused(is_paused)
             )
         return await self.get_move(move_id)
 
@@ -71,6 +72,7 @@ class MoveAdmin:
             file_count=move.footprint.file_count,
             size_bytes=move.footprint.size_bytes,
             operation_id=move.operation_id,
+            paused=move.pause.is_paused and move.phase is MovePhase.COPYING,
             error=move.abort_reason,
             timeline=timeline,
         )

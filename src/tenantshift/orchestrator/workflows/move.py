@@ -26,7 +26,11 @@ class MoveWorkflow(Workflow[MoveRecord]):
         return record.source, record.target
 
     def is_interrupted(self, previous: MoveRecord, current: MoveRecord) -> bool:
-        return current.phase is MovePhase.COPYING and previous.abort_reason != current.abort_reason
+        is_changed = (previous.abort_reason, previous.pause) != (
+            current.abort_reason,
+            current.pause,
+        )
+        return current.phase is MovePhase.COPYING and is_changed
 
     async def run_step(self, record: MoveRecord) -> None:
         if await resolve_lost_move(self._core, record):

@@ -164,6 +164,7 @@ class MoveSteps:
             epoch=move.epoch,
             strategy=move.strategy,
             footprint=move.footprint,
+            pause=move.pause,
             max_write_pause_ms=settings.max_write_pause_ms or default_pause_ms,
             progress_timeout_seconds=settings.move_progress_timeout_seconds,
         )
