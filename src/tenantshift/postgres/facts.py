@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 from collections.abc import Container, Iterator
+from functools import partial
 
+from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.postgres.driver import PostgresDriver
 from tenantshift.postgres.programs import find_client_program
 from tenantshift.postgres.schema.roles import list_roles_needing_equal_verifier, read_roles
@@ -13,6 +15,7 @@ from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.postgres import Finding, ServerFacts
 from tenantshift.protocol.types import ServerLimits
 
+MAX_CONCURRENT_INSPECTIONS = 8
 LOCKS_PER_MOVE = 1000
 """pg_dump locks every table of a tenant until it has finished."""
 
@@ -65,9 +68,9 @@ async def collect_facts(driver: PostgresDriver, roles_with_password: Container[s
             facts.findings.append(
                 Finding("warning", problem, f"run `tenantshift role password {role}`")
             )
-    for database in databases:
-        with contextlib.suppress(SessionLostError):  # It is frozen, retired or being imported.
-            await _inspect_database(driver, database, facts)
+    await map_concurrently(
+        partial(_inspect_database, driver, facts), databases, MAX_CONCURRENT_INSPECTIONS
+    )
     return facts
 
 
@@ -112,8 +115,12 @@ async def _check_programs(driver: PostgresDriver, facts: ServerFacts) -> None:
         facts.findings.append(Finding("error", f"streamed moves fail: {error}", fix))
 
 
-async def _inspect_database(driver: PostgresDriver, database: str, facts: ServerFacts) -> None:
-    with contextlib.closing(await driver.server.open_session(database)) as session:
+async def _inspect_database(driver: PostgresDriver, facts: ServerFacts, database: str) -> None:
+    """A database that is frozen, retired or being imported refuses the session, and is skipped."""
+    with (
+        contextlib.suppress(SessionLostError),
+        contextlib.closing(await driver.server.open_session(database)) as session,
+    ):
         for (feature,) in await session.fetch_rows(_REQUIRED_FEATURES_QUERY):
             facts.required_features.setdefault(feature, database)
         if cause := await find_unsupported_object(session):

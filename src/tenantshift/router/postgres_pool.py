@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import weakref
 from collections import Counter, defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import psycopg
@@ -55,6 +55,7 @@ class _ServerPool:
     def __init__(self) -> None:
         self._idle: list[tuple[CopyId, Connection]] = []  # the least recently used first
         self._lease_counts: Counter[CopyId] = Counter()
+        self._connecting: set[CopyId] = set()
         self._released = asyncio.Event()
 
     async def acquire_slot(self, copy: CopyId, growth_time: float) -> Connection | None:
@@ -69,7 +70,7 @@ class _ServerPool:
                 counts[copy] >= MAX_CONNECTIONS_PER_COPY
                 or counts.total() >= MAX_CONNECTIONS_PER_SERVER
             )
-            if not is_early and not is_full:
+            if not (is_early or is_full or copy in self._connecting):
                 break
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout_at(growth_time if is_early else None):
@@ -92,6 +93,19 @@ class _ServerPool:
         elif connection:
             connection.pgconn.finish()
             self.close_idle_connections(copy)  # A cutover or a crash has ended them too.
+        self._wake_waiters()
+
+    @contextlib.contextmanager
+    def mark_connecting(self, copy: CopyId) -> Iterator[None]:
+        """A copy opens one connection at a time, so a frozen one holds a single slot."""
+        self._connecting.add(copy)
+        try:
+            yield
+        finally:
+            self._connecting.remove(copy)
+            self._wake_waiters()
+
+    def _wake_waiters(self) -> None:
         self._released.set()
         self._released.clear()
 
@@ -136,16 +150,14 @@ class ConnectionPool:
         queue = self._queues.setdefault(copy, _Queue())
         growth_time = asyncio.get_running_loop().time() + GROWTH_DELAY_SECONDS
         try:
-            async with (
-                asyncio.timeout(timeout_seconds),
-                queue.lock,
-                contextlib.AsyncExitStack() as cleanup,
-            ):
-                if queue.redirect:
-                    return queue.redirect
-                idle = await pool.acquire_slot(copy, growth_time)
+            async with asyncio.timeout(timeout_seconds), contextlib.AsyncExitStack() as cleanup:
+                async with queue.lock:
+                    idle = await pool.acquire_slot(copy, growth_time)
                 cleanup.callback(pool.release_slot, copy, None)
-                result = idle or await self._open_connection(tenant, destination)
+                result = idle or queue.redirect
+                if result is None:
+                    with pool.mark_connecting(copy):
+                        result = await self._open_connection(tenant, destination)
                 if isinstance(result, Redirect):
                     queue.redirect = result
                     return result
