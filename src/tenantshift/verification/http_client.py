@@ -13,9 +13,9 @@ from urllib.parse import urlsplit
 import httptools
 import msgspec
 
-MAX_CONNECTIONS_PER_URL = 512
-# After an outage, hundreds of simultaneous TLS handshakes would make each other time out.
+MAX_CONCURRENT_REQUESTS = 2048
 MAX_CONCURRENT_HANDSHAKES = 4
+CONNECT_TIMEOUT_SECONDS = 10.0
 
 
 class RequestNotSentError(Exception):
@@ -74,15 +74,21 @@ class _Connection(asyncio.Protocol):
 
 
 class HttpClient:
-    """A connection pool for one base URL."""
+    """A connection pool for one base URL.
+
+    After an outage, the oldest waiting request is always about to time out, which would waste each
+    new connection. So a handshake outlives the request that caused it, and the newest request gets
+    the next connection.
+    """
 
     def __init__(self, url: str, token: str, tls_context: ssl.SSLContext | None) -> None:
         self._url = urlsplit(url)
         self._tls_context = tls_context if self._url.scheme == "https" else None
         self._common_headers = f"Host: {self._url.netloc}\r\nAuthorization: Bearer {token}\r\n"
         self._idle_connections: list[_Connection] = []
-        self._connection_slots = asyncio.Semaphore(MAX_CONNECTIONS_PER_URL)
-        self._handshake_slots = asyncio.Semaphore(MAX_CONCURRENT_HANDSHAKES)
+        self._connectors: list[asyncio.Task[None]] = []
+        self._waiters: dict[asyncio.Future[None], None] = {}
+        self._request_count = 0
 
     async def send_request(
         self,
@@ -98,40 +104,70 @@ class HttpClient:
             f"{method} {path} HTTP/1.1\r\n{self._common_headers}{extra_headers}"
             f"Content-Length: {len(body)}\r\n\r\n"
         )
+        if self._request_count >= MAX_CONCURRENT_REQUESTS:
+            raise RequestNotSentError("too many unanswered requests")
         connection = None
+        self._request_count += 1
         try:
-            async with asyncio.timeout(timeout_seconds), self._connection_slots:
-                connection = self._pop_idle_connection() or await self._acquire_connection()
+            async with asyncio.timeout(timeout_seconds):
+                connection = await self._acquire_connection()
                 response = await connection.send_request(head.encode() + body)
         except OSError as error:
             if connection is None:
                 raise RequestNotSentError(type(error).__name__) from error
             connection.transport.abort()
             raise NoResponseError(type(error).__name__) from error
+        finally:
+            self._request_count -= 1
         if response.headers.get("connection") == "close":
             connection.transport.abort()
         else:
-            self._idle_connections.append(connection)
+            self._release_connection(connection)
         return response
 
     def close(self) -> None:
+        for connector in self._connectors:
+            connector.cancel()
         while self._idle_connections:
             self._idle_connections.pop().transport.abort()
 
-    def _pop_idle_connection(self) -> _Connection | None:
-        while self._idle_connections:
-            connection = self._idle_connections.pop()
-            if not connection.transport.is_closing():
-                return connection
+    async def _acquire_connection(self) -> _Connection:
+        while True:
+            while self._idle_connections:
+                connection = self._idle_connections.pop()
+                if not connection.transport.is_closing():
+                    return connection
+            self._connectors = [task for task in self._connectors if not task.done()]
+            if len(self._connectors) < MAX_CONCURRENT_HANDSHAKES:
+                self._connectors.append(asyncio.create_task(self._open_connections()))
+            waiter = asyncio.get_running_loop().create_future()
+            self._waiters[waiter] = None
+            try:
+                await waiter
+            finally:
+                self._waiters.pop(waiter, None)
+
+    def _release_connection(self, connection: _Connection) -> None:
+        self._idle_connections.append(connection)
+        if waiter := self._pop_newest_waiter():
+            waiter.set_result(None)
+
+    def _pop_newest_waiter(self) -> asyncio.Future[None] | None:
+        while self._waiters:
+            waiter, _ = self._waiters.popitem()
+            if not waiter.done():
+                return waiter
         return None
 
-    async def _acquire_connection(self) -> _Connection:
-        async with self._handshake_slots:
-            if connection := self._pop_idle_connection():
-                return connection
-            _, connection = await asyncio.get_running_loop().create_connection(
-                _Connection, self._url.hostname or "", self._url.port or 0, ssl=self._tls_context
-            )
-        if connection.transport.is_closing():
-            raise ConnectionResetError(f"{self._url.netloc} closed a new connection")
-        return connection
+    async def _open_connections(self) -> None:
+        host, port = self._url.hostname or "", self._url.port or 0
+        try:
+            while self._waiters:
+                async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+                    _, connection = await asyncio.get_running_loop().create_connection(
+                        _Connection, host, port, ssl=self._tls_context
+                    )
+                self._release_connection(connection)
+        except OSError as error:
+            while waiter := self._pop_newest_waiter():
+                waiter.set_exception(error)

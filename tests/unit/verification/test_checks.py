@@ -115,6 +115,7 @@ def test_consecutive_moves_at_every_limit_pass():
 def test_outage_ends_at_the_first_successful_retry():
     assert not find_broken_promises(
         create_write("a", 0, 1, outcome=Outcome.REFUSED),
+        create_write("not-retried", 5, 6, outcome=Outcome.REFUSED),
         create_write("b", 178, 179, due_at=0),
         create_write("c", 900, 901),
     )

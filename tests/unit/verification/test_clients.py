@@ -34,6 +34,31 @@ async def test_request_is_not_resent_after_a_reset_of_a_reused_connection():
     assert len(requests) == 2
 
 
+async def test_connection_that_outlasts_its_request_serves_the_next_one(monkeypatch):
+    loop, may_connect = asyncio.get_running_loop(), asyncio.Event()
+    create_connection, attempts = loop.create_connection, []
+
+    async def connect_slowly(*arguments, **options):
+        attempts.append(asyncio.current_task())
+        await may_connect.wait()
+        return await create_connection(*arguments, **options)
+
+    async def answer_request(reader, writer):
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(b"HTTP/1.1 204 No Content\r\n\r\n")
+        writer.close()
+
+    monkeypatch.setattr(loop, "create_connection", connect_slowly)
+    async with await asyncio.start_server(answer_request, "127.0.0.1", 0) as server:
+        client = HttpClient(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", "token", None)
+        with pytest.raises(RequestNotSentError):
+            await client.send_request("GET", "/", {}, b"", 0.01)
+        may_connect.set()
+        await attempts[0]
+        assert (await client.send_request("GET", "/", {}, b"", 60)).status == 204
+    assert len(attempts) == 1
+
+
 @pytest.mark.parametrize(
     ("status", "body", "expected_outcome"),
     [

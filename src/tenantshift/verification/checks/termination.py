@@ -1,6 +1,5 @@
 """Checks that every move ends, that its tenant is then live, and the bound on write outages."""
 
-import math
 from collections.abc import Iterable, Iterator
 
 from tenantshift.verification.checks.violation import Promise, Violation, group_by
@@ -12,8 +11,8 @@ MAX_WRITE_OUTAGE_SECONDS = 180.0
 def find_longest_outages(operations: Iterable[Operation]) -> list[tuple[float, Operation]]:
     """Returns each tenant's longest write outage in seconds, with the write that began it.
 
-    An outage lasts from the time at which a write was due until that write, or one that was due
-    later, is answered without an error. An outage that never ends lasts until its last failure.
+    An outage lasts from the time at which a write was due until that write, or any other sent
+    since, is answered without an error. An outage that never ends lasts until its last failure.
     """
     writes = (
         operation
@@ -33,12 +32,12 @@ def measure_longest_outage(operations: Iterable[Operation]) -> float:
 
 
 def _measure_outages(writes: list[Operation]) -> Iterator[tuple[float, Operation]]:
-    answered_at, last_completed_at = math.inf, -math.inf
-    for write in sorted(writes, key=lambda write: (write.due_at, write.sent_at), reverse=True):
-        last_completed_at = max(last_completed_at, write.completed_at)
-        if not write.is_error:
-            answered_at = min(answered_at, write.completed_at)
-        yield min(answered_at, last_completed_at) - write.due_at, write
+    answered = sorted((item for item in writes if not item.is_error), key=lambda item: item.sent_at)
+    answered_at = max(write.completed_at for write in writes)
+    for write in sorted(writes, key=lambda item: item.due_at, reverse=True):
+        while answered and answered[-1].sent_at >= write.due_at:
+            answered_at = min(answered_at, answered.pop().completed_at)
+        yield answered_at - write.due_at, write
 
 
 def check_outages(history: History) -> Iterator[Violation]:
