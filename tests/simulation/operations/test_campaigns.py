@@ -9,7 +9,7 @@ from tenantshift.orchestrator.operations.campaign import CampaignWorkflow
 from tenantshift.orchestrator.operations.context import OperationContext
 from tenantshift.orchestrator.operations.server_states import claim_server
 from tenantshift.planner.campaign import Stage
-from tenantshift.protocol.admin import DrainSpec, RebuildSpec
+from tenantshift.protocol.admin import DrainSpec, FillSpec, RebuildSpec
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
 from tests.simulation.operations.region import simulate_region
 
@@ -159,3 +159,16 @@ async def test_step_with_a_stale_record_does_not_cancel_the_campaign(region):
 
     await region.call_admin(run_delayed_step)
     await region.wait_for_state(operation_id, "succeeded")
+
+
+@simulate_region([6, 0], file_count=20)
+async def test_refill_waits_for_heartbeats_that_a_restarted_orchestrator_lacks(region):
+    source = region.members[0]
+    source.process.pause()
+    for node in region.orchestrators:
+        node.kill()
+        node.start()
+    await asyncio.sleep(1.5)
+    asyncio.get_running_loop().call_later(1, source.process.resume)
+    await region.run_operation(FillSpec(servers=["db-1"]))
+    assert await region.get_server_fields("tenant_count") == [3, 3]

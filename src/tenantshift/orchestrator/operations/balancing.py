@@ -1,10 +1,12 @@
 """The `rebalance` and `fill` operations, and the refill of a campaign."""
 
+import asyncio
+import contextlib
 from collections.abc import Collection
 
 from tenantshift.orchestrator.operations.context import OperationContext, OperationWorkflow
 from tenantshift.orchestrator.operations.records import OperationRecord
-from tenantshift.orchestrator.operations.scheduler import MoveOptions
+from tenantshift.orchestrator.operations.scheduler import POLL_INTERVAL_SECONDS, MoveOptions
 from tenantshift.orchestrator.operations.snapshot import Snapshot
 from tenantshift.planner.balance import (
     MAX_SMALL_ROUNDS,
@@ -50,6 +52,7 @@ async def balance_servers(
         round_count = 0
         while round_count < MAX_SMALL_ROUNDS:
             rollback_count = len(context.history.list_rollbacks(operation_id))
+            await _wait_for_heartbeats(context)
             result = await context.run_round(driver, plan_moves, options)
             context.set_blocker(operation_id, "balance", result.blocked_reason)
             if result.blocked_reason:
@@ -61,6 +64,18 @@ async def balance_servers(
             moved_tenants |= set(result.admitted_tenants) - {move.tenant for move in rollbacks}
             if not rollbacks and 0 < len(result.admitted_tenants) == result.planned_count:
                 round_count += result.planned_count < SMALL_ROUND_MOVE_COUNT
+
+
+async def _wait_for_heartbeats(context: OperationContext) -> None:
+    """After a restart of this process or of the catalog, live servers briefly look unavailable.
+
+    A plan without them could be empty, which would end the operation.
+    """
+    fleet = context.core.fleet
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout_at(context.started_at + fleet.heartbeat_timeout_seconds):
+            while not all(map(fleet.is_available, fleet.servers.values())):
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
 
 class BalanceOperationWorkflow(OperationWorkflow):

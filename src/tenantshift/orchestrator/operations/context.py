@@ -56,6 +56,7 @@ class RoundResult:
 class OperationContext:
     def __init__(self, core: Core) -> None:
         self.core = core
+        self.started_at = asyncio.get_running_loop().time()  # of the catalog session
         self.operations = core.catalog.mirror.get_records(OPERATIONS)
         self.history = MoveHistory(core.catalog.mirror)
         self.scheduler = MoveScheduler(core, self.history.remember_rate)
