@@ -22,7 +22,7 @@ The two changes were measured together. The first guess was that only the last r
 fact each drain copied its server's imbalance onto an empty server, and the final round had to
 correct all of it. Changing the target of a tenant that must move anyway is free.
 
-On new seeds, 100 tenants per server with N = 3 gave 1.10 to 1.12, so that case misses the target,
+On new seeds, 100 tenants per server with N = 3 gave 1.10 to 1.11, so that case misses the target,
 as do 20 tenants per server. Putting the first drains' tenants on the last servers should save about
 1%, but would overload those servers for the whole campaign. It was not built.
 

@@ -57,3 +57,6 @@ tried instead of 4: 0 of 40. The 16 attempts alone gave 3 of 40.
   servers whose budgets were 1 to 3. A unit test found it.
 - To even out load, a drain filled three servers to between 93% and 97% of their budgets and left a
   fourth at 60%. Plans now avoid passing 90%.
+- `plan` was first timed only with 3 servers out at once, and took 167 s. With 30 it took over 8
+  minutes. Comparing all of a drain's targets for each move was a third of the profile, so the
+  scheduler now compares 8. Regions also run in parallel.
