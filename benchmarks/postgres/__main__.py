@@ -19,7 +19,7 @@ from benchmarks.postgres.probes import probe_moving_tenants
 from tenantshift.verification.postgres import PostgresServers
 
 STRATEGIES = ("auto", "stream", "dump")
-SETUP_THREAD_COUNT = 8
+SETUP_THREAD_COUNT = 16
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -90,15 +90,19 @@ def measure_drain(servers: PostgresServers, method: str, arguments: argparse.Nam
             "load_average": round(os.getloadavg()[0]),
         }
 
-    def check_database(name: str) -> None:
+    def check_and_drop_database(name: str) -> None:
         database, write_count = name, 0
         if method in STRATEGIES:
             database, write_count = f"{name}_e2", probes[name].result().write_count
         actual = tenants.read_contents(servers.get_conninfo("target", database))
         assert actual == (expected[name], write_count), f"{name} differs on the target"
+        # In parallel, this is much faster than removing the data directory afterwards.
+        tenants.execute_statements(
+            servers.get_conninfo("target"), f"DROP DATABASE {database} WITH (FORCE)"
+        )
 
     with ThreadPoolExecutor(SETUP_THREAD_COUNT) as executor:
-        list(executor.map(check_database, names))
+        list(executor.map(check_and_drop_database, names))
     admin = servers.cluster.create_admin_client()
     if moves := admin.list_items("/v1/moves", include_finished="true"):
         result["strategies"] = sorted({move["strategy"] for move in moves})

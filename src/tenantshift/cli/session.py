@@ -15,7 +15,6 @@ import typer
 from tenantshift.cli.common_options import CommonOptions
 from tenantshift.cli.fleet_client import FleetClient, discover_regions
 from tenantshift.cli.formatting import format_names
-from tenantshift.launcher.processes import find_processes
 from tenantshift.launcher.state import StateDirectory
 from tenantshift.protocol.admin import ErrorView
 from tenantshift.protocol.errors import (
@@ -85,6 +84,8 @@ class Session:
         """Name the processes of a local cluster that are not running."""
         if self.api_url or not self.state.cluster_file.exists():
             return None
+        from tenantshift.launcher.processes import find_processes  # psutil is slow to import.
+
         running = find_processes(self.state)
         names = [
             record.name

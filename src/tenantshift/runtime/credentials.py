@@ -7,7 +7,6 @@ from pathlib import Path
 from typing import Annotated
 
 import msgspec
-import structlog
 
 from tenantshift.protocol.errors import InvalidRequestError
 
@@ -56,5 +55,7 @@ class CredentialsFile:
             try:
                 self._credentials = read_credentials(self._path)
             except InvalidRequestError as error:
+                import structlog  # Slow to import, and commands never get here.
+
                 structlog.get_logger().warning("credentials_not_reloaded", error=str(error))
         return self._credentials

@@ -11,7 +11,6 @@ from tenantshift.cli.parameters import ServerArgument, YesOption, parse_labels
 from tenantshift.cli.session import Session
 from tenantshift.launcher import deployment as deployments
 from tenantshift.launcher.cluster import Cluster
-from tenantshift.launcher.existing_servers import accept_connection_string
 from tenantshift.launcher.fleet import ServerConfig
 from tenantshift.launcher.fleet_file import build_server
 from tenantshift.launcher.registration import build_server_spec
@@ -103,6 +102,9 @@ def _start_local_server(
         if deployment.fleet.server_defaults.region not in regions:
             keys["region"] = session.fleet.get_default_region().region
         if connection_string is not None:
+            # psycopg is slow to import.
+            from tenantshift.launcher.existing_servers import accept_connection_string
+
             keys["connection_string"] = accept_connection_string(
                 session.state, deployment.fleet, keys["name"], connection_string
             )
