@@ -1,0 +1,61 @@
+# The history checker and the fault harness
+
+**Problem.** The four promises had to be checked from outside, on histories of millions of
+requests, by code that cannot share a bug with the product.
+
+## Linearizability
+
+A general search is exponential in the number of concurrent operations, and a failover leaves many
+writes with unknown outcomes on a hot row. Ordering by the server's LSN would trust the product, and
+an unknown write has no LSN. Neither was built as a checker. With unique values, each read names its
+write, and the check reduces to finding two versions that must each precede the other, in
+O(n log n). A unit test compares it with an exhaustive search on 2,000 small random histories.
+
+Two changes to the product showed that the checks work on real processes:
+
+| Change | Result |
+|---|---|
+| A retired copy passes the epoch check | 61 violations in one move |
+| Neither the catalog nor the server counts reservations | 1,257 inodes on disk with a budget of 1,158 |
+
+## Limits from the disks
+
+A directory walk is not atomic: it can count a retired copy and then the import that reuses its
+capacity. The sampler therefore counts the entries that two consecutive walks both see. A directory
+alone does not show whether its move still holds a slot, so a move counts from the first sight of
+the new copy until the last request that the old copy answered. Both are lower bounds.
+
+## Partitions on one machine
+
+All processes share the loopback address, so addresses cannot select one. Each process gets its own
+group ID, and an nftables rule sets that group's bit in the connection mark. A network namespace for
+each process would also work, but only with a multi-host fleet file; it was not built.
+
+## Measurement mistakes
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| On 14 machines the probe used a whole core and sent almost nothing | Each delayed request opened its own TLS connection, and the handshakes timed each other out | At most 4 concurrent handshakes. This was not enough; see the next row. |
+| After a power loss of 58 machines, 99.8% of the load timed out unsent for the remaining 6 minutes, and the checker reported the 3-minute bound for every tenant. The probe processes had no error in the last 5 of those minutes. | The oldest waiting request got the handshake slot just before its timeout, which cancelled the handshake | Handshakes outlive requests, and the newest request gets the next connection |
+| A partitioned app server caused an outage of 6.4 s | Half of the retries went to that app server | The client avoids an unresponsive app server for 2 s: 1.1 s |
+| Outages of cold tenants were too long | Only a write that was due later could end an outage, so a successful retry did not | Any write sent since ends it |
+| Goodput of a short move was 34% | Writes due just before the probe stopped had no time to be answered | Only writes due before the cutover count |
+| A full disk had no effect | A rebuild of small tenants took 2 s, so most faults hit an idle fleet, and 200-byte values rarely left the preallocated log | Inject only while the server has an open move; values of up to 1 MB |
+
+A probe of 200 writes/s for a whole move would make the tenant nearly as busy as an average server
+of the reference benchmark (250 requests/s), and change the plan that is being timed. On one machine
+the probe therefore starts when 85% of a sample of the files exist on the target. It still covered
+all 72 moves of the baseline run.
+
+## Defects found in the product
+
+| Found by | Defect |
+|---|---|
+| A restart of the target before `prepare` | All five freeze attempts were used up in 240 ms, and a fully copied move rolled back |
+| Seeding the reference fleet | The rebalancer moved a new tenant before its creation was reported, and `tenant seed` failed |
+| Seeding exactly `max_tenants` tenants | A finished creation counted as both usage and reservation |
+| A one-way partition of an orchestrator | On its return it cancelled a running rebuild, based on an old record |
+| Power loss on 14 machines | With a cold page cache, a worker blocked in reads until handshakes timed out: 8 moves took 32 s instead of 5 s |
+| 60 machines | Pacing took network noise for its own effect, and slowed copies on hosts that were up to 90% idle |
+
+None of these lost a write or returned a wrong row.
