@@ -25,7 +25,7 @@ Each was reproduced before its fix. Test paths are under `tests/`.
 | 60 tenants fit in one transaction | With the largest selectors and concurrent requests, admitted creations never finished | 40 per batch | `unit/orchestrator/test_lifecycle.py` |
 | The record of log positions is bounded by the fleet | It kept removed servers forever | They are dropped | the same |
 | uvloop closes a pipe once | `strace` showed 400 EBADF for 400 pipes. The second close could hit another thread's new descriptor, but did not in 400 tries. | Workers use a socket pair | none |
-| A dead server holds only its own slots | One aborted move to it stopped continuous rebalancing in the whole region | REBALANCER | |
+| A dead server holds only its own slots | One aborted move to it stopped continuous rebalancing in the whole region | Operations do not wait for such a move | `simulation/operations/test_rebalancer.py` |
 
 The first fix for erased directories checked only at a new incarnation, and missed `drain`, erase,
 `uncordon`. Checking the result of `sync_file_range` needed a second change: a cancelled job must not

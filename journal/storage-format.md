@@ -54,3 +54,6 @@ a file without parsing its rows in Python.
 - Reads were synchronous. On separate machines with a cold page cache, 8 moves took 32 s instead of
   5 s, and the sender's event loop missed connection handshakes. Reads now try the page cache with
   `RWF_NOWAIT`, which also starts readahead, and wait for misses in a thread.
+- The result of `sync_file_range` was ignored, which hid writeback errors from the later `fsync`. And
+  compacting an import made each round of a move copy whole tables. See
+  [assumption-review.md](assumption-review.md).
