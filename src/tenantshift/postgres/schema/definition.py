@@ -42,16 +42,18 @@ async def dump_schema(
     session: Session,
     database: str,
     properties: DatabaseProperties,
-    use_session: Callable[[], Awaitable[None]],
+    use_session: Callable[[bytes], Awaitable[None]],
 ) -> SchemaDefinition:
     """Return the schema as the open transaction of `session` sees it.
 
-    `use_session` runs while pg_dump does.
+    `use_session` runs while pg_dump does. It gets a hash of the inventory and creation options.
     """
 
     async def read_catalogs() -> str:
-        await use_session()
-        return await read_inventory(session)
+        inventory = await read_inventory(session)
+        contents = msgspec.msgpack.encode((inventory, properties.creation_options))
+        await use_session(hashlib.sha256(contents).digest())
+        return inventory
 
     snapshot = await session.fetch_value("SELECT pg_export_snapshot()")
     options = "--schema-only", f"--snapshot={snapshot}", f"--encoding={properties.client_encoding}"

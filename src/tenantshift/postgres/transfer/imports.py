@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.postgres.databases import DatabaseNames, format_database_name
 from tenantshift.postgres.fence import Fence
+from tenantshift.postgres.schema.definition import SchemaDefinition
 from tenantshift.postgres.schema.properties import apply_properties
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session, SessionLostError, SqlError
@@ -117,8 +118,10 @@ class Import:
     async def _run_step(self, step: messages.Step, session_index: int = 0) -> str | None:
         try:
             match step:
+                case messages.BeginImport():
+                    await self._begin_import(step)
                 case messages.CreateDatabase():
-                    await self._create_database(step)
+                    await self._create_database(self._first_step, step.schema)
                 case messages.Execute():
                     await self._sessions[session_index].execute(*step.statements)
                 case messages.Evaluate():
@@ -140,13 +143,19 @@ class Import:
         footprint = await self._context.usage.measure_database(self._database)
         await self._context.extend_reservation(self._copy, footprint)
 
-    async def _create_database(self, step: messages.CreateDatabase) -> None:
-        context, properties = self._context, step.properties
+    async def _begin_import(self, step: messages.BeginImport) -> None:
+        context, self._first_step = self._context, step
         await context.extend_reservation(self._copy, step.footprint)
         await context.provide_roles(step.roles)
         if step.original_name is not None:
             await context.names.store_original_name(self._copy, step.original_name)
-        await context.templates.create_database(self._database, step)
+        self._copied_template = await context.templates.copy_predicted_template(
+            self._database, step
+        )
+
+    async def _create_database(self, step: messages.BeginImport, schema: SchemaDefinition) -> None:
+        context, properties = self._context, step.properties
+        await context.templates.create_database(self._database, step, schema, self._copied_template)
         session_count = 1 + step.footprint.size_bytes // BYTES_PER_SESSION
         for _ in range(min(session_count, MAX_SESSION_COUNT)):
             session = await context.server.open_session(self._database, properties.client_encoding)

@@ -20,14 +20,20 @@ class BaseStep(Struct, frozen=True, tag=True):
     subject: str  # the object that an error message names
 
 
-class CreateDatabase(BaseStep, frozen=True):
-    """The first step of an import."""
+class BeginImport(BaseStep, frozen=True):
+    """The first step. It runs while the source is still dumping the schema."""
 
     properties: DatabaseProperties
     roles: list[Role]
-    schema: SchemaDefinition
+    inventory_hash: bytes  # predicts the schema's fingerprint
     footprint: Footprint
     original_name: str | None  # of an adopted database, which `tenant release` restores
+
+
+class CreateDatabase(BaseStep, frozen=True):
+    """The second step."""
+
+    schema: SchemaDefinition
 
 
 class Execute(BaseStep, frozen=True):
@@ -53,7 +59,7 @@ class FinishFirstRound(BaseStep, frozen=True):
     """Ends the parallel steps, and extends the reservation to what the import really uses."""
 
 
-Step = CreateDatabase | Execute | CopyIn | Evaluate | FinishFirstRound
+Step = BeginImport | CreateDatabase | Execute | CopyIn | Evaluate | FinishFirstRound
 
 
 class ApplyBatch(ServerRequest[list[str] | None], frozen=True):

@@ -17,7 +17,7 @@ from tenantshift.postgres.session import Session
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT, ChangeStream
 from tenantshift.postgres.transfer.changes import ChangeSet
 from tenantshift.postgres.transfer.large_objects import LargeObjectCopier
-from tenantshift.postgres.transfer.messages import CreateDatabase, FinishFirstRound
+from tenantshift.postgres.transfer.messages import BeginImport, CreateDatabase, FinishFirstRound
 from tenantshift.postgres.transfer.row_versions import RowVersionScanner
 from tenantshift.postgres.transfer.rows import ALL_ROWS, RowCopier
 from tenantshift.postgres.transfer.scans import release_locks_afterwards
@@ -67,19 +67,25 @@ class RoundCopier:
         await self._begin_round()
         await refuse_unsupported_objects(self._session)
         self._roles = await read_database_roles(self._server, self._database)
-        self._schema = await dump_schema(
-            self._server, self._session, self._database, self._properties, self._read_catalogs
-        )
-        await self._sender.add_step(
-            CreateDatabase(
-                "the database",
-                self._properties,
-                self._roles,
-                self._schema,
-                footprint,
-                original_name,
+
+        async def begin_import(inventory_hash: bytes) -> None:
+            await self._sender.add_step(
+                BeginImport(
+                    "the database",
+                    self._properties,
+                    self._roles,
+                    inventory_hash,
+                    footprint,
+                    original_name,
+                )
             )
+            await self._sender.flush()
+            await self._read_catalogs()
+
+        self._schema = await dump_schema(
+            self._server, self._session, self._database, self._properties, begin_import
         )
+        await self._sender.add_step(CreateDatabase("the database", self._schema))
         await self._sender.flush()
         for table in self._tables.values():
             if table.size_bytes or table.is_extension_member or table.is_materialized_view:
