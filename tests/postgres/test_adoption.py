@@ -42,7 +42,7 @@ def existing(create_cluster):
 
 @pytest.fixture
 def fleet(create_cluster, existing):
-    cluster = create_cluster(0, app_server_count=0, orchestrator_count=1)
+    cluster = create_cluster(0, app_server_count=1, orchestrator_count=1)
     for server in SERVERS:
         cluster.run_json(
             "server", "add", server, "--connection-string", build_url(existing, server)
@@ -85,15 +85,15 @@ def test_adopt_drain_and_release(existing, fleet):
     assert fleet.run_json("tenant", "adopt", "acme", "--server=db-0") == []
 
     fixes = " ".join(finding["fix"] for finding in run_failing_command(fleet, "doctor"))
-    assert "wal_level = 'logical'" in fixes and "tenantshift role password app" in fixes
+    assert "wal_level = 'logical'" in fixes and "tenantshift role sync app" in fixes
     assert fleet.run_command("move", "acme", "--to=db-1").returncode == 1
     assert 'role "app"' in fleet.list_moves()[0]["error"]
-    store_app_password(fleet)
-    connect_to_tenant(fleet, "o-brien-sohne", password=APP_PASSWORD).close()
 
-    fleet.run_json("drain", "db-0")
-    assert list_databases(existing, "db-0") == []
     with connect_to_tenant(fleet, "o-brien-sohne", password=APP_PASSWORD) as connection:
+        fleet.run_json("role", "sync", "app", "--from=db-0")
+        store_app_password(fleet)
+        fleet.run_json("drain", "db-0")
+        assert list_databases(existing, "db-0") == []
         assert fetch_value(connection, "SELECT body FROM note") == "O'Brien & Söhne"
     route = next(csv.DictReader(fleet.run_command("routes", "export").stdout.splitlines()))
     with connect_as_app(existing, route["server"], route["database"]) as connection:
@@ -111,7 +111,7 @@ def test_adopt_drain_and_release(existing, fleet):
 def store_app_password(fleet):
     argv = [DEFAULT_EXECUTABLE, "role", "password", "app"]
     subprocess.run(argv, input=f"{APP_PASSWORD}\n", text=True, env=fleet.environment, check=True)
-    wait_until(lambda: "role password" not in fleet.run_command("doctor").stdout, "agents reload")
+    fleet.wait_for_write("acme", "db-0")
 
 
 def assert_password_is_hidden(fleet, password):
@@ -131,7 +131,7 @@ def test_unmanaged_databases_are_never_dropped_or_erased(existing, fleet):
         ("db-1", "acme_e2"),
     ):
         create_database(existing, server, name)
-    store_app_password(fleet)
+    fleet.run_json("role", "sync", "app", "--from=db-0")
     fleet.run_json("tenant", "adopt", "--server=db-0", "--exclude=leg*")
 
     (conflict,) = run_failing_command(fleet, "tenant", "adopt", "acme", "--server=db-1")
@@ -149,6 +149,22 @@ def test_unmanaged_databases_are_never_dropped_or_erased(existing, fleet):
     assert '"acme"' in run_failing_command(fleet, "tenant", "release", "acme")["message"]
     assert list_databases(existing, "db-0") == ["legacy"]
     assert list_databases(existing, "db-1") == ["acme", "acme_e2", "acme_e3"]
+
+
+def test_doctor_names_the_differences_between_servers(existing, fleet):
+    with connect_to_server(existing, "db-0") as connection:
+        connection.execute("CREATE ROLE dba SUPERUSER; ALTER ROLE app BYPASSRLS")
+        connection.execute("CREATE DATABASE acme OWNER dba")
+        connection.execute("ALTER SYSTEM SET TimeZone = 'Asia/Tokyo'")
+    with connect_to_server(existing, "db-0", "acme") as connection:
+        connection.execute("CREATE COLLATION pg_catalog.custom FROM pg_catalog.ucs_basic")
+        connection.execute("CREATE TABLE note (body text COLLATE custom)")
+
+    findings = run_failing_command(fleet, "doctor")
+
+    problems = " ".join(finding["problem"] for finding in findings if finding["server"] == "db-1")
+    for expected in ("superuser dba", "BYPASSRLS", "collation custom", "TimeZone", "wal_level"):
+        assert expected in problems
 
 
 def test_unusable_connection_strings_are_refused(existing, fleet):

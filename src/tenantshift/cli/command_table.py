@@ -18,7 +18,7 @@ GROUP_SUMMARIES = {
     "tenant": "Create, list, show, pin or delete tenants.",
     "region": "Pause or resume all moves in a region.",
     "catalog": "Back up or restore the catalog.",
-    "role": "Give PgBouncer the password of a PostgreSQL role.",
+    "role": "Let a PostgreSQL role log in through PgBouncer.",
     "routes": "Export where each tenant is.",
     "token": "Show or rotate access tokens.",
 }
@@ -87,6 +87,7 @@ COMMAND_SECTIONS = {
         Command("tenant adopt", "adoption:adopt_tenants", "Make existing databases tenants."),
         Command("tenant release", "adoption:release_tenant", "Stop managing a database."),
         Command("routes export", "adoption:export_routes", "Write where each tenant is, as CSV."),
+        Command("role sync", "postgres:synchronize_role", "Copy a password hash to all servers."),
         Command("role password", "postgres:set_role_password", "Store a role's password."),
         Command("server reinstall", "postgres:reinstall_server", "Hook: change the major version."),
     ],

@@ -10,7 +10,12 @@ from typing import Annotated
 import msgspec
 
 from tenantshift.protocol.errors import UnavailableError
-from tenantshift.protocol.postgres import SUPERUSER_ROLE, DatabaseLocation, format_password_key
+from tenantshift.protocol.postgres import (
+    OWNER_ROLE,
+    SUPERUSER_ROLE,
+    DatabaseLocation,
+    format_password_key,
+)
 from tenantshift.runtime.child_process import write_service_file
 
 DATABASES_FILE_NAME = "databases.ini"
@@ -42,10 +47,11 @@ def _format_databases(configuration: Configuration) -> str:
 
 
 def _format_users(verifiers: Mapping[str, str], passwords: Mapping[str, str]) -> str:
-    """A password works on every server, whereas a hash works only where its salt is the same."""
+    """A password never replaces a SCRAM hash: PgBouncer would keep using that hash's keys."""
+    hashes = {r: v for r, v in verifiers.items() if v.startswith("SCRAM-") and r != OWNER_ROLE}
     entries = [
         " ".join(_quote_text(text, '"') for text in (role, secret))
-        for role, secret in sorted({**verifiers, **passwords}.items())
+        for role, secret in sorted({**passwords, **hashes}.items())
         if role != SUPERUSER_ROLE and not role.startswith(format_password_key(""))
     ]
     return "".join(f"{entry}\n" for entry in entries if entry.isprintable())

@@ -64,7 +64,7 @@ class RouteFollower:
     async def write_routes(self) -> None:
         locations: Locations = {}
         verifiers = {}
-        for _, directory in sorted(self._directories.items()):
+        for _, directory in sorted(self._directories.items(), reverse=True):
             verifiers.update(directory.verifiers)
             for tenant, location in directory.locations.items():
                 if (

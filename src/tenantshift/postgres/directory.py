@@ -1,4 +1,4 @@
-"""Tells routers and sidecars where the server's copies are."""
+"""Tells routers and sidecars where the server's copies are, and who may log in."""
 
 import msgspec
 import xxhash
@@ -6,6 +6,7 @@ import xxhash
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.databases import format_retired_name
 from tenantshift.postgres.driver import PostgresDriver
+from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.protocol import postgres
 from tenantshift.protocol.errors import StaleEpochError, UnavailableError
 from tenantshift.protocol.names import validate_name
@@ -64,6 +65,17 @@ class Directory:
         if version == request.known_version:
             return None
         return postgres.DatabaseDirectory(version, locations, verifiers)
+
+    async def set_role_verifier(self, request: postgres.SetRoleVerifier) -> bool:
+        query = "SELECT FROM pg_roles WHERE rolname = %s AND rolcanlogin AND NOT rolsuper"
+        if not await self._server.fetch_rows(query, request.role):
+            return False
+        await self._server.execute(
+            "SET LOCAL synchronous_commit = on",
+            f"ALTER ROLE {quote_identifier(request.role)} "
+            f"PASSWORD {quote_literal(request.verifier)}",
+        )
+        return True
 
     async def get_owners(self, request: postgres.GetDatabaseOwners) -> dict[str, str]:
         return await self._read_owners(request.copies)

@@ -16,10 +16,28 @@ from tenantshift.protocol.postgres import Finding, ServerFacts
 from tenantshift.protocol.types import ServerLimits
 
 MAX_CONCURRENT_INSPECTIONS = 8
+APPLICATION_CONNECTIONS = 100
+CONNECTIONS_PER_MOVE = 5
 LOCKS_PER_MOVE = 1000
 """pg_dump locks every table of a tenant until it has finished."""
 
-_SETTINGS_QUERY = "SELECT name, setting FROM pg_settings"
+_REQUIRED_SETTINGS = {
+    "wal_level": ("logical", "streamed moves fail"),
+    "fsync": ("on", "a power loss can undo a move"),
+    "track_activities": ("on", "a cutover cannot wait for open transactions"),
+    "track_counts": ("on", "load and growth are not measured"),
+}
+_SETTINGS_QUERY = "SELECT name, setting, context FROM pg_settings"
+# The agent's sessions override these settings, so they are read from the configuration files.
+_SESSION_DEFAULTS_QUERY = """
+SELECT name, coalesce(
+    (SELECT setting FROM pg_file_settings f WHERE lower(f.name) = lower(s.name)
+     ORDER BY seqno DESC LIMIT 1), boot_val)
+FROM pg_settings s WHERE name IN (
+    'TimeZone', 'DateStyle', 'IntervalStyle', 'search_path', 'default_text_search_config',
+    'lc_monetary', 'lc_numeric', 'lc_time', 'default_transaction_isolation',
+    'standard_conforming_strings', 'bytea_output')
+"""
 _FEATURES_QUERY = """
 SELECT format('extension %s %s', name, version) FROM pg_available_extension_versions
 UNION SELECT 'collation ' || collname FROM pg_collation
@@ -44,27 +62,27 @@ UNION SELECT 'superuser ' || rolname FROM pg_roles r, pg_database d
 """
 _UNREACHABLE_OWNERS_QUERY = """
 SELECT DISTINCT rolname FROM pg_database JOIN pg_authid r ON r.oid = datdba
-WHERE datname = ANY(%s::name[]) AND rolcanlogin AND NOT rolsuper AND rolpassword IS NULL
+WHERE datname = ANY(%s::name[]) AND rolcanlogin AND NOT rolsuper
+    AND NOT starts_with(coalesce(rolpassword, ''), 'SCRAM-')
 """
 
 
 async def collect_facts(driver: PostgresDriver, roles_with_password: Container[str]) -> ServerFacts:
     server = driver.server
     databases = await driver.names.list_databases()
-    settings = dict(await server.fetch_rows(_SETTINGS_QUERY))
+    settings = await server.fetch_rows(_SETTINGS_QUERY)
     facts = ServerFacts(
         findings=list(_check_settings(settings, driver.ledger.state.limits or ServerLimits())),
         roles=await read_roles(server),
-        roles_needing_equal_verifier=set(
-            await list_roles_needing_equal_verifier(server, roles_with_password)
-        ),
+        roles_needing_equal_verifier=set(await list_roles_needing_equal_verifier(server)),
         features=await server.fetch_column(_FEATURES_QUERY),
         required_features={},
+        session_defaults=dict(await server.fetch_rows(_SESSION_DEFAULTS_QUERY)),
     )
     await _check_programs(driver, facts)
     for role in await server.fetch_column(_UNREACHABLE_OWNERS_QUERY, databases):
         if role not in roles_with_password:
-            problem = f'role "{role}" has no password, so it cannot log in to PgBouncer'
+            problem = f'role "{role}" has no SCRAM hash, so it cannot log in to PgBouncer'
             facts.findings.append(
                 Finding("warning", problem, f"run `tenantshift role password {role}`")
             )
@@ -74,32 +92,36 @@ async def collect_facts(driver: PostgresDriver, roles_with_password: Container[s
     return facts
 
 
-def _check_settings(settings: dict[str, str], limits: ServerLimits) -> Iterator[Finding]:
+def _check_settings(rows: list[tuple[str, str, str]], limits: ServerLimits) -> Iterator[Finding]:
+    values = {name: value for name, value, _ in rows}
+    restarting = {name for name, _, context in rows if context == "postmaster"}
+
     def describe_setting(name: str, consequence: str, value: object) -> tuple[str, str]:
+        action = "restart" if name in restarting else "reload"
         return (
-            f"{name} = {settings[name] or repr('')}, so {consequence}",
-            f"ALTER SYSTEM SET {name} = '{value}', and restart PostgreSQL",
+            f"{name} = {values[name]}, so {consequence}",
+            f"ALTER SYSTEM SET {name} = '{value}', and {action} PostgreSQL",
         )
 
-    if settings["wal_level"] != "logical":
-        yield Finding("error", *describe_setting("wal_level", "streamed moves fail", "logical"))
-    if settings["fsync"] != "on":
-        yield Finding("error", *describe_setting("fsync", "a power loss can undo a move", "on"))
-    if settings["track_counts"] != "on":
-        yield Finding("warning", *describe_setting("track_counts", "load is not measured", "on"))
-    if settings["max_slot_wal_keep_size"] == "-1":
+    for name, (expected, consequence) in _REQUIRED_SETTINGS.items():
+        if values[name] != expected:
+            yield Finding("error", *describe_setting(name, consequence, expected))
+    if values["max_slot_wal_keep_size"] == "-1":
         consequence = "only the agents limit the WAL that a replication slot retains"
         yield Finding("warning", *describe_setting("max_slot_wal_keep_size", consequence, "16GB"))
-    move_count = limits.max_outbound_moves
-    lock_count = -(-LOCKS_PER_MOVE * move_count // int(settings["max_connections"]))
-    for name, minimum in (
-        ("max_replication_slots", move_count),
-        ("max_wal_senders", move_count),
-        ("max_locks_per_transaction", lock_count),
-    ):
-        if int(settings[name]) < minimum:
-            consequence = f"some of max_outbound_moves={move_count} concurrent moves can fail"
-            yield Finding("warning", *describe_setting(name, consequence, 2 * minimum))
+    export_count = limits.max_outbound_moves
+    move_count = export_count + limits.max_inbound_moves
+    for name, minimum in {
+        "max_connections": APPLICATION_CONNECTIONS + CONNECTIONS_PER_MOVE * move_count,
+        "max_replication_slots": export_count,
+        "max_wal_senders": export_count,
+        "max_locks_per_transaction": LOCKS_PER_MOVE
+        * export_count
+        // int(values["max_connections"]),
+    }.items():
+        if int(values[name]) < minimum:
+            consequence = "moves can exhaust it unless `server set` lowers the move limits"
+            yield Finding("warning", *describe_setting(name, consequence, minimum * 3 // 2))
 
 
 async def _check_programs(driver: PostgresDriver, facts: ServerFacts) -> None:
@@ -125,4 +147,4 @@ async def _inspect_database(driver: PostgresDriver, facts: ServerFacts, database
             facts.required_features.setdefault(feature, database)
         if cause := await find_unsupported_object(session):
             problem = f'database "{database}" cannot move, because {cause}'
-            facts.findings.append(Finding("error", problem, "drop that object"))
+            facts.findings.append(Finding("error", problem, "alter or drop that object"))

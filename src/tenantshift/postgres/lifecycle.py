@@ -54,7 +54,7 @@ class DatabaseLifecycle:
 
     async def provide_roles(self, roles: list[Role]) -> None:
         async with self._role_lock:
-            await provide_roles(self._server, roles, self._get_passwords())
+            await provide_roles(self._server, roles)
 
     async def create_database(self, spec: TenantSpec) -> None:
         name = format_database_name(spec.copy)
@@ -70,7 +70,7 @@ class DatabaseLifecycle:
         async with self._role_lock, self._server.borrow_session() as session:
             if not await read_roles(self._server, [OWNER_ROLE]):
                 verifier = session.compute_verifier(OWNER_ROLE, self._get_passwords()[OWNER_ROLE])
-                await provide_roles(self._server, [Role(OWNER_ROLE, "LOGIN", verifier, [], [])], ())
+                await provide_roles(self._server, [Role(OWNER_ROLE, "LOGIN", verifier, [], [])])
 
     async def adopt_database(self, copy: CopyId, name: str) -> None:
         async with self._adoption_lock:

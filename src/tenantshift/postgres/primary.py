@@ -82,5 +82,6 @@ REQUEST_ROUTES: dict[type, Callable[[AgentPrimary], Callable[[Any], Awaitable[An
     postgres.GetDatabaseOwners: lambda primary: primary.directory.get_owners,
     postgres.GetReleaseName: lambda primary: primary.directory.get_release_name,
     postgres.ListUnmanagedDatabases: lambda primary: primary.directory.list_unmanaged_databases,
+    postgres.SetRoleVerifier: lambda primary: primary.directory.set_role_verifier,
     postgres.GetServerFacts: lambda primary: primary.get_facts,
 }

@@ -163,8 +163,7 @@ class Role(Struct, frozen=True):
         if needs_equal_verifier and self.verifier != other.verifier:
             return RoleConflict(
                 f"{subject} has another password hash, so PgBouncer could not log in",
-                f"run `tenantshift role password {self.name}`, "
-                "or copy the hash from `pg_dumpall --roles-only`",
+                f"run `tenantshift role sync {self.name} --from SERVER`",
             )
         return None
 
@@ -177,10 +176,18 @@ class ServerFacts(Struct, frozen=True):
     roles_needing_equal_verifier: set[str]
     features: list[str]  # such as "extension citext 1.6"
     required_features: dict[str, str]
+    session_defaults: dict[str, str]  # server-wide settings that change what queries return
 
 
 class GetServerFacts(ServerRequest[ServerFacts], frozen=True):
     pass
+
+
+class SetRoleVerifier(ServerRequest[bool], frozen=True):
+    """Replace a login role's password hash. The reply is False if the server lacks the role."""
+
+    role: str
+    verifier: str
 
 
 class PoolerInstance(Struct, frozen=True):

@@ -40,6 +40,18 @@ class ReleaseView(View, frozen=True, kw_only=True):
     database: str
 
 
+class RoleSyncSpec(Input, frozen=True, kw_only=True):
+    """A login role that is not a superuser."""
+
+    role: Annotated[str, Meta(max_length=63)]
+
+
+class RoleSyncView(View, frozen=True, kw_only=True):
+    """The servers that have the role, and now the same password hash for it."""
+
+    servers: list[str]
+
+
 class FindingView(View, frozen=True, kw_only=True):
     """A problem of a PostgreSQL server. An error makes some moves fail."""
 

@@ -13,7 +13,7 @@ from tenantshift.launcher.secret_files import store_password
 from tenantshift.postgres.instance.settings import Installation
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
 from tenantshift.protocol.postgres import OWNER_ROLE, POOLER_ADMIN_ROLE, SUPERUSER_ROLE
-from tenantshift.protocol.postgres_admin import FindingView
+from tenantshift.protocol.postgres_admin import FindingView, RoleSyncSpec, RoleSyncView
 from tenantshift.protocol.types import ServerState
 
 
@@ -32,12 +32,33 @@ def run_doctor(session: Session) -> None:
         raise RefusedError(f"{error_count} of {len(findings)} findings are errors")
 
 
+def synchronize_role(
+    session: Session,
+    role: Annotated[str, typer.Argument(metavar="ROLE")],
+    source: Annotated[
+        str,
+        typer.Option("--from", metavar="SERVER", parser=parse_server_name, help="Has the hash."),
+    ],
+) -> None:
+    """Give a role the same password hash on every server of a region, as PgBouncer requires.
+
+    Where the role had another password, that password stops working.
+    """
+    client, _ = session.fleet.find_server(source)
+    view = client.call(
+        "POST", f"/v1/servers/{source}/sync-role", RoleSyncView, RoleSyncSpec(role=role)
+    )
+    session.print_result(view, f"{role} has one password hash on {len(view.servers)} servers.")
+
+
 def set_role_password(
     session: Session, role: Annotated[str, typer.Argument(metavar="ROLE")]
 ) -> None:
     """Give this host's PgBouncers and app servers an existing role's password.
 
     The password is read from the terminal or standard input. The role itself is not changed.
+    The data API needs it for an adopted database's owner, and PgBouncer for a role without a
+    SCRAM hash.
     """
     if role in (OWNER_ROLE, SUPERUSER_ROLE, POOLER_ADMIN_ROLE):
         raise InvalidRequestError(f"the password of {role} is generated: use another role")

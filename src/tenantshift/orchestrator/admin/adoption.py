@@ -15,7 +15,7 @@ from tenantshift.orchestrator.core import Core
 from tenantshift.protocol.errors import InvalidRequestError, NotFoundError
 from tenantshift.protocol.names import NAME_PATTERN
 from tenantshift.protocol.postgres import (
-    DatabaseLocation,
+    DatabaseDirectory,
     GetDatabaseDirectory,
     ListUnmanagedDatabases,
     UnmanagedDatabase,
@@ -33,11 +33,11 @@ def get_postgres_recipient(core: Core, name: str) -> Recipient:
     return get_recipient(server)
 
 
-async def fetch_locations(core: Core, server: str) -> dict[str, DatabaseLocation]:
-    directory = await core.commands.send(
-        GetDatabaseDirectory(**get_postgres_recipient(core, server))
-    )
-    return directory.locations if directory else {}
+async def fetch_directory(core: Core, server: str) -> DatabaseDirectory:
+    request = GetDatabaseDirectory(**get_postgres_recipient(core, server))
+    directory = await core.commands.send(request)
+    assert directory is not None, "the request has no known_version"
+    return directory
 
 
 def derive_tenant_name(database: str) -> str:
@@ -71,7 +71,9 @@ async def _select_databases(core: Core, server: str, spec: AdoptionSpec) -> list
     request = ListUnmanagedDatabases(**get_postgres_recipient(core, server))
     databases = await core.commands.send(request, LISTING_TIMEOUT_SECONDS)
     names = {database.name for database in databases}
-    names |= {location.database for location in (await fetch_locations(core, server)).values()}
+    names |= {
+        location.database for location in (await fetch_directory(core, server)).locations.values()
+    }
     included, excluded = set(spec.include), set(spec.exclude)
     for pattern in sorted(included - names - {"*"}):
         if not any(_is_selected(name, {pattern}) for name in names):

@@ -1,15 +1,23 @@
 """Finds what would make moves between a region's PostgreSQL servers fail."""
 
+import itertools
 from collections.abc import Iterator, Mapping
 
 import msgspec
 
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.concurrency.tasks import gather_all
+from tenantshift.orchestrator.admin.adoption import fetch_directory
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import Core
-from tenantshift.protocol.errors import TenantshiftError
-from tenantshift.protocol.postgres import Finding, GetServerFacts, Role, ServerFacts
+from tenantshift.protocol.errors import NotFoundError, TenantshiftError
+from tenantshift.protocol.postgres import (
+    Finding,
+    GetServerFacts,
+    Role,
+    ServerFacts,
+    SetRoleVerifier,
+)
 from tenantshift.protocol.postgres_admin import FindingView
 from tenantshift.protocol.types import DriverName
 
@@ -23,8 +31,24 @@ _FEATURE_FIXES = {
 }
 
 
+def _list_postgres_servers(core: Core) -> list[ServerRecord]:
+    return [s for s in core.fleet.servers.values() if s.driver is DriverName.POSTGRES]
+
+
+async def copy_role_verifier(core: Core, source: str, role: str) -> list[str]:
+    """Return the servers that have `role`."""
+    verifier = (await fetch_directory(core, source)).verifiers.get(role)
+    if verifier is None:
+        raise NotFoundError(f"{role!r} is not an ordinary login role with a password on {source}")
+    servers = _list_postgres_servers(core)
+    results = await gather_all(
+        core.commands.send(SetRoleVerifier(role, verifier, **get_recipient(s))) for s in servers
+    )
+    return sorted(server.name for server in itertools.compress(servers, results))
+
+
 async def diagnose_region(core: Core) -> list[FindingView]:
-    servers = [s for s in core.fleet.servers.values() if s.driver is DriverName.POSTGRES]
+    servers = _list_postgres_servers(core)
     results = await gather_all(_fetch_facts(core, server) for server in servers)
     facts, findings = {}, []
     for server, result in zip(servers, results, strict=True):
@@ -33,7 +57,8 @@ async def diagnose_region(core: Core) -> list[FindingView]:
         else:
             facts[server.name] = result
             findings += [(server.name, finding) for finding in result.findings]
-    findings += compare_servers(facts)
+    findings += _compare_servers(facts)
+    findings += _compare_session_defaults(facts)
     return [
         FindingView(server=server, **msgspec.structs.asdict(finding))
         for server, finding in sorted(findings, key=lambda item: (item[1].severity, item[0]))
@@ -56,7 +81,7 @@ async def _fetch_facts(core: Core, server: ServerRecord) -> ServerFacts | Findin
     )
 
 
-def compare_servers(facts: Mapping[str, ServerFacts]) -> Iterator[tuple[str, Finding]]:
+def _compare_servers(facts: Mapping[str, ServerFacts]) -> Iterator[tuple[str, Finding]]:
     """Compare each server with the first one that has a role, or that requires a feature."""
     roles: dict[str, tuple[str, Role]] = {}
     features: dict[str, str] = {}
@@ -78,3 +103,13 @@ def compare_servers(facts: Mapping[str, ServerFacts]) -> Iterator[tuple[str, Fin
                     server,
                     Finding("error", f"unlike on {first_server}, {conflict.problem}", conflict.fix),
                 )
+
+
+def _compare_session_defaults(facts: Mapping[str, ServerFacts]) -> Iterator[tuple[str, Finding]]:
+    first_server = min(facts, default="")
+    for server, target in facts.items():
+        for name, expected in facts[first_server].session_defaults.items():
+            if (actual := target.session_defaults.get(name)) != expected:
+                problem = f"{name} = '{actual}', unlike on {first_server}"
+                fix = f"set {name} = '{expected}' in postgresql.conf, or set it for each database"
+                yield server, Finding("warning", problem, fix)

@@ -26,10 +26,10 @@ async def list_databases(
     context: AdminContext, name: admin.Name
 ) -> list[postgres_admin.DatabaseView]:
     """List the physical databases of a server's tenants."""
-    locations = await adoption.fetch_locations(context.get_services().core, name)
+    directory = await adoption.fetch_directory(context.get_services().core, name)
     return [
         postgres_admin.DatabaseView(tenant=tenant, **msgspec.structs.asdict(location))
-        for tenant, location in sorted(locations.items())
+        for tenant, location in sorted(directory.locations.items())
     ]
 
 
@@ -48,6 +48,15 @@ async def release_tenant(
     )
     await services.tenants.delete_tenant(name, epoch=body.epoch, keep_data=True)
     return postgres_admin.ReleaseView(server=tenant.server, database=database)
+
+
+@routes.add_route("POST", "/v1/servers/{name}/sync-role")
+async def synchronize_role(
+    context: AdminContext, name: admin.Name, body: postgres_admin.RoleSyncSpec
+) -> postgres_admin.RoleSyncView:
+    """Copy a role's password hash from a server to the other PostgreSQL servers."""
+    servers = await doctor.copy_role_verifier(context.get_services().core, name, body.role)
+    return postgres_admin.RoleSyncView(servers=servers)
 
 
 @routes.add_route("GET", "/v1/doctor")

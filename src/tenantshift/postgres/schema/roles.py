@@ -1,14 +1,12 @@
 """The roles that a database depends on. All databases of a server share them."""
 
-from collections.abc import Container
-
 import msgspec
 
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.privileges import build_set_clause
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.postgres import Role
+from tenantshift.protocol.postgres import OWNER_ROLE, Role
 
 # to_jsonb reads the membership options that PostgreSQL 16 added.
 _ROLES_QUERY = """
@@ -79,21 +77,17 @@ def _convert_roles(rows: list[tuple[object, ...]]) -> list[Role]:
     return msgspec.convert(fields, list[Role])
 
 
-async def list_roles_needing_equal_verifier(
-    server: PostgresServer, roles_with_password: Container[str]
-) -> list[str]:
-    """Without a role's password, PgBouncer can log in only where the salted hash is the same."""
+async def list_roles_needing_equal_verifier(server: PostgresServer) -> list[str]:
+    """PgBouncer has only `OWNER_ROLE`'s password. A hash works only where it is the same."""
     names = await server.fetch_column(_ROLES_NEEDING_VERIFIER_QUERY)
-    return [name for name in names if name not in roles_with_password]
+    return [name for name in names if name != OWNER_ROLE]
 
 
-async def provide_roles(
-    server: PostgresServer, required: list[Role], roles_with_password: Container[str]
-) -> None:
+async def provide_roles(server: PostgresServer, required: list[Role]) -> None:
     """Create the missing roles. Refuse to change one that exists, since other tenants use it."""
     existing = {role.name: role for role in await read_roles(server, [r.name for r in required])}
     missing = {role.name for role in required} - existing.keys()
-    needing_verifier = await list_roles_needing_equal_verifier(server, roles_with_password)
+    needing_verifier = await list_roles_needing_equal_verifier(server)
     creations, grants = [], []
     for role in required:
         if role.name in missing:
