@@ -12,7 +12,7 @@ from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.orchestrator.admin.tenant_creation import TenantCreation
 from tenantshift.orchestrator.command_sender import Recipient, get_recipient
 from tenantshift.orchestrator.core import Core
-from tenantshift.protocol.errors import InvalidRequestError, NotFoundError
+from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, RefusedError
 from tenantshift.protocol.names import NAME_PATTERN
 from tenantshift.protocol.postgres import (
     DatabaseDirectory,
@@ -30,6 +30,10 @@ def get_postgres_recipient(core: Core, name: str) -> Recipient:
     server = core.fleet.get_server(name)
     if server.driver is not DriverName.POSTGRES:
         raise InvalidRequestError(f"server {name} is not a PostgreSQL server")
+    if not core.fleet.get_endpoint(server).addresses:
+        raise RefusedError(
+            f"no agent of server {name} has ever run; start one with `tenantshift up`"
+        )
     return get_recipient(server)
 
 
