@@ -10,6 +10,7 @@ from unittest import mock
 
 import structlog
 
+from tenantshift.dbserver.serving import imports
 from tenantshift.dbserver.store.state import StorageLimits
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.protocol import admin
@@ -79,6 +80,7 @@ class Fleet:
 
         with (
             mock.patch.object(LocalLedger, "apply_record", apply_checked_record),
+            mock.patch.object(imports, "_CHANGE_BATCH_BYTES", nodes.CHANGE_BATCH_BYTES),
             self._capture_logs(prints_trace),
             self._isolate_garbage(),
         ):

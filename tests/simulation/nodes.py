@@ -18,6 +18,7 @@ from tests.simulation.loop import Process
 
 ORCHESTRATOR_NAMES = ("orchestrator-0", "orchestrator-1")
 WAL_BYTES = 256 << 10
+CHANGE_BATCH_BYTES = WAL_BYTES // 16  # A batch must fit in one log record.
 NORMAL_SYNC_SECONDS = 0.002
 START_WALL_TIME = 1.8e9
 

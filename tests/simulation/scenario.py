@@ -120,7 +120,9 @@ async def _check_operations_ended(fleet):
     if region.moves_paused_reason:
         # As `up` does. Nothing else remembers a server that was reimaged as the catalog was lost.
         for server in fleet.servers:
-            await fleet.call_admin(lambda api, server=server: api.servers.add_server(server))
+            volumes = [node.volume for node in fleet.members if node.server is server]
+            if not any("assignment" in volume.root.contents for volume in volumes):
+                await fleet.call_admin(lambda api, server=server: api.servers.add_server(server))
         await fleet.check_servers_ready()
         update = admin.RegionUpdate(moves_paused=False)
         await fleet.call_admin(lambda api: api.region_admin.update_region(update))
