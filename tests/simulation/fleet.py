@@ -139,7 +139,10 @@ class Fleet:
         self.loop.create_task(coroutine).add_done_callback(report_error)
 
     async def check_servers_ready(self):
-        for server in await self.call_admin(lambda api: api.servers.list_servers()):
+        servers = await self.call_admin(lambda api: api.servers.list_servers())
+        missing = {server.name for server in self.servers} - {server.name for server in servers}
+        assert not missing, f"the catalog lacks {missing}"
+        for server in servers:
             assert server.healthy and len(server.in_sync) == self.replica_count, server
         for node in self.members:
             assert node.member.build_report().is_ready, f"{node.name} is not ready"
