@@ -77,6 +77,14 @@ def test_fault_harness_passes_with_faults_of_a_primary(run_module):
 
 @pytest.mark.extended
 @pytest.mark.timeout(3600)
-@pytest.mark.parametrize("catalog", ["etcd", "sqlite"])
-def test_fault_harness_passes_with_every_fault(run_module, catalog):
-    run_module("tenantshift.verification", "faults", f"--catalog={catalog}")
+@pytest.mark.parametrize(
+    "options",
+    [
+        "--catalog=etcd",
+        "--catalog=sqlite",
+        "--overlap-count=4",
+        "--driver=postgres --catalog=sqlite --tenant-count=8 --file-count=400",
+    ],
+)
+def test_fault_harness_passes_with_every_fault(run_module, options):
+    run_module("tenantshift.verification", "faults", *options.split())

@@ -6,7 +6,7 @@ import shutil
 import signal
 import threading
 from pathlib import Path
-from typing import Annotated, NoReturn
+from typing import Annotated, Literal, NoReturn
 
 import typer
 
@@ -35,8 +35,8 @@ def exit_with_report(report: Report) -> NoReturn:
 @app.command("faults")
 def inject_faults(
     seed: int = 0,
-    driver: Annotated[str, typer.Option(help="standin or postgres")] = "standin",
-    catalog: Annotated[str, typer.Option(help="etcd or sqlite")] = "etcd",
+    driver: Literal["standin", "postgres"] = "standin",
+    catalog: Literal["etcd", "sqlite"] = "etcd",
     fault: Annotated[list[Fault] | None, typer.Option(help="Repeatable. Default: all.")] = None,
     role: Annotated[list[Role] | None, typer.Option(help="Repeatable. Default: all.")] = None,
     round_count: Count = 1,
@@ -45,8 +45,8 @@ def inject_faults(
         int, typer.Option(min=0, max=10, help="Other processes that fail during each fault.")
     ] = 0,
     tenant_count: Annotated[int, typer.Option(min=8)] = 24,
-    file_count: Count = 300,
-    requests_per_second: Rate = 500,
+    file_count: Count = 100,
+    requests_per_second: Rate = 150,
 ) -> None:
     """Start a fleet, rebuild it under load while injecting faults, and check every promise."""
     faults = fault or list(Fault)
@@ -85,7 +85,7 @@ def inject_faults(
 @app.command("record")
 def record_history(
     history_directory: Path,
-    state_dir: Annotated[Path, typer.Option(exists=True)] = Path(".tenantshift"),
+    state_dir: Path = Path(".tenantshift"),
     region: str | None = None,
     duration_seconds: Annotated[float, typer.Option(help="SIGTERM ends it earlier.")] = 60,
     requests_per_second: Annotated[
@@ -105,11 +105,19 @@ def record_history(
         raise typer.BadParameter(f"{history_directory} exists: name a new directory")
     if shard_index >= shard_count:
         raise typer.BadParameter(f"{shard_index=} must be less than {shard_count=}")
+    if not (state_dir / "cluster.json").exists():
+        raise typer.BadParameter(f"{state_dir} has no cluster.json: run `tenantshift up` first")
     endpoints = read_endpoints(state_dir, region)
+    if not endpoints.orchestrator_urls:
+        raise typer.BadParameter(f"the cluster in {state_dir} has no {region=}")
     names = []
     if requests_per_second:
         tenants = retry_while_unavailable(lambda: AdminClient(endpoints).list_items("/v1/tenants"))
         names = [tenant["name"] for tenant in tenants[shard_index::shard_count]]
+        if not names:
+            raise typer.BadParameter(
+                f"{shard_index=} has no tenants: run `tenantshift tenant seed`"
+            )
         random.Random(seed).shuffle(names)
     workload = Workload(
         tenants=names,
