@@ -75,6 +75,11 @@ def run_failing_command(fleet, *arguments, expected_status=1):
 def test_adopt_drain_and_release(existing, fleet):
     for name in ("acme", "O'Brien & Söhne"):
         create_database(existing, "db-0", name)
+    with connect_as_app(existing, "db-0", "acme") as connection:
+        # At this size `auto` would stream, if wal_level allowed it.
+        connection.execute(
+            "CREATE TABLE bulk AS SELECT repeat('x', 1000) FROM generate_series(1, 60000)"
+        )
 
     planned = fleet.run_json("tenant", "adopt", "--server=db-0", "--dry-run")
     assert {view["tenant"] for view in planned} == {"acme", "o-brien-sohne"}

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 
 import structlog
+from msgspec.structs import replace
 
 from tenantshift.catalog import admission
 from tenantshift.catalog.admission import MoveRequest
@@ -14,6 +15,7 @@ from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.metrics import observe_finished_move
 from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.types import Strategy
 
 logger = structlog.get_logger()
 
@@ -29,6 +31,7 @@ async def start_move(
     `guard` runs in the same transaction, on `guard_keys`, and may raise to refuse the move.
     """
     move_id = core.generate_id("move")
+    request = _restrict_strategy(core, request)
 
     def admit_guarded_move(transaction: RecordTransaction) -> MoveRecord:
         guard(transaction)
@@ -39,6 +42,14 @@ async def start_move(
     move = await core.catalog.transact(keys, admit_guarded_move)
     reach_failpoint("orchestrator.after_admit")
     return move
+
+
+def _restrict_strategy(core: Core, request: MoveRequest) -> MoveRequest:
+    """`auto` must not pick a strategy that the source lacks."""
+    heartbeats = core.fleet.heartbeats.get_recent_heartbeats(request.source)
+    if request.strategy is Strategy.AUTO and not all(beat.report.can_stream for beat in heartbeats):
+        return replace(request, strategy=Strategy.DUMP)
+    return request
 
 
 async def cancel_move(core: Core, move: MoveRecord, reason: str) -> None:

@@ -109,6 +109,7 @@ class Agent:
             committed=self._get_known_position(),
             usage=self._service.build_report(),
             problem=self._problem,
+            can_stream=self._primary is None or self._primary.driver.can_stream,
         )
 
     def _build_heartbeat(self) -> membership.Heartbeat:

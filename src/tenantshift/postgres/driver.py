@@ -82,10 +82,12 @@ class PostgresDriver:
         }
         self._cutovers: dict[CopyId, asyncio.Event] = {}  # by the source's copy
         self._commit_lock = asyncio.Lock()
+        self.can_stream = False
 
     async def start(self) -> None:
         """Undo the previous primary's freezes, and load what serving needs."""
         await self.names.load()
+        self.can_stream = await self.server.fetch_column("SHOW wal_level") == ["logical"]
         for export in self.ledger.state.exports.values():
             await self.unfreeze(export.move)
         for copy in self.ledger.state.copies:
@@ -147,6 +149,8 @@ class PostgresDriver:
                 return [build_access_statement(format_database_name(copy), is_allowed=True)]
             case records.CopyRevived(copy=copy, revived=revived):
                 await self._close_import(copy)
+                if original_name := self.names.get_original_name(copy):
+                    await self.names.store_original_name(revived, original_name)
                 names = self.names.get_name(copy), format_database_name(revived)
                 return build_rename_statements(*names, is_allowed=True)
             case (

@@ -22,7 +22,7 @@ LOCKS_PER_MOVE = 1000
 """pg_dump locks every table of a tenant until it has finished."""
 
 _REQUIRED_SETTINGS = {
-    "wal_level": ("logical", "streamed moves fail"),
+    "wal_level": ("logical", "moves use dump, which pauses a large tenant for too long"),
     "fsync": ("on", "a power loss can undo a move"),
     "track_activities": ("on", "a cutover cannot wait for open transactions"),
     "track_counts": ("on", "load and growth are not measured"),

@@ -84,6 +84,7 @@ class MemberReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
     usage: UsageReport | None = None  # only while serving
     problem: str | None = None  # a condition that needs an operator
     is_damaged: bool = False  # `problem` is that committed data is unreadable, with no other copy
+    can_stream: bool = True  # False on PostgreSQL without wal_level = logical
 
 
 class Heartbeat(Request[AssignmentReply], frozen=True, kw_only=True):
