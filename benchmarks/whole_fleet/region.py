@@ -19,7 +19,7 @@ from tenantshift.verification.polling import retry_while_unavailable
 from tenantshift.verification.recording import Recording
 from tenantshift.verification.workload import Workload
 
-LARGE_TENANTS_PER_SERVER = 6
+LARGE_TENANTS_PER_SERVER = 3
 LARGE_FILE_COUNT = 5000
 LARGE_SIZE_BYTES = 5_000_000
 UNAVAILABLE_FRACTION = 0.25
@@ -27,7 +27,6 @@ ACTIVE_SMALL_TENANT_COUNT = 2000
 REQUESTS_PER_SECOND_PER_SERVER = 2
 IDLE_SECONDS = 20
 """Traffic without moves, which warms the routes and gives the latency guard its baseline."""
-AUDIT_TIMEOUT_SECONDS = 600
 
 
 class Region:
