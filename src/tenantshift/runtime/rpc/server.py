@@ -32,7 +32,9 @@ from tenantshift.runtime.rpc.framing import (
 MAX_CONNECTIONS = 10_000
 MAX_HELLO_BYTES = 1024
 HELLO_TIMEOUT_SECONDS = 10.0
-LISTEN_BACKLOG = 4096
+LISTEN_BACKLOG = 128
+"""A full queue of TLS handshakes must drain well within the connection timeout of clients.
+Otherwise all time goes to connections that they have abandoned (journal/fleet-scale.md)."""
 
 
 class RpcServer:
