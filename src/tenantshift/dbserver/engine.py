@@ -14,7 +14,7 @@ from tenantshift.dbserver.jobs.messages import ReadTables
 from tenantshift.dbserver.jobs.pacer import MAX_SHARE, Pacer
 from tenantshift.dbserver.jobs.runner import JobExecutor, JobRunner
 from tenantshift.dbserver.serving.driver import MemberParts, StandinDriver
-from tenantshift.dbserver.serving.imports import ImportChanges, Importer, ImportFiles
+from tenantshift.dbserver.serving.imports import ImportChanges, Importer, ImportFiles, LoadTables
 from tenantshift.dbserver.serving.members import InSyncMembers
 from tenantshift.dbserver.store.applier import RecordApplier
 from tenantshift.dbserver.store.checkpoints import CHECKPOINT_PATH, CheckpointFile
@@ -109,6 +109,7 @@ class StorageEngine:
         dispatcher.register(RowRequest, self.execute_row_request)
         dispatcher.register(ImportFiles, self._parts.importer.import_files)
         dispatcher.register(ImportChanges, self._parts.importer.import_changes)
+        dispatcher.register(LoadTables, self._parts.importer.load_tables)
         dispatcher.register(ReadTables, self._runner.read_tables)
         self._peer_service.register_handlers(dispatcher)
 
@@ -117,6 +118,7 @@ class StorageEngine:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(Flusher(self.store, self._files).run())
                 tasks.create_task(Repairer(self.store, self._files, self._parts.log).run())
+                tasks.create_task(self._parts.cache.release_while_idle())
                 tasks.create_task(self._write_requested_checkpoints())
         finally:
             self.stop_serving()

@@ -12,8 +12,11 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, NoReturn, cast
 
+from tenantshift.dbserver.disk import open_descriptor
+
 # Above this number of paths, one syncfs is cheaper than one fsync each.
 _MAX_FSYNC_COUNT = 16
+_SHRINK_STEP_BYTES = 512 * 1024
 _SYNC_FILE_RANGE_WRITE = 2
 _SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
 
@@ -122,7 +125,16 @@ class OsDisk:
     def _remove_files(self, paths: Sequence[str]) -> None:
         for path in paths:
             with contextlib.suppress(FileNotFoundError):
+                self._shrink_file(path)
                 os.unlink(path, dir_fd=self._root)
+
+    def _shrink_file(self, path: str) -> None:
+        """Free a large file's blocks in steps, because commits wait behind one large discard."""
+        status = os.lstat(path, dir_fd=self._root)
+        if status.st_size > _SHRINK_STEP_BYTES and status.st_nlink == 1:
+            with open_descriptor(self, path) as descriptor:
+                for size in reversed(range(0, status.st_size, _SHRINK_STEP_BYTES)):
+                    self.truncate_file(descriptor, size)
 
     def _sync_paths(self, paths: Sequence[str]) -> None:
         if len(paths) > _MAX_FSYNC_COUNT:

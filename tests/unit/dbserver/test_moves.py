@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tenantshift.dbserver.jobs import runner
 from tenantshift.dbserver.jobs.messages import ReadTables
-from tenantshift.dbserver.serving.imports import ImportChanges, ImportFiles
+from tenantshift.dbserver.serving.imports import ImportChanges, ImportFiles, LoadTables
 from tenantshift.protocol import commands
 from tenantshift.protocol.commands import ExportState, FreezePoint
 from tenantshift.protocol.data import RowOperation
@@ -145,6 +145,21 @@ async def test_corrupt_source_table_is_repaired_or_aborts_the_move(
     move = replace(build_move(source, target), progress_timeout_seconds=progress_timeout_seconds)
     await target.send(commands.StartImport, move)
     assert (await source.send(commands.RunExport, move, TIMEOUT_SECONDS)).state is expected_state
+
+
+async def test_target_loads_large_hot_tables_before_the_freeze(create_server, network):
+    source, target = await create_server(), await create_server()
+    await source.create_tenant(table_count=3, size_bytes=900_000)
+    await source.get_value("seed-1", b"0")
+    requests = []
+
+    async def record_request(request):
+        if isinstance(request, LoadTables | commands.PrepareImport):
+            requests.append(request)
+
+    network.intercept = record_request
+    await move_tenant(source, target)
+    assert requests[0].tables == ["seed-1"]
 
 
 async def test_source_that_cannot_flush_still_exports(create_server):

@@ -6,6 +6,8 @@ import sys
 
 import pytest
 
+from tenantshift.dbserver.os_disk import OsDisk
+
 PROGRAM = """
 import asyncio, os
 from tenantshift.dbserver.os_disk import OsDisk
@@ -19,3 +21,12 @@ asyncio.run(disk.{call})
 def test_failed_sync_ends_the_process(tmp_path, call):
     process = subprocess.run([sys.executable, "-c", PROGRAM.format(call=call)], cwd=tmp_path)
     assert process.returncode == os.EX_IOERR
+
+
+async def test_removing_a_large_file_spares_its_hard_link(tmp_path):
+    contents = bytes(3 << 20)
+    for name in ("linked", "unlinked"):
+        (tmp_path / name).write_bytes(contents)
+    (tmp_path / "backup").hardlink_to(tmp_path / "linked")
+    await OsDisk(tmp_path).remove_files(["linked", "unlinked", "missing"])
+    assert [path.read_bytes() for path in tmp_path.iterdir()] == [contents]

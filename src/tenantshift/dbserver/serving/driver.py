@@ -163,6 +163,6 @@ class StandinDriver:
         if move.target_copy not in self._exports:
             gate = self._gates.get_gate(copy.id)
             self._exports[move.target_copy] = Export(
-                copy, gate, parts.files, parts.client, parts.rpc_address
+                copy, gate, parts.files, parts.cache, parts.client, parts.rpc_address
             )
         return self._exports[move.target_copy]

@@ -1,6 +1,7 @@
 """The source's side of a move: rounds of files and changes, until the target has nearly all."""
 
 import asyncio
+import contextlib
 import itertools
 
 from tenantshift.dbserver.jobs.messages import PullJob
@@ -8,12 +9,14 @@ from tenantshift.dbserver.serving.gates import CopyGate
 from tenantshift.dbserver.serving.imports import (
     ImportChanges,
     ImportFiles,
+    LoadTables,
     build_freeze_point,
     split_change_batches,
 )
 from tenantshift.dbserver.serving.members import POLL_TIMEOUT_SECONDS
 from tenantshift.dbserver.store.copy import TenantCopy
 from tenantshift.dbserver.store.files import FileManager
+from tenantshift.dbserver.store.table_cache import TableCache
 from tenantshift.dbserver.tables.records import Change
 from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.protocol.commands import FreezePoint
@@ -43,12 +46,14 @@ class Export:
         copy: TenantCopy,
         gate: CopyGate,
         files: FileManager,
+        cache: TableCache,
         client: ServerClient,
         own_address: str,
     ) -> None:
         self._copy = copy
         self._gate = gate
         self._files = files
+        self._cache = cache
         self._client = client
         self._own_address = own_address
         self._target_lsn = -1  # unknown
@@ -121,6 +126,7 @@ class Export:
         while self._target_lsn < last_lsn:
             if self._target_lsn < self._copy.base_lsn:
                 await self._send_files(move, report)
+                await self._load_hot_tables(move)
             else:
                 await self._send_changes(move, report)
 
@@ -144,6 +150,15 @@ class Export:
                 report(new_bytes)
             self._reported_bytes += new_bytes
             self._target_lsn = progress.lsn
+
+    async def _load_hot_tables(self, move: MoveSpec) -> None:
+        target = move.target
+        if tables := self._cache.list_large_hot_tables(self._copy):
+            request = LoadTables(
+                move.target_copy, tables, server=target.name, incarnation=target.incarnation
+            )
+            with contextlib.suppress(*TRANSIENT_ERRORS):  # The move does not depend on it.
+                await self._client.call(target, request, _CALL_TIMEOUT_SECONDS)
 
     async def _send_changes(self, move: MoveSpec, report: ProgressCallback) -> None:
         target = move.target

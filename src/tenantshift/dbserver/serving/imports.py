@@ -44,6 +44,13 @@ class ImportChanges(ServerRequest[int], frozen=True):
     changes: list[Change]
 
 
+class LoadTables(ServerRequest[None], frozen=True):
+    """Source to target: index `tables` now, so that the first requests need not wait for it."""
+
+    copy: CopyId
+    tables: list[str]
+
+
 def split_change_batches(changes: Iterable[Change]) -> Iterator[list[Change]]:
     """Yield batches that a target applies in about a millisecond."""
 
@@ -104,6 +111,12 @@ class Importer:
         await self._reserve(copy, copy.summary.add_changes(request.changes).footprint)
         await self._append_changes(copy, request.changes)
         return copy.summary.lsn
+
+    async def load_tables(self, request: LoadTables) -> None:
+        self._service.check_request(request)
+        copy = await self._get_import(request.copy)
+        for table in request.tables:
+            await self._cache.load_table(copy, table)
 
     async def verify_import(self, copy_id: CopyId, point: FreezePoint) -> None:
         """See `Driver.verify_import`. The changes share a group commit with the prepare record."""
