@@ -10,8 +10,8 @@ _INITIAL_WINDOW = 1.0
 _MAX_WINDOW_WITH_TRAFFIC = 8.0
 _MIN_SHARE = 0.01  # A waiting transfer still advances, so that its move does not time out.
 
-# These two factors balance when 7% of the commits are slow.
-_INCREASE_FACTOR = 1.012
+# These two factors balance when 5% of the commits are slow.
+_INCREASE_FACTOR = 1.0086
 _DECREASE_FACTOR = 0.85
 
 _SAMPLES_PER_TAIL = 32
