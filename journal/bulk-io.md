@@ -70,7 +70,7 @@ Reference benchmark at half scale, seed 1, `replica_count = 1`, one run for each
 | 2 ms, on a host that was short of CPU | 30.2 | 5,200 | 1.70 | 26 |
 | The same, window grows 60% faster | 21.6 | 7,400 | 1.60 | 29 |
 | The same, 128 unlinks per batch instead of 32 | 18.1 | 7,800 | 2.27 | 22 |
-| 2 ms, unbiased base, floor 0.5, 40% faster growth (kept) | 18.7, 17.5 | 7,800, 8,300 | 1.71, 1.87 | 25, 34 |
+| 2 ms, unbiased base, floor 0.5, 40% faster growth | 18.7, 17.5 | 7,800, 8,300 | 1.71, 1.87 | 25, 34 |
 
 The window goes to the oldest jobs first, so the first retired copy is being deleted while later
 copies still run. A member with few commits measures the disk with a probe write instead; otherwise
@@ -89,3 +89,15 @@ Stalls of the event loop caused the longest pauses, and not the disk: see
 
 On ext4 with a journal and without `discard`, on a loop device on the same disk, the first controller
 took 22.3 s (7,100 files/s, p99 1.91 times idle), with the targets' windows at their minimum.
+
+## At full scale
+
+With 7% of commits allowed to be slow, three new seeds took 45.9, 40.7 and 39.8 s at p99 ratios of
+2.00, 1.99 and 1.77. Half scale had promised more margin than that, so the target went back to 5%.
+
+## Changes that gained nothing, and were removed
+
+- **One shared `syncfs` for concurrent small imports**, instead of six `fsync`s each: 4,000 small
+  tenants left a server in 18.4 s with it and 18.0 s without.
+- **Clearing the caches of an idle member**: its RSS was 103 MiB with it and 100 MiB without, probably
+  because longer-lived objects share the allocator's arenas.

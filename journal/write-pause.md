@@ -32,6 +32,10 @@ showed that reads were slow too, on one server at a time, once at the start of i
 | Starting eight workers on the event loop | Right in part: 3-15 ms each on a busy machine. After moving it to a thread, stalls of 39-58 ms remained. |
 | Growth of the descriptor table | Right. In a process with threads, the kernel waits for an RCU grace period at each doubling. `dup` took 27-28 ms at descriptors 256 and 512, and under 1 ms after one `dup2` to descriptor 4095 at start. |
 
+A 2 GB tenant at 1,000 writes/s paused for up to 100 ms (median 53), while freeze to activation took
+5 ms. Its first write on the target waited for the index of a table with many rows. The source now
+names its large, recently used tables, and the target indexes them before the freeze.
+
 ## Durable writes per second
 
 `benchmarks.data_path`, 256 closed-loop clients in 4 processes, 3 runs of 3 s. Each row adds one change.

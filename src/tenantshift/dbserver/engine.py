@@ -118,7 +118,6 @@ class StorageEngine:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(Flusher(self.store, self._files).run())
                 tasks.create_task(Repairer(self.store, self._files, self._parts.log).run())
-                tasks.create_task(self._parts.cache.release_while_idle())
                 tasks.create_task(self._write_requested_checkpoints())
         finally:
             self.stop_serving()

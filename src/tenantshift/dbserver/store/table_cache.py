@@ -28,7 +28,6 @@ from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.types import CopyId
 
 _ITEM_OVERHEAD_WEIGHT = 4
-_IDLE_TIMEOUT_SECONDS = 20.0
 _LARGE_TABLE_BYTES = 128 * 1024  # Loading more can take several milliseconds.
 _RECENT_TABLE_COUNT = 2048
 
@@ -54,10 +53,6 @@ class _LruCache(Generic[KeyT, ValueT]):
     def list_recent_items(self, count: int) -> list[tuple[KeyT, ValueT]]:
         recent_items = itertools.islice(reversed(self._items.items()), count)
         return [(key, value) for key, (value, _) in recent_items]
-
-    def clear(self) -> None:
-        self._free_weight += sum(weight for _, weight in self._items.values())
-        self._items.clear()
 
     def pop(self, key: KeyT) -> ValueT | None:
         value, weight = self._items.pop(key, (None, 0))
@@ -89,16 +84,6 @@ class TableCache:
         self._manifests = _LruCache[CopyId, Manifest](store.limits.cached_table_entry_count)
         self._tables = _LruCache[tuple[CopyId, str], LoadedTable](store.limits.cached_row_count)
         self._loads: dict[tuple[CopyId, str], asyncio.Event] = {}
-        self._was_used = asyncio.Event()
-
-    async def release_while_idle(self) -> None:
-        while True:
-            await self._was_used.wait()
-            self._was_used.clear()
-            await asyncio.sleep(_IDLE_TIMEOUT_SECONDS)
-            if not self._was_used.is_set():
-                self._manifests.clear()
-                self._tables.clear()
 
     def list_large_hot_tables(self, copy: TenantCopy) -> list[str]:
         """Return the recently used tables whose loading would delay a request, newest first."""
@@ -114,7 +99,6 @@ class TableCache:
         """Return a manifest that, together with `copy.changes`, covers every committed write."""
         if not copy.has_manifest():
             raise _build_repair_error(copy, MANIFEST_NAME)
-        self._was_used.set()
         manifest = self._manifests.get(copy.id)
         if manifest is None or manifest.summary.lsn < copy.file_summary.lsn:
             try:
