@@ -26,6 +26,7 @@ Each was reproduced before its fix. Test paths are under `tests/`.
 | The record of log positions is bounded by the fleet | It kept removed servers forever | They are dropped | the same |
 | uvloop closes a pipe once | `strace` showed 400 EBADF for 400 pipes. The second close could hit another thread's new descriptor, but did not in 400 tries. | Workers use a socket pair | none |
 | A dead server holds only its own slots | One aborted move to it stopped continuous rebalancing in the whole region | Operations do not wait for such a move | `simulation/operations/test_rebalancer.py` |
+| An empty plan means that a refill is complete | Just after an orchestrator restart the sources had sent no heartbeat, and a campaign succeeded with its last server empty | A refill waits for heartbeats | `simulation/operations/test_campaigns.py` |
 
 The first fix for erased directories checked only at a new incarnation, and missed `drain`, erase,
 `uncordon`. Checking the result of `sync_file_range` needed a second change: a cancelled job must not
