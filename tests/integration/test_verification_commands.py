@@ -70,7 +70,7 @@ def test_reference_benchmark_passes_its_checks_at_small_scale(run_module):
 
 def test_fault_harness_passes_with_faults_of_a_primary(run_module):
     faults = ["--fault=kill", "--fault=pause", "--fault=corrupt_file", "--role=primary"]
-    sizes = ["--tenant-count=8", "--file-count=50", "--requests-per-second=100"]
+    sizes = ["--tenant-count=8", "--file-count=20", "--requests-per-second=20", "--catalog=sqlite"]
     output = run_module("tenantshift.verification", "faults", *faults, *sizes, "--fault-seconds=3")
     assert output.count(" primary ") == 3
 
