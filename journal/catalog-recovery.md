@@ -51,3 +51,11 @@ and a stopped region, and would still have to be followed by a rebuild.
 
 A loss that no server has acted on cannot be detected: for example an operation submitted, or a
 cordon set, less than one heartbeat before the disk's state was lost.
+
+## Confirmation must also fence
+
+Confirmation was first a read of the server's version. Two of several thousand random schedules left an
+import that no reservation covered. A `StartImport` was still on its way to a paused server when the
+catalog came back from an older disk. The server truthfully confirmed the old records, and then
+applied the command. Confirmation now commits a record after which the server refuses the commands
+of every other catalog boot. `tests/simulation/test_delayed_commands.py` is that schedule.

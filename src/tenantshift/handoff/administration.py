@@ -6,6 +6,8 @@ from tenantshift.handoff import records
 from tenantshift.handoff.primary import Primary
 from tenantshift.protocol.commands import (
     AdoptCatalog,
+    CatalogFence,
+    FenceCatalogBoot,
     GetCatalogVersion,
     GetInventory,
     GetUsageReport,
@@ -83,6 +85,13 @@ class Administration:
     async def get_catalog_version(self, request: GetCatalogVersion) -> CatalogVersion | None:
         await self._driver.confirm_primary()
         return self._primary.state.catalog
+
+    async def fence_catalog_boot(self, request: FenceCatalogBoot) -> CatalogFence:
+        await self._primary.commit(
+            records.CatalogBootFenced(request.identity, request.previous_boot_id, request.boot_id)
+        )
+        state = self._primary.state
+        return CatalogFence(state.catalog_boot_id, state.catalog)
 
     async def adopt_catalog(self, request: AdoptCatalog) -> Inventory:
         await self._primary.commit(

@@ -37,6 +37,8 @@ class LocalLedger:
             raise CatalogMismatchError(
                 f"the server follows catalog {followed.identity}, not {catalog.identity}"
             )
+        if self.state.catalog_boot_id not in (None, catalog.boot_id):
+            raise CatalogMismatchError(f"the catalog has restarted since boot_id={catalog.boot_id}")
 
     def check_record(self, record: Record) -> None:
         """Raise `RefusedError` if `apply_record` would. Changes nothing."""

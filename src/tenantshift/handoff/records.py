@@ -100,9 +100,23 @@ class CatalogAdopted(BaseRecord, frozen=True):
             )
 
     def apply(self, state: LedgerState) -> None:
+        state.catalog_boot_id = None  # The new identity fences every earlier boot.
         if not state.catalog or state.catalog.identity != self.adopted.identity:
             state.catalog = self.adopted
             state.limits_revision = state.seal_revision = 0
+
+
+class CatalogBootFenced(BaseRecord, frozen=True):
+    """Boot IDs have no order, so this is a compare-and-swap."""
+
+    identity: str
+    previous_boot_id: str | None
+    boot_id: str
+
+    def apply(self, state: LedgerState) -> None:
+        follows_identity = state.catalog is None or state.catalog.identity == self.identity
+        if follows_identity and state.catalog_boot_id == self.previous_boot_id:
+            state.catalog_boot_id = self.boot_id
 
 
 class LimitsSet(BaseRecord, frozen=True):
@@ -383,6 +397,7 @@ class ConversionFinished(BaseRecord, frozen=True):
 Record = (
     KeyGenerated
     | CatalogAdopted
+    | CatalogBootFenced
     | LimitsSet
     | CreationStarted
     | CreationFinished

@@ -32,6 +32,7 @@ class LedgerState(Struct):
     """Drivers store this with `msgspec.msgpack`, under their own format version."""
 
     catalog: CatalogVersion | None = None
+    catalog_boot_id: str | None = None  # commands of any other boot are refused
     server_key: bytes = b""
     limits: ServerLimits | None = None  # None until the catalog has sent them
     limits_revision: int = 0

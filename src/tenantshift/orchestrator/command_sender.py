@@ -93,5 +93,5 @@ class CommandSender:
         check_not_recovering(self._fleet.region)
         if not self._fleet.is_confirmed(server):
             raise UnavailableError(f"server {server.name} has not confirmed its records yet")
-        catalog = CatalogVersion(self._fleet.identity, version)
+        catalog = CatalogVersion(self._fleet.identity, version, self._fleet.boot_id)
         return {**get_recipient(server), "catalog": catalog, "released_revision": 0}

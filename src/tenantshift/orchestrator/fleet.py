@@ -98,7 +98,7 @@ class Fleet:
     def get_assignment_reply(self, server: ServerRecord) -> AssignmentReply:
         if server.is_lost:
             raise build_unknown_server_error(server.name)
-        version = CatalogVersion(self.identity, server.version)
+        version = CatalogVersion(self.identity, server.version, self.boot_id)
         assignment = ServerAssignment(
             server=server.name,
             driver=server.driver,

@@ -238,6 +238,23 @@ class GetCatalogVersion(ServerRequest[CatalogVersion | None], frozen=True):
     """The latest decision of a catalog that the server has acted on, if any."""
 
 
+class CatalogFence(Struct, frozen=True):
+    boot_id: str | None  # the only boot whose commands the server accepts; None: any
+    catalog: CatalogVersion | None  # the latest decision that the server has acted on
+
+
+class FenceCatalogBoot(ServerRequest[CatalogFence], frozen=True):
+    """Accept commands only from `boot_id`, if the server follows `identity` and `previous_boot_id`.
+
+    Otherwise a delayed command could apply a decision that a restarted catalog has lost, after the
+    server has confirmed that catalog's records.
+    """
+
+    identity: str
+    previous_boot_id: str | None
+    boot_id: str
+
+
 class AdoptCatalog(ServerRequest[Inventory], frozen=True):
     """Catalog recovery: follow `catalog` if the server follows `previous_identity` or none.
 

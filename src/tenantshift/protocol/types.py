@@ -88,6 +88,7 @@ class CatalogVersion(Struct, frozen=True):
 
     identity: str
     revision: int
+    boot_id: str = ""  # of the catalog store that held that revision
 
 
 class ServerEndpoint(Struct, frozen=True):

@@ -94,6 +94,13 @@ REFUSALS = {
         (SEAL, records.ConversionStarted(6)),
         records.SealSet(sealed=False, revision=7),
     ),
+    "command of an earlier catalog boot, after a delayed fence of that boot": (
+        (
+            records.CatalogBootFenced("first", None, "b"),
+            records.CatalogBootFenced("first", None, "a"),
+        ),
+        replace(IMPORT, catalog=CatalogVersion("first", 9, "a")),
+    ),
     "command of a replaced catalog": (
         (records.CatalogAdopted("first", CatalogVersion("second", 1)),),
         replace(IMPORT, catalog=CatalogVersion("first", 9)),

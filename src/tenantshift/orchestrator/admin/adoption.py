@@ -31,9 +31,7 @@ def get_postgres_recipient(core: Core, name: str) -> Recipient:
     if server.driver is not DriverName.POSTGRES:
         raise InvalidRequestError(f"server {name} is not a PostgreSQL server")
     if not core.fleet.get_endpoint(server).addresses:
-        raise RefusedError(
-            f"no agent of server {name} has ever run; run `tenantshift up`"
-        )
+        raise RefusedError(f"no agent of server {name} has ever run; run `tenantshift up`")
     return get_recipient(server)
 
 

@@ -8,7 +8,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from tenantshift.catalog.keys import SERVERS
+from tenantshift.catalog.keys import REGION, SERVERS
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.catalog.servers import get_server_keys, read_server, write_server
 from tenantshift.catalog.transaction import RecordTransaction
@@ -19,13 +19,13 @@ from tenantshift.orchestrator.recovery.detection import confirm_server
 from tenantshift.orchestrator.workflows.server_removal import remove_lost_server
 from tenantshift.protocol.commands import (
     Command,
-    GetCatalogVersion,
+    FenceCatalogBoot,
     SetLimits,
     SetSealed,
     is_final_refusal,
 )
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.types import ServerState, UsageReport
+from tenantshift.protocol.types import CatalogVersion, ServerState, UsageReport
 
 WITNESS_COUNT = 16
 WITNESS_POLL_SECONDS = 0.1
@@ -65,11 +65,25 @@ class ServerWorkflow(Workflow[ServerRecord]):
         await core.fleet.heartbeats.wait_until_serving(server.name)
         if server.confirmed_boot_id is None:
             await self._wait_until_counted_by_peers()
-        version = await core.commands.send(GetCatalogVersion(**get_recipient(server)))
+        version = await self._fence_earlier_boots(server)
         confirm = partial(
             confirm_server, name=server.name, seen=version, new_identity=core.generate_id("catalog")
         )
         await core.catalog.transact(get_server_keys(server.name), confirm)
+
+    async def _fence_earlier_boots(self, server: ServerRecord) -> CatalogVersion | None:
+        """Return the last decision of an earlier catalog boot that the server will ever act on."""
+        core, previous_boot_id = self._core, server.confirmed_boot_id
+        identity, boot_id = core.fleet.identity, core.fleet.boot_id
+        while True:
+            fence = await core.commands.send(
+                FenceCatalogBoot(identity, previous_boot_id, boot_id, **get_recipient(server))
+            )
+            if fence.boot_id == boot_id or (fence.catalog and fence.catalog.identity != identity):
+                return fence.catalog
+            # The read fails if this boot has ended, in which case `fence.boot_id` may be later.
+            await core.catalog.read_record(REGION)
+            previous_boot_id = fence.boot_id
 
     async def _wait_until_counted_by_peers(self) -> None:
         """Let others learn of a new server before it gets tenants, so that recovery expects it."""
