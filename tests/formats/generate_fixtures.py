@@ -4,7 +4,6 @@ Run it once for each new format version. Never regenerate an existing fixture.
 """
 
 import argparse
-import os
 import re
 import subprocess
 import tarfile
@@ -65,14 +64,15 @@ def run_client_program(cluster, name, database, *options):
 
 def generate_fixtures(output_directory):
     output_directory.mkdir(parents=True)
-    os.environ["TENANTSHIFT_ACTOR"] = "operator"  # The default has the user and the host.
     for generate_fixture, fleet in (
         (generate_standin_fixture, create_fleet(2)),
         (generate_postgres_fixture, create_fleet(1, server_defaults={"driver": "postgres"})),
     ):
         with tempfile.TemporaryDirectory() as directory:
             Path(directory).chmod(0o755)  # PostgreSQL may run as another user.
-            with Cluster(Path(directory), fleet) as cluster:
+            cluster = Cluster(Path(directory), fleet)
+            cluster.environment["TENANTSHIFT_ACTOR"] = "operator"  # The default names the host.
+            with cluster:
                 generate_fixture(cluster, output_directory)
 
 
