@@ -1,0 +1,41 @@
+# Deterministic simulation
+
+## Problem
+
+A real cluster takes seconds to start and cannot repeat an interleaving. The exhaustive models of
+the handoff and of replication check the rules, not the code.
+
+## Choice
+
+Writing every protocol as a state machine that returns its effects would make a simulator trivial,
+but would also turn each sequential procedure into a table of states. It was not built. The product
+is ordinary asyncio code, and the simulation replaces the event loop instead. A simulated process is
+the set of callbacks that share a context variable, so pausing one defers them and killing one drops
+them. A schedule costs about 0.8 core-seconds.
+
+Two things had to be taken from the interpreter. Futures hash by creation order, because asyncio
+iterates over sets of them. The garbage collector is off during a run, because it would run the
+`finally` blocks of a killed process at arbitrary times.
+
+A move takes about 30 virtual milliseconds, so faults at random times rarely hit one. Faults also
+begin at failpoints, and clients send a burst after each operation starts.
+
+## What it found
+
+| Finding | Frequency |
+|---|---|
+| An orchestrator exited when the catalog restarted; a drain stayed `running` forever | 35 of the first 64 schedules |
+| After an empty catalog, an existing tenant was reported as not found | 2 in 1,500 |
+| Catalog recovery started over every 4 s, forever | 3 in 1,500 |
+| A server was `drained` in the catalog without a seal | 1 in 1,500 |
+| The directory of an empty tenant was missing after a power loss; the same after a full disk | 2 in 600; 1 in 1,500 |
+| A server stopped committing while both standbys caught up with a growing import | 1 in 2,000 |
+| A delayed command applied a decision that an old catalog had lost | 2 in several thousand |
+
+## Mistakes in the simulation itself
+
+- The WAL was scaled down to 256 KiB but the change batch was not, so a move failed on a record
+  limit that the product cannot reach.
+- Nothing remembers a server that is reimaged at the moment the catalog is wiped, so the simulated
+  operator registers it again, as the runbook says. The first version of that registered every
+  server, which would have hidden a failure to return unaided.
