@@ -11,7 +11,6 @@ from typing import Any
 
 import structlog
 from msgspec import Struct
-from msgspec.structs import replace
 
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.handoff.administration import RunHook
@@ -32,7 +31,7 @@ from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotPrimaryError, Tenan
 from tenantshift.protocol.membership import EMPTY_LOG_POSITION, LogPosition, ServerAssignment
 from tenantshift.protocol.network import Dispatcher, Request
 from tenantshift.protocol.postgres import format_password_key
-from tenantshift.replication.control_plane import ControlPlaneClient
+from tenantshift.replication.control_plane import ControlPlaneClient, merge_assignment
 
 PROBE_INTERVAL_SECONDS = 0.25
 TAKEOVER_TIMEOUT_SECONDS = 15.0
@@ -125,21 +124,16 @@ class Agent:
         return self._primary.driver.store.position if self._primary else self._known_position
 
     def _receive_assignment(self, reply: membership.AssignmentReply) -> None:
-        old, new = self._assignment, reply.assignment
+        old, new = self._assignment, merge_assignment(self._assignment, reply.assignment)
         addresses = reply.member_addresses
         self._peer_addresses = [
             addresses[name] for name in addresses if name != self._settings.name
         ]
-        if old and (new.incarnation, new.configuration.order) < (
-            old.incarnation,
-            old.configuration.order,
-        ):
-            return
         if old and new.incarnation > old.incarnation:
             self._step_down()
             self._known_position, self._is_peer_serving = EMPTY_LOG_POSITION, False
-        self._assignment = replace(new, catalog=new.catalog or (old.catalog if old else None))
-        if self._assignment != old:
+        self._assignment = new
+        if new != old:
             self._assignment_wakeup.notify()
 
     def _set_problem(self, problem: str | None) -> None:
