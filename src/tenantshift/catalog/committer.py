@@ -143,6 +143,8 @@ class Committer:
 
     def _form_batches(self) -> list[_Batch]:
         """Take the submissions that can start. None overtakes an earlier one that shares a key."""
+        if not self._free_markers:
+            return []
         batches: list[_Batch] = []
         blocked_keys = set(self._locked_keys)
         candidates, self._waiting = self._waiting, []
