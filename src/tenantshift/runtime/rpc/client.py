@@ -5,7 +5,7 @@ import itertools
 import socket
 import ssl
 from collections.abc import Callable
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import msgspec
 
@@ -28,6 +28,8 @@ from tenantshift.runtime.rpc.framing import (
 )
 
 CONNECT_TIMEOUT_SECONDS = 3.0
+HANDSHAKE_TIMEOUT_SECONDS = 15.0
+"""Long, because each abandoned TLS handshake adds to the load of a peer that is already slow."""
 UNACKNOWLEDGED_DATA_TIMEOUT_MS = 4000
 """Drops a partitioned connection, whose retransmission backoff would outlast the partition."""
 
@@ -64,15 +66,21 @@ class _Connection(FrameProtocol):
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
                 host, port = split_address(self._address)
-                await self._loop.create_connection(lambda: self, host, port, ssl=tls)
+                await self._loop.create_connection(lambda: self, host, port)
                 self.transport.get_extra_info("socket").setsockopt(
                     socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MS
                 )
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+                if tls is not None:
+                    secured = await self._loop.start_tls(
+                        self.transport, self, tls, server_hostname=host
+                    )
+                    self.transport = cast(asyncio.Transport, secured)
                 hello = Hello(PROTOCOL_VERSION, token)
                 self.send_frame(encode_frame(CONNECTION_REQUEST_ID, "Hello", hello))
                 await self._accepted.wait()
         except (OSError, InvalidRequestError) as error:
-            self.close(str(error) or f"no handshake within {CONNECT_TIMEOUT_SECONDS:g} s")
+            self.close(str(error) or "the connection or its handshake timed out")
 
     def call(self, request: Request[ReplyT], timeout_seconds: float) -> asyncio.Future[ReplyT]:
         future: asyncio.Future[ReplyT] = self._loop.create_future()
