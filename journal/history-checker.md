@@ -59,3 +59,20 @@ all 72 moves of the baseline run.
 | 60 machines | Pacing took network noise for its own effect, and slowed copies on hosts that were up to 90% idle |
 
 None of these lost a write or returned a wrong row.
+
+## The first run on 60 machines
+
+Commit `7b67c30` rebuilt 52 servers with three members each for 30 minutes, through 54 single faults
+and one power loss of all 58 machines of the fleet. None of 2.9 million acknowledged writes was
+lost, but the run does not count as a pass, because of the load generator's failure above.
+[docs/testing.md](../docs/testing.md#on-separate-machines) has its repetition. Its throughput, with
+one run of each size:
+
+| Database machines | `--max-unavailable` | Moves/s in the first 90 s | Over 30 minutes |
+|---|---|---|---|
+| 13 | 3 | 1.3 | |
+| 26 | 6 | 3.2 | |
+| 52 | 16 | 5.2 | 3.5 |
+
+Besides pacing, two things kept the machines idle. Every drain used every converted server, so each
+wave waited for the slowest target. A campaign's final refill spent 130 s on rounds of a few moves.
