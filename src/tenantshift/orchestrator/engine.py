@@ -22,7 +22,7 @@ from tenantshift.orchestrator.fleet import Fleet
 from tenantshift.orchestrator.leases import Leases
 from tenantshift.orchestrator.metrics import STEP_FAILURES
 from tenantshift.protocol.environment import Environment
-from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.errors import TenantshiftError, UnavailableError
 
 INITIAL_RETRY_DELAY_SECONDS = 0.02
 MAX_RETRY_DELAY_SECONDS = 1.0
@@ -147,6 +147,11 @@ class WorkflowEngine:
     async def _run_steps(self, key: _WorkflowKey) -> None:
         workflow, name = key
         structlog.contextvars.bind_contextvars(**{f"{workflow.kind}_id": name})
+        # A read can show the end of a recovery before the watch has replaced the old records.
+        try:
+            await self._mirror.wait_for_revision(self._mirror.get_version(REGION))
+        except UnavailableError:  # The session has ended.
+            return
         while self._find_open_record(key) is not None:
             await self._retry_step(key)
             await asyncio.sleep(0)
