@@ -59,3 +59,10 @@ import that no reservation covered. A `StartImport` was still on its way to a pa
 catalog came back from an older disk. The server truthfully confirmed the old records, and then
 applied the command. Confirmation now commits a record after which the server refuses the commands
 of every other catalog boot. `tests/simulation/test_delayed_commands.py` is that schedule.
+
+## The mirror is not a snapshot
+
+Reads update the mirror ahead of the watch. An orchestrator whose watch lagged read that a recovery
+had ended, while it still held the open moves from before. It ran them under the new identity, and
+tenants were handed off without the catalog's knowledge. Two of several thousand schedules did that.
+A workflow now starts only after the watch has passed the region record.

@@ -31,6 +31,7 @@ begin at failpoints, and clients send a burst after each operation starts.
 | The directory of an empty tenant was missing after a power loss; the same after a full disk | 2 in 600; 1 in 1,500 |
 | A server stopped committing while both standbys caught up with a growing import | 1 in 2,000 |
 | A delayed command applied a decision that an old catalog had lost | 2 in several thousand |
+| An orchestrator with a lagging watch ran moves that a recovery had removed | 2 in several thousand |
 
 ## Mistakes in the simulation itself
 
