@@ -1,0 +1,49 @@
+# Journal
+
+One entry for each key design decision: the problem, the options tried with their numbers, and
+what went wrong. Designs that lost are runnable in [experiments/](../experiments). For the product
+as it is now, read [docs/](../docs).
+
+## Moves
+
+- [The cutover protocol](cutover-protocol.md)
+- [Write pause and the data path](write-pause.md)
+- [Rebuild time: copying and deleting under live traffic](bulk-io.md)
+
+## Control plane
+
+- [Admission and catalog transactions](admission.md)
+- [Workflow engine](workflow-engine.md)
+- [Catalog recovery](catalog-recovery.md)
+- [Reaching etcd: JSON gateway or gRPC](etcd-client.md)
+- [Restarting etcd members safely](etcd-membership.md)
+- [Bottlenecks on the way to the whole fleet](fleet-scale.md)
+
+## Planning
+
+- [Operations: stored intent, one scheduler, plans in memory](operations.md)
+- [The balance planner](planner.md)
+- [Campaigns: one drain is the previous server's refill](campaigns.md)
+
+## Stand-in server
+
+- [Storage format of the stand-in server](storage-format.md)
+- [The write-ahead log](wal.md)
+- [Failover](failover.md)
+
+## Routing and tools
+
+- [How a router finds the primary](router-failover.md)
+- [The HTTP server of the data API](data-api-http-server.md)
+- [The launcher and the command line](launcher-and-command-line.md)
+
+## PostgreSQL
+
+- [Stopping writes on a PostgreSQL source](postgres-fence.md)
+- [How a PostgreSQL database is copied](postgres-copy-engine.md)
+
+## Verification
+
+- [Deterministic simulation](simulation.md)
+- [The history checker and the fault harness](history-checker.md)
+- [Assumption review](assumption-review.md)
