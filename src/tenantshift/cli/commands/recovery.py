@@ -19,6 +19,7 @@ from tenantshift.protocol.admin import ServerView, TenantView
 from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, UnavailableError
 from tenantshift.protocol.recovery import BackupPage, LossDeclaration, LossReport
 from tenantshift.runtime.admin_client import AdminClient
+from tenantshift.runtime.data_directory import sync_directory
 
 BACKUP_HEADER = b'{"format":"tenantshift-catalog-backup","format_version":1}\n'
 BACKUP_TRAILER = b'{"complete":true}\n'
@@ -46,6 +47,7 @@ def back_up_catalog(session: Session, path: FileArgument) -> None:
             output.flush()
             os.fsync(output.fileno())
         partial_path.replace(path)
+    sync_directory(path.parent)
     session.print_result(
         {"path": str(path), "server_count": server_count, "tenant_count": tenant_count},
         f"Wrote {server_count} servers and {tenant_count} tenants to {path}.",
