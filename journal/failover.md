@@ -28,6 +28,19 @@ primary knows that only after its generation record commits. If that commit wait
 complete files, a server whose primary is dead and whose third member lags would never recover. So
 the generation record needs only the log, and every later entry needs the files too.
 
+That was wrong for `in_sync`. In one of about 100,000 simulated schedules the third member joined
+without its files, the new primary then lost its disk, and no member had a tenant's data any more.
+A member outside `in_sync` now repairs its files before the generation record commits, and joins
+only with them.
+
+## A catalog that forgets a removal
+
+The same sweep lost an acknowledged write once. The primary removed an isolated standby from
+`in_sync`, committed, and died 4 ms later. The catalog then came back from an older disk and promoted
+the removed standby, which had never restarted and so trusted its log. The replication model does
+not include catalog loss. A promotion by a catalog that the server has not confirmed now requires a
+log comparison too.
+
 ## Detection
 
 Members detect failures, not orchestrators: they already exchange messages, and it is their links

@@ -91,6 +91,7 @@ def promote_member(
     if request.log_end < reported or (is_empty and ledger.placement_count):
         return _refuse_old_log(transaction, server, request, reported, not ledger.is_empty)
     promoted = rules.apply_promotion(current, server.members, request.member, request.log_end)
+    promoted = replace(promoted, may_be_stale=server.confirmed_boot_id != transaction.boot_id)
     server = replace(server, configuration=promoted, quarantine_reason=None)
     return _put_server(transaction, server), None
 

@@ -46,6 +46,8 @@ class ReplicaConfiguration(Struct, frozen=True, array_like=True):
     primary: str | None = None  # None until the first promotion
     primary_log_end: LogPosition = EMPTY_LOG_POSITION
     """As of the promotion request. A primary that has since lost these entries must decline."""
+    may_be_stale: bool = False
+    """A restarted catalog made the promotion, and may have forgotten a change of `in_sync`."""
 
     @property
     def order(self) -> tuple[int, int]:

@@ -83,10 +83,12 @@ class InSyncTracker:
     def _is_in_sync(self, link: StandbyLink) -> bool:
         if link.name not in self._join_indexes:
             return link in self.required_links and not link.get_failures()
-        if self.is_blocked():  # Nothing more is applied until this standby replaces a failed one.
-            return link.acknowledged_index == self._log.end.index
         state, join_index = link.state, self._join_indexes[link.name]
-        return state is not None and state.is_complete and state.applied.index >= join_index
+        if state is None:
+            return False
+        if self.is_blocked():  # Nothing more is applied until this standby replaces a failed one.
+            return state.has_files and link.acknowledged_index == self._log.end.index
+        return state.is_complete and state.applied.index >= join_index
 
     async def _propose_in_sync(self, in_sync: tuple[str, ...]) -> None:
         group = self._group

@@ -40,6 +40,7 @@ class StandbyState(Struct, frozen=True, array_like=True, gc=False):
     is_caught_up: bool  # since it started, its log has equalled a primary's
     is_ready: bool  # since then, it has also held the files of every copy
     is_complete: bool  # it holds the files of every copy now, and its disk is not full
+    has_files: bool  # of every copy that it has applied; can be true before `is_ready`
 
 
 class AppendEntries(Request[StandbyState], frozen=True, array_like=True):

@@ -150,8 +150,8 @@ class Replica:
     async def _lead_generation(self, configuration: ReplicaConfiguration) -> None:
         standby, generation = self._standby, configuration.generation
         standby.raise_generation(generation)
-        needs_comparison = rules.needs_log_comparison(standby.is_caught_up, len(self.group.members))
-        if needs_comparison and not await self._compare_logs(configuration):
+        if not await self._has_current_log(configuration):
+            standby.restart_catch_up()
             logger.info("promotion_declined", generation=generation, log_end=str(self._log.end))
             return
         if standby.generation != generation or self.group.configuration.generation != generation:
@@ -166,20 +166,33 @@ class Replica:
         finally:
             self._step_down()
 
-    async def _compare_logs(self, configuration: ReplicaConfiguration) -> bool:
-        """Fence another in-sync member, and return whether this log is at least as new as its log.
+    async def _has_current_log(self, configuration: ReplicaConfiguration) -> bool:
+        """Return whether this log is known to hold every committed entry.
 
-        If it is not, this member declines the promotion, and the other one wins the next election.
+        If it is not, this member declines the promotion, and another one wins the next election.
         That has the effect of adopting the greater log, without a transfer.
         """
-        group = self.group
-        names = [name for name in configuration.in_sync if name != group.own.name]
+        peers, member_count = self.group.get_peer_names(), len(self.group.members)
+        in_sync = [name for name in peers if name in configuration.in_sync]
+        in_sync_count = int(rules.needs_log_comparison(self._standby.is_caught_up, member_count))
+        witness_count = rules.count_witnesses(configuration, member_count)
+        for names, count in ((in_sync, in_sync_count), (peers, witness_count)):
+            if not await self._compare_logs(configuration.generation, names, count):
+                return False
+        return True
+
+    async def _compare_logs(self, generation: int, names: list[str], required_count: int) -> bool:
+        """Fence `required_count` of the members, and return whether none has a newer log."""
         for name in sorted(names, key=self._election.suspects.__contains__):
-            request = messages.FenceMember(group.build_envelope(name), configuration.generation)
+            if required_count == 0:
+                break
+            request = messages.FenceMember(self.group.build_envelope(name), generation)
             with contextlib.suppress(TenantshiftError):
-                peer_end = await group.call_member(name, request, PROBE_TIMEOUT_SECONDS)
-                return rules.is_log_current(self._log.end, peer_end)
-        return False
+                peer_end = await self.group.call_member(name, request, PROBE_TIMEOUT_SECONDS)
+                if not rules.is_log_current(self._log.end, peer_end):
+                    return False
+                required_count -= 1
+        return required_count == 0
 
     def _step_down(self) -> None:
         primary, self._primary = self._primary, None

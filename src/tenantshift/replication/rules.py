@@ -7,7 +7,7 @@ from collections.abc import Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
-from tenantshift.protocol.membership import LogPosition, ReplicaConfiguration
+from tenantshift.protocol.membership import MIN_IN_SYNC_COUNT, LogPosition, ReplicaConfiguration
 
 
 def get_commit_index(durable_indexes: Iterable[int], generation_record_index: int) -> int:
@@ -45,6 +45,14 @@ def get_restart_generation(catalog_generation: int, disk_generation: int) -> int
 def needs_log_comparison(is_caught_up: bool, member_count: int) -> bool:
     """Return whether a promoted member must compare its log with another in-sync member's."""
     return not is_caught_up and member_count > 1
+
+
+def count_witnesses(configuration: ReplicaConfiguration, member_count: int) -> int:
+    """Return with how many members, in sync or not, a promoted member must compare its log.
+
+    If `in_sync` cannot be trusted, those members must overlap every possible in-sync set.
+    """
+    return max(0, member_count - MIN_IN_SYNC_COUNT) if configuration.may_be_stale else 0
 
 
 def get_fenced_generation(own_generation: int, candidate_generation: int) -> int:

@@ -68,6 +68,11 @@ class Standby:
         is_writable = self._log.checkpoint_problem is None
         return self.is_ready and is_writable and self._state_machine.is_complete()
 
+    def restart_catch_up(self) -> None:
+        """Stop trusting this member's log, as after a restart."""
+        self.is_caught_up = self.is_ready = self._has_applied_target = False
+        self._catch_up_target = None
+
     def mark_ready(self) -> None:
         self.is_ready = True
         self._on_ready()
@@ -89,12 +94,14 @@ class Standby:
             return
         self.is_caught_up |= log.durable.index >= target.end.index
         # Until its generation record commits, a primary does not know what is committed.
-        is_current = log.applied >= target.committed and log.applied.generation == target.generation
-        if self.is_caught_up and is_current:
+        is_current = log.applied.generation == target.generation
+        # That record may need this member to join, and no commit depends on its files before then.
+        may_repair = is_current or self._group.own.name not in self._group.configuration.in_sync
+        if self.is_caught_up and log.applied >= target.committed and may_repair:
             if not self._has_applied_target:
                 self._has_applied_target = True
                 self._state_machine.notify_caught_up()
-            if self._state_machine.is_complete():
+            if is_current and self._state_machine.is_complete():
                 self.mark_ready()
 
     async def append_entries(self, request: AppendEntries) -> StandbyState:
@@ -142,8 +149,7 @@ class Standby:
         snapshot, self._snapshot = bytes(self._snapshot), bytearray()
         self._log.require_uncommitted(position)
         logger.info("installing_snapshot", position=str(position), log_end=str(self._log.end))
-        self.is_caught_up = self.is_ready = self._has_applied_target = False
-        self._catch_up_target = None
+        self.restart_catch_up()
         self.installation = asyncio.create_task(self._log.install_snapshot(position, snapshot))
         try:
             await self.installation
@@ -188,4 +194,6 @@ class Standby:
             self.is_caught_up,
             self.is_ready,
             self.is_complete(),
+            has_files=(self.is_ready or self._has_applied_target)
+            and self._state_machine.is_complete(),
         )

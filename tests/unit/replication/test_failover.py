@@ -220,3 +220,20 @@ def test_single_member_with_a_full_disk_still_commits_decisions():
         assert await server.measure_write_outage() < 2.0
 
     run_scenario(scenario, member_count=1)
+
+
+def test_member_replaces_a_dead_in_sync_member_only_with_its_files():
+    async def scenario(server):
+        primary, _, lagging = server.get_roles()
+        lagging.kill()
+        await server.measure_write_outage()
+        primary.kill()
+        lagging.start()
+        await asyncio.sleep(0.1)
+        lagging.state_machine.has_files = False
+        await asyncio.sleep(20)
+        assert lagging.name not in server.configuration.in_sync
+        lagging.state_machine.has_files = True
+        assert await server.measure_write_outage() < 5.0
+
+    run_scenario(scenario)
