@@ -39,7 +39,8 @@ The same sweep lost an acknowledged write once. The primary removed an isolated 
 `in_sync`, committed, and died 4 ms later. The catalog then came back from an older disk and promoted
 the removed standby, which had never restarted and so trusted its log. The replication model does
 not include catalog loss. A promotion by a catalog that the server has not confirmed now requires a
-log comparison too.
+log comparison too. The first version declined whenever any member had a newer log, which stalled a
+server forever on one uncommitted entry, in 6 of about 20,000 schedules.
 
 ## Detection
 

@@ -172,27 +172,30 @@ class Replica:
         If it is not, this member declines the promotion, and another one wins the next election.
         That has the effect of adopting the greater log, without a transfer.
         """
-        peers, member_count = self.group.get_peer_names(), len(self.group.members)
-        in_sync = [name for name in peers if name in configuration.in_sync]
-        in_sync_count = int(rules.needs_log_comparison(self._standby.is_caught_up, member_count))
-        witness_count = rules.count_witnesses(configuration, member_count)
-        for names, count in ((in_sync, in_sync_count), (peers, witness_count)):
-            if not await self._compare_logs(configuration.generation, names, count):
+        generation, member_count = configuration.generation, len(self.group.members)
+        peers = sorted(self.group.get_peer_names(), key=self._election.suspects.__contains__)
+        if rules.needs_log_comparison(self._standby.is_caught_up, member_count):
+            is_current = None
+            for name in peers:
+                if name in configuration.in_sync and is_current is None:
+                    is_current = await self._compare_log(name, generation)
+            if not is_current:
                 return False
-        return True
+        # A member with a newer log is no witness, but its extra entries may be uncommitted.
+        missing_count = rules.count_witnesses(configuration, member_count)
+        for name in peers:
+            if missing_count and await self._compare_log(name, generation):
+                missing_count -= 1
+        return missing_count == 0
 
-    async def _compare_logs(self, generation: int, names: list[str], required_count: int) -> bool:
-        """Fence `required_count` of the members, and return whether none has a newer log."""
-        for name in sorted(names, key=self._election.suspects.__contains__):
-            if required_count == 0:
-                break
-            request = messages.FenceMember(self.group.build_envelope(name), generation)
-            with contextlib.suppress(TenantshiftError):
-                peer_end = await self.group.call_member(name, request, PROBE_TIMEOUT_SECONDS)
-                if not rules.is_log_current(self._log.end, peer_end):
-                    return False
-                required_count -= 1
-        return required_count == 0
+    async def _compare_log(self, name: str, generation: int) -> bool | None:
+        """Fence a member, and return whether this log is at least as new. None without a reply."""
+        request = messages.FenceMember(self.group.build_envelope(name), generation)
+        try:
+            peer_end = await self.group.call_member(name, request, PROBE_TIMEOUT_SECONDS)
+        except TenantshiftError:
+            return None
+        return rules.is_log_current(self._log.end, peer_end)
 
     def _step_down(self) -> None:
         primary, self._primary = self._primary, None

@@ -48,9 +48,9 @@ def needs_log_comparison(is_caught_up: bool, member_count: int) -> bool:
 
 
 def count_witnesses(configuration: ReplicaConfiguration, member_count: int) -> int:
-    """Return with how many members, in sync or not, a promoted member must compare its log.
+    """Return how many members, in sync or not, must have no newer log than a promoted member.
 
-    If `in_sync` cannot be trusted, those members must overlap every possible in-sync set.
+    If `in_sync` cannot be trusted, it and those members must overlap every possible in-sync set.
     """
     return max(0, member_count - MIN_IN_SYNC_COUNT) if configuration.may_be_stale else 0
 

@@ -37,3 +37,19 @@ def test_removed_member_declines_its_promotion(has_witnesses, monkeypatch):
         monkeypatch.setattr(rules, "count_witnesses", lambda *_: 0)
     with contextlib.nullcontext() if has_witnesses else pytest.raises(SafetyViolationError):
         run_scenario(promote_removed_member)
+
+
+def test_uncommitted_entry_of_one_member_does_not_block_a_promotion():
+    async def scenario(server):
+        primary, candidate, _ = server.get_roles()
+        server.disconnect(primary.name, server.names)
+        await server.write_record(primary)
+        primary.restart()
+        await asyncio.sleep(0.05)
+        server.network.blocked_links.clear()
+        server.promote(candidate.name)
+        server.configuration = replace(server.configuration, may_be_stale=True)
+        candidate.process.context.run(candidate.replica.observe_assignment, server.build_reply())
+        await server.wait_until(lambda: candidate.get_report().is_serving, timeout_seconds=0.3)
+
+    run_scenario(scenario)
