@@ -93,7 +93,8 @@ took 22.3 s (7,100 files/s, p99 1.91 times idle), with the targets' windows at t
 ## At full scale
 
 With 7% of commits allowed to be slow, three new seeds took 45.9, 40.7 and 39.8 s at p99 ratios of
-2.00, 1.99 and 1.77. Half scale had promised more margin than that, so the target went back to 5%.
+2.00, 1.99 and 1.77. Half scale had promised more margin than that, so the target went back to 5%. The
+first of those seeds then took 46.3 s at a ratio of 1.77.
 
 ## Changes that gained nothing, and were removed
 

@@ -34,7 +34,9 @@ showed that reads were slow too, on one server at a time, once at the start of i
 
 A 2 GB tenant at 1,000 writes/s paused for up to 100 ms (median 53), while freeze to activation took
 5 ms. Its first write on the target waited for the index of a table with many rows. The source now
-names its large, recently used tables, and the target indexes them before the freeze.
+names its large, recently used tables, and the target indexes them before the freeze. The slowest
+write at the cutover fell to 9.8 ms (median 8.4), although one write shortly before or after one of the
+three cutovers took 57 ms, for a reason that was not found.
 
 ## Durable writes per second
 
