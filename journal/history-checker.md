@@ -57,6 +57,8 @@ all 72 moves of the baseline run.
 | A one-way partition of an orchestrator | On its return it cancelled a running rebuild, based on an old record |
 | Power loss on 14 machines | With a cold page cache, a worker blocked in reads until handshakes timed out: 8 moves took 32 s instead of 5 s |
 | 60 machines | Pacing took network noise for its own effect, and slowed copies on hosts that were up to 90% idle |
+| Power loss of PostgreSQL hosts | A standby's installation file was not synced, so no standby restarted and no server could commit. This broke the 3-minute bound. |
+| The same run | An interrupted drop left a template invalid. The next agent adopted it, and moves to its server rolled back. |
 
 None of these lost a write or returned a wrong row.
 
