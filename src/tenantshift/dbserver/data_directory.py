@@ -7,7 +7,13 @@ from random import Random
 
 import structlog
 
-from tenantshift.dbserver.disk import Disk, open_descriptor, read_file, replace_file
+from tenantshift.dbserver.disk import (
+    Disk,
+    open_descriptor,
+    read_file,
+    replace_file,
+    write_replacement,
+)
 from tenantshift.dbserver.engine import initialize_store
 from tenantshift.dbserver.envelope import CorruptDataError, decode_envelope, encode_envelope
 from tenantshift.dbserver.store.checkpoints import CHECKPOINT_PATH
@@ -67,6 +73,9 @@ class DataDirectory:
             # After a process crash, the page cache may hold writes that were never synced.
             await self._disk.sync_paths([WAL_PATH, "."])
         elif header.incarnation <= assignment.erasable_incarnation or not self._has_tenants():
+            if not self._has_tenants():
+                # Erasing frees no space. On a full disk, fail while the old identity is intact.
+                write_replacement(self._disk, ASSIGNMENT_PATH, encode_envelope(assignment))
             await self._erase(assignment.incarnation)
         else:
             raise ForeignDataError(

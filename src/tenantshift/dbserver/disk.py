@@ -73,6 +73,15 @@ def read_file(disk: Disk, path: str) -> bytes:
         return disk.read_at(descriptor, 0, disk.get_file_size(descriptor))
 
 
+def write_replacement(disk: Disk, path: str, data: bytes) -> str:
+    """Write the temporary file of `replace_file`, and return its path."""
+    temporary_path = f"{path}.next"
+    with open_descriptor(disk, temporary_path, create=True) as descriptor:
+        disk.write_at(descriptor, 0, data)
+        disk.truncate_file(descriptor, len(data))
+    return temporary_path
+
+
 async def replace_file(
     disk: Disk, path: str, data: bytes, *, prerequisite_paths: Sequence[str] = ()
 ) -> None:
@@ -80,10 +89,7 @@ async def replace_file(
 
     Uses one more inode, `path + ".next"`, so calls for one path must not overlap.
     """
-    temporary_path = f"{path}.next"
-    with open_descriptor(disk, temporary_path, create=True) as descriptor:
-        disk.write_at(descriptor, 0, data)
-        disk.truncate_file(descriptor, len(data))
+    temporary_path = write_replacement(disk, path, data)
     await disk.sync_paths([temporary_path, *prerequisite_paths])
     disk.rename_file(temporary_path, path)
     await disk.sync_paths([path.rpartition("/")[0] or "."])
