@@ -78,12 +78,13 @@ class StorageEngine:
         self.store = store = Store(limits)
         self._incarnation = incarnation
         self._runner = JobRunner(disk, network, member.rpc_address)
-        self._workers = workers or self._runner
-        self._files = FileManager(store, disk, self._runner, self._workers)
+        workers = workers or self._runner
+        self._traffic = traffic = workers.traffic
+        self._files = FileManager(store, disk, self._runner, workers)
         self._applier = RecordApplier(store, self._files, on_unseal)
         cache = TableCache(store, disk)
-        self._peer_service = PeerService(member.name, disk, store, self._files, cache)
-        members = InSyncMembers(log, network, self._peer_service)
+        self._peer_service = PeerService(member.name, disk, store, self._files, cache, traffic)
+        members = InSyncMembers(log, network, self._peer_service, traffic)
         self._parts = MemberParts(
             server=server,
             rpc_address=member.rpc_address,
@@ -126,8 +127,11 @@ class StorageEngine:
     def execute_row_request(self, request: RowRequest) -> Awaitable[RowResult | Redirect]:
         if self._driver is None:
             raise NotPrimaryError(f"this member is not the primary of server {self._parts.server}")
-        self._workers.observe_traffic()
-        return self._driver.data_path.execute(request)
+        self._traffic.observe_request()
+        reply = self._driver.data_path.execute(request)
+        if isinstance(reply, asyncio.Future):
+            self._traffic.time_write(reply)
+        return reply
 
     def get_checkpoint_position(self) -> LogPosition:
         return self._checkpoint.position
@@ -136,7 +140,7 @@ class StorageEngine:
         for record in map(decode_log_record, records):
             refusal = self._applier.apply_record(record)
             if isinstance(record, RowWritten):
-                self._workers.observe_traffic()
+                self._traffic.observe_request()
             elif self._driver and isinstance(record, Decision):
                 self._driver.observe_decision(record, refusal)
             elif isinstance(record, FilesInstalled):

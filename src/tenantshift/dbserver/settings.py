@@ -27,7 +27,7 @@ class DbServerSettings(ProcessSettings, frozen=True, kw_only=True):
         bool, Meta(description="false: copy and delete at full speed, whatever tenants' latency")
     ] = True
     pacing_delay_ms: Annotated[
-        float, Meta(gt=0, description="latency that bulk work may add to most commits")
+        float, Meta(gt=0, description="least latency that bulk work may add to most commits")
     ] = DEFAULT_PACING_DELAY_MS
     worker_ports: Annotated[
         tuple[int, ...],

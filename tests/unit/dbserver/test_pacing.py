@@ -4,15 +4,18 @@ from random import Random
 import pytest
 
 from tenantshift.dbserver.jobs.pacer import MAX_SHARE, Pacer
+from tenantshift.dbserver.jobs.traffic import TrafficMonitor
 from tenantshift.dbserver.workers.pacing import MIN_WINDOW, PacingController, divide_window
 from tests.simulation.loop import VirtualLoop
 
 
-def run_controller(controller, get_latency_seconds, sample_count, job_count=8):
+def run_controller(
+    controller, get_latency_seconds, sample_count, job_count=8, base_write_seconds=0
+):
     latencies = []
     for _ in range(sample_count):
         latencies.append(get_latency_seconds(controller.window if job_count else 0))
-        controller.observe_commit(latencies[-1], job_count)
+        controller.observe_commit(latencies[-1], job_count, base_write_seconds)
     return latencies
 
 
@@ -47,6 +50,29 @@ def test_noise_that_exists_without_bulk_work_does_not_shrink_the_window():
     run_controller(controller, get_latency_seconds, 10_000, job_count=0)
     run_controller(controller, get_latency_seconds, 2000)
     assert controller.window > 4
+
+
+@pytest.mark.parametrize(("base_write_seconds", "expected_window"), [(0.001, 1), (0.012, 6)])
+def test_allowed_delay_follows_the_replicated_write_latency(base_write_seconds, expected_window):
+    controller = PacingController(0.002)
+    run_controller(controller, lambda window: 0.001, 100, job_count=0)
+    run_controller(controller, lambda window: 0.001 + window * 0.002, 1000, 8, base_write_seconds)
+    assert controller.window == pytest.approx(expected_window, rel=0.2)
+
+
+def test_base_write_latency_excludes_writes_during_bulk_work():
+    loop = VirtualLoop()
+
+    async def measure_base():
+        traffic = TrafficMonitor()
+        for latency_seconds in [0.01] * 50 + [0.5] * 1000:
+            traffic.has_bulk_work = latency_seconds > 0.01
+            reply = asyncio.ensure_future(asyncio.sleep(latency_seconds))
+            traffic.time_write(reply)
+            await reply
+        return traffic.base_write_seconds
+
+    assert loop.run_until_complete(measure_base()) == pytest.approx(0.01, 0.05)
 
 
 def test_oldest_jobs_get_the_window_and_no_job_stops():

@@ -20,6 +20,7 @@ from tenantshift.dbserver.jobs.pacer import MAX_SHARE, Pacer
 from tenantshift.dbserver.jobs.pull import pull_tables
 from tenantshift.dbserver.jobs.seed import seed_tables
 from tenantshift.dbserver.jobs.send import read_tables
+from tenantshift.dbserver.jobs.traffic import TrafficMonitor
 from tenantshift.dbserver.tables.manifest import CopySummary, get_copy_directory, read_manifest
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.network import Network
@@ -27,6 +28,8 @@ from tenantshift.protocol.types import CopyId
 
 
 class JobExecutor(Protocol):
+    traffic: TrafficMonitor
+
     async def run_job(self, job: Job) -> CopySummary:
         """Return the summary of the copy's durable manifest after `job`.
 
@@ -39,14 +42,12 @@ class JobExecutor(Protocol):
     def get_copied_bytes(self, copy: CopyId) -> int:
         """Return how many bytes the running pull of `copy` has stored, or 0."""
 
-    def observe_traffic(self) -> None:
-        """Note that tenants are using the server, so that jobs must yield to them."""
-
 
 class JobRunner:
     """The `JobExecutor` of the process that serves RPC at `address`."""
 
     def __init__(self, disk: Disk, network: Network, address: str) -> None:
+        self.traffic = TrafficMonitor()
         self._disk = disk
         self._network = network
         self._address = address
@@ -75,9 +76,6 @@ class JobRunner:
 
     def get_copied_bytes(self, copy: CopyId) -> int:
         return self._contexts[copy].copied_bytes if copy in self._contexts else 0
-
-    def observe_traffic(self) -> None:
-        """The caller of `run_job` and `set_share` does the pacing."""
 
 
 async def _dispatch_job(context: JobContext, job: Job) -> CopySummary:

@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from tenantshift.dbserver.jobs.messages import PullJob, SeedJob
+from tenantshift.dbserver.jobs.traffic import TrafficMonitor
 from tenantshift.dbserver.store.log_records import FilesInstalled, encode_log_record
 from tenantshift.dbserver.store.peer_service import (
     POLL_SECONDS,
@@ -27,17 +28,20 @@ ReplyT = TypeVar("ReplyT")
 
 
 class InSyncMembers:
-    def __init__(self, log: ReplicatedLog, network: Network, local: PeerService) -> None:
+    def __init__(
+        self, log: ReplicatedLog, network: Network, local: PeerService, traffic: TrafficMonitor
+    ) -> None:
         self._log = log
         self._network = network
         self._local = local
+        self._traffic = traffic
 
     async def store_files(self, job: PullJob | SeedJob) -> int:
         """Run `job` on every member for a while, and return the bytes that the slowest has.
 
         Once all have finished, the copy's committed summary advances to the files.
         """
-        request = StoreFiles(job)
+        request = StoreFiles(job, self._traffic.base_write_seconds)
         replies = await self._call_members(request, self._local.store_files)
         summaries = [reply.summary for reply in replies if reply.summary]
         if len(summaries) == len(replies):
@@ -46,7 +50,7 @@ class InSyncMembers:
         return min(reply.copied_bytes for reply in replies)
 
     async def wait_for_deletion(self, copy: CopyId) -> None:
-        request = WaitForDeletion(copy)
+        request = WaitForDeletion(copy, self._traffic.base_write_seconds)
         replies = [False]
         while not all(replies):
             replies = await self._call_members(request, self._local.wait_for_deletion)

@@ -14,6 +14,7 @@ import msgspec
 from tenantshift.concurrency.tasks import discard_future
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.dbserver.jobs.messages import DeleteJob, FlushJob, Job
+from tenantshift.dbserver.jobs.traffic import TrafficMonitor
 from tenantshift.dbserver.os_disk import OsDisk
 from tenantshift.dbserver.settings import MAX_WORKER_COUNT, DbServerSettings
 from tenantshift.dbserver.tables.manifest import CopySummary
@@ -33,7 +34,6 @@ _SHARE_TOLERANCE = 0.1
 _RESPONSE_TIMEOUT_SECONDS = 30.0
 _JOB_TIMEOUT_SECONDS = 86_400.0  # Polling detects a worker that hangs.
 _PROBE_INTERVAL_SECONDS = 0.01
-_TRAFFIC_TIMEOUT_SECONDS = 60.0
 
 
 @dataclass
@@ -51,6 +51,7 @@ class ProcessPool:
         self, settings: DbServerSettings, network: Network, disk: OsDisk, lock_descriptor: int
     ) -> None:
         """Workers inherit `lock_descriptor`, so the data directory is locked until all are gone."""
+        self.traffic = TrafficMonitor()
         self._network = network
         self._disk = disk
         self._lock_descriptor = lock_descriptor
@@ -61,7 +62,7 @@ class ProcessPool:
         self._jobs: dict[CopyId, _RunningJob] = {}
         self._controller = PacingController(settings.pacing_delay_ms / 1000)
         self._probe: asyncio.Task[None] | None = None
-        self._committed_at = self._traffic_at = -math.inf
+        self._committed_at = -math.inf
         disk.observe_commit = self._observe_commit
 
     async def run_job(self, job: Job) -> CopySummary:
@@ -86,19 +87,14 @@ class ProcessPool:
     def get_copied_bytes(self, copy: CopyId) -> int:
         return self._jobs[copy].copied_bytes if copy in self._jobs else 0
 
-    def observe_traffic(self) -> None:
-        self._traffic_at = time.monotonic()
-
     def get_window(self) -> float:
         if not self._settings.pacing:
             return math.inf
-        return self._controller.window if self._has_traffic() else MAX_WINDOW
-
-    def _has_traffic(self) -> bool:
-        return time.monotonic() - self._traffic_at < _TRAFFIC_TIMEOUT_SECONDS
+        return self._controller.window if self.traffic.has_traffic() else MAX_WINDOW
 
     def _assign_shares(self) -> None:
         """A flush goes before moves, because writes wait for it."""
+        self.traffic.has_bulk_work = bool(self._jobs)
         jobs = sorted(self._jobs.values(), key=lambda item: not isinstance(item.job, FlushJob))
         for running, share in zip(jobs, divide_window(self.get_window(), len(jobs)), strict=True):
             if not math.isclose(share, running.share, rel_tol=_SHARE_TOLERANCE):
@@ -148,8 +144,10 @@ class ProcessPool:
 
     def _observe_commit(self, latency_seconds: float) -> None:
         self._committed_at = time.monotonic()
-        if self._has_traffic():
-            self._controller.observe_commit(latency_seconds, len(self._jobs))
+        if self.traffic.has_traffic():
+            self._controller.observe_commit(
+                latency_seconds, len(self._jobs), self.traffic.base_write_seconds
+            )
             self._assign_shares()
 
     async def _probe_disk(self) -> None:
@@ -159,5 +157,5 @@ class ProcessPool:
             while self._jobs:
                 await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
                 is_quiet = time.monotonic() - self._committed_at > _PROBE_INTERVAL_SECONDS / 2
-                if is_quiet and self._settings.pacing and self._has_traffic():
+                if is_quiet and self._settings.pacing and self.traffic.has_traffic():
                     await self._disk.write_durably(file.fileno(), 0, b"\0")
