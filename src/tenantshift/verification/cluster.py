@@ -56,6 +56,14 @@ def write_seed_file(path: Path, tenants: Iterable[SeededTenant]) -> None:
         csv.writer(file).writerows([SeededTenant._fields, *tenants])
 
 
+def read_seed_file(path: Path) -> list[SeededTenant]:
+    with path.open(newline="") as file:
+        return [
+            SeededTenant(row["name"], row["server"], int(row["file_count"]), int(row["size_bytes"]))
+            for row in csv.DictReader(file)
+        ]
+
+
 class LocalCluster:
     """A context manager that runs `up` and `down`. `fleet` is the content of the fleet file."""
 

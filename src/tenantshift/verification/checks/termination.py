@@ -1,5 +1,6 @@
 """Checks that every move ends, that its tenant is then live, and the bound on write outages."""
 
+import itertools
 from collections.abc import Iterable, Iterator
 
 from tenantshift.verification.checks.violation import Promise, Violation, group_by
@@ -8,8 +9,8 @@ from tenantshift.verification.history import History, Method, Operation, Origin
 MAX_WRITE_OUTAGE_SECONDS = 180.0
 
 
-def find_longest_outages(operations: Iterable[Operation]) -> list[tuple[float, Operation]]:
-    """Returns each tenant's longest write outage in seconds, with the write that began it.
+def list_outages(operations: Iterable[Operation]) -> Iterator[tuple[float, Operation]]:
+    """Yields, tenant by tenant, the outage in seconds that each write saw, with that write.
 
     An outage lasts from the time at which a write was due until that write, or any other sent
     since, is answered without an error. An outage that never ends lasts until its last failure.
@@ -21,10 +22,14 @@ def find_longest_outages(operations: Iterable[Operation]) -> list[tuple[float, O
         and operation.origin in (Origin.LOAD, Origin.PAUSE_PROBE)
         and not operation.is_over_budget
     )
-    return [
-        max(_measure_outages(tenant_writes), key=lambda outage: outage[0])
-        for tenant_writes in group_by(writes, lambda write: write.tenant).values()
-    ]
+    for tenant_writes in group_by(writes, lambda write: write.tenant).values():
+        yield from _measure_outages(tenant_writes)
+
+
+def find_longest_outages(operations: Iterable[Operation]) -> list[tuple[float, Operation]]:
+    """Returns each tenant's longest write outage in seconds, with the write that began it."""
+    by_tenant = itertools.groupby(list_outages(operations), lambda outage: outage[1].tenant)
+    return [max(outages, key=lambda outage: outage[0]) for _, outages in by_tenant]
 
 
 def measure_longest_outage(operations: Iterable[Operation]) -> float:

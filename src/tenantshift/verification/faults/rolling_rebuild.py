@@ -16,12 +16,25 @@ _POLL_INTERVAL_SECONDS = 0.1
 _COMPLETION_TIMEOUT_SECONDS = 600
 
 
-class RollingRebuild:
-    """Rebuilds `servers` one at a time, and starts again after each success."""
+def _report_operations(operations: list[dict[str, Any]]) -> list[Violation]:
+    return [
+        Violation(Promise.TERMINATION, f"an operation did not succeed unattended: {operation}")
+        for operation in operations
+    ]
 
-    def __init__(self, admin: AdminClient, servers: Sequence[str]) -> None:
+
+class RollingRebuild:
+    """Rebuilds `servers`, `max_unavailable` at a time, and starts again after each success."""
+
+    def __init__(
+        self, admin: AdminClient, servers: Sequence[str], max_unavailable: int = 1
+    ) -> None:
         self._admin = admin
-        self._specification = {"kind": "rebuild", "servers": servers}
+        self._specification = {
+            "kind": "rebuild",
+            "servers": servers,
+            "max_unavailable": max_unavailable,
+        }
         self.catalog_recovery_count = 0
 
     @contextlib.contextmanager
@@ -63,10 +76,17 @@ class RollingRebuild:
                 "the rebuild has succeeded",
                 _COMPLETION_TIMEOUT_SECONDS,
             )
-        return [
-            Violation(Promise.TERMINATION, f"an operation did not succeed unattended: {operation}")
-            for operation in retry_while_unavailable(self._list_unsuccessful_operations)
-        ]
+        return _report_operations(retry_while_unavailable(self._list_unsuccessful_operations))
+
+    def cancel_operations(self) -> list[Violation]:
+        """Cancels the open rebuild, and reports each operation that needed an operator."""
+        operations = retry_while_unavailable(self._list_unsuccessful_operations)
+        for operation in operations:
+            if operation["finished_at"] is None:
+                self._admin.send_request("POST", f"/v1/operations/{operation['id']}/cancel")
+        return _report_operations(
+            [item for item in operations if item["state"] not in ("running", "blocked")]
+        )
 
     def _start_unless_running(self) -> None:
         # Catalog recovery pauses moves by design, because an operator's intent may have been lost.

@@ -1,0 +1,97 @@
+"""Rebuilds one region repeatedly under checked traffic, while its machines may be failing.
+
+Run it on a host of the fleet that has no processes and gets no faults. docs/testing.md has the steps.
+"""
+
+import random
+import signal
+import threading
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from benchmarks.region_campaign.timeline import Timeline, print_timeline
+from tenantshift.verification.admin_client import AdminClient
+from tenantshift.verification.cluster import read_seed_file
+from tenantshift.verification.contents import check_seeded_rows
+from tenantshift.verification.endpoints import read_endpoints
+from tenantshift.verification.faults.rolling_rebuild import RollingRebuild
+from tenantshift.verification.history import History, read_records
+from tenantshift.verification.polling import retry_while_unavailable
+from tenantshift.verification.recording import Recording
+from tenantshift.verification.workload import Workload
+
+ZIPF_EXPONENT = 0.8
+
+app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
+
+
+@app.command("run")
+def run_campaigns(
+    seed_file: Annotated[Path, typer.Argument(help="The file that `tenant seed` was given.")],
+    history_directory: Path,
+    state_dir: Path = Path(".tenantshift"),
+    duration_seconds: Annotated[float, typer.Option(help="SIGTERM ends it earlier.")] = 1800,
+    idle_seconds: Annotated[float, typer.Option(help="Traffic before the first move.")] = 20,
+    max_unavailable: int = 1,
+    requests_per_second: float = 1000,
+    request_timeout_seconds: float = 2,
+    max_probed_moves: int = 2,
+    checked_tenant_count: Annotated[int, typer.Option(help="Read all seeded rows of these.")] = 20,
+    finish: Annotated[bool, typer.Option(help="Finish the last campaign, or cancel it.")] = True,
+    seed: int = 0,
+) -> None:
+    """Record and check a history."""
+    endpoints = read_endpoints(state_dir)
+    admin = AdminClient(endpoints, timeout_seconds=5)
+    generator = random.Random(seed)
+    tenants = read_seed_file(seed_file)
+    generator.shuffle(tenants)
+    workload = Workload(
+        tenants=[tenant.name for tenant in tenants],
+        requests_per_second=requests_per_second,
+        zipf_exponent=ZIPF_EXPONENT,
+        key_count=100,
+        max_probed_moves=max_probed_moves,
+        request_timeout_seconds=request_timeout_seconds,
+        sample_interval_seconds=1,
+        seed=seed,
+    )
+    servers = [server["name"] for server in retry_while_unavailable(admin.list_servers)]
+    rebuild = RollingRebuild(admin, servers, max_unavailable)
+    is_terminated = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: is_terminated.set())
+    with Recording(endpoints, workload, history_directory) as recording:
+        time.sleep(idle_seconds)
+        started_at = time.time()
+        with rebuild.keep_running():
+            is_terminated.wait(duration_seconds)
+        stopped_at = time.time()
+        violations = rebuild.wait_for_completion() if finish else rebuild.cancel_operations()
+    checked_tenants = generator.sample(tenants, min(len(tenants), checked_tenant_count))
+    violations += check_seeded_rows(endpoints, checked_tenants)
+    timeline = Timeline.fetch(admin, started_at, stopped_at)
+    timeline.save(history_directory)
+    report = recording.verify()
+    report.violations.extend(violations)
+    print(report.format_summary())
+    print(f"pauses for an operator after a catalog recovery: {rebuild.catalog_recovery_count}")
+    print_timeline(timeline, recording.history, [])
+    raise typer.Exit(1 if report.violations else 0)
+
+
+@app.command("report")
+def report_between_faults(
+    history_directory: Path,
+    faults: Annotated[list[str], typer.Argument(help="Each is START:END, in Unix time.")],
+) -> None:
+    """Print the move rate and the guards of a finished run, outside the given faults."""
+    intervals = [(float(start), float(end)) for start, end in (item.split(":") for item in faults)]
+    history = History(read_records(history_directory))
+    print_timeline(Timeline.load(history_directory), history, intervals)
+
+
+if __name__ == "__main__":
+    app()
