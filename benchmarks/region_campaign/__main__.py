@@ -1,6 +1,6 @@
 """Rebuilds one region repeatedly under checked traffic, while its machines may be failing.
 
-Run it on a host of the fleet that has no processes and gets no faults. docs/testing.md has the steps.
+Run it on a host of the fleet that gets no faults. docs/testing.md has the steps.
 """
 
 import random
@@ -21,6 +21,7 @@ from tenantshift.verification.faults.rolling_rebuild import RollingRebuild
 from tenantshift.verification.history import History, read_records
 from tenantshift.verification.polling import retry_while_unavailable
 from tenantshift.verification.recording import Recording
+from tenantshift.verification.routes import check_cached_routes
 from tenantshift.verification.workload import Workload
 
 ZIPF_EXPONENT = 0.8
@@ -70,6 +71,7 @@ def run_campaigns(
             is_terminated.wait(duration_seconds)
         stopped_at = time.time()
         violations = rebuild.wait_for_completion() if finish else rebuild.cancel_operations()
+    violations += check_cached_routes(endpoints)
     checked_tenants = generator.sample(tenants, min(len(tenants), checked_tenant_count))
     violations += check_seeded_rows(endpoints, checked_tenants)
     timeline = Timeline.fetch(admin, started_at, stopped_at)

@@ -12,6 +12,7 @@ from tenantshift.verification.contents import check_seeded_rows
 from tenantshift.verification.history import History, read_records
 from tenantshift.verification.polling import wait_until
 from tenantshift.verification.recording import Recording
+from tenantshift.verification.routes import check_cached_routes
 from tenantshift.verification.workload import Workload
 
 
@@ -55,6 +56,18 @@ def test_damage_to_a_real_cluster_is_reported(create_cluster):
     assert {item.promise for item in report.violations} == {Promise.DURABILITY, Promise.LIMITS}
     assert report.lost_write_count == 1
     assert len(check_seeded_rows(cluster.get_endpoints(), [tenant])) == 1
+
+
+def test_stale_cached_route_is_reported(create_cluster):
+    cluster = create_cluster(2, routing={"feed": False, "refresh_interval_s": 3600})
+    (tenant,) = cluster.create_tenants("db-0")
+    cluster.wait_for_write(tenant, "db-0")
+    cluster.run_json("move", tenant, "--to", "db-1")
+    violations = check_cached_routes(cluster.get_endpoints(), timeout_seconds=0)
+    assert {item.promise for item in violations} == {Promise.ROUTING}
+
+    cluster.wait_for_write(tenant, "db-1")
+    assert check_cached_routes(cluster.get_endpoints()) == []
 
 
 def test_reference_benchmark_passes_its_checks_at_small_scale(run_module):

@@ -24,6 +24,7 @@ MIN_RETRY_DELAY_SECONDS = 0.005
 MAX_RETRY_DELAY_SECONDS = 0.1
 EJECTION_SECONDS = 2.0
 _CHECKSUM_BYTES = 8
+_SUCCESS_HEADERS = ("tenant-server", "tenant-epoch", "tenant-lsn")
 
 _ERROR_OUTCOMES = {
     (409, "stale_epoch"): Outcome.REFUSED,
@@ -55,8 +56,19 @@ def decode_value(body: bytes) -> str:
     return content.partition(b":")[0].decode()
 
 
+def _find_missing_headers(method: Method, response: Response) -> list[str]:
+    names: tuple[str, ...] = ("retry-after",) if response.status == 503 else ()
+    if response.status in (200, 204):
+        names = _SUCCESS_HEADERS if method is Method.DELETE else (*_SUCCESS_HEADERS, "etag")
+    return [name for name in names if name not in response.headers]
+
+
 def apply_response(operation: Operation, response: Response) -> None:
     """Sets the result fields of `operation`."""
+    if missing_headers := _find_missing_headers(operation.method, response):
+        operation.outcome = Outcome.INVALID
+        operation.error = f"{response.status} without {missing_headers}"
+        return
     if response.status in (200, 204):
         operation.outcome = Outcome.SUCCEEDED
         operation.server = response.headers["tenant-server"]

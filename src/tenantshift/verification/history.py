@@ -128,6 +128,8 @@ class ServerReport(msgspec.Struct, frozen=True):
     max_inbound_moves: int
     outbound_move_count: int
     max_outbound_moves: int
+    tenant_count: int
+    max_tenants: int
     driver: str = "standin"
 
 

@@ -24,7 +24,7 @@ ON_TARGET = create_insert(2, 3, "db-1", epoch=2, lsn=2)
 
 
 def create_server_sample(name, **overrides):
-    report = ServerReport(name, 0, 100, 0, 8, 0, 8)
+    report = ServerReport(name, 0, 100, 0, 8, 0, 8, 0, 10)
     return ServerSample(msgspec.structs.replace(report, **overrides), 0)
 
 
@@ -78,6 +78,7 @@ INVALID_HISTORIES = {
     Promise.LIMITS: {
         "inodes on disk": [create_server_sample("db-0"), DiskSample("db-0", "db-0-0", 101, 0)],
         "reported files": [create_server_sample("db-0", file_count=101)],
+        "reported tenants": [create_server_sample("db-0", tenant_count=11)],
         "reported inbound moves": [create_server_sample("db-0", inbound_move_count=9)],
         "reported outbound moves": [create_server_sample("db-0", outbound_move_count=9)],
         "inbound copies on disk": [

@@ -71,8 +71,22 @@ async def test_connection_that_outlasts_its_request_serves_the_next_one(monkeypa
 )
 def test_error_response_to_a_write_determines_its_outcome(status, body, expected_outcome):
     write = create_write("a", 0, 1)
-    apply_response(write, Response(status, {}, body))
+    apply_response(write, Response(status, {"retry-after": "1"}, body))
     assert write.outcome is expected_outcome
+
+
+@pytest.mark.parametrize(
+    "response",
+    [
+        Response(503, {}, b'{"code": "unavailable"}'),
+        Response(204, {"tenant-server": "db-0", "tenant-epoch": "1", "tenant-lsn": "1"}, b""),
+        Response(204, {"etag": '"1"'}, b""),
+    ],
+)
+def test_response_without_a_promised_header_is_invalid(response):
+    write = create_write("a", 0, 1)
+    apply_response(write, response)
+    assert write.outcome is Outcome.INVALID
 
 
 def test_truncated_body_does_not_decode_to_its_value():

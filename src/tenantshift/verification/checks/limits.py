@@ -1,4 +1,4 @@
-"""Checks file budgets and move limits, from the disks and from the servers' reports.
+"""Checks file, tenant and move limits, from the disks and from the servers' reports.
 
 Usage may stay above a limit that was just lowered, so each check uses the highest value that the
 limit had during the recording.
@@ -13,6 +13,7 @@ from tenantshift.verification.history import History
 
 _USAGE_FIELDS = {
     "file_budget": "file_count",
+    "max_tenants": "tenant_count",
     "max_inbound_moves": "inbound_move_count",
     "max_outbound_moves": "outbound_move_count",
 }

@@ -7,6 +7,7 @@ from tenantshift.verification.checks.violation import Promise, Violation, group_
 from tenantshift.verification.history import History, Method, Operation, Origin
 
 MAX_WRITE_OUTAGE_SECONDS = 180.0
+MAX_SINGLE_FAULT_OUTAGE_SECONDS = 5.0
 
 
 def list_outages(operations: Iterable[Operation]) -> Iterator[tuple[float, Operation]]:

@@ -20,6 +20,8 @@ class Promise(StrEnum):
     SINGLE_WRITER = "single_writer"
     TERMINATION = "termination"
     LIMITS = "limits"
+    AVAILABILITY = "availability"
+    ROUTING = "routing"
     INTERFACE = "interface"
 
 

@@ -15,10 +15,12 @@ from tenantshift.verification.cluster import LocalCluster, SeededTenant
 from tenantshift.verification.contents import check_seeded_rows
 from tenantshift.verification.faults.injector import Fault, FaultInjector, Role, is_applicable
 from tenantshift.verification.faults.isolation import Isolation, enter_private_namespaces
+from tenantshift.verification.faults.results import FaultResult, check_single_fault, list_failovers
 from tenantshift.verification.faults.rolling_rebuild import RollingRebuild
 from tenantshift.verification.process import ClusterProcess
 from tenantshift.verification.recording import Recording
 from tenantshift.verification.report import Report
+from tenantshift.verification.routes import check_cached_routes
 from tenantshift.verification.workload import Workload
 
 SERVERS = ("db-0", "db-1", "db-2", "db-3")
@@ -44,15 +46,6 @@ class HarnessSettings(msgspec.Struct, frozen=True, kw_only=True):
     tenant_count: int
     file_count: int
     requests_per_second: float
-
-
-class FaultResult(msgspec.Struct):
-    fault: Fault
-    role: Role
-    process: str
-    injected_at: float
-    recovered_at: float
-    longest_write_outage_seconds: float = 0.0
 
 
 class FaultHarness:
@@ -88,6 +81,8 @@ class FaultHarness:
             cluster.seed_tenants(self._tenants)
             self._set_file_budgets()
             recording, results = self._record_faults(injector)
+            # The final check's requests would correct the routes through redirects.
+            self._violations += check_cached_routes(cluster.get_endpoints())
             report = recording.verify()
             self._violations += check_seeded_rows(cluster.get_endpoints(), self._tenants)
             if (audit := cluster.run_command("audit")).returncode != 0:
@@ -101,6 +96,8 @@ class FaultHarness:
                 if result.injected_at <= operation.completed_at
                 and operation.due_at <= result.recovered_at
             )
+            if self._settings.catalog == "etcd" and not self._settings.overlap_count:
+                report.violations.extend(check_single_fault(result))
         return report, results
 
     def _create_injector(self, requires_isolation: bool) -> FaultInjector:
@@ -167,6 +164,7 @@ class FaultHarness:
         time.sleep(self._random.uniform(0.5, 1.5) * _SECONDS_BETWEEN_FAULTS)
         self._cluster.wait_until_in_sync()
         rebuild.wait_for_move(process.server)
+        initial_servers = self._cluster.get_servers()
         injected_at = time.monotonic()
         with contextlib.ExitStack() as active_faults:
             active_faults.enter_context(injector.inject_fault(fault, process))
@@ -182,7 +180,9 @@ class FaultHarness:
                 injector.start_process(other)
         self._cluster.start()  # Waits until every process is healthy.
         self._cluster.wait_until_in_sync()
-        return FaultResult(fault, role, process.name, injected_at, time.monotonic())
+        failovers = list_failovers(initial_servers, self._cluster.get_servers())
+        unrelated = [server for server in failovers if server != process.server]
+        return FaultResult(fault, role, process.name, injected_at, time.monotonic(), unrelated)
 
     def _choose_overlapping_faults(
         self, first_process: ClusterProcess

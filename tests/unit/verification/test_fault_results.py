@@ -1,0 +1,30 @@
+import pytest
+
+from tenantshift.verification.checks.violation import Promise
+from tenantshift.verification.faults.injector import Fault, Role
+from tenantshift.verification.faults.results import FaultResult, check_single_fault, list_failovers
+
+
+@pytest.mark.parametrize(
+    ("role", "failovers", "outage_seconds", "expected_promises"),
+    [
+        (Role.PRIMARY, [], 5.0, []),
+        (Role.PRIMARY, [], 5.1, [Promise.AVAILABILITY]),
+        (Role.POSTGRES, [], 9.0, []),
+        (Role.CATALOG, ["db-0"], 0.0, [Promise.AVAILABILITY]),
+    ],
+)
+def test_cost_of_a_single_fault_is_bounded(role, failovers, outage_seconds, expected_promises):
+    result = FaultResult(Fault.KILL, role, "process", 0, 10, failovers, outage_seconds)
+    assert [violation.promise for violation in check_single_fault(result)] == expected_promises
+
+
+def test_conversion_is_not_a_failover():
+    initial = {"generation": 1, "incarnation": 1, "state": "active"}
+    after = {
+        "unchanged": initial,
+        "failed-over": initial | {"generation": 2},
+        "converted": initial | {"generation": 2, "incarnation": 2},
+        "converting": initial | {"generation": 2, "state": "rebuilding"},
+    }
+    assert list_failovers(dict.fromkeys(after, initial), after) == ["failed-over"]
