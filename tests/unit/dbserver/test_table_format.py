@@ -6,13 +6,17 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from xxhash import xxh3_64_intdigest
 
-from tenantshift.dbserver.envelope import CorruptDataError, decode_envelope, encode_envelope
+from tenantshift.dbserver.envelope import CorruptDataError, decode_envelope
+from tenantshift.dbserver.os_disk import OsDisk
 from tenantshift.dbserver.tables.index import TableIndex
 from tenantshift.dbserver.tables.manifest import (
     CopySummary,
     Manifest,
     TableEntry,
+    decode_manifest,
+    encode_manifest,
     parse_copy_directory_name,
+    read_table_entry,
 )
 from tenantshift.dbserver.tables.records import encode_record, extract_value
 from tenantshift.protocol.errors import UnsupportedVersionError
@@ -22,6 +26,7 @@ WRITES = st.lists(
     st.tuples(st.sampled_from([b"a", b"b", b"\xff\x00"]), st.none() | st.binary(max_size=40)),
     min_size=1,
 )
+COPY = CopyId("acme", 1)
 MANIFEST = Manifest(CopySummary(3, 7, 1, 10), {"issues": TableEntry(3, 0, 20, 5, 10, 7)})
 without_deadline = settings(deadline=None, database=None)
 
@@ -82,10 +87,39 @@ def test_records_of_another_table_are_rejected():
 @without_deadline
 @given(st.data())
 def test_truncated_or_corrupt_manifest_is_rejected(data):
-    encoded = encode_envelope(MANIFEST)
-    assert decode_envelope(encoded, Manifest, "manifest") == MANIFEST
+    encoded = encode_manifest(MANIFEST)
+    assert decode_manifest(encoded, "manifest") == MANIFEST
     with pytest.raises(CorruptDataError):
-        decode_envelope(corrupt_bytes(encoded, data.draw), Manifest, "manifest")
+        decode_manifest(corrupt_bytes(encoded, data.draw), "manifest")
+
+
+def write_manifest(directory, table_count):
+    """Lists only the tables with odd numbers, so that absent names lie between the blocks too."""
+    tables = {f"t{index}": TableEntry(index, 0, 1, 2, 3, 4) for index in range(1, table_count, 2)}
+    path = directory / "tenants" / str(COPY) / "MANIFEST"
+    path.parent.mkdir(parents=True)
+    path.write_bytes(encode_manifest(Manifest(CopySummary(lsn=3), dict(reversed(tables.items())))))
+    return path, tables
+
+
+@pytest.mark.parametrize("table_count", [0, 2, 9, 500])
+def test_lookup_of_one_table_agrees_with_the_whole_manifest(tmp_path, table_count):
+    _, tables = write_manifest(tmp_path, table_count)
+    disk = OsDisk(tmp_path)
+    for table in ("a", "z" * 48, *(f"t{index}" for index in range(table_count + 1))):
+        assert read_table_entry(disk, COPY, 3, table) == tables.get(table)
+    with pytest.raises(CorruptDataError, match="lsn=3, expected 4"):
+        read_table_entry(disk, COPY, 4, "t1")
+
+
+def test_lookups_detect_every_flipped_byte_and_return_no_wrong_entry(tmp_path):
+    path, tables = write_manifest(tmp_path, 12)
+    disk, encoded = OsDisk(tmp_path), path.read_bytes()
+    for offset, byte in enumerate(encoded):
+        path.write_bytes(encoded[:offset] + bytes([byte ^ 1]) + encoded[offset + 1 :])
+        with pytest.raises(CorruptDataError):
+            for table, expected in tables.items():
+                assert read_table_entry(disk, COPY, 3, table) == expected
 
 
 def test_newer_format_version_is_not_reported_as_corruption():

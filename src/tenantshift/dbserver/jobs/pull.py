@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.tasks import discard_future
-from tenantshift.dbserver.envelope import CorruptDataError, decode_envelope
+from tenantshift.dbserver.envelope import CorruptDataError
 from tenantshift.dbserver.jobs.compaction import compact_tables, needs_compaction
 from tenantshift.dbserver.jobs.context import JobContext
 from tenantshift.dbserver.jobs.messages import GetManifest, PullJob, ReadTables, TableRange
@@ -26,6 +26,7 @@ from tenantshift.dbserver.tables.manifest import (
     CopySummary,
     Manifest,
     TableEntry,
+    decode_manifest,
     read_manifest,
 )
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, UnavailableError
@@ -110,7 +111,7 @@ class _Pull:
         request = GetManifest(job.sender_copy, self._min_lsn, suspects)
         offer = await self._context.network.call(job.sender_address, request, _CALL_TIMEOUT_SECONDS)
         description = f"the manifest of {job.sender_copy} from {job.sender_address}"
-        remote = decode_envelope(offer.manifest, Manifest, description)
+        remote = decode_manifest(offer.manifest, description)
         self._min_lsn = remote.summary.lsn  # The sender may restart with an older disk.
         return remote, offer.read_address
 

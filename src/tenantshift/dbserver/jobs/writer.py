@@ -3,12 +3,12 @@
 from typing import Self
 
 from tenantshift.dbserver.disk import replace_file
-from tenantshift.dbserver.envelope import encode_envelope
 from tenantshift.dbserver.jobs.context import JobContext
 from tenantshift.dbserver.tables.manifest import (
     MANIFEST_NAME,
     TENANTS_DIRECTORY,
     Manifest,
+    encode_manifest,
     get_copy_directory,
 )
 from tenantshift.protocol.failpoints import reach_failpoint
@@ -60,7 +60,7 @@ class TableWriter:
         await replace_file(
             self.disk,
             self.get_path(MANIFEST_NAME),
-            encode_envelope(manifest),
+            encode_manifest(manifest),
             prerequisite_paths=[*self._unsynced_paths, self._directory, TENANTS_DIRECTORY],
         )
         reach_failpoint("storage.after_manifest")

@@ -137,7 +137,6 @@ class StandinDriver:
             await parts.members.store_files(job)
 
     async def delete_copy(self, entry: CopyEntry) -> None:
-        self._parts.cache.evict_manifest(entry.copy)
         await self._parts.members.wait_for_deletion(entry.copy)
 
     async def copy_until_caught_up(self, move: MoveSpec, report_progress: ProgressCallback) -> None:

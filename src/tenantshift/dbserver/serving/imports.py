@@ -99,8 +99,6 @@ class Importer:
         if copy.summary.lsn < job.min_lsn:
             await self._reserve(copy, job.footprint)
             copied_bytes = await self._members.store_files(job)
-        if copy.summary.lsn >= job.min_lsn:
-            self._cache.get_manifest(copy)  # Keeps this per-file work out of the write pause.
         return ImportProgress(copy.summary.lsn, copied_bytes)
 
     async def import_changes(self, request: ImportChanges) -> int:

@@ -21,7 +21,6 @@ class StorageLimits(Struct, frozen=True):
 
     flush_threshold_bytes: int = 16 * 1024 * 1024  # Writes wait at twice this.
     flush_interval_seconds: float = 300.0
-    cached_table_entry_count: int = 250_000
     cached_row_count: int = 250_000
 
 

@@ -1,4 +1,4 @@
-"""Reads rows from table files, through bounded caches of manifests and table indexes.
+"""Reads rows from table files, through a bounded cache of table indexes.
 
 No descriptor stays open. A job may move a table's records at any time, so every read is verified,
 and a file counts as corrupt only if it contradicts the manifest that is on disk afterwards.
@@ -18,10 +18,9 @@ from tenantshift.dbserver.store.state import Store
 from tenantshift.dbserver.tables.index import RowLocation, TableIndex
 from tenantshift.dbserver.tables.manifest import (
     MANIFEST_NAME,
-    Manifest,
     TableEntry,
     get_copy_directory,
-    read_manifest,
+    read_table_entry,
 )
 from tenantshift.dbserver.tables.records import extract_value
 from tenantshift.protocol.errors import UnavailableError
@@ -77,12 +76,16 @@ class LoadedTable(NamedTuple):
 ABSENT_TABLE = LoadedTable("", TableEntry(0, 0, 0, 0, 0, 0), TableIndex(""))
 
 
+class _CachedTable(NamedTuple):
+    lsn: int  # of the copy's files when the manifest last had this table's entry
+    loaded: LoadedTable
+
+
 class TableCache:
     def __init__(self, store: Store, disk: Disk) -> None:
         self._store = store
         self._disk = disk
-        self._manifests = _LruCache[CopyId, Manifest](store.limits.cached_table_entry_count)
-        self._tables = _LruCache[tuple[CopyId, str], LoadedTable](store.limits.cached_row_count)
+        self._tables = _LruCache[tuple[CopyId, str], _CachedTable](store.limits.cached_row_count)
         self._loads: dict[tuple[CopyId, str], asyncio.Event] = {}
 
     def list_large_hot_tables(self, copy: TenantCopy) -> list[str]:
@@ -91,35 +94,21 @@ class TableCache:
             return []
         return [
             table
-            for (copy_id, table), loaded in self._tables.list_recent_items(_RECENT_TABLE_COUNT)
-            if loaded.entry.size > _LARGE_TABLE_BYTES and copy_id == copy.id
+            for (copy_id, table), cached in self._tables.list_recent_items(_RECENT_TABLE_COUNT)
+            if cached.loaded.entry.size > _LARGE_TABLE_BYTES and copy_id == copy.id
         ]
 
-    def get_manifest(self, copy: TenantCopy) -> Manifest:
-        """Return a manifest that, together with `copy.changes`, covers every committed write."""
+    def find_table(self, copy: TenantCopy, table: str) -> LoadedTable | None:
+        """Return None if the table must be loaded, and `ABSENT_TABLE` if the files lack it.
+
+        Together with `copy.changes`, the result covers every committed write.
+        """
         if not copy.has_manifest():
             raise _build_repair_error(copy, MANIFEST_NAME)
-        manifest = self._manifests.get(copy.id)
-        if manifest is None or manifest.summary.lsn < copy.file_summary.lsn:
-            try:
-                manifest = read_manifest(self._disk, copy.id, copy.file_summary.lsn)
-            except (CorruptDataError, OSError) as error:
-                raise self._report_failure(copy, MANIFEST_NAME, error) from error
-            self._manifests.put(copy.id, manifest, len(manifest.tables))
-        return manifest
-
-    def evict_manifest(self, copy_id: CopyId) -> None:
-        self._manifests.pop(copy_id)
-
-    def find_table(self, copy: TenantCopy, table: str) -> LoadedTable | None:
-        """Return None if the table must be loaded, and `ABSENT_TABLE` if the files lack it."""
-        entry = self.get_manifest(copy).tables.get(table)
-        if entry is None:
-            return ABSENT_TABLE
         if table in copy.corrupt_files:
             raise _build_repair_error(copy, table)
-        loaded = self._tables.get((copy.id, table))
-        return loaded if loaded and loaded.entry == entry else None
+        cached = self._tables.get((copy.id, table))
+        return cached.loaded if cached and cached.lsn == copy.file_summary.lsn else None
 
     async def load_table(self, copy: TenantCopy, table: str) -> LoadedTable:
         """Return the table as of the moment of return."""
@@ -130,7 +119,7 @@ class TableCache:
                 continue
             self._loads[key] = asyncio.Event()
             try:
-                await self._scan_table(copy, table, self.get_manifest(copy).tables[table])
+                await self._scan_table(copy, table)
             finally:
                 self._loads.pop(key).set()
         return loaded
@@ -154,21 +143,29 @@ class TableCache:
             self._tables.pop((copy.id, table))
         return value
 
-    async def _scan_table(self, copy: TenantCopy, table: str, entry: TableEntry) -> None:
-        """Cache the index of `entry`, or discard the stale state that prevents it."""
-        path = f"{get_copy_directory(copy.id)}/{table}"
-        previous = self._tables.pop((copy.id, table))
-        if previous and previous.entry.size >= entry.size:
-            previous = None  # The table was compacted, so its old index is not a prefix.
-        index = previous.table_index if previous else TableIndex(table)
+    async def _scan_table(self, copy: TenantCopy, table: str) -> None:
+        """Cache the table's index, or discard the stale state that prevents it."""
+        lsn, entry = copy.file_summary.lsn, self._read_entry(copy, table)
+        cached = self._tables.pop((copy.id, table))
+        loaded = cached.loaded if cached and entry else ABSENT_TABLE
+        if entry and entry != loaded.entry:
+            # The old index of a table that compaction has shrunk is not a prefix.
+            is_extended = 0 < loaded.entry.size < entry.size
+            index = loaded.table_index if is_extended else TableIndex(table)
+            loaded = LoadedTable(f"{get_copy_directory(copy.id)}/{table}", entry, index)
+            try:
+                await index.scan_file(self._disk, loaded.path, entry)
+            except (CorruptDataError, OSError) as error:
+                if not is_extended and self._read_entry(copy, table) == entry:
+                    raise self._report_failure(copy, table, error) from error
+                return
+        self._tables.put((copy.id, table), _CachedTable(lsn, loaded), len(loaded.table_index.rows))
+
+    def _read_entry(self, copy: TenantCopy, table: str) -> TableEntry | None:
         try:
-            await index.scan_file(self._disk, path, entry)
+            return read_table_entry(self._disk, copy.id, copy.file_summary.lsn, table)
         except (CorruptDataError, OSError) as error:
-            self.evict_manifest(copy.id)
-            if previous is None and self.get_manifest(copy).tables.get(table) == entry:
-                raise self._report_failure(copy, table, error) from error
-        else:
-            self._tables.put((copy.id, table), LoadedTable(path, entry, index), len(index.rows))
+            raise self._report_failure(copy, MANIFEST_NAME, error) from error
 
     def _report_failure(self, copy: TenantCopy, name: str, error: Exception) -> UnavailableError:
         logger.error("file_unreadable", copy=str(copy.id), file=name, error=str(error))

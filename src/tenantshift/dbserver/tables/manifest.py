@@ -1,13 +1,20 @@
-"""The manifest: the durable list of a copy's tables. Bytes that it does not cover are ignored."""
+"""The manifest: the durable list of a copy's tables. Bytes that it does not cover are ignored.
 
+The file is the size of the header, the header, and blocks of entries that are sorted by table.
+"""
+
+import bisect
 import functools
+import math
 import operator
-from collections.abc import Iterable
-from typing import TypeVar
+from collections.abc import Callable, Iterable
+from typing import Self
 
+import msgspec
 from msgspec import Struct
+from xxhash import xxh3_64_intdigest
 
-from tenantshift.dbserver.disk import Disk, read_file
+from tenantshift.dbserver.disk import Disk, open_descriptor, read_file
 from tenantshift.dbserver.envelope import CorruptDataError, decode_envelope, encode_envelope
 from tenantshift.dbserver.tables.records import Change, hash_table_name
 from tenantshift.protocol.errors import BudgetExceededError
@@ -65,16 +72,10 @@ class CopySummary(Struct, frozen=True, array_like=True, gc=False):
         return summary
 
 
-class _ManifestHeader(Struct):
-    summary: CopySummary = CopySummary()
-
-
-ManifestT = TypeVar("ManifestT", bound=_ManifestHeader)
-
-
-class Manifest(_ManifestHeader):
+class Manifest(Struct):
     """Every table has all changes up to `summary.lsn`. A transfer may leave some further ahead."""
 
+    summary: CopySummary = CopySummary()
     tables: dict[str, TableEntry] = {}
 
     def compute_summary(self) -> CopySummary:
@@ -120,25 +121,126 @@ def list_copy_directories(disk: Disk) -> list[CopyId]:
     return list(filter(None, map(parse_copy_directory_name, names)))
 
 
+class _Block(Struct, frozen=True, array_like=True, gc=False):
+    """The entries from `first_table` on. `offset` is relative to the end of the header."""
+
+    first_table: str
+    offset: int
+    size: int
+    checksum: int
+
+
+class _Header(Struct, frozen=True):
+    summary: CopySummary
+    blocks: list[_Block]
+
+
+_HEADER_SIZE_BYTES = 4
+_decode_entries = msgspec.msgpack.Decoder(dict[str, TableEntry]).decode
+
+
+def _get_sort_key(table: str) -> tuple[int, str]:
+    """Numbered tables keep the order of their creation, and so of their inodes."""
+    return len(table), table
+
+
+def encode_manifest(manifest: Manifest) -> bytes:
+    """Blocks of about the square root of the table count minimize the cost of one lookup."""
+    tables = sorted(manifest.tables, key=_get_sort_key)
+    blocks, body = [], bytearray()
+    block_table_count = math.isqrt(len(tables)) + 1
+    for start in range(0, len(tables), block_table_count):
+        names = tables[start : start + block_table_count]
+        data = msgspec.msgpack.encode({name: manifest.tables[name] for name in names})
+        blocks.append(_Block(names[0], len(body), len(data), xxh3_64_intdigest(data)))
+        body += data
+    header = encode_envelope(_Header(manifest.summary, blocks))
+    return len(header).to_bytes(_HEADER_SIZE_BYTES, "little") + header + body
+
+
+class _ManifestReader:
+    """Verifies the parts of an encoded manifest that it reads with `read_at(offset, size)`."""
+
+    def __init__(
+        self, read_at: Callable[[int, int], bytes], size: int, description: str, min_lsn: int
+    ) -> None:
+        self._read_at = read_at
+        self._description = description
+        header_size = min(size, int.from_bytes(read_at(0, _HEADER_SIZE_BYTES), "little"))
+        header = decode_envelope(read_at(_HEADER_SIZE_BYTES, header_size), _Header, description)
+        self.summary, self.blocks = header.summary, header.blocks
+        self._body_offset = _HEADER_SIZE_BYTES + header_size
+        body_size = self.blocks[-1].offset + self.blocks[-1].size if self.blocks else 0
+        if size != (expected_size := self._body_offset + body_size):
+            raise CorruptDataError(f"{description} has {size} bytes, expected {expected_size}")
+        if self.summary.lsn < min_lsn:
+            raise CorruptDataError(f"{description} has lsn={self.summary.lsn}, expected {min_lsn}")
+
+    @classmethod
+    def from_bytes(cls, data: bytes, description: str, min_lsn: int) -> Self:
+        return cls(
+            lambda offset, size: data[offset : offset + size], len(data), description, min_lsn
+        )
+
+    def read_block(self, block: _Block) -> bytes:
+        data = self._read_at(self._body_offset + block.offset, block.size)
+        if xxh3_64_intdigest(data) != block.checksum:
+            raise CorruptDataError(f"{self._description} does not match its checksum")
+        return data
+
+
+def decode_manifest(data: bytes, description: str, min_lsn: int = 0) -> Manifest:
+    """`description` names the origin of `data` in error messages."""
+    reader = _ManifestReader.from_bytes(data, description, min_lsn)
+    manifest = Manifest(reader.summary)
+    for block in reader.blocks:
+        manifest.tables.update(_decode_entries(reader.read_block(block)))
+    return manifest
+
+
+def _get_manifest_path(copy: CopyId) -> str:
+    return f"{get_copy_directory(copy)}/{MANIFEST_NAME}"
+
+
+def _read_manifest_file(disk: Disk, path: str) -> bytes:
+    try:
+        return read_file(disk, path)
+    except FileNotFoundError:
+        return encode_manifest(Manifest())
+
+
 def read_manifest(disk: Disk, copy: CopyId, min_lsn: int = 0) -> Manifest:
     """Read a manifest that is known to have reached `min_lsn`. A copy at LSN 0 needs no file."""
-    return _read_verified(disk, copy, min_lsn, Manifest)[1]
+    path = _get_manifest_path(copy)
+    return decode_manifest(_read_manifest_file(disk, path), path, min_lsn)
 
 
 def read_encoded_manifest(disk: Disk, copy: CopyId, min_lsn: int) -> bytes:
     """Like `read_manifest`, without the cost of decoding the tables."""
-    return _read_verified(disk, copy, min_lsn, _ManifestHeader)[0]
+    path = _get_manifest_path(copy)
+    data = _read_manifest_file(disk, path)
+    reader = _ManifestReader.from_bytes(data, path, min_lsn)
+    for block in reader.blocks:
+        reader.read_block(block)
+    return data
 
 
-def _read_verified(
-    disk: Disk, copy: CopyId, min_lsn: int, manifest_type: type[ManifestT]
-) -> tuple[bytes, ManifestT]:
-    path = f"{get_copy_directory(copy)}/{MANIFEST_NAME}"
+def read_table_entry(disk: Disk, copy: CopyId, min_lsn: int, table: str) -> TableEntry | None:
+    """Like `read_manifest`, but reads only the header and the block that would list `table`."""
+    path = _get_manifest_path(copy)
     try:
-        data = read_file(disk, path)
+        with open_descriptor(disk, path) as descriptor:
+            read_at = functools.partial(disk.read_at, descriptor)
+            reader = _ManifestReader(read_at, disk.get_file_size(descriptor), path, min_lsn)
+            end_index = bisect.bisect(
+                reader.blocks,
+                _get_sort_key(table),
+                key=lambda item: _get_sort_key(item.first_table),
+            )
+            if end_index == 0:
+                return None
+            return _decode_entries(reader.read_block(reader.blocks[end_index - 1])).get(table)
     except FileNotFoundError:
-        data = encode_envelope(Manifest())
-    manifest = decode_envelope(data, manifest_type, path)
-    if manifest.summary.lsn < min_lsn:
-        raise CorruptDataError(f"{path} has lsn={manifest.summary.lsn}, expected {min_lsn}")
-    return data, manifest
+        if min_lsn > 0:
+            raise CorruptDataError(f"{path} is missing, expected lsn={min_lsn}") from None
+        return None
