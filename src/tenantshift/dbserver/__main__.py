@@ -60,6 +60,7 @@ async def serve_member(settings: DbServerSettings, context: ProcessContext) -> N
     directory = Path(settings.data_directory)
     with lock_data_directory(directory, LOCK_TIMEOUT_SECONDS) as lock_descriptor:
         disk = OsDisk(directory)
+        disk.drop_cached_pages(WAL_PATH)
         workers = ProcessPool(settings, context.environment.network, disk, lock_descriptor)
         member = Member(
             settings,

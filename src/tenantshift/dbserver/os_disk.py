@@ -110,6 +110,12 @@ class OsDisk:
 
         return AsyncioContext(max_requests=4)  # type: ignore[no-untyped-call]
 
+    def drop_cached_pages(self, path: str) -> None:
+        """Make reads of `path` see the device. Pages whose sync failed stay cached as clean."""
+        with contextlib.suppress(FileNotFoundError), open_descriptor(self, path) as descriptor:
+            os.fsync(descriptor)
+            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+
     async def sync_paths(self, paths: Sequence[str]) -> None:
         await asyncio.to_thread(self._sync_paths, paths)
 
