@@ -11,9 +11,10 @@ import msgspec
 from tenantshift.launcher.fleet import Fleet, HostConfig, ServerConfig
 from tenantshift.launcher.fleet_file import CATALOG_MEMBER_COUNTS
 from tenantshift.launcher.ports import LOOPBACK_ADDRESS, allocate_loopback_port
-from tenantshift.launcher.state import FormatVersion, Role, StateDirectory
+from tenantshift.launcher.state import Role, StateDirectory
 from tenantshift.protocol.admin import ServerSpec
 from tenantshift.runtime.settings import ProcessSettings, build_flags
+from tenantshift.runtime.stored_json import FORMAT_VERSION
 
 # Each role has its own ports above `base_port`, so adding a process of one role to a host does
 # not change the ports that other hosts compute for another role.
@@ -30,7 +31,7 @@ WORKER_PORT_OFFSET = 1000
 class Deployment(msgspec.Struct, kw_only=True):
     """What `up` stores, so that later commands compute the same processes."""
 
-    format_version: FormatVersion = 1
+    format_version: int = FORMAT_VERSION
     fleet: Fleet
     host: str | None  # None: the fleet has no hosts
     working_directory: str

@@ -12,6 +12,7 @@ import psutil
 
 from tenantshift.launcher.state import ProcessRecord, StateDirectory
 from tenantshift.protocol.errors import RefusedError
+from tenantshift.runtime.data_directory import create_directory
 
 POLL_INTERVAL_SECONDS = 0.02
 TERMINATE_TIMEOUT_SECONDS = 15
@@ -42,7 +43,7 @@ def find_processes(state: StateDirectory) -> dict[str, psutil.Process]:
 
 def start_process(record: ProcessRecord, working_directory: Path) -> psutil.Process:
     """Start a detached process that inherits the environment and appends to its log file."""
-    Path(record.data_dir).mkdir(parents=True, exist_ok=True)
+    create_directory(Path(record.data_dir))
     Path(record.log_file).parent.mkdir(exist_ok=True)
     with open(record.log_file, "ab") as log_file:
         return psutil.Popen(

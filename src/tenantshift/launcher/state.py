@@ -2,20 +2,18 @@
 
 import contextlib
 import fcntl
-import os
-import tempfile
 from collections.abc import Iterator
 from enum import StrEnum
 from pathlib import Path
-from typing import Annotated, TypeVar
+from typing import TypeVar
 
 import msgspec
 
 from tenantshift.protocol.errors import InvalidRequestError
-from tenantshift.runtime.data_directory import sync_directory
+from tenantshift.runtime.data_directory import create_directory, replace_file
+from tenantshift.runtime.stored_json import FORMAT_VERSION, decode_stored_json
 
 T = TypeVar("T")
-FormatVersion = Annotated[int, msgspec.Meta(le=1)]
 
 
 class Role(StrEnum):
@@ -46,7 +44,7 @@ class ProcessRecord(ProcessEndpoint, kw_only=True):
 
 
 class ClusterFile(msgspec.Struct, kw_only=True):
-    format_version: FormatVersion = 1
+    format_version: int = FORMAT_VERSION
     admin_token: str
     read_only_token: str
     data_token: str
@@ -68,13 +66,8 @@ def write_private_file(path: Path, contents: bytes) -> None:
     """Replace `path` atomically and durably, with mode 0600."""
     if path.exists() and path.read_bytes() == contents:
         return  # A full disk must not prevent `up` from restarting a process.
-    path.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=".", delete=False) as file:
-        file.write(contents)
-        file.flush()
-        os.fsync(file.fileno())
-    os.replace(file.name, path)
-    sync_directory(path.parent)
+    create_directory(path.parent)
+    replace_file(path, contents)
 
 
 def write_json_file(path: Path, value: object) -> None:
@@ -82,10 +75,7 @@ def write_json_file(path: Path, value: object) -> None:
 
 
 def read_json_file(path: Path, value_type: type[T]) -> T:
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=value_type)
-    except msgspec.DecodeError as error:
-        raise InvalidRequestError(f"{path} is corrupt or from a newer version: {error}") from None
+    return decode_stored_json(path.read_bytes(), value_type, path)
 
 
 class StateDirectory:
@@ -110,7 +100,7 @@ class StateDirectory:
     @contextlib.contextmanager
     def acquire_lock(self) -> Iterator[None]:
         """Exclude other commands that start or stop this cluster's processes."""
-        self.path.mkdir(parents=True, exist_ok=True)
+        create_directory(self.path)
         with (self.path / "lock").open("w") as file:
             fcntl.flock(file, fcntl.LOCK_EX)
             yield

@@ -13,12 +13,12 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, as_completed, wait
-from typing import Any, TypeVar
+from typing import Any, Protocol, TypeVar
 from urllib.parse import quote, urlencode, urlsplit
 
 import msgspec
 
-from tenantshift.protocol.admin import ACTOR_HEADER, ErrorView, MovePage, TenantPage
+from tenantshift.protocol.admin import ACTOR_HEADER, ErrorView
 from tenantshift.protocol.errors import (
     TRANSIENT_ERRORS,
     InvalidRequestError,
@@ -31,7 +31,7 @@ from tenantshift.protocol.errors import (
 )
 
 T = TypeVar("T")
-PageT = TypeVar("PageT", TenantPage, MovePage)
+PageT = TypeVar("PageT", bound="_Page")
 
 PROBE_INTERVAL_SECONDS = 1.0
 PROBE_TIMEOUT_SECONDS = 3.0
@@ -39,6 +39,11 @@ REQUEST_TIMEOUT_SECONDS = 3600.0
 READ_RETRY_SECONDS = 5.0
 DEFAULT_RETRY_SECONDS = 15.0
 MAX_RETRY_DELAY_SECONDS = 1.0
+
+
+class _Page(Protocol):
+    @property
+    def next_cursor(self) -> str | None: ...
 
 
 def start_thread(function: Callable[..., T], *arguments: object) -> Future[T]:

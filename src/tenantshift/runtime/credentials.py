@@ -8,7 +8,8 @@ from typing import Annotated
 
 import msgspec
 
-from tenantshift.protocol.errors import InvalidRequestError
+from tenantshift.protocol.errors import InvalidRequestError, RefusedError
+from tenantshift.runtime.stored_json import FORMAT_VERSION, decode_stored_json
 
 RELOAD_INTERVAL_SECONDS = 1.0
 
@@ -19,7 +20,7 @@ Tokens = Annotated[tuple[Token, ...], msgspec.Meta(min_length=1)]
 class Credentials(msgspec.Struct, frozen=True, kw_only=True):
     """Clients send the first token of a kind. Servers accept all, which allows rotation."""
 
-    format_version: Annotated[int, msgspec.Meta(le=1)] = 1
+    format_version: int = FORMAT_VERSION
     cluster_tokens: Tokens
     admin_tokens: Tokens
     read_only_tokens: Tokens
@@ -36,9 +37,11 @@ def contains_token(accepted_tokens: Iterable[str], token: str) -> bool:
 
 def read_credentials(path: Path) -> Credentials:
     try:
-        return msgspec.json.decode(path.read_bytes(), type=Credentials)
-    except (OSError, msgspec.DecodeError) as error:
-        raise InvalidRequestError(f"cannot read the credentials file {path}: {error}") from None
+        return decode_stored_json(path.read_bytes(), Credentials, path)
+    except OSError as error:
+        raise InvalidRequestError(
+            f"cannot read the credentials file {path}: {error.strerror}"
+        ) from None
 
 
 class CredentialsFile:
@@ -54,7 +57,7 @@ class CredentialsFile:
             self._read_at = now
             try:
                 self._credentials = read_credentials(self._path)
-            except InvalidRequestError as error:
+            except RefusedError as error:
                 import structlog  # Slow to import, and commands never get here.
 
                 structlog.get_logger().warning("credentials_not_reloaded", error=str(error))

@@ -1,11 +1,13 @@
-"""Exclusive ownership of a process's data directory."""
+"""Durable files and directories, and exclusive ownership of a process's data directory."""
 
 import contextlib
 import fcntl
 import os
+import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 from tenantshift.protocol.errors import RefusedError
 
@@ -21,15 +23,33 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
-def replace_file(path: Path, content: bytes) -> None:
-    """Write `path` atomically and durably."""
-    temporary_path = path.with_suffix(".new")
-    with temporary_path.open("wb") as file:
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-    temporary_path.replace(path)
+def create_directory(directory: Path, mode: int = 0o777) -> None:
+    """Create `directory` and its missing parents durably."""
+    missing = [path for path in (directory, *directory.absolute().parents) if not path.exists()]
+    directory.mkdir(mode, parents=True, exist_ok=True)
+    for path in missing:
+        sync_directory(path.parent)
+
+
+@contextlib.contextmanager
+def open_replacement(path: Path) -> Iterator[BinaryIO]:
+    """Yield a file of mode 0600 that replaces `path` atomically and durably, unless this raises."""
+    descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=".")
+    try:
+        with open(descriptor, "wb") as file:
+            yield file
+            file.flush()
+            os.fsync(descriptor)
+        os.replace(temporary_path, path)
+    finally:
+        Path(temporary_path).unlink(missing_ok=True)
     sync_directory(path.parent)
+
+
+def replace_file(path: Path, contents: bytes, *, owner_id: int = -1) -> None:
+    with open_replacement(path) as file:
+        os.fchown(file.fileno(), owner_id, -1)
+        file.write(contents)
 
 
 @contextlib.contextmanager
@@ -38,10 +58,7 @@ def lock_data_directory(directory: Path, timeout_seconds: float = 0.0) -> Iterat
 
     Yields the descriptor that holds the lock, which a child process can inherit.
     """
-    missing = [path for path in (directory, *directory.absolute().parents) if not path.exists()]
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    for path in missing:
-        sync_directory(path.parent)
+    create_directory(directory, mode=0o700)
     descriptor = os.open(directory, os.O_DIRECTORY)
     try:
         deadline = time.monotonic() + timeout_seconds

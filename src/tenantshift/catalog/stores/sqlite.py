@@ -21,6 +21,7 @@ from tenantshift.catalog.stores.change_log import (
     evaluate_transaction,
 )
 from tenantshift.concurrency.wakeup import Wakeup
+from tenantshift.protocol.errors import UnsupportedVersionError
 from tenantshift.protocol.failpoints import reach_failpoint
 
 FORMAT_VERSION = 1
@@ -146,6 +147,10 @@ def _format_key_condition(key_count: int) -> str:
 
 
 def _open_writer(path: Path) -> sqlite3.Connection:
+    if sqlite3.sqlite_version_info < (3, 32):  # Earlier releases allow only 999 parameters.
+        raise UnsupportedVersionError(
+            f"Python uses SQLite {sqlite3.sqlite_version}; the catalog needs 3.32 or later"
+        )
     connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
     connection.execute("PRAGMA journal_mode = WAL")
     connection.execute("PRAGMA synchronous = FULL")
@@ -154,7 +159,8 @@ def _open_writer(path: Path) -> sqlite3.Connection:
         connection.executescript(_SCHEMA)
     elif format_version != FORMAT_VERSION:
         connection.close()
-        raise sqlite3.DatabaseError(
-            f"format_version={format_version} is not supported; this release reads {FORMAT_VERSION}"
+        raise UnsupportedVersionError(
+            f"{path} has {format_version=}; this release reads {FORMAT_VERSION}. "
+            "Upgrade tenantshift."
         )
     return connection

@@ -1,28 +1,24 @@
 """Commands for a lost catalog or a lost server."""
 
-import os
 import sys
-import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
 from types import NoneType
 from typing import Annotated
 
-import msgspec
 import typer
 
+from tenantshift.cli.backup_file import read_backup, write_backup
 from tenantshift.cli.commands.membership import stop_local_server
+from tenantshift.cli.formatting import format_count
 from tenantshift.cli.parameters import ServerArgument, YesOption
 from tenantshift.cli.session import Session
 from tenantshift.protocol.admin import ServerView, TenantView
 from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, UnavailableError
 from tenantshift.protocol.recovery import BackupPage, LossDeclaration, LossReport
 from tenantshift.runtime.admin_client import AdminClient
-from tenantshift.runtime.data_directory import sync_directory
 
-BACKUP_HEADER = b'{"format":"tenantshift-catalog-backup","format_version":1}\n'
-BACKUP_TRAILER = b'{"complete":true}\n'
 REMOVAL_TIMEOUT_SECONDS = 60.0
 POLL_INTERVAL_SECONDS = 0.2
 
@@ -34,23 +30,20 @@ def back_up_catalog(session: Session, path: FileArgument) -> None:
 
     FILE is replaced only by a complete backup. It holds no tenant data and no secret.
     """
-    server_count = tenant_count = 0
-    with tempfile.TemporaryDirectory(dir=path.parent) as directory:
-        with (partial_path := Path(directory, path.name)).open("wb") as output:
-            output.write(BACKUP_HEADER)
-            for client in session.fleet.regions.values():
-                for page in _fetch_pages(client):
-                    output.write(msgspec.json.encode(page) + b"\n")
-                    server_count += len(page.servers)
-                    tenant_count += sum(tenant.server is not None for tenant in page.tenants)
-            output.write(BACKUP_TRAILER)
-            output.flush()
-            os.fsync(output.fileno())
-        partial_path.replace(path)
-    sync_directory(path.parent)
+    counts = {"server_count": 0, "tenant_count": 0}
+
+    def fetch_all_pages() -> Iterator[BackupPage]:
+        for client in session.fleet.regions.values():
+            for page in client.iterate_pages("/v1/catalog/backup", BackupPage):
+                counts["server_count"] += len(page.servers)
+                counts["tenant_count"] += sum(tenant.server is not None for tenant in page.tenants)
+                yield page
+
+    write_backup(path, fetch_all_pages())
     session.print_result(
-        {"path": str(path), "server_count": server_count, "tenant_count": tenant_count},
-        f"Wrote {server_count} servers and {tenant_count} tenants to {path}.",
+        {"path": str(path), **counts},
+        f"Wrote {format_count(counts['server_count'], 'server')} and "
+        f"{format_count(counts['tenant_count'], 'tenant')} to {path}.",
     )
 
 
@@ -60,11 +53,11 @@ def restore_catalog(session: Session, path: FileArgument, yes: YesOption = False
     An old backup is safe: where each tenant is comes from the servers, never from FILE.
     """
     # The whole file is validated before anything changes.
-    regions = sorted({page.region for page in _read_pages(path)} & session.fleet.regions.keys())
+    regions = sorted({page.region for page in read_backup(path)} & session.fleet.regions.keys())
     if not regions:
         raise InvalidRequestError(f"{path} has none of the regions {list(session.fleet.regions)}")
     session.confirm_action(f"Merge {path} into {', '.join(regions)}?", assume_yes=yes)
-    for page in _read_pages(path):
+    for page in read_backup(path):
         if page.region in regions:
             session.fleet.regions[page.region].call("POST", "/v1/catalog/restore", NoneType, page)
     session.print_result(
@@ -110,30 +103,8 @@ def declare_server_lost(
     )
 
 
-def _fetch_pages(client: AdminClient) -> Iterator[BackupPage]:
-    page = client.get("/v1/catalog/backup", BackupPage)
-    yield page
-    while page.next_cursor:
-        page = client.get("/v1/catalog/backup", BackupPage, after=page.next_cursor)
-        yield page
-
-
-def _read_pages(path: Path) -> Iterator[BackupPage]:
-    try:
-        with path.open("rb") as lines:
-            if lines.readline(2 * len(BACKUP_HEADER)).strip() != BACKUP_HEADER.strip():
-                raise InvalidRequestError(f"{path} is not a catalog backup of format version 1")
-            for line in lines:
-                if line.strip() == BACKUP_TRAILER.strip():
-                    return
-                yield msgspec.json.decode(line, type=BackupPage)
-    except (OSError, UnicodeError, msgspec.DecodeError) as error:
-        raise InvalidRequestError(f"cannot read the backup {path}: {error}") from None
-    raise InvalidRequestError(f"the backup {path} is truncated")
-
-
 def _format_report(report: LossReport) -> str:
-    lines = [f"Server {report.server} affects {len(report.tenants)} tenants."]
+    lines = [f"Server {report.server} affects {format_count(len(report.tenants), 'tenant')}."]
     for tenant in report.tenants:
         outcome = f"may continue on {tenant.other_server}" if tenant.other_server else "is lost"
         lines.append(f"  {tenant.name} {outcome}")
