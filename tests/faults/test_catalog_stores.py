@@ -7,15 +7,20 @@ import itertools
 import random
 
 import pytest
+from aetcd import rpc
 
+from tenantshift.catalog.etcd import client as etcd_client
 from tenantshift.catalog.etcd import membership
+from tenantshift.catalog.etcd import store as etcd_store
 from tenantshift.catalog.etcd.client import connect_members
+from tenantshift.catalog.etcd.process import SNAPSHOT_ENTRY_COUNT
 from tenantshift.catalog.etcd.rules import ABSENT_MEMBER_TIMEOUT_SECONDS
 from tenantshift.catalog.store import (
     ABSENT_VERSION,
     CatalogRestartedError,
     ConflictError,
     RevisionCompactedError,
+    StoreUnavailableError,
     Transaction,
     open_session,
 )
@@ -24,6 +29,7 @@ from tenantshift.protocol.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from tests.support.catalog_processes import (
     TIMEOUT_SECONDS,
     CatalogProcesses,
+    allocate_address,
     is_healthy,
     retry_transient_errors,
 )
@@ -249,6 +255,78 @@ async def test_etcd_recovers_from_its_space_quota_by_compacting(tmp_path):
         with pytest.raises(RevisionCompactedError):
             await asyncio.wait_for(Traffic(session).watch_keys(revisions[0]), TIMEOUT_SECONDS)
         assert await list_keys(session) == ["key/large"]
+
+
+async def test_slow_watch_does_not_skip_compacted_changes(etcd, monkeypatch):
+    """etcd before 3.4.31 drops the compaction error while 128 batches wait to be sent."""
+    monkeypatch.setattr(etcd_store, "WATCH_QUEUE_SIZE", 1)
+    fixed_window = (*etcd_client._CHANNEL_OPTIONS, ("grpc.http2.bdp_probe", 0))
+    monkeypatch.setattr(etcd_client, "_CHANNEL_OPTIONS", fixed_window)
+    async with (
+        etcd.run_store() as store,
+        connect_members(etcd.addresses[:1], etcd.tls_directory) as (client,),
+    ):
+        session = await connect_session(store)
+        first_revision = revision = await write_key(session, "key/large")
+        watch = session.watch("key/", revision - 1)
+        await anext(watch)
+        for _ in range(200):
+            last_revision = await write_key(session, "key/large", bytes(300_000))
+        await client.call("Compact", rpc.CompactionRequest(revision=last_revision), TIMEOUT_SECONDS)
+        with pytest.raises(RevisionCompactedError):
+            async for batch in watch:
+                assert batch.revision == revision + len(batch.changes)
+                revision = batch.revision
+                await asyncio.sleep(0.3 if revision < first_revision + 10 else 0)
+
+
+async def test_stale_reply_to_a_read_only_transaction_is_not_returned(etcd, monkeypatch):
+    """Imitates a leader of etcd before 3.4.42 that was paused and deposed."""
+    async with etcd.run_store() as store:
+        session = await connect_session(store)
+        stale_revision = await write_key(session, "key/a", b"old")
+        await write_key(session, "key/a", b"new")
+        send_request = etcd_client.EtcdClient.call
+
+        async def read_stale_revision(client, method_name, request):
+            if method_name != "Txn" or request.failure:
+                return await send_request(client, method_name, request)
+            for operation in request.success:
+                operation.request_range.revision = stale_revision
+            reply = await send_request(client, method_name, request)
+            reply.header.revision = stale_revision
+            return reply
+
+        monkeypatch.setattr(etcd_client.EtcdClient, "call", read_stale_revision)
+        assert (await retry_transient_errors(lambda: session.read_key("key/a"))).value == b"new"
+        with pytest.raises(StoreUnavailableError):
+            await session.read_page("key/")
+
+
+async def test_new_cluster_forms_from_a_snapshot_that_has_a_learner(etcd):
+    """etcd before 3.5.25 does not remove such a learner with `--force-new-cluster`."""
+    async with (
+        etcd.run_store() as store,
+        connect_members(etcd.addresses[:1], etcd.tls_directory) as (client,),
+    ):
+        session = await connect_session(store)
+        await membership.add_learner(client, f"https://{allocate_address()}")
+        for _ in range(SNAPSHOT_ENTRY_COUNT // 100 + 10):
+            await asyncio.gather(*(write_key(session, "key/acknowledged") for _ in range(100)))
+        etcd.kill_processes(etcd.processes)
+        await etcd.start_processes(etcd.processes)
+        await assert_new_boot(store, session, ["key/acknowledged"])
+
+
+async def test_etcd_ignores_the_environment_of_its_supervisor(etcd, monkeypatch):
+    """etcd exits if a variable conflicts with a flag, which would pass for corrupt data."""
+    async with etcd.run_store() as store:
+        session = await connect_session(store)
+        await write_key(session, "key/acknowledged")
+        etcd.kill_processes(etcd.processes)
+        monkeypatch.setenv("ETCD_NAME", "unrelated")
+        await etcd.start_processes(etcd.processes)
+        await assert_new_boot(store, session, ["key/acknowledged"])
 
 
 @pytest.mark.extended

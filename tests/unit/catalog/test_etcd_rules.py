@@ -1,10 +1,18 @@
+import shutil
+from types import SimpleNamespace
+
 import pytest
 
 from tenantshift.catalog.etcd import rules
+from tenantshift.catalog.etcd.directories import MemberDirectories
 from tenantshift.catalog.etcd.process import check_etcd_executable
 from tenantshift.catalog.etcd.rules import EMPTY_POSITION, MemberState, MemberStatus
 from tenantshift.catalog.etcd.versions import check_etcd_version
-from tenantshift.protocol.errors import InvalidRequestError, UnsupportedVersionError
+from tenantshift.protocol.errors import (
+    InvalidRequestError,
+    UnavailableError,
+    UnsupportedVersionError,
+)
 
 OLD, NEW = (1, 9, 500), (2, 3, 20)
 
@@ -54,12 +62,24 @@ def test_isolated_member_keeps_running_until_a_peer_can_replace_its_cluster():
 
 
 @pytest.mark.parametrize(
-    ("refused", "accepted"), [("3.4.21", "3.4.22"), ("3.5.5", "3.5.6"), ("", "3.5.10")]
+    ("refused", "accepted"),
+    [("3.4.21", "3.4.22"), ("3.5.5", "3.5.6"), ("", "3.5.10"), ("3.7.0", "3.6.18")],
 )
-def test_versions_with_data_loss_bugs_are_refused(refused, accepted):
+def test_unsupported_versions_are_refused(refused, accepted):
     check_etcd_version(f"etcd Version: {accepted}")
     with pytest.raises(UnsupportedVersionError):
         check_etcd_version(f"etcd Version: {refused}")
+
+
+def test_directory_on_a_full_disk_is_not_quarantined(tmp_path, monkeypatch):
+    directories = MemberDirectories(tmp_path)
+    directory = directories.allocate_directory()
+    directory.mkdir()
+    directories.set_current(directory)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: SimpleNamespace(free=1 << 20))
+    with pytest.raises(UnavailableError, match="free_bytes=1048576"):
+        directories.quarantine_directory(directory)
+    assert directories.find_current() == directory
 
 
 def test_missing_executable_is_reported(tmp_path):

@@ -12,6 +12,7 @@ from typing import Any
 import grpc
 from aetcd import rpc
 
+from tenantshift.catalog.store import RevisionCompactedError
 from tenantshift.protocol.errors import (
     OutcomeUnknownError,
     TenantshiftError,
@@ -32,11 +33,12 @@ _CHANNEL_OPTIONS = (
     ("grpc.keepalive_time_ms", 10_000),
     ("grpc.keepalive_timeout_ms", 4000),
 )
-_ERRORS_BEFORE_PROPOSAL = {
+_ERRORS_WITHOUT_EFFECT = {
     "failed to connect to all addresses": UnreachableError,
     "etcdserver: no leader": UnavailableError,
     "etcdserver: too many requests": UnavailableError,
     "etcdserver: rpc not supported for learner": UnavailableError,
+    "etcdserver: mvcc: required revision has been compacted": RevisionCompactedError,
 }
 """Every other error is ambiguous. Even "database space exceeded" can follow an applied write."""
 
@@ -51,7 +53,7 @@ class EtcdClient:
     async def call(
         self, method_name: str, request: Any, timeout_seconds: float | None = None
     ) -> Any:
-        """Send one request, once. Raises `UnavailableError` or `OutcomeUnknownError`."""
+        """Send one request, once. Raises one of `TRANSIENT_ERRORS` or `RevisionCompactedError`."""
         timeout = timeout_seconds or REQUEST_TIMEOUT_SECONDS
         try:
             return await self._methods[method_name](
@@ -76,7 +78,7 @@ class EtcdClient:
 
     def _translate_error(self, method_name: str, details: str) -> TenantshiftError:
         message = f"{method_name} to etcd at {self._address}: {details}"
-        for prefix, error_type in _ERRORS_BEFORE_PROPOSAL.items():
+        for prefix, error_type in _ERRORS_WITHOUT_EFFECT.items():
             if details.startswith(prefix):
                 return error_type(message)
         return OutcomeUnknownError(message)

@@ -7,10 +7,18 @@ from pathlib import Path
 import msgspec
 
 from tenantshift.catalog.etcd.wal import LogEnd
+from tenantshift.protocol.errors import InvalidRequestError, UnavailableError
 from tenantshift.runtime.data_directory import replace_file, sync_directory
+from tenantshift.runtime.stored_json import FORMAT_VERSION, decode_stored_json
 
 _PREFIX = "data-"
 _LOG_END_FILE_NAME = "log-end.json"
+_MIN_FREE_BYTES = 128 << 20  # etcd preallocates two log segments of 64 MB.
+
+
+class _Pointer(msgspec.Struct):
+    directory_name: str
+    format_version: int = FORMAT_VERSION
 
 
 class MemberDirectories:
@@ -19,11 +27,16 @@ class MemberDirectories:
     def __init__(self, root: Path) -> None:
         self._root = root
         self._pointer_file = root / "current"
+        self.find_current()  # Refuses a newer format before anything is deleted.
 
     def find_current(self) -> Path | None:
-        if not self._pointer_file.exists():
+        try:
+            pointer = decode_stored_json(
+                self._pointer_file.read_bytes(), _Pointer, self._pointer_file
+            )
+        except (FileNotFoundError, InvalidRequestError):
             return None
-        name = self._pointer_file.read_text(errors="replace")
+        name = pointer.directory_name
         return next((path for path in self._list_directories() if path.name == name), None)
 
     def allocate_directory(self) -> Path:
@@ -32,7 +45,7 @@ class MemberDirectories:
         return self._root / f"{_PREFIX}{secrets.token_hex(4)}"
 
     def set_current(self, directory: Path) -> None:
-        replace_file(self._pointer_file, directory.name.encode())
+        replace_file(self._pointer_file, msgspec.json.encode(_Pointer(directory.name)))
         self._delete_obsolete()
 
     def retain_log_end(self, directory: Path, log_end: LogEnd) -> LogEnd:
@@ -49,6 +62,10 @@ class MemberDirectories:
 
     def quarantine_directory(self, directory: Path) -> None:
         """Keep an unreadable directory for the operator. The member then counts as empty."""
+        if (free_bytes := shutil.disk_usage(directory).free) < _MIN_FREE_BYTES:
+            raise UnavailableError(
+                f"etcd cannot open {directory}, whose disk has {free_bytes=}: free some space"
+            )
         directory.rename(self._root / f"unreadable-{directory.name}")
 
     def _list_directories(self) -> list[Path]:

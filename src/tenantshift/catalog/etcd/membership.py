@@ -24,5 +24,11 @@ async def remove_member(client: EtcdClient, member_id: int) -> None:
     await client.call("MemberRemove", rpc.MemberRemoveRequest(ID=member_id))
 
 
-async def set_peer_url(client: EtcdClient, member_id: int, peer_url: str) -> None:
-    await client.call("MemberUpdate", rpc.MemberUpdateRequest(ID=member_id, peerURLs=[peer_url]))
+async def keep_only_own_member(client: EtcdClient, peer_url: str) -> None:
+    """Complete `--force-new-cluster`, which keeps a snapshot's learners before etcd 3.5.25."""
+    reply = await client.call("MemberList", rpc.MemberListRequest())
+    own_id = reply.header.member_id
+    for member in reply.members:
+        if own_id != member.ID:
+            await remove_member(client, member.ID)
+    await client.call("MemberUpdate", rpc.MemberUpdateRequest(ID=own_id, peerURLs=[peer_url]))

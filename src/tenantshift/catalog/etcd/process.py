@@ -20,6 +20,7 @@ from tenantshift.runtime.addresses import split_address
 from tenantshift.runtime.tls import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME
 
 SHUTDOWN_TIMEOUT_SECONDS = 1.0
+SNAPSHOT_ENTRY_COUNT = 10_000
 _PR_SET_PDEATHSIG = 1
 # etcd requires the form HOST:PORT even for the name of a Unix socket.
 _CLIENT_SOCKET, _PEER_SOCKET = "client:0", "peer:0"
@@ -67,7 +68,7 @@ class EtcdRunner:
             # Runs every 5 minutes. Each compaction scans all keys, however few have changed.
             "auto-compaction-mode": "revision",
             "auto-compaction-retention": 20_000,
-            "snapshot-count": 10_000,
+            "snapshot-count": SNAPSHOT_ENTRY_COUNT,
             "max-txn-ops": MAX_TRANSACTION_KEYS + 1,  # with the boot ID
             "experimental-watch-progress-notify-interval": "2s",
         }
@@ -124,6 +125,8 @@ class EtcdRunner:
             self._settings.etcd_executable,
             *(f"--{name}={value}" for name, value in flags.items()),
             cwd=self._settings.data_directory,
+            # etcd also takes its flags, and an HTTP proxy for its peers, from the environment.
+            env={"PATH": os.environ.get("PATH", os.defpath)},
             preexec_fn=lambda: prctl(_PR_SET_PDEATHSIG, signal.SIGKILL),
         )
         try:

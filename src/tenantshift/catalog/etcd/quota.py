@@ -7,7 +7,8 @@ import structlog
 from aetcd import rpc
 
 from tenantshift.catalog.etcd.client import EtcdClient
-from tenantshift.protocol.errors import TRANSIENT_ERRORS, OutcomeUnknownError
+from tenantshift.catalog.store import RevisionCompactedError
+from tenantshift.protocol.errors import TRANSIENT_ERRORS
 
 CHECK_INTERVAL_SECONDS = 1.0
 FULL_RETRY_INTERVAL_SECONDS = 60.0
@@ -38,7 +39,7 @@ class QuotaMonitor:
 
     async def _reclaim_space(self, revision: int) -> None:
         call = self._client.call
-        with contextlib.suppress(OutcomeUnknownError):  # Another member may have compacted.
+        with contextlib.suppress(RevisionCompactedError):  # Another member has compacted.
             request = rpc.CompactionRequest(revision=revision, physical=True)
             await call("Compact", request, MAINTENANCE_TIMEOUT_SECONDS)
         await call("Defragment", rpc.DefragmentRequest(), MAINTENANCE_TIMEOUT_SECONDS)

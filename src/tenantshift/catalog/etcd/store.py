@@ -1,7 +1,12 @@
-"""The catalog store on etcd. The member supervisors maintain the boot ID under `BOOT_ID_KEY`."""
+"""The catalog store on etcd. The member supervisors maintain the boot ID under `BOOT_ID_KEY`.
+
+Two guarantees of etcd do not hold in Debian's release, so this adapter adds them: that a read
+is never stale, and that a watch never skips changes. See journal/assumption-review.md.
+"""
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import AsyncGenerator, Sequence
 from typing import Any
 
@@ -30,6 +35,13 @@ ATTEMPT_COUNT = 2
 WATCH_PROBE_INTERVAL_SECONDS = 1.0
 WATCH_QUEUE_SIZE = 256
 RECONNECT_DELAY_SECONDS = 0.1
+BATCHES_PER_COMPACTION_CHECK = 100
+"""etcd before 3.4.31 skips compacted changes without an error if it has 128 unsent batches. So one
+check falls between the compaction and the first batch after the skipped changes."""
+
+_UNREACHABLE_WRITES = [{"request_delete_range": {"key": b"\xffunused"}}]
+"""A write in the branch that never runs makes etcd order a read through its log. Without it, etcd
+before 3.4.42, 3.5.28 and 3.6.9 can return stale data after a pause of its leader."""
 
 
 class EtcdStore:
@@ -39,17 +51,24 @@ class EtcdStore:
         self._members = MemberSelector(clients)
 
     async def get_status(self) -> StoreStatus:
-        reply = await self._send_transaction(
-            rpc.TxnRequest(success=[READ_BOOT_ID]), is_read_only=True
-        )
+        request = rpc.TxnRequest(success=[READ_BOOT_ID], failure=_UNREACHABLE_WRITES)
+        reply = await self._send_transaction(request, is_read_only=True)
         return StoreStatus(parse_boot_id(reply), reply.header.revision)
 
     async def read_keys(self, boot_id: str, keys: Sequence[str]) -> Snapshot:
-        return await self._read_ranges(boot_id, [{"key": key.encode()} for key in keys])
+        key_ranges = [{"key": key.encode()} for key in keys]
+        return await self._read_ranges(boot_id, key_ranges, through_log=True)
 
     async def read_range(self, boot_id: str, start: str, end: str, limit: int) -> Snapshot:
+        """A range can be slow to read, so only the minimum revision is read through the log."""
+        min_revision = (await self.read_keys(boot_id, [])).revision
         key_range = {"key": start.encode(), "range_end": end.encode(), "limit": limit}
-        return await self._read_ranges(boot_id, [key_range] if limit else [])
+        snapshot = await self._read_ranges(boot_id, [key_range] if limit else [])
+        if snapshot.revision < min_revision:
+            raise StoreUnavailableError(
+                f"etcd returned revision={snapshot.revision}, below {min_revision=}"
+            )
+        return snapshot
 
     async def commit(self, boot_id: str, transaction: Transaction) -> int:
         conditions = [
@@ -68,11 +87,14 @@ class EtcdStore:
     async def watch(
         self, boot_id: str, prefix: str, after_revision: int
     ) -> AsyncGenerator[ChangeBatch, None]:
+        batch_numbers = itertools.count(1)
         while True:
             batches = self._watch_selected_member(boot_id, prefix, after_revision)
             with contextlib.suppress(StoreUnavailableError):
                 async with contextlib.aclosing(batches):
                     async for batch in batches:
+                        if next(batch_numbers) % BATCHES_PER_COMPACTION_CHECK == 0:
+                            await self._check_not_compacted(boot_id, after_revision)
                         if batch.revision > after_revision:
                             after_revision = batch.revision
                             yield batch
@@ -102,9 +124,15 @@ class EtcdStore:
         finally:
             stream.cancel()
 
-    async def _read_ranges(self, boot_id: str, key_ranges: list[dict[str, Any]]) -> Snapshot:
+    async def _check_not_compacted(self, boot_id: str, revision: int) -> None:
+        await self._read_ranges(boot_id, [{"key": b"\x00", "revision": revision}])
+
+    async def _read_ranges(
+        self, boot_id: str, key_ranges: list[dict[str, Any]], *, through_log: bool = False
+    ) -> Snapshot:
         reads = [READ_BOOT_ID, *({"request_range": key_range} for key_range in key_ranges)]
-        reply = await self._send_transaction(rpc.TxnRequest(success=reads), is_read_only=True)
+        request = rpc.TxnRequest(success=reads, failure=_UNREACHABLE_WRITES if through_log else [])
+        reply = await self._send_transaction(request, is_read_only=True)
         check_boot_id(boot_id, parse_boot_id(reply))
         key_values = (item for read in reply.responses[1:] for item in read.response_range.kvs)
         entries = [Entry(item.key.decode(), item.value, item.mod_revision) for item in key_values]

@@ -117,8 +117,7 @@ class EtcdSupervisor:
                 await process.sleep_while_running(POLL_INTERVAL_SECONDS)
                 with contextlib.suppress(*TRANSIENT_ERRORS):
                     boot_count = await end_boot(client)
-                    (member,) = await membership.list_members(client)
-                    await membership.set_peer_url(client, member.ID, self._member.peer_url)
+                    await membership.keep_only_own_member(client, self._member.peer_url)
                     return boot_count
 
     async def _bootstrap_cluster(self) -> None:

@@ -105,12 +105,13 @@ def _append_state(path: Path, last_record: _Record, state: bytes) -> None:
     record = _encode_fields({1: _STATE_TYPE, 2: crc, 3: state})
     padding_bytes = -len(record) % _FRAME_HEADER_BYTES
     length_field = len(record) | ((0x80 | padding_bytes) << 56 if padding_bytes else 0)
-    with path.open("r+b", buffering=0) as file:
+    with path.open("r+b") as file:
         file.truncate(last_record.end_offset)
         file.seek(last_record.end_offset)
         file.write(
             length_field.to_bytes(_FRAME_HEADER_BYTES, "little") + record + bytes(padding_bytes)
         )
+        file.flush()
         os.fsync(file.fileno())
 
 
