@@ -6,6 +6,7 @@ Run it once for each new format version. Never regenerate an existing fixture.
 import argparse
 import re
 import subprocess
+import sys
 import tarfile
 import tempfile
 from pathlib import Path
@@ -15,6 +16,7 @@ from tests.postgres.support import connect_to_server, get_password
 from tests.support.cluster import Cluster, create_fleet
 
 FIXTURES_DIRECTORY = Path(__file__).with_name("fixtures")
+ETCD_FLEET_KEYS = {"catalog": "etcd", "orchestrator_count": 1, "app_server_count": 0}
 LARGE_VALUE = b"x" * 1_000_000
 
 
@@ -38,9 +40,27 @@ def generate_standin_fixture(cluster, output_directory):
     cluster.assert_operation_reaches(cluster.start_operation("drain", "db-0"), "blocked")
     cluster.run_json("catalog", "backup", output_directory / "catalog-backup.jsonl")
     cluster.stop()
-    with tarfile.open(output_directory / "data.tar.xz", "w:xz") as archive:
-        for process in (*cluster.get_processes("catalog"), *cluster.get_processes("db_server")):
+    archive_data(cluster.get_processes("catalog", "db_server"), output_directory / "data.tar.xz")
+
+
+def archive_data(processes, path):
+    with tarfile.open(path, "w:xz") as archive:
+        for process in processes:
             archive.add(process.data_directory, process.name)
+
+
+def generate_etcd_fixture(cluster, output_directory):
+    """Keeps one member's directory, and the launcher's files without this machine's paths."""
+    cluster.run_json("tenant", "create", "pinned")
+    cluster.run_json("tenant", "pin", "pinned")
+    cluster.stop()
+    processes = [cluster.get_processes("catalog")[0], *cluster.get_processes("db_server")]
+    archive_data(processes, output_directory / "etcd-data.tar.xz")
+    (output_directory / "state").mkdir()
+    for path in cluster.state_directory.glob("*.json"):
+        text = path.read_text().replace(str(cluster.directory), "/srv/fleet")
+        text = re.sub(r"\b([0-9a-f]{4})[0-9a-f]{44}\b", r"example-\1", text)
+        (output_directory / "state" / path.name).write_text(text.replace(sys.executable, "python"))
 
 
 def generate_postgres_fixture(cluster, output_directory):
@@ -66,6 +86,7 @@ def generate_fixtures(output_directory):
     output_directory.mkdir(parents=True)
     for generate_fixture, fleet in (
         (generate_standin_fixture, create_fleet(2)),
+        (generate_etcd_fixture, create_fleet(1, **ETCD_FLEET_KEYS)),
         (generate_postgres_fixture, create_fleet(1, server_defaults={"driver": "postgres"})),
     ):
         with tempfile.TemporaryDirectory() as directory:

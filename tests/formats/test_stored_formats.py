@@ -1,13 +1,22 @@
 """This release opens the files of every format version."""
 
+import shutil
 import tarfile
 
 import pytest
 
+from tenantshift.launcher.cluster import Cluster
+from tenantshift.launcher.deployment import read_deployment
+from tenantshift.launcher.state import StateDirectory
 from tenantshift.postgres.ledger_store import read_identity, read_ledger
 from tenantshift.postgres.session import Session
 from tenantshift.protocol.types import CopyId, CopyRole
-from tests.formats.generate_fixtures import FIXTURES_DIRECTORY, LARGE_VALUE, run_client_program
+from tests.formats.generate_fixtures import (
+    ETCD_FLEET_KEYS,
+    FIXTURES_DIRECTORY,
+    LARGE_VALUE,
+    run_client_program,
+)
 from tests.postgres.support import connect_to_server, create_postgres_cluster
 
 pytestmark = pytest.mark.parametrize(
@@ -15,12 +24,16 @@ pytestmark = pytest.mark.parametrize(
 )
 
 
-def test_data_directories_catalog_and_backup_open(create_cluster, fixture_directory):
-    cluster = create_cluster(2, start=False)
-    with tarfile.open(fixture_directory / "data.tar.xz") as archive:
+def start_from_archive(cluster, path):
+    with tarfile.open(path) as archive:
         archive.extraction_filter = lambda member, path: member
         archive.extractall(cluster.state_directory / "data")
     cluster.start()
+
+
+def test_data_directories_catalog_and_backup_open(create_cluster, fixture_directory):
+    cluster = create_cluster(2, start=False)
+    start_from_archive(cluster, fixture_directory / "data.tar.xz")
 
     api = cluster.get_data_api()
     assert api.get_row("moved", "notes", "in-table-file").body == LARGE_VALUE
@@ -37,6 +50,26 @@ def test_data_directories_catalog_and_backup_open(create_cluster, fixture_direct
 
     cluster.run_json("catalog", "restore", fixture_directory / "catalog-backup.jsonl")
     assert cluster.get_tenants()["pinned"]["pinned"]
+
+
+def test_etcd_directory_opens(create_cluster, fixture_directory):
+    """A catalog that was rebuilt from the servers would have neither pins nor events."""
+    cluster = create_cluster(1, start=False, **ETCD_FLEET_KEYS)
+    start_from_archive(cluster, fixture_directory / "etcd-data.tar.xz")
+    assert cluster.get_tenants()["pinned"]["pinned"]
+    assert "operator" in {event["actor"] for event in cluster.run_json("events")}
+
+
+def test_state_directory_keeps_its_tokens_and_ports(tmp_path, fixture_directory):
+    state = StateDirectory(shutil.copytree(fixture_directory / "state", tmp_path / "state"))
+    stored = state.read_cluster_file()
+    Cluster(state, read_deployment(state)).save_files()
+    rewritten = state.read_cluster_file()
+    assert rewritten.processes[0].data_dir.startswith(str(state.path))
+    assert (rewritten.admin_token, rewritten.data_token) == (stored.admin_token, stored.data_token)
+    assert [(p.name, p.url, p.rpc_address) for p in rewritten.processes] == [
+        (p.name, p.url, p.rpc_address) for p in stored.processes
+    ]
 
 
 async def test_postgres_agent_state_opens(create_cluster, fixture_directory):
