@@ -51,8 +51,29 @@ server 14% from the mean file count: `rebalance` had given up the file band to r
 That happened for 9 of 40 seeds. Results inside the 10% band now win first, and 16 forced moves are
 tried instead of 4: 0 of 40. The 16 attempts alone gave 3 of 40.
 
+## The margin for measurement error
+
+One reference rebuild ended 13% from the mean offered load. The first guess was a local minimum, but
+with exact rates all of 40 simulated rebuilds ended within 10%. The second guess, that tenants'
+meters start at different times, was also wrong. A server with 250 requests/s is measured to about
+2%, and the planner prefers the tenants whose rates happen to be measured low.
+
+80 simulated reference rebuilds, with the Poisson error of a 15 s measurement:
+
+| Load goal of a refill | Ended outside 10% | Files moved, median | Moves per tenant: 50 servers, 30,000 tenants, 3 at a time |
+|---|---|---|---|
+| 7% | 7 | 295,000 | at most 1.1 |
+| 5% | 2 | 298,000 | |
+| 4% | 0 | 299,000 | 1.103 |
+| 8%, less 0.65 / sqrt(load), at least 4% (chosen) | 0 | 299,000 | at most 1.1 |
+
+Busy servers are measured well, so a fixed narrow goal only adds moves there.
+
 ## Other mistakes
 
+- A fill succeeded with no move while the only server with tenants was down, because shares are
+  computed over available servers. It now waits if the servers that are down change the share by
+  over 10%. Waiting for every such server would block every refill in a large fleet.
 - A drain's refinement computed the bands without the drained tenants, and split them evenly between
   servers whose budgets were 1 to 3. A unit test found it.
 - To even out load, a drain filled three servers to between 93% and 97% of their budgets and left a

@@ -63,8 +63,8 @@ REBALANCE_POLICY = BalancePolicy(
 # A refill is on the critical path of a rebuild, so it corrects only load and files. Its load
 # band leaves a margin for the error of the measured request rates.
 REFILL_POLICY = BalancePolicy(
-    trigger=Tolerance(above=(0.085, 0.1, inf, inf), below=(0.085, 0.1, inf, inf)),
-    goal=Tolerance(above=(0.07, 0.09, inf, inf), below=(0.07, 0.09, inf, inf)),
+    trigger=Tolerance((0.09, 0.1, inf, inf), (0.09, 0.1, inf, inf), load_noise_factor=0.3),
+    goal=Tolerance((0.08, 0.09, inf, inf), (0.08, 0.09, inf, inf), load_noise_factor=0.65),
     is_time_critical=True,
 )
 
@@ -101,6 +101,17 @@ def plan_balance(
         yield from search.remove_unnecessary_moves()
     balanced = Bands(fleet, fleet.is_active, BALANCED_TOLERANCE)
     return _select_plan(fleet, assignments, balanced, trigger, policy.min_gain)
+
+
+def find_missing_donor(fleet: Fleet, is_down: Mask) -> str | None:
+    """Name the fullest server in `is_down` if without those servers a fill would end too low."""
+    with_all, without = (
+        fleet.usage[members, FILES].sum() / max(fleet.capacity[members, FILES].sum(), 1)
+        for members in (fleet.is_active | is_down, fleet.is_active)
+    )
+    if without >= (1 - BALANCED_TOLERANCE.below[FILES]) * with_all:
+        return None
+    return fleet.names[int((fleet.usage[:, FILES] * is_down).argmax())]
 
 
 def _select_plan(

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tenantshift.planner.fleet import FILES, MINIMUM_SCALE, Fleet, Floats, Indexes, Mask
+from tenantshift.planner.fleet import FILES, LOAD, MINIMUM_SCALE, Fleet, Floats, Indexes, Mask
 
 _RESOURCE_WEIGHTS = np.array([1.0, 1.0, 0.1, 0.1])
 DEFAULT_OVERLOAD_WEIGHT = 8.0
@@ -14,12 +14,15 @@ DEFAULT_OVERLOAD_WEIGHT = 8.0
 class Tolerance:
     """Allowed deviation from a server's even share, as a fraction, per resource.
 
-    The fraction applies to `minimum_share` where that is greater than the even share.
+    The fraction applies to `minimum_share` where that is greater than the even share. The error of
+    a measured load grows with its square root, so each side of the load band is narrowed by
+    `load_noise_factor` times that root, by at most half.
     """
 
     above: tuple[float, float, float, float]
     below: tuple[float, float, float, float]
     minimum_share: tuple[float, float, float, float] = MINIMUM_SCALE
+    load_noise_factor: float = 0.0
 
 
 class Bands:
@@ -45,7 +48,10 @@ class Bands:
         total = fleet.usage[members].sum(axis=0)
         self.even_usage = shares * total
         self.scale = fleet.compute_scale()
-        above, below = np.array(tolerance.above), np.array(tolerance.below)
+        widths = np.array([tolerance.above, tolerance.below])
+        relative_noise = tolerance.load_noise_factor / np.sqrt(self.scale[LOAD])
+        widths[:, LOAD] -= np.minimum(relative_noise, widths[:, LOAD] / 2)
+        above, below = widths
         unit = np.maximum(self.even_usage, tolerance.minimum_share)
         ceiling = np.maximum(self.even_usage, largest_demand)
         self.upper = ceiling + above * np.maximum(ceiling, unit)

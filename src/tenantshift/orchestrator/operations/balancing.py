@@ -14,6 +14,7 @@ from tenantshift.planner.balance import (
     REFILL_POLICY,
     SMALL_ROUND_MOVE_COUNT,
     BalancePolicy,
+    find_missing_donor,
     plan_balance,
 )
 from tenantshift.planner.dispatch import Priority
@@ -32,18 +33,20 @@ async def balance_servers(
 ) -> None:
     """Run rounds of moves, only onto `targets` if given, until the planner finds no more.
 
-    The servers in `filled` must take part, so they are awaited if they are down. Each tenant moves
-    at most once.
+    The servers in `filled`, and those that they need as donors, are awaited if they are down. Each
+    tenant moves at most once.
     """
     operation_id = options.operation_id
     moved_tenants: set[str] = set()
 
     def plan_moves(snapshot: Snapshot) -> Planning[Plan]:
         fleet, servers = snapshot.fleet, context.core.fleet.servers
-        inactive = fleet.list_names(fleet.build_mask(filled) & ~fleet.is_active)
-        missing = [name for name in inactive if servers[name].state is ServerState.ACTIVE]
-        if missing:
+        inactive = fleet.list_names(~fleet.is_active)
+        down = [name for name in inactive if servers[name].state is ServerState.ACTIVE]
+        if missing := [name for name in down if name in filled]:
             return Plan([], f"server {missing[0]} is unavailable")
+        if filled and (donor := find_missing_donor(fleet, fleet.build_mask(down))):
+            return Plan([], f"server {donor} is unavailable, and the fill needs its tenants")
         snapshot.constraints.cooling_down.update(moved_tenants)
         return (yield from plan_balance(fleet, policy, snapshot.constraints, targets))
 
