@@ -40,3 +40,6 @@ begin at failpoints, and clients send a burst after each operation starts.
 - Nothing remembers a server that is reimaged at the moment the catalog is wiped, so the simulated
   operator registers it again, as the runbook says. The first version of that registered every
   server, which would have hidden a failure to return unaided.
+- With two members, it corrupted a file on one and then emptied the other, which destroys both
+  copies. A member with undetected damage looks in sync. Those schedules showed that the server then
+  commits nothing, because the returning member can never hold every file.

@@ -13,7 +13,7 @@ logger = structlog.get_logger()
 class FaultInjector:
     """Any number of faults may overlap, except that disk loss stays within what is promised.
 
-    A schedule loses either the catalog's disk, or one disk of each server that has standbys.
+    That is the catalog's disk, and one disk at a time of each server that has standbys.
     """
 
     def __init__(self, fleet):
@@ -45,8 +45,12 @@ class FaultInjector:
         fleet.handle_failpoint = self._handle_failpoint
         fleet.network.duplication_probability = random.choice([0, 0.02, 0.2])
         async with asyncio.TaskGroup() as tasks:
-            for node in self._choose_lost_disks():
-                tasks.create_task(self._lose_disk(node))
+            if random.random() < 0.3:
+                tasks.create_task(self._lose_disks([fleet.catalog]))
+            if random.random() < 0.5 and fleet.replica_count > 1:
+                for server in fleet.servers:
+                    members = [node for node in fleet.members if node.server is server]
+                    tasks.create_task(self._lose_disks(members))
             while True:
                 await asyncio.sleep(random.expovariate(1 / self._mean_gap_seconds))
                 if random.random() < 0.6:
@@ -139,23 +143,25 @@ class FaultInjector:
         repairs = [self.cut_power(node) for node in self._fleet.nodes]
         return lambda: [repair() for repair in repairs]
 
-    def _choose_lost_disks(self):
-        fleet, draw = self._fleet, self._random.random()
-        if draw < 0.25:
-            return [fleet.catalog]
-        if draw < 0.7 and fleet.replica_count > 1:
-            return [
-                self._random.choice([node for node in fleet.members if node.server is server])
-                for server in fleet.servers
-            ]
-        return []
+    async def _lose_disks(self, replicas):
+        """Lose the disk of one of `replicas`, and of another once the first is in sync again."""
+        random = self._random
+        await asyncio.sleep(random.uniform(0, 5))
+        nodes = random.choices(replicas, k=random.randint(1, 2))
+        snapshots = [node.snapshot_disk() if random.random() < 0.6 else None for node in nodes]
+        await asyncio.sleep(random.uniform(0, 6))
+        for node, snapshot in zip(nodes, snapshots, strict=True):
+            is_corruption = len(replicas) > 1 and random.random() < 0.3
+            self._lose_disk(node, snapshot, is_corruption)
+            if is_corruption and len(replicas) == 2:
+                return  # Until the damage is detected, the other disk has the only intact copy.
+            await asyncio.sleep(random.uniform(0, 3))
+            while len(replicas) > 1 and not all(member.is_in_sync() for member in replicas):
+                await asyncio.sleep(0.1)
 
-    async def _lose_disk(self, node):
-        await asyncio.sleep(self._random.uniform(0, 5))
-        snapshot = node.snapshot_disk() if self._random.random() < 0.6 else None
-        await asyncio.sleep(self._random.uniform(0, 6))
+    def _lose_disk(self, node, snapshot, is_corruption):
         repair = self.cut_power(node)
-        if node in self._fleet.members and self._random.random() < 0.3:
+        if is_corruption:
             node.volume.corrupt_file(self._random)
             self._schedule_repair(f"corrupt_file {node.name}", repair)
         else:

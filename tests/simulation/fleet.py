@@ -33,7 +33,7 @@ class Fleet:
         self.loop = VirtualLoop()
         self.network = VirtualNetwork(self.loop, random, unrepeatable_requests=(RowRequest,))
         self.checker = Checker(self.loop)
-        self.replica_count = replica_count or random.choice([1, 3, 3])
+        self.replica_count = replica_count or random.choice([1, 1, 2, 3, 3, 3, 3])
         self.storage_limits = StorageLimits(
             flush_threshold_bytes=random.choice([4096, 16_384, 1 << 24]),
             flush_interval_seconds=random.choice([2, 300]),
@@ -181,18 +181,19 @@ class Fleet:
     def retry_admin_call(self, function):
         return self.wait_until_passing(lambda: self.call_admin(function))
 
+    def call_rows(self, function):
+        """Return `await function(row_client)`, run on any app server."""
+        return self._call_node(self.app_servers, lambda node: function(node.rows))
+
     def read_row(self, row_id):
-        request = self._call_node(self.app_servers, lambda node: node.rows.get_row(*row_id))
-        return self.checker.check_read(row_id, request)
+        return self.checker.check_read(row_id, self.call_rows(lambda rows: rows.get_row(*row_id)))
 
     def write_row(self, row_id, expected_lsn=None):
         value = b"%d" % next(self._write_numbers) + b" " * self.random.choice([0, 50, 2000])
         precondition = None if expected_lsn is None else Precondition(True, (expected_lsn,))
-        request = self._call_node(
-            self.app_servers, lambda node: node.rows.put_row(*row_id, value, precondition)
-        )
+        request = self.call_rows(lambda rows: rows.put_row(*row_id, value, precondition))
         return self.checker.check_write(row_id, value, expected_lsn, request)
 
     def delete_row(self, row_id):
-        request = self._call_node(self.app_servers, lambda node: node.rows.delete_row(*row_id))
+        request = self.call_rows(lambda rows: rows.delete_row(*row_id))
         return self.checker.check_write(row_id, None, None, request)

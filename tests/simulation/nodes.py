@@ -151,8 +151,17 @@ class MemberNode(Node):
             limits=self.fleet.storage_limits,
             wal_bytes=WAL_BYTES,
         )
+        self.member_process = self.process
         self.listen(self.member.dispatcher)
         await self.member.run()
+
+    def is_in_sync(self):
+        """Return whether this member has caught up, and knows all members to be in sync."""
+        if not self.is_running() or self.member_process is not self.process:
+            return False
+        report = self.member.build_report()
+        in_sync = report.assignment.configuration.in_sync if report.is_ready else ()
+        return len(in_sync) == self.fleet.replica_count
 
     def _get_sync_seconds(self):
         return self.fleet.random.random() * self.max_sync_seconds

@@ -10,6 +10,7 @@ from tenantshift.protocol.errors import BudgetExceededError, TenantshiftError
 from tenantshift.protocol.types import Strategy
 from tests.simulation.faults import FaultInjector
 from tests.simulation.fleet import SERVER_NAMES, TENANT_NAMES
+from tests.simulation.tenant_lifecycle import RECREATED_TENANT, TenantLifecycle
 
 FAULT_PHASE_SECONDS = 12.0
 TABLE_COUNT = 8
@@ -21,14 +22,23 @@ logger = structlog.get_logger()
 
 
 async def run_random_schedule(fleet):
-    injector = FaultInjector(fleet)
-    activities = [injector.run(), send_requests(fleet, TENANT_NAMES, IDLE_REQUEST_RATE)]
-    tasks = [asyncio.create_task(activity) for activity in [*activities, _operate_fleet(fleet)]]
+    injector, lifecycle = FaultInjector(fleet), TenantLifecycle(fleet)
+    activities = [
+        injector.run(),
+        send_requests(fleet, TENANT_NAMES, IDLE_REQUEST_RATE),
+        _repeat_command(fleet, _send_operator_command),
+    ]
+    if fleet.random.random() < 0.5:
+        activities.append(lifecycle.run())
+    if fleet.random.random() < 0.3:
+        activities.append(_repeat_command(fleet, _change_configuration))
+    tasks = [asyncio.create_task(activity) for activity in activities]
     done, _ = await asyncio.wait(tasks, timeout=FAULT_PHASE_SECONDS)
     for task in tasks:
         task.result() if task in done else task.cancel()
     injector.repair_all()
     await check_convergence(fleet)
+    await fleet.wait_until_passing(lifecycle.check_rows)
 
 
 async def ignore_product_errors(request):
@@ -61,9 +71,9 @@ async def _send_burst(fleet, tenants):
         await asyncio.wait_for(send_requests(fleet, tenants, BURST_REQUEST_RATE), BURST_SECONDS)
 
 
-async def _operate_fleet(fleet):
+async def _repeat_command(fleet, send_command):
     while True:
-        fleet.start_background_task(ignore_product_errors(_send_operator_command(fleet)))
+        fleet.start_background_task(ignore_product_errors(send_command(fleet)))
         await asyncio.sleep(fleet.random.expovariate(1))
 
 
@@ -86,6 +96,8 @@ async def _send_operator_command(fleet):
         spec = admin.RebuildSpec(servers=[server])
     elif draw < 0.35:
         spec = admin.RebalanceSpec()
+    elif draw < 0.45:
+        spec = admin.MoveSpec(tenant=RECREATED_TENANT, target=server)
     else:
         tenants, strategy = [random.choice(tenants)], random.choice(list(Strategy))
         spec = admin.MoveSpec(tenant=tenants[0], target=server, strategy=strategy)
@@ -93,7 +105,38 @@ async def _send_operator_command(fleet):
     fleet.start_background_task(_send_burst(fleet, tenants))
     if random.random() < 0.25:
         await asyncio.sleep(random.random() * BURST_SECONDS)
-        await fleet.call_admin(lambda api: api.operations.control_operation(operation_id, "cancel"))
+        await _control_operation(fleet, operation_id, "cancel")
+
+
+async def _change_configuration(fleet):
+    """Limits stay at or below their first values, which the checker enforces."""
+    random = fleet.random
+    server, draw = random.choice(fleet.servers), random.random()
+    if draw < 0.4:
+        update = admin.ServerUpdate(
+            file_budget=random.choice([35, server.file_budget]),
+            max_inbound_moves=random.randint(1, server.max_inbound_moves),
+            max_outbound_moves=random.randint(1, server.max_outbound_moves),
+        )
+        await fleet.call_admin(lambda api: api.servers.update_server(server.name, update))
+    elif draw < 0.5:
+        await fleet.call_admin(lambda api: api.servers.cordon_servers([server.name]))
+    elif draw < 0.65:
+        tenant, update = random.choice(TENANT_NAMES), admin.TenantUpdate(pinned=draw < 0.55)
+        await fleet.call_admin(lambda api: api.tenants.update_tenant(tenant, update))
+    else:
+        action = random.choice(["pause", "resume", "resume"])
+        for view in await _list_unfinished_operations(fleet):
+            await _control_operation(fleet, view.id, action)
+
+
+async def _list_unfinished_operations(fleet):
+    operations = await fleet.call_admin(lambda api: api.operations.list_operations())
+    return [view for view in operations if not view.state.is_final]
+
+
+def _control_operation(fleet, operation_id, action):
+    return fleet.call_admin(lambda api: api.operations.control_operation(operation_id, action))
 
 
 async def check_convergence(fleet):
@@ -126,14 +169,11 @@ async def _check_operations_ended(fleet):
         await fleet.check_servers_ready()
         update = admin.RegionUpdate(moves_paused=False)
         await fleet.call_admin(lambda api: api.region_admin.update_region(update))
-    operations = await fleet.call_admin(lambda api: api.operations.list_operations())
-    unfinished = [view for view in operations if not view.state.is_final]
+    unfinished = await _list_unfinished_operations(fleet)
     for view in unfinished:
         if view.state is not admin.OperationState.RUNNING:
             logger.info("CANCEL", id=view.id, reason=view.blocked_reason)
-            await fleet.call_admin(
-                lambda api, view=view: api.operations.control_operation(view.id, "cancel")
-            )
+            await _control_operation(fleet, view.id, "cancel")
     assert not unfinished, unfinished
     moves = await fleet.call_admin(lambda api: api.moves.list_moves(admin.MoveQuery()))
     assert not moves.items, moves.items
@@ -144,7 +184,8 @@ async def _check_disks(fleet):
         reserved = view.reserved_file_count, view.inbound_move_count, view.outbound_move_count
         assert reserved == (0, 0, 0), f"leaked reservation: {view}"
     page = await fleet.call_admin(lambda api: api.tenants.list_tenants(admin.TenantQuery()))
-    assert sorted(tenant.name for tenant in page.items) == list(TENANT_NAMES), page.items
+    names = sorted(tenant.name for tenant in page.items if tenant.name != RECREATED_TENANT)
+    assert names == list(TENANT_NAMES), page.items
     for node in fleet.members:
         expected = sorted(f"{t.name}.{t.epoch}" for t in page.items if t.server == node.server.name)
         found = node.list_copy_directories()
