@@ -42,6 +42,13 @@ def measure_cutover_writes(history: History) -> list[float]:
     ]
 
 
+def print_probe_latencies(history: History) -> None:
+    probes = list_probe_writes(history)
+    send_delays = (item.sent_at - item.due_at for item in probes)
+    print(f"all probe writes: {summarize_durations(map(get_latency, probes))}")
+    print(f"of that, before the probe sent them: {summarize_durations(send_delays)}")
+
+
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--file-count", type=int, default=5000)
@@ -75,9 +82,7 @@ def main() -> None:
         freezes = [move["write_pause_ms"] / 1000 for move in cluster.run_json("moves", "--all")]
     history = recording.history
     probes = list_probe_writes(history)
-    send_delays = (item.sent_at - item.due_at for item in probes)
-    print(f"all probe writes: {summarize_durations(map(get_latency, probes))}")
-    print(f"of that, before the probe sent them: {summarize_durations(send_delays)}")
+    print_probe_latencies(history)
     if idle_maxima := [measure_slowest_write(probes, start) for start in idle_window_starts]:
         print(f"slowest write of a window without a move: {summarize_durations(idle_maxima)}")
     print(f"freeze to activation, on the source: {summarize_durations(freezes)}")
