@@ -1,8 +1,11 @@
 """Reads and writes rows on the primary."""
 
 import asyncio
+from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
+
+from msgspec import Struct
 
 from tenantshift.dbserver.serving.gates import CopyGate, Gates, UncommittedWrite
 from tenantshift.dbserver.store.copy import TenantCopy
@@ -29,6 +32,15 @@ _MAX_HOLD_SECONDS = 2.0
 """A request that is held for longer is refused, so that its router can retry it elsewhere."""
 
 
+class _PendingReply(Struct, gc=False):
+    committed: asyncio.Future[None]
+    gate: CopyGate
+    change: Change
+    growth: Footprint | None
+    result: RowResult
+    reply: asyncio.Future[RowResult]
+
+
 class DataPath:
     """Serves one generation.
 
@@ -52,6 +64,8 @@ class DataPath:
         self._log = log
         self._activate_copy = activate_copy
         self._is_closed = False
+        self._create_future = asyncio.get_running_loop().create_future
+        self._pending_replies: deque[_PendingReply] = deque()
 
     def close(self) -> None:
         self._is_closed = True
@@ -167,38 +181,38 @@ class DataPath:
         size, checksum = _measure_row(table, key, value, lsn)
         hash_delta, size_delta = checksum ^ previous.checksum, size - previous.size
         change = Change(lsn, table, key, value, creates_table, hash_delta, size_delta)
-        return self._commit_change(copy, gate, change, size, checksum)
-
-    def _commit_change(
-        self, copy: TenantCopy, gate: CopyGate, change: Change, size: int, checksum: int
-    ) -> asyncio.Future[RowResult]:
-        """`size` and `checksum` describe the row's new record."""
-        lsn, growth = change.lsn, self._check_growth(change)
+        growth = self._check_growth(change) if size_delta > 0 else None
         committed = self._log.append_record(encode_log_record(RowWritten(copy.id, change)))
+        result = RowResult(self._server, copy.id.epoch, lsn, lsn if size else None)
+        reply: asyncio.Future[RowResult] = self._create_future()
         gate.add_write(change, UncommittedWrite(lsn, size, checksum, committed))
         if growth:
             self._uncommitted_growth += growth
-        reply: asyncio.Future[RowResult] = committed.get_loop().create_future()
-
-        def finish_write(_: object) -> None:
-            gate.remove_write(change)
-            if growth:
-                self._uncommitted_growth -= growth
-            error = committed.exception()
-            if reply.cancelled():
-                return
-            if error:
-                reply.set_exception(error)
-            else:
-                reply.set_result(RowResult(self._server, copy.id.epoch, lsn, lsn if size else None))
-
-        committed.add_done_callback(finish_write)
+        if not self._pending_replies:
+            committed.add_done_callback(self._finish_writes)
+        self._pending_replies.append(_PendingReply(committed, gate, change, growth, result, reply))
         return reply
 
-    def _check_growth(self, change: Change) -> Footprint | None:
-        """Return what `change` adds to the usage, if anything, after checking the budgets."""
-        if change.size_delta <= 0:
-            return None
+    def _finish_writes(self, _: object) -> None:
+        """Writes finish in log order, so one callback on the oldest serves a whole group commit."""
+        pending_replies = self._pending_replies
+        while pending_replies and pending_replies[0].committed.done():
+            pending = pending_replies.popleft()
+            pending.gate.remove_write(pending.change)
+            if pending.growth:
+                self._uncommitted_growth -= pending.growth
+            error = pending.committed.exception()
+            if pending.reply.cancelled():
+                continue
+            if error:
+                pending.reply.set_exception(error)
+            else:
+                pending.reply.set_result(pending.result)
+        if pending_replies:
+            pending_replies[0].committed.add_done_callback(self._finish_writes)
+
+    def _check_growth(self, change: Change) -> Footprint:
+        """Return what `change` adds to the usage, after checking the budgets."""
         growth = Footprint(int(change.creates_table), change.size_delta)
         self._store.ledger.check_capacity(self.get_usage() + growth)
         return growth
