@@ -137,16 +137,21 @@ class StorageEngine:
         return self._checkpoint.position
 
     def apply_entry(self, position: LogPosition, records: Sequence[bytes]) -> None:
+        has_writes = False
         for record in map(decode_log_record, records):
-            refusal = self._applier.apply_record(record)
             if isinstance(record, RowWritten):
-                self._traffic.observe_request()
-            elif self._driver and isinstance(record, Decision):
+                self._applier.apply_write(record)
+                has_writes = True
+                continue
+            refusal = self._applier.apply_record(record)
+            if self._driver and isinstance(record, Decision):
                 self._driver.observe_decision(record, refusal)
             elif isinstance(record, FilesInstalled):
                 self._install_count += 1
                 if self._install_count % _INSTALLS_PER_CHECKPOINT == 0:
                     self._checkpoint_needed.notify()
+        if has_writes:
+            self._traffic.observe_request()
         self._applied = position
 
     async def write_checkpoint(self) -> None:

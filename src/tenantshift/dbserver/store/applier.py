@@ -8,7 +8,6 @@ from tenantshift.dbserver.store.log_records import (
     ChangesImported,
     Decision,
     FilesInstalled,
-    LogRecord,
     RowWritten,
 )
 from tenantshift.dbserver.store.state import Store
@@ -26,12 +25,16 @@ class RecordApplier:
         self._files = files
         self._on_unseal = on_unseal
 
-    def apply_record(self, record: LogRecord) -> RefusedError | None:
+    def apply_write(self, record: RowWritten) -> None:
+        if self._store.ledger.state.get_role(record.copy) is CopyRole.ACTIVE:
+            self._apply_change(record.copy, record.change)
+
+    def apply_record(
+        self, record: ChangesImported | FilesInstalled | Decision
+    ) -> RefusedError | None:
         """Return the reason if the ledger refuses a decision."""
         get_role = self._store.ledger.state.get_role
         match record:
-            case RowWritten() if get_role(record.copy) is CopyRole.ACTIVE:
-                self._apply_change(record.copy, record.change)
             case ChangesImported() if get_role(record.copy) in records.IMPORT_ROLES:
                 for change in record.changes:
                     self._apply_change(record.copy, change)

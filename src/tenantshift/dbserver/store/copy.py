@@ -72,14 +72,17 @@ class TenantCopy:
         """`after_lsn` is at least `base_lsn`. Consume the iterator without suspending."""
         return map(self.changes.__getitem__, range(after_lsn - self.base_lsn, len(self.changes)))
 
-    def add_change(self, change: Change) -> None:
+    def add_change(self, change: Change) -> int:
+        """Return the increase of `change_bytes`."""
         self.summary = self.summary.add_change(change)
-        self._retain_change(change)
+        return self._retain_change(change)
 
-    def _retain_change(self, change: Change) -> None:
+    def _retain_change(self, change: Change) -> int:
         self.changes.append(change)
         self.latest_changes.setdefault(change.table, {})[change.key] = change
-        self.change_bytes += estimate_change_bytes(change)
+        byte_count = estimate_change_bytes(change)
+        self.change_bytes += byte_count
+        return byte_count
 
     def release_changes(self, last_lsn: int) -> None:
         """Forget the changes up to `last_lsn`."""

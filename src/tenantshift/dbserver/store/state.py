@@ -89,9 +89,9 @@ class Store:
     def apply_change(self, copy: TenantCopy, change: Change) -> None:
         """Apply `change` if it continues the copy. A transfer may repeat earlier changes."""
         if change.lsn == copy.summary.lsn + 1:
-            previous_bytes = copy.change_bytes
-            copy.add_change(change)
-            self._add_change_bytes(copy.change_bytes - previous_bytes)
+            self.change_bytes += copy.add_change(change)
+            if self.change_bytes > self.limits.flush_threshold_bytes:
+                self._update_memory_events()
             if change.size_delta and copy.id in self._usage:
                 self.count_usage(copy)
 
@@ -125,6 +125,9 @@ class Store:
 
     def _add_change_bytes(self, byte_count: int) -> None:
         self.change_bytes += byte_count
+        self._update_memory_events()
+
+    def _update_memory_events(self) -> None:
         threshold = self.limits.flush_threshold_bytes
         _assign_event(self.flush_needed, self.change_bytes > threshold)
         _assign_event(self.memory_available, self.change_bytes <= 2 * threshold)
