@@ -6,7 +6,8 @@ it still succeeds on a full disk.
 
 from collections import deque
 from collections.abc import Awaitable, Callable
-from typing import NamedTuple
+
+from msgspec import Struct
 
 from tenantshift.protocol.membership import LogPosition
 from tenantshift.replication import wal_format
@@ -23,8 +24,8 @@ class DamagedWalError(Exception):
     """Entries that had been synced cannot be read."""
 
 
-class _Extent(NamedTuple):
-    """A frame that recovery may still need."""
+class _Extent(Struct, frozen=True, gc=False):
+    """A frame that recovery may still need. Collecting thousands of tuples takes 4-10 ms."""
 
     offset: int
     end_offset: int
@@ -91,8 +92,8 @@ class WriteAheadLog:
         """Allow overwriting the frames that a recovery from `checkpoint` does not read."""
         extents = self._extents
         while len(extents) > 1 and extents[1].previous_index <= checkpoint.index:
-            offset, end_offset, _ = extents.popleft()
-            self.used_bytes -= end_offset - offset
+            extent = extents.popleft()
+            self.used_bytes -= extent.end_offset - extent.offset
 
     async def write_frame(self, frame: Frame) -> bool:
         """Make `frame` durable. Return False, with nothing written, if the ring is full."""
