@@ -153,7 +153,7 @@ class Export:
 
     async def _load_hot_tables(self, move: MoveSpec) -> None:
         target = move.target
-        if tables := self._cache.list_large_hot_tables(self._copy):
+        if tables := self._cache.list_hot_tables(self._copy):
             request = LoadTables(
                 move.target_copy, tables, server=target.name, incarnation=target.incarnation
             )

@@ -28,7 +28,9 @@ from tenantshift.protocol.types import CopyId
 
 _ITEM_OVERHEAD_WEIGHT = 4
 _LARGE_TABLE_BYTES = 128 * 1024  # Loading more can take several milliseconds.
+_LARGE_RECORD_COUNT = 512
 _RECENT_TABLE_COUNT = 2048
+_NEWEST_TABLE_COUNT = 16
 
 KeyT = TypeVar("KeyT")
 ValueT = TypeVar("ValueT")
@@ -88,14 +90,22 @@ class TableCache:
         self._tables = _LruCache[tuple[CopyId, str], _CachedTable](store.limits.cached_row_count)
         self._loads: dict[tuple[CopyId, str], asyncio.Event] = {}
 
-    def list_large_hot_tables(self, copy: TenantCopy) -> list[str]:
-        """Return the recently used tables whose loading would delay a request, newest first."""
-        if copy.summary.size_bytes <= _LARGE_TABLE_BYTES:
+    def list_hot_tables(self, copy: TenantCopy) -> list[str]:
+        """Return the recently used tables whose loading could delay a request, newest first.
+
+        A cached entry can predate a large flush, so the newest tables count whatever their size.
+        """
+        if copy.summary.size_bytes <= _LARGE_TABLE_BYTES and copy.base_lsn <= _LARGE_RECORD_COUNT:
             return []
+        sizes = [
+            (table, cached.loaded.entry.size)
+            for (copy_id, table), cached in self._tables.list_recent_items(_RECENT_TABLE_COUNT)
+            if copy_id == copy.id
+        ]
         return [
             table
-            for (copy_id, table), cached in self._tables.list_recent_items(_RECENT_TABLE_COUNT)
-            if cached.loaded.entry.size > _LARGE_TABLE_BYTES and copy_id == copy.id
+            for index, (table, size) in enumerate(sizes)
+            if index < _NEWEST_TABLE_COUNT or size > _LARGE_TABLE_BYTES
         ]
 
     def find_table(self, copy: TenantCopy, table: str) -> LoadedTable | None:
