@@ -17,7 +17,8 @@ from tenantshift.dbserver.tables.records import (
 )
 from tenantshift.protocol.data import MAX_VALUE_BYTES
 
-_SCAN_CHUNK_BYTES = 64 * 1024
+_SCAN_CHUNK_BYTES = 16 * 1024
+"""A concurrent write takes about eight event loop iterations, and waits for a chunk in each."""
 
 
 class RowLocation(Struct, frozen=True, gc=False):
@@ -37,6 +38,7 @@ class TableIndex:
         self.crc = 0
         self.content_hash = self._seed = hash_table_name(table)
         self._partial_record = b""
+        self._record_end = 0  # of the last record whose header was parsed
 
     def add_bytes(self, chunk: bytes) -> None:
         """Parse the table's next bytes. After `CorruptDataError` the index is unusable."""
@@ -53,6 +55,7 @@ class TableIndex:
                 raise self._build_error(f"invalid record header at offset {base_offset + start}")
             end = key_start + key_size + value_size
             if end > len(data):
+                self._record_end = base_offset + end
                 break
             if xxh3_64_intdigest(data[start + CHECKSUM_SIZE : end], self._seed) != checksum:
                 raise self._build_error(f"checksum mismatch at offset {base_offset + start}")
@@ -71,14 +74,14 @@ class TableIndex:
 
     async def scan_file(self, disk: Disk, path: str, entry: TableEntry) -> None:
         """Extend the index to the end of `entry`, and let other tasks run between chunks."""
-        offsets = range(entry.offset + self.size, entry.end, _SCAN_CHUNK_BYTES)
-        for offset in offsets:
-            if offset != offsets.start:
+        first_offset = offset = self.size
+        while offset < entry.size:
+            if offset != first_offset:
                 await asyncio.sleep(0)
-            (data,) = await disk.read_ranges(
-                [(path, offset, min(offsets.step, entry.end - offset))]
-            )
+            end = min(max(offset + _SCAN_CHUNK_BYTES, self._record_end), entry.size)
+            (data,) = await disk.read_ranges([(path, entry.offset + offset, end - offset)])
             self.add_bytes(data)
+            offset = end
         self.verify_contents(entry.size, entry.content_hash)
         if self.crc != entry.crc:
             raise self._build_error("the file does not match the manifest")
