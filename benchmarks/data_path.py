@@ -60,7 +60,10 @@ def run_client_process(addresses: list[str], token: str, seconds: float) -> int:
     return sum(uvloop.run(run_clients()))
 
 
-def measure_write_rate(cluster: LocalCluster, seconds: float) -> float:
+def measure_write_rate(cluster: LocalCluster, seconds: float) -> tuple[float, float]:
+    """Returns the writes per second, and the primary's CPU microseconds for each."""
+    primary = cluster.get_primary("db-0").find_process()
+    cpu_seconds = -sum(primary.cpu_times()[:2])
     document = json.loads((cluster.state_directory / "cluster.json").read_text())
     addresses = [
         item["rpc_address"] for item in document["processes"] if item["role"] == "orchestrator"
@@ -70,7 +73,10 @@ def measure_write_rate(cluster: LocalCluster, seconds: float) -> float:
             pool.submit(run_client_process, addresses, document["data_token"], seconds)
             for _ in range(CLIENT_PROCESS_COUNT)
         ]
-        return sum(run.result() for run in runs) / seconds
+        time.sleep(seconds)  # The reads follow.
+        cpu_seconds += sum(primary.cpu_times()[:2])
+        write_count = sum(run.result() for run in runs)
+    return write_count / seconds, 1e6 * cpu_seconds / write_count
 
 
 def main() -> None:
@@ -80,12 +86,9 @@ def main() -> None:
     arguments = parser.parse_args()
     tenants = [SeededTenant(name, "db-0", 100, 100_000) for name in TENANTS]
     with start_cluster(arguments, 1, tenants) as cluster:
-        primary = cluster.get_primary("db-0").find_process()
-        cpu_seconds = -sum(primary.cpu_times()[:2])
-        rates = [measure_write_rate(cluster, arguments.seconds) for _ in range(arguments.repeats)]
-        cpu_seconds += sum(primary.cpu_times()[:2])
-    cpu_microseconds = 1e6 * cpu_seconds / (sum(rates) * arguments.seconds)
-    print(f"{format_range(rates)} durable writes/s; {cpu_microseconds:.0f} µs of the primary each")
+        runs = [measure_write_rate(cluster, arguments.seconds) for _ in range(arguments.repeats)]
+    rates, cpu_microseconds = map(format_range, zip(*runs, strict=True))
+    print(f"{rates} durable writes/s; {cpu_microseconds} µs of the primary each")
 
 
 if __name__ == "__main__":
