@@ -178,6 +178,10 @@ class VirtualDisk:
             await asyncio.sleep(self._get_sync_seconds())
         return [self._read_range(*item) for item in ranges]
 
+    async def read_from_device(self, path, offset, size):
+        await asyncio.sleep(self._get_sync_seconds())
+        return self._read_range(path, offset, size)
+
     def _read_range(self, path, offset, size):
         try:
             return bytes(self._volume.find_inode(path).contents[offset : offset + size])

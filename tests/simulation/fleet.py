@@ -37,6 +37,7 @@ class Fleet:
         self.storage_limits = StorageLimits(
             flush_threshold_bytes=random.choice([4096, 16_384, 1 << 24]),
             flush_interval_seconds=random.choice([2, 300]),
+            scrub_interval_seconds=random.choice([1, 3600]),
             cached_row_count=random.choice([8, 1000]),
         )
         self.servers = [self._draw_server(name) for name in SERVER_NAMES]

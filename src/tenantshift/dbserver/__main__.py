@@ -67,7 +67,10 @@ async def serve_member(settings: DbServerSettings, context: ProcessContext) -> N
             context.environment,
             disk,
             run_hook=HookRunner(settings.hooks, settings.hook_timeout_seconds).run_hook,
-            limits=StorageLimits(),
+            limits=StorageLimits(
+                scrub_interval_seconds=settings.scrub_interval_seconds,
+                scrub_reads_per_second=settings.scrub_reads_per_second,
+            ),
             workers=workers,
             before_reuse=lambda: restart_if_erased(directory, lock_descriptor),
         )

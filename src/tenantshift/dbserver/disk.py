@@ -27,6 +27,9 @@ class Disk(Protocol):
         A missing file reads as an empty one. The call does not suspend if all is cached.
         """
 
+    async def read_from_device(self, path: str, offset: int, size: int) -> bytes:
+        """Like `read_ranges`, after evicting the range's clean pages, which could hide damage."""
+
     def write_at(self, descriptor: int, offset: int, data: bytes | memoryview) -> None:
         """Write all of `data`. A gap before `offset` reads as zeros."""
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Sequence
+from random import Random
 
 from msgspec.structs import replace
 
@@ -27,6 +28,7 @@ from tenantshift.dbserver.store.log_records import (
 )
 from tenantshift.dbserver.store.maintenance import Flusher, Repairer
 from tenantshift.dbserver.store.peer_service import PeerService
+from tenantshift.dbserver.store.scrub import Scrubber
 from tenantshift.dbserver.store.state import Snapshot, StorageLimits, Store
 from tenantshift.dbserver.store.table_cache import TableCache
 from tenantshift.dbserver.tables.manifest import (
@@ -69,6 +71,7 @@ class StorageEngine:
         disk: Disk,
         log: ReplicatedLog,
         network: Network,
+        random: Random,
         service: ServerService,
         limits: StorageLimits,
         workers: JobExecutor | None,
@@ -83,6 +86,7 @@ class StorageEngine:
         self._files = FileManager(store, disk, self._runner, workers)
         self._applier = RecordApplier(store, self._files, on_unseal)
         cache = TableCache(store, disk)
+        self.scrubber = Scrubber(store, disk, self._files, cache, log, traffic, random)
         self._peer_service = PeerService(member.name, disk, store, self._files, cache, traffic)
         members = InSyncMembers(log, network, self._peer_service, traffic)
         self._parts = MemberParts(
@@ -119,6 +123,7 @@ class StorageEngine:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(Flusher(self.store, self._files).run())
                 tasks.create_task(Repairer(self.store, self._files, self._parts.log).run())
+                tasks.create_task(self.scrubber.run())
                 tasks.create_task(self._write_requested_checkpoints())
         finally:
             self.stop_serving()

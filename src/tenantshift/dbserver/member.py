@@ -162,6 +162,7 @@ class Member:
             disk=self._disk,
             log=replica,
             network=self._environment.network,
+            random=self._environment.random,
             service=service,
             limits=self._limits,
             workers=self._workers,

@@ -62,6 +62,16 @@ class OsDisk:
         finally:
             os.close(descriptor)
 
+    async def read_from_device(self, path: str, offset: int, size: int) -> bytes:
+        def evict_and_read() -> bytes:
+            with contextlib.suppress(FileNotFoundError), open_descriptor(self, path) as descriptor:
+                os.posix_fadvise(descriptor, offset, size, os.POSIX_FADV_DONTNEED)
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)  # no unpaced readahead
+                return os.pread(descriptor, size, offset)
+            return b""
+
+        return await asyncio.to_thread(evict_and_read)
+
     def write_at(self, descriptor: int, offset: int, data: bytes | memoryview) -> None:
         written_size = os.pwrite(descriptor, data, offset)
         while written_size < len(data):

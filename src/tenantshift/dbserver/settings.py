@@ -7,6 +7,8 @@ from msgspec import Meta, field
 from tenantshift.runtime.settings import ProcessSettings
 
 MAX_WORKER_COUNT = 8
+DEFAULT_SCRUB_INTERVAL_SECONDS = 3600.0
+DEFAULT_SCRUB_READS_PER_SECOND = 50.0
 DEFAULT_PACING_DELAY_MS = 2.0
 
 
@@ -29,6 +31,12 @@ class DbServerSettings(ProcessSettings, frozen=True, kw_only=True):
     pacing_delay_ms: Annotated[
         float, Meta(gt=0, description="least latency that bulk work may add to most commits")
     ] = DEFAULT_PACING_DELAY_MS
+    scrub_interval_seconds: Annotated[
+        float, Meta(gt=0, description="wait before each background check of all tenant files")
+    ] = DEFAULT_SCRUB_INTERVAL_SECONDS
+    scrub_reads_per_second: Annotated[
+        float, Meta(ge=0, description="of up to 128 KiB each; 0 disables the scrub")
+    ] = DEFAULT_SCRUB_READS_PER_SECOND
     worker_ports: Annotated[
         tuple[int, ...],
         Meta(

@@ -29,6 +29,11 @@ from tenantshift.replication.interfaces import Peer
 TIMEOUT_SECONDS = 120
 TENANT = "acme"
 FIRST_COPY = CopyId(TENANT, 1)
+CORRUPTIONS = {
+    "flipped": lambda path: path.write_bytes(path.read_bytes()[:-3] + b"xyz"),
+    "truncated": lambda path: path.write_bytes(b""),
+    "missing": lambda path: path.unlink(),
+}
 
 
 async def wait_until(is_done):
@@ -77,6 +82,7 @@ class Member:
             disk=OsDisk(self.directory),
             log=self,
             network=server.network,
+            random=Random(0),
             service=service,
             limits=server.storage_limits,
             workers=None,

@@ -11,11 +11,12 @@ from tenantshift.dbserver.jobs.messages import ReadTables
 from tenantshift.dbserver.serving.imports import ImportChanges, ImportFiles, LoadTables
 from tenantshift.protocol import commands
 from tenantshift.protocol.commands import ExportState, FreezePoint
-from tenantshift.protocol.data import RowOperation
+from tenantshift.protocol.data import RowOperation, RowRequest
 from tenantshift.protocol.errors import StaleEpochError, UnavailableError
 from tenantshift.protocol.types import CopyId, Redirect, Strategy
 from tests.unit.dbserver.storage_harness import (
     FIRST_COPY,
+    TENANT,
     TIMEOUT_SECONDS,
     build_move,
     move_tenant,
@@ -160,6 +161,17 @@ async def test_target_loads_large_hot_tables_before_the_freeze(create_server, ne
     network.intercept = record_request
     await move_tenant(source, target)
     assert requests[0].tables == ["seed-1"]
+
+
+async def test_target_indexes_a_hot_table_that_only_the_move_flushed(create_server):
+    source, target = await create_server(), await create_server()
+    await source.create_tenant()
+    await source.put_row("a", b"1", bytes(500_000))
+    await move_tenant(source, target, Strategy.DUMP)
+    request = RowRequest(RowOperation.PUT, TENANT, "a", b"2", epoch=2)
+    reply = target.primary.engine.execute_row_request(request)
+    assert target.uncommitted, "the write must enter the log without loading the table"
+    await reply
 
 
 async def test_source_that_cannot_flush_still_exports(create_server):

@@ -6,13 +6,7 @@ from tenantshift.dbserver.envelope import CorruptDataError
 from tenantshift.protocol import commands
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.types import CopyId
-from tests.unit.dbserver.storage_harness import FIRST_COPY, Member
-
-CORRUPTIONS = {
-    "flipped": lambda path: path.write_bytes(path.read_bytes()[:-3] + b"xyz"),
-    "truncated": lambda path: path.write_bytes(b""),
-    "missing": lambda path: path.unlink(),
-}
+from tests.unit.dbserver.storage_harness import CORRUPTIONS, FIRST_COPY, Member
 
 
 @pytest.mark.parametrize("file_name", ["a", "MANIFEST"])

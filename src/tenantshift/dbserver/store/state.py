@@ -4,6 +4,10 @@ import asyncio
 
 from msgspec import Struct
 
+from tenantshift.dbserver.settings import (
+    DEFAULT_SCRUB_INTERVAL_SECONDS,
+    DEFAULT_SCRUB_READS_PER_SECOND,
+)
 from tenantshift.dbserver.store.copy import StoredCopy, TenantCopy
 from tenantshift.dbserver.tables.manifest import CopySummary
 from tenantshift.dbserver.tables.records import Change
@@ -17,11 +21,13 @@ SERVER_FOOTPRINT = Footprint(file_count=8)
 
 
 class StorageLimits(Struct, frozen=True):
-    """The memory bounds of a member. A simulation lowers them to reach every path."""
+    """The bounds and intervals of a member. A simulation lowers them to reach every path."""
 
     flush_threshold_bytes: int = 16 * 1024 * 1024  # Writes wait at twice this.
     flush_interval_seconds: float = 300.0
     cached_row_count: int = 250_000
+    scrub_interval_seconds: float = DEFAULT_SCRUB_INTERVAL_SECONDS
+    scrub_reads_per_second: float = DEFAULT_SCRUB_READS_PER_SECOND
 
 
 class Snapshot(Struct, frozen=True):

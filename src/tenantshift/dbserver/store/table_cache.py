@@ -147,7 +147,7 @@ class TableCache:
         try:
             (record,) = await self._disk.read_ranges([(loaded.path, offset, row.size)])
         except OSError as error:
-            raise self._report_failure(copy, table, error) from error
+            raise self.report_failure(copy, table, error) from error
         value = extract_value(table, record, row.checksum)
         if value is None:
             self._tables.pop((copy.id, table))
@@ -167,7 +167,7 @@ class TableCache:
                 await index.scan_file(self._disk, loaded.path, entry)
             except (CorruptDataError, OSError) as error:
                 if not is_extended and self._read_entry(copy, table) == entry:
-                    raise self._report_failure(copy, table, error) from error
+                    raise self.report_failure(copy, table, error) from error
                 return
         self._tables.put((copy.id, table), _CachedTable(lsn, loaded), len(loaded.table_index.rows))
 
@@ -175,9 +175,9 @@ class TableCache:
         try:
             return read_table_entry(self._disk, copy.id, copy.file_summary.lsn, table)
         except (CorruptDataError, OSError) as error:
-            raise self._report_failure(copy, MANIFEST_NAME, error) from error
+            raise self.report_failure(copy, MANIFEST_NAME, error) from error
 
-    def _report_failure(self, copy: TenantCopy, name: str, error: Exception) -> UnavailableError:
+    def report_failure(self, copy: TenantCopy, name: str, error: Exception) -> UnavailableError:
         logger.error("file_unreadable", copy=str(copy.id), file=name, error=str(error))
         if isinstance(error, CorruptDataError):
             self._store.mark_corrupt(copy, name)

@@ -225,22 +225,33 @@ def read_encoded_manifest(disk: Disk, copy: CopyId, min_lsn: int) -> bytes:
     return data
 
 
-def read_table_entry(disk: Disk, copy: CopyId, min_lsn: int, table: str) -> TableEntry | None:
-    """Like `read_manifest`, but reads only the header and the block that would list `table`."""
+def _read_entries(
+    disk: Disk, copy: CopyId, min_lsn: int, select_index: Callable[[list[_Block]], int]
+) -> dict[str, TableEntry]:
+    """Like `read_manifest`, but reads only the header and one block, which need not exist."""
     path = _get_manifest_path(copy)
     try:
         with open_descriptor(disk, path) as descriptor:
             read_at = functools.partial(disk.read_at, descriptor)
             reader = _ManifestReader(read_at, disk.get_file_size(descriptor), path, min_lsn)
-            end_index = bisect.bisect(
-                reader.blocks,
-                _get_sort_key(table),
-                key=lambda item: _get_sort_key(item.first_table),
-            )
-            if end_index == 0:
-                return None
-            return _decode_entries(reader.read_block(reader.blocks[end_index - 1])).get(table)
+            if 0 <= (index := select_index(reader.blocks)) < len(reader.blocks):
+                return _decode_entries(reader.read_block(reader.blocks[index]))
     except FileNotFoundError:
         if min_lsn > 0:
             raise CorruptDataError(f"{path} is missing, expected lsn={min_lsn}") from None
-        return None
+    return {}
+
+
+def read_manifest_block(
+    disk: Disk, copy: CopyId, min_lsn: int, index: int
+) -> dict[str, TableEntry]:
+    """Return no entries for an `index` after the last block."""
+    return _read_entries(disk, copy, min_lsn, lambda blocks: index)
+
+
+def read_table_entry(disk: Disk, copy: CopyId, min_lsn: int, table: str) -> TableEntry | None:
+    def select_index(blocks: list[_Block]) -> int:
+        key = _get_sort_key(table)
+        return bisect.bisect(blocks, key, key=lambda block: _get_sort_key(block.first_table)) - 1
+
+    return _read_entries(disk, copy, min_lsn, select_index).get(table)
