@@ -11,6 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psutil
+from psycopg.conninfo import make_conninfo
 
 from benchmarks.common import create_parser, start_cluster
 from benchmarks.postgres import tenants
@@ -27,28 +28,38 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("methods", nargs="+", choices=[*STRATEGIES, *PEER_SCRIPTS])
     parser.add_argument("--tenant-count", type=int, default=64)
     parser.add_argument("--concurrency", type=int, default=8)
+    parser.add_argument("--job-count", type=int, default=4, help="of a peer, for each database")
+    parser.add_argument(
+        "--separate-owners", action="store_true", help="give each tenant its own owner role"
+    )
     return parser.parse_args()
 
 
-def create_databases(servers: PostgresServers, names: list[str]) -> dict[str, object]:
-    """Returns the contents of each database."""
-    password = servers.owner_login["password"]
-    for server in ("source", "target"):
-        creation = f"CREATE ROLE tenant_owner LOGIN PASSWORD '{password}'"
-        tenants.execute_statements(servers.get_conninfo(server), creation)
+def create_databases(servers: PostgresServers, owners: dict[str, str]) -> dict[str, object]:
+    """Returns the contents of each database. Both servers then have no unwritten data."""
+    source, target = servers.get_conninfo("source"), servers.get_conninfo("target")
+    options = f"LOGIN PASSWORD '{servers.owner_login['password']}'"
+    for role in {tenants.TEMPLATE, tenants.SHARED_OWNER, *owners.values()}:
+        tenants.execute_statements(source, f"CREATE ROLE {role} {options}")
+    tenants.execute_statements(target, f"CREATE ROLE {tenants.SHARED_OWNER} {options}")
+    tenants.execute_statements(source, f"CREATE DATABASE {tenants.TEMPLATE} TEMPLATE template0")
+    template = servers.get_conninfo("source", tenants.TEMPLATE)
+    tenants.execute_statements(template, *tenants.build_schema_statements())
 
-    def create_database(name: str, template: str, statements: list[str]) -> object:
-        creation = f"CREATE DATABASE {name} TEMPLATE {template} OWNER tenant_owner"
-        tenants.execute_statements(servers.get_conninfo("source"), creation)
-        tenants.execute_statements(servers.get_conninfo("source", name), *statements, "ANALYZE")
-        return tenants.read_contents(servers.get_conninfo("source", name))[0]
+    def create_database(name: str) -> object:
+        creation = f"CREATE DATABASE {name} TEMPLATE {tenants.TEMPLATE} OWNER {owners[name]}"
+        tenants.execute_statements(source, creation)
+        url = servers.get_conninfo("source", name)
+        reassignment = f"REASSIGN OWNED BY {tenants.TEMPLATE} TO {owners[name]}"
+        statements = reassignment, *tenants.build_row_statements(), "ANALYZE"
+        tenants.execute_statements(url, *statements)
+        return tenants.read_contents(url)[0]
 
-    create_database(tenants.TEMPLATE, "template0", tenants.build_schema_statements())
-    statements = tenants.build_row_statements()
     with ThreadPoolExecutor(SETUP_THREAD_COUNT) as executor:
-        contents = executor.map(lambda n: create_database(n, tenants.TEMPLATE, statements), names)
-    tenants.execute_statements(servers.get_conninfo("source"), f"DROP DATABASE {tenants.TEMPLATE}")
-    return dict(zip(names, contents, strict=True))
+        contents = dict(zip(owners, executor.map(create_database, owners), strict=True))
+    os.sync()  # The checkpoint of DROP DATABASE would write one file at a time.
+    tenants.execute_statements(source, f"DROP DATABASE {tenants.TEMPLATE}")
+    return contents
 
 
 def drain_with_tenantshift(servers: PostgresServers, strategy: str, names: list[str]) -> None:
@@ -75,15 +86,21 @@ def measure_cpu_seconds(servers: PostgresServers) -> float:
 
 def measure_drain(servers: PostgresServers, method: str, arguments: argparse.Namespace) -> dict:
     names = [f"tenant_{index}" for index in range(arguments.tenant_count)]
-    expected = create_databases(servers, names)
+    owners = {
+        name: f"{name}_owner" if arguments.separate_owners else tenants.SHARED_OWNER
+        for name in names
+    }
+    expected, conninfos = create_databases(servers, owners), {}
     if method in STRATEGIES:
         servers.cluster.run_json("tenant", "adopt", "--server", "source")
-    with probe_moving_tenants(servers) as probes:
+        for name, owner in owners.items():
+            conninfos[name] = make_conninfo(servers.wait_for_pooled_conninfo(name), user=owner)
+    with probe_moving_tenants(servers, conninfos) as probes:
         initial_cpu_seconds, started_at = measure_cpu_seconds(servers), time.monotonic()
         if method in STRATEGIES:
             drain_with_tenantshift(servers, method, names)
         else:
-            drain_with_peer(servers, method, names, arguments.concurrency)
+            drain_with_peer(servers, method, owners, arguments.concurrency, arguments.job_count)
         result = {
             "seconds": round(time.monotonic() - started_at, 1),
             "cpu_seconds": round(measure_cpu_seconds(servers) - initial_cpu_seconds, 1),

@@ -4,7 +4,7 @@ import contextlib
 import itertools
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple
 
@@ -43,7 +43,9 @@ def _probe_tenant(conninfo: str, is_finished: threading.Event) -> ProbeResult:
 
 
 @contextlib.contextmanager
-def probe_moving_tenants(servers: PostgresServers) -> Iterator[dict[str, Future[ProbeResult]]]:
+def probe_moving_tenants(
+    servers: PostgresServers, conninfos: Mapping[str, str]
+) -> Iterator[dict[str, Future[ProbeResult]]]:
     """A probe runs from the start of a move until its route is published."""
     admin = servers.cluster.create_admin_client()
     results: dict[str, Future[ProbeResult]] = {}
@@ -51,7 +53,7 @@ def probe_moving_tenants(servers: PostgresServers) -> Iterator[dict[str, Future[
     is_stopped = threading.Event()
 
     def run_probe(tenant: str) -> ProbeResult:
-        return _probe_tenant(servers.wait_for_pooled_conninfo(tenant), finish_events[tenant])
+        return _probe_tenant(conninfos[tenant], finish_events[tenant])
 
     def follow_moves() -> None:
         try:

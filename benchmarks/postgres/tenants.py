@@ -6,6 +6,8 @@ TABLE_COUNT = 600
 FILLED_TABLE_INTERVAL = 5
 LARGEST_ROW_COUNT = 20_000
 TEMPLATE = "benchmark_schema"
+"""A database, and the role that owns its objects."""
+SHARED_OWNER = "tenant_owner"
 PROBE_WRITE = "INSERT INTO table_0 (name, owner_id) VALUES ('probe', 0)"
 
 
@@ -17,7 +19,7 @@ def execute_statements(url: str, *statements: str) -> None:
 
 def build_schema_statements() -> list[str]:
     """600 tables with TOAST and a sequence each, 2,100 indexes and 450 foreign keys."""
-    statements = ["SET ROLE tenant_owner"]
+    statements = [f"GRANT CREATE ON SCHEMA public TO {TEMPLATE}", f"SET ROLE {TEMPLATE}"]
     for index in range(TABLE_COUNT):
         reference = f"REFERENCES table_{index - 1}" if index % 4 else ""
         statements.append(
@@ -27,7 +29,7 @@ def build_schema_statements() -> list[str]:
         )
         columns = ("parent_id", "owner_id, created_at", "name")[: 2 + index % 2]
         statements += [f"CREATE INDEX ON table_{index} ({column})" for column in columns]
-    return statements
+    return [*statements, "RESET ROLE", f"REVOKE CREATE ON SCHEMA public FROM {TEMPLATE}"]
 
 
 def build_row_statements() -> list[str]:

@@ -94,10 +94,7 @@ class PostgresDriver:
             self._track_reservation(copy)
         await self.usage.refresh()
         query = "SELECT datname FROM pg_database WHERE starts_with(datname, %s)"
-        # An interrupted DROP DATABASE leaves an invalid database with this connection limit.
-        for name in await self.server.fetch_column(f"{query} AND datconnlimit=-2", TEMPLATE_PREFIX):
-            await self.usage.drop_database(name)
-        self._templates.add_templates(await self.server.fetch_column(query, TEMPLATE_PREFIX))
+        self._templates.discard_templates(await self.server.fetch_column(query, TEMPLATE_PREFIX))
 
     async def run_maintenance(self) -> None:
         await self.usage.refresh()

@@ -29,6 +29,7 @@ _SETTINGS = {
     "array_nulls": "on",
     "transform_null_equals": "off",
     "row_security": "off",
+    "default_tablespace": "",
     "jit": "off",
     "max_parallel_workers_per_gather": "0",
     "client_min_messages": "error",

@@ -142,6 +142,8 @@ class Role(Struct, frozen=True):
     memberships: list[tuple[str, str]]  # the granted role, and the options as in GRANT ... WITH
     settings: list[str]
     parameter_grants: list[str] = []  # GRANT ... ON PARAMETER statements
+    security_labels: dict[str, str] = {}  # by provider
+    comment: str | None = None
 
     @property
     def is_superuser(self) -> bool:
@@ -160,6 +162,14 @@ class Role(Struct, frozen=True):
         for grant in self.parameter_grants:
             if grant not in other.parameter_grants:
                 return RoleConflict(f"{subject} lacks a privilege", f"run {grant}")
+        for grant in other.parameter_grants:
+            if grant not in self.parameter_grants:
+                return RoleConflict(f"{subject} has an additional privilege", f"revoke {grant}")
+        if self.security_labels != other.security_labels:
+            return RoleConflict(
+                f"{subject} has the labels {other.security_labels}, not {self.security_labels}",
+                "make them equal with SECURITY LABEL",
+            )
         if needs_equal_verifier and self.verifier != other.verifier:
             return RoleConflict(
                 f"{subject} has another password hash, so PgBouncer could not log in",

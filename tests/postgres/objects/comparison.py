@@ -13,7 +13,8 @@ CATALOG_QUERIES = (
     """SELECT pg_describe_object(classid, objid, objsubid), deptype,
            pg_describe_object(refclassid, refobjid, refobjsubid)
        FROM pg_depend WHERE objid >= 16384""",
-    """SELECT pg_describe_object(classid, objid, objsubid), deptype, refobjid::regrole
+    """SELECT pg_describe_object(classid, objid, objsubid), deptype,
+           pg_describe_object(refclassid, refobjid, 0)
        FROM pg_shdepend JOIN pg_database d ON d.oid = dbid WHERE datname = current_database()""",
     "SELECT tgrelid::regclass, tgfoid::regproc, tgenabled FROM pg_trigger",
     """SELECT oid::regclass, relkind, relispopulated, relhasrules, relchecks FROM pg_class

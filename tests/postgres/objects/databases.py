@@ -45,7 +45,7 @@ class DatabasePair:
         self._cluster = servers.cluster
         self._case = case
         (self.tenant,) = self._cluster.create_tenants(SOURCE, file_count=0)
-        self._role_prefix = self.tenant.replace("-", "_")
+        self.role_prefix = self.tenant.replace("-", "_")
         self._reference = self._create_database(REFERENCE, f"{self.tenant}_reference")
         self._create_database(SOURCE, f"{self.tenant}_e1")
         self._pooled = servers.wait_for_pooled_conninfo(self.tenant)
@@ -69,7 +69,7 @@ class DatabasePair:
         if ":database" in script:
             ((database,),) = connection.execute("SELECT quote_ident(current_database())")
             script = script.replace(":database", database)
-        return connection.execute(script.replace(":tenant", self._role_prefix))
+        return connection.execute(script.replace(":tenant", self.role_prefix))
 
     def _run_scripts(self, conninfo, *scripts):
         with open_connection(conninfo) as connection:
@@ -120,7 +120,7 @@ class DatabasePair:
         return self._cluster.list_moves(tenant=self.tenant)[-1]
 
     def _describe_database(self, server, name, owner_conninfo):
-        lines = describe_database(self._servers.get_conninfo(server, name), f"{self._role_prefix}_")
+        lines = describe_database(self._servers.get_conninfo(server, name), f"{self.role_prefix}_")
         with open_connection(owner_conninfo) as connection:
             for query in self._case["check"].splitlines():
                 try:
@@ -141,3 +141,18 @@ class DatabasePair:
     def assert_equal(self):
         difference = self.find_difference()
         assert not difference, difference
+
+    def assert_equal_on_source_version(self, versions):
+        """Only equal versions are comparable, so this reverses an upgrade."""
+        if versions[SOURCE] != versions[TARGET]:
+            self.assert_move_succeeds("dump", SOURCE)
+        self.assert_equal()
+
+    def assert_move_succeeds(self, strategy, target=TARGET):
+        move = self.finish_move(self.start_move(strategy, target))
+        assert move["phase"] == "succeeded", move["error"]
+
+    def assert_move_is_refused(self, strategy, object_name, target=TARGET):
+        move = self.finish_move(self.start_move(strategy, target))
+        assert move["phase"] == "rolled_back"
+        assert object_name in move["error"], move["error"]

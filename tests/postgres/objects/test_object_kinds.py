@@ -30,14 +30,3 @@ def test_database_equals_reference_after_move(servers, versions, case_file, stra
         assert expected_name and re.search(expected_name, move["error"]), move["error"]
     pair.write_to_both(case["during move"])
     pair.assert_equal()
-
-
-def test_template_is_used_only_for_an_identical_schema(servers):
-    """The second move creates a template. The last schema differs only inside an expression."""
-    for index, default in enumerate([1, 1, 1, 2]):
-        setup = (
-            f"CREATE TABLE plan (seats int DEFAULT {default}); INSERT INTO plan VALUES ({index})"
-        )
-        pair = DatabasePair(servers, parse_case(f"-- setup\n{setup}"))
-        assert pair.finish_move(pair.start_move("dump"))["phase"] == "succeeded"
-        pair.assert_equal()

@@ -41,11 +41,25 @@ def build_grant_statements(target: str, owner: str, grants: list[Grant]) -> list
     return [*statements, "RESET ROLE"]
 
 
-def build_set_clause(setting: str) -> str:
-    """Convert `name=value` from `pg_db_role_setting`."""
+def build_annotation_statements(
+    target: str, comment: str | None, security_labels: dict[str, str]
+) -> list[str]:
+    return [
+        f"COMMENT ON {target} IS {quote_literal(comment)}",
+        *(
+            f"SECURITY LABEL FOR {quote_identifier(provider)} ON {target} IS {quote_literal(label)}"
+            for provider, label in security_labels.items()
+        ),
+    ]
+
+
+def parse_setting(setting: str) -> tuple[str, list[str]]:
+    """Return the name and the values of an item of `pg_db_role_setting`."""
     name, _, value = setting.partition("=")
-    values = [value]
-    if name in _QUOTED_LIST_SETTINGS:
-        items = _LIST_ITEM.findall(value)
-        values = [quoted.replace('""', '"') or bare for quoted, bare in items] or values
+    items = _LIST_ITEM.findall(value) if name in _QUOTED_LIST_SETTINGS else []
+    return name, [quoted.replace('""', '"') or bare for quoted, bare in items] or [value]
+
+
+def build_set_clause(setting: str) -> str:
+    name, values = parse_setting(setting)
     return f"SET {quote_identifier(name)} TO {', '.join(map(quote_literal, values))}"

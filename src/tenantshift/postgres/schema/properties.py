@@ -6,12 +6,14 @@ from msgspec import Struct
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.privileges import (
     Grant,
+    build_annotation_statements,
     build_grant_statements,
     build_grants_query,
     build_set_clause,
 )
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.postgres import Role
 
 # to_jsonb reads the locale columns, whose names depend on the server's version.
 _PROPERTIES_QUERY = f"""
@@ -56,6 +58,10 @@ class DatabaseProperties(Struct, frozen=True):
         encoding = self.creation_options["ENCODING"]
         return "LATIN1" if encoding == "SQL_ASCII" else encoding
 
+    def collect_settings(self, roles: list[Role]) -> set[str]:
+        """Return every `name=value` that a session of one of `roles` can start with."""
+        return set().union(*self.settings.values(), *(role.settings for role in roles))
+
     def build_create_statement(self, database: str, template: str) -> str:
         """Only superusers can connect to the new database."""
         options = " ".join(f"{key} {quote_literal(v)}" for key, v in self.creation_options.items())
@@ -79,13 +85,9 @@ async def apply_properties(
     statements = [
         f"ALTER {target} ALLOW_CONNECTIONS false CONNECTION LIMIT {properties.connection_limit}",
         f"ALTER {target} OWNER TO {quote_identifier(properties.owner)}",
-        f"COMMENT ON {target} IS {quote_literal(properties.comment)}",
+        *build_annotation_statements(target, properties.comment, properties.security_labels),
         *build_grant_statements(target, properties.owner, properties.grants),
     ]
-    for provider, label in properties.security_labels.items():
-        statements.append(
-            f"SECURITY LABEL FOR {quote_identifier(provider)} ON {target} IS {quote_literal(label)}"
-        )
     for role, settings in properties.settings.items():
         subject = f"ROLE {quote_identifier(role)} IN {target}" if role else target
         statements += [f"ALTER {subject} {build_set_clause(setting)}" for setting in settings]

@@ -13,9 +13,10 @@ from collections import defaultdict
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.schema.definition import SchemaDefinition
-from tenantshift.postgres.schema.inventory import find_different_object, read_inventory
+from tenantshift.postgres.schema.inventory import find_different_object
+from tenantshift.postgres.schema.schema_roles import SchemaRole
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlError
+from tenantshift.postgres.session import Session, SqlError
 from tenantshift.protocol.errors import RefusedError
 
 MAX_INDEX_SESSION_COUNT = 8
@@ -61,12 +62,19 @@ def group_index_statements(pieces: list[bytes]) -> list[list[int]]:
     return list(positions.values())
 
 
+async def verify_schema(
+    session: Session, schema: SchemaDefinition, roles: list[SchemaRole]
+) -> None:
+    if difference := await find_different_object(session, roles, schema.get_inventory()):
+        raise RefusedError(f"pg_dump does not reproduce this object exactly: {difference}")
+
+
 class SchemaRestorer:
     def __init__(self, server: PostgresServer) -> None:
         self._server = server
         self._index_sessions = asyncio.Semaphore(MAX_INDEX_SESSION_COUNT)
 
-    async def restore_schema(self, database: str, schema: SchemaDefinition, encoding: str) -> None:
+    async def restore_schema(self, database: str, schema: SchemaDefinition) -> None:
         pieces = await asyncio.to_thread(split_script, zlib.decompress(schema.compressed_script))
         groups = group_index_statements(pieces)
         head = pieces[: groups[0][0]] if groups else []
@@ -75,10 +83,6 @@ class SchemaRestorer:
             await self._build_indexes(database, pieces, groups)
         settings = filter(_SETTING.match, head)
         await self._run_script(database, [*settings, *pieces[len(head) :], _MULTIRANGE_OWNERS])
-        with contextlib.closing(await self._server.open_session(database, encoding)) as session:
-            inventory = await read_inventory(session)
-        if difference := find_different_object(schema.get_inventory(), inventory):
-            raise RefusedError(f"pg_dump does not reproduce this object exactly: {difference}")
 
     async def _build_indexes(
         self, database: str, pieces: list[bytes], groups: list[list[int]]

@@ -4,10 +4,9 @@ A stamp sums a hash of the row versions of each system catalog. It ignores what 
 temporary tables, TRUNCATE, REFRESH MATERIALIZED VIEW, VACUUM, ANALYZE and large objects.
 """
 
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
-from tenantshift.postgres.schema.definition import SchemaDefinition
-from tenantshift.postgres.schema.inventory import find_different_object, read_inventory
 from tenantshift.postgres.session import Session
 from tenantshift.protocol.errors import RefusedError
 
@@ -86,16 +85,14 @@ async def read_schema_stamp(session: Session) -> list[str]:
 
 
 async def check_schema_stamp(
-    session: Session, expected: list[str], schema: SchemaDefinition
+    session: Session, expected: list[str], find_dropped_object: Callable[[], Awaitable[str | None]]
 ) -> None:
-    """`schema` supplies the name of an object that no longer exists."""
     actual = await read_schema_stamp(session)
     for catalog, before, after in zip(_CATALOGS, expected, actual, strict=True):
         if before == after:
             continue
         if int(after.split()[0]) < int(before.split()[0]):
-            dropped = find_different_object(schema.get_inventory(), await read_inventory(session))
-            change = dropped or f"an object was dropped from {catalog.name}"
+            change = await find_dropped_object() or f"an object was dropped from {catalog.name}"
         else:
             change = await session.fetch_value(
                 f"{_WITH_CLAUSE} SELECT pg_describe_object({catalog.address}) FROM {catalog.name} "

@@ -3,14 +3,16 @@
 from tenantshift.postgres.session import Session
 from tenantshift.protocol.errors import RefusedError
 
-_REPLICATION_QUERY = """
+_SHARED_OBJECTS_QUERY = """
 SELECT format('subscription %I would stop receiving changes', subname) FROM pg_subscription
     WHERE subdbid = (SELECT oid FROM pg_database WHERE datname = current_database())
 UNION ALL SELECT format('replication slot %I would lose its position', slot_name)
     FROM pg_replication_slots WHERE database = current_database() AND NOT temporary
+UNION ALL SELECT format('database %I has IS_TEMPLATE true, so it could not be dropped', datname)
+    FROM pg_database WHERE datname = current_database() AND datistemplate
 """
 
-# Without pg_collation: hosts import different locales, and a restore fails if it needs one.
+# Without pg_collation: the target may have an imported locale built in, which the inventory checks.
 _NAMESPACE_COLUMN_PREFIXES = {
     "pg_class": "rel",
     "pg_conversion": "con",
@@ -28,7 +30,7 @@ _USER_OBJECTS = " UNION ALL ".join(
     for catalog, prefix in _NAMESPACE_COLUMN_PREFIXES.items()
 )
 
-_ALL_OBJECTS_QUERY = f"""{_REPLICATION_QUERY}
+_ALL_OBJECTS_QUERY = f"""{_SHARED_OBJECTS_QUERY}
 UNION ALL SELECT format('event trigger %I would fire during the copy', evtname)
     FROM pg_event_trigger WHERE evtenabled IN ('A', 'R') OR evtevent = 'login' AND evtenabled = 'O'
 UNION ALL SELECT format('index %s is invalid', indexrelid::regclass)
@@ -51,6 +53,6 @@ async def find_unsupported_object(session: Session) -> str | None:
 
 
 async def refuse_unsupported_objects(session: Session, is_schema_checked: bool = False) -> None:
-    query = _REPLICATION_QUERY if is_schema_checked else _ALL_OBJECTS_QUERY
+    query = _SHARED_OBJECTS_QUERY if is_schema_checked else _ALL_OBJECTS_QUERY
     if problem := await session.fetch_value(query):
         raise RefusedError(f"the database cannot move, because {problem}: alter or drop it first")

@@ -134,8 +134,15 @@ class ChangeStream:
             self._messages.extend(message for message in messages if message[0] == ord("w"))
         return self._messages.popleft()
 
-    def send_status(self) -> None:
-        """Release the consumed WAL. Without these calls, `wal_sender_timeout` drops the slot."""
+    async def send_status(self) -> None:
+        """Release the consumed WAL. Without these calls, `wal_sender_timeout` drops the slot.
+
+        A receiver that reports a flush position counts as a synchronous standby if its name
+        matches, and could then acknowledge commits. So under `*`, the slot keeps its WAL.
+        """
         if self._is_streaming:
             lsn = self._consumed_lsn
-            self._walsender.send_copy_message(_STATUS_UPDATE.pack(b"r", lsn, lsn, lsn, 0, False))
+            (standby_names,) = await self._server.fetch_column("SHOW synchronous_standby_names")
+            flush_lsn = 0 if "*" in standby_names else lsn
+            message = _STATUS_UPDATE.pack(b"r", lsn, flush_lsn, flush_lsn, 0, False)
+            self._walsender.send_copy_message(message)

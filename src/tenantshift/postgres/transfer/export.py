@@ -6,6 +6,7 @@ from collections.abc import Coroutine
 from dataclasses import dataclass
 from typing import Any
 
+from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.poolers import PoolerClient
@@ -14,6 +15,7 @@ from tenantshift.postgres.server import APPLICATION_NAME, PostgresServer
 from tenantshift.postgres.session import Session, SessionLostError, SqlError
 from tenantshift.postgres.transfer.change_stream import ChangeStream
 from tenantshift.postgres.transfer.rounds import RoundCopier
+from tenantshift.postgres.transfer.schema_export import SchemaExport
 from tenantshift.postgres.transfer.sender import StepSender
 from tenantshift.protocol.commands import FreezePoint
 from tenantshift.protocol.errors import (
@@ -147,20 +149,25 @@ class Export:
     async def _copy_everything(self, footprint: Footprint, original_name: str | None) -> None:
         server, database = self._server, self._database
         properties = await read_properties(server, database)
-        for _ in range(2):
-            self._sessions.append(await server.open_session(database, properties.client_encoding))
-        session, schema_session = self._sessions
-        if self._move.strategy is Strategy.STREAM:
-            walsender = await server.open_session(
-                database, properties.client_encoding, replication="database"
-            )
-            self._sessions.append(walsender)
+
+        async def open_session(**parameters: str) -> Session:
+            session = await server.open_session(database, properties.client_encoding, **parameters)
+            self._sessions.append(session)
+            return session
+
+        async def start_stream() -> Session:
+            walsender = await open_session(replication="database")
             self._stream = ChangeStream(server, walsender)
             await self._stream.start()
-        self._fence = Fence(server, database, [own.pid for own in self._sessions])
-        self._rounds = RoundCopier(
-            server, database, properties, session, schema_session, self._stream, self._sender
+            return walsender
+
+        streams = [start_stream()] if self._move.strategy is Strategy.STREAM else []
+        *_, self._session, schema_session = await gather_all(
+            [*streams, open_session(), open_session()]
         )
+        self._fence = Fence(server, database, [own.pid for own in self._sessions])
+        schema = SchemaExport(server, database, properties, schema_session, self._sender)
+        self._rounds = RoundCopier(self._session, schema, self._stream, self._sender)
         await self._rounds.copy_everything(footprint, original_name)
         reach_failpoint("postgres.after_first_round")
         if self._stream:
@@ -185,7 +192,7 @@ class Export:
     async def _block_writes(self) -> None:
         await self._context.poolers.pause_tenant(self._sidecars, self._move, self._grace_seconds)
         reach_failpoint("postgres.after_pause")
-        session = self._sessions[0]
+        session = self._session
         # Routed transactions then wait before their first statement, where a retry is safe.
         with contextlib.suppress(SqlError):  # The fence reports the transaction that holds it.
             await session.execute(
@@ -202,7 +209,7 @@ class Export:
         while True:
             await asyncio.sleep(WATCHDOG_INTERVAL_SECONDS)
             if self._stream:
-                self._stream.send_status()
+                await self._stream.send_status()
             rows = await self._server.fetch_rows(_WATCHDOG_QUERY, self._database)
             is_working, blocked_session, retained_bytes = rows[0]
             if blocked_session:

@@ -3,13 +3,16 @@
 import asyncio
 import itertools
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-from tenantshift.concurrency.tasks import map_concurrently
+from tenantshift.concurrency.tasks import cancel_tasks, discard_future, gather_all, map_concurrently
 from tenantshift.postgres.databases import DatabaseNames, format_database_name
 from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.schema.definition import SchemaDefinition
+from tenantshift.postgres.schema.libraries import check_preloaded_libraries
 from tenantshift.postgres.schema.properties import apply_properties
+from tenantshift.postgres.schema.roles import refuse_additional_members
+from tenantshift.postgres.schema.tablespaces import provide_tablespace
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session, SessionLostError, SqlError
 from tenantshift.postgres.transfer import messages
@@ -20,9 +23,11 @@ from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.protocol.postgres import Role
 from tenantshift.protocol.types import CopyId, Footprint
 
-MAX_SESSION_COUNT = 3
-"""Storing and indexing rows costs about three times as much as reading them."""
-BYTES_PER_SESSION = 16 << 20
+MAX_SESSION_COUNT = 8
+"""Storing and indexing rows costs about eight times as much as reading them."""
+SHARED_SESSION_COUNT = 24
+MIN_SESSION_SHARE = 3
+BYTES_PER_SESSION = 10 << 20
 
 
 @dataclass(frozen=True)
@@ -33,6 +38,7 @@ class ImportContext:
     templates: TemplateCache
     provide_roles: Callable[[list[Role]], Awaitable[None]]
     extend_reservation: Callable[[CopyId, Footprint], Awaitable[None]]
+    loading_copies: set[CopyId] = field(default_factory=set)  # these share `SHARED_SESSION_COUNT`
 
 
 def build_interruption_error(copy: CopyId) -> RefusedError:
@@ -55,6 +61,8 @@ class Import:
         self._batch: asyncio.Task[list[str] | RefusedError] | None = None
         self._sessions: list[Session] = []
         self._partial_data = b""
+        self._schema: asyncio.Future[SchemaDefinition] = asyncio.Future()
+        self._creation: asyncio.Task[None] | None = None
 
     async def apply_batch(self, request: messages.ApplyBatch) -> list[str] | None:
         if request.transfer_id != self._transfer_id:
@@ -79,8 +87,12 @@ class Import:
             raise UnavailableError(f"the import is at batch {self._sequence}, not {point.lsn}")
 
     async def close(self) -> None:
-        if self._batch and self._batch.cancel():
-            await asyncio.wait([self._batch])
+        if self._batch:
+            await cancel_tasks(self._batch)
+        if self._creation:
+            await cancel_tasks(self._creation)
+            discard_future(self._creation)
+        self._context.loading_copies.discard(self._copy)
         for session in self._sessions:
             session.close()
 
@@ -120,8 +132,9 @@ class Import:
             match step:
                 case messages.BeginImport():
                     await self._begin_import(step)
-                case messages.CreateDatabase():
-                    await self._create_database(self._first_step, step.schema)
+                case messages.CreateDatabase() if self._creation:
+                    self._schema.set_result(step.schema)
+                    await self._creation
                 case messages.Execute():
                     await self._sessions[session_index].execute(*step.statements)
                 case messages.Evaluate():
@@ -140,27 +153,36 @@ class Import:
     async def _finish_first_round(self) -> None:
         while len(self._sessions) > 1:
             self._sessions.pop().close()
+        self._context.loading_copies.discard(self._copy)
         footprint = await self._context.usage.measure_database(self._database)
         await self._context.extend_reservation(self._copy, footprint)
 
     async def _begin_import(self, step: messages.BeginImport) -> None:
-        context, self._first_step = self._context, step
+        context, roles = self._context, step.roles.roles
         await context.extend_reservation(self._copy, step.footprint)
-        await context.provide_roles(step.roles)
+        await check_preloaded_libraries(context.server, step.properties.collect_settings(roles))
+        await refuse_additional_members(context.server, step.roles)
+        await context.provide_roles(roles)
+        for tablespace in step.tablespaces:
+            await provide_tablespace(context.server, tablespace)
         if step.original_name is not None:
             await context.names.store_original_name(self._copy, step.original_name)
-        self._copied_template = await context.templates.copy_predicted_template(
-            self._database, step
-        )
+        self._creation = asyncio.create_task(self._create_database(step))
 
-    async def _create_database(self, step: messages.BeginImport, schema: SchemaDefinition) -> None:
+    async def _create_database(self, step: messages.BeginImport) -> None:
         context, properties = self._context, step.properties
-        await context.templates.create_database(self._database, step, schema, self._copied_template)
-        session_count = 1 + step.footprint.size_bytes // BYTES_PER_SESSION
-        for _ in range(min(session_count, MAX_SESSION_COUNT)):
+        await context.templates.create_database(self._database, step, self._schema)
+        context.loading_copies.add(self._copy)
+        fair_count = max(MIN_SESSION_SHARE, SHARED_SESSION_COUNT // len(context.loading_copies))
+        useful_count = 1 + step.footprint.size_bytes // BYTES_PER_SESSION
+
+        async def open_session() -> None:
             session = await context.server.open_session(self._database, properties.client_encoding)
             self._sessions.append(session)
             await session.execute("SET session_replication_role = replica")
+
+        session_count = min(fair_count, useful_count, MAX_SESSION_COUNT)
+        await gather_all(open_session() for _ in range(session_count))
         await apply_properties(context.server, self._database, properties)
         own_pids = [session.pid for session in self._sessions]
         await Fence(context.server, self._database, own_pids).terminate_sessions()

@@ -4,8 +4,9 @@ from msgspec import Struct
 
 from tenantshift.postgres.schema.definition import SchemaDefinition
 from tenantshift.postgres.schema.properties import DatabaseProperties
+from tenantshift.postgres.schema.roles import DatabaseRoles
+from tenantshift.postgres.schema.tablespaces import Tablespace
 from tenantshift.protocol.commands import ServerRequest
-from tenantshift.protocol.postgres import Role
 from tenantshift.protocol.types import CopyId, Footprint
 
 BATCH_WAIT_SECONDS = 1.0
@@ -21,10 +22,12 @@ class BaseStep(Struct, frozen=True, tag=True):
 
 
 class BeginImport(BaseStep, frozen=True):
-    """The first step. It runs while the source is still dumping the schema."""
+    """The first step. Its work continues while the source is still dumping the schema."""
 
     properties: DatabaseProperties
-    roles: list[Role]
+    roles: DatabaseRoles
+    schema_role_names: list[str]  # in the order of the inventory's labels
+    tablespaces: list[Tablespace]
     inventory_hash: bytes  # predicts the schema's fingerprint
     footprint: Footprint
     original_name: str | None  # of an adopted database, which `tenant release` restores

@@ -6,29 +6,21 @@ that it names; without one, the rows with a new version. The last round runs und
 
 import asyncio
 
-from tenantshift.postgres.schema.definition import dump_schema
-from tenantshift.postgres.schema.properties import DatabaseProperties, check_properties
-from tenantshift.postgres.schema.roles import read_database_roles
-from tenantshift.postgres.schema.stamp import check_schema_stamp, read_schema_stamp
+from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.schema.tables import Table, read_table_versions, read_tables
-from tenantshift.postgres.schema.unsupported import refuse_unsupported_objects
-from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT, ChangeStream
 from tenantshift.postgres.transfer.changes import ChangeSet
 from tenantshift.postgres.transfer.large_objects import LargeObjectCopier
-from tenantshift.postgres.transfer.messages import BeginImport, CreateDatabase, FinishFirstRound
+from tenantshift.postgres.transfer.messages import FinishFirstRound
 from tenantshift.postgres.transfer.row_versions import RowVersionScanner
 from tenantshift.postgres.transfer.rows import ALL_ROWS, RowCopier
 from tenantshift.postgres.transfer.scans import release_locks_afterwards
+from tenantshift.postgres.transfer.schema_export import SchemaExport
 from tenantshift.postgres.transfer.sender import StepSender
 from tenantshift.postgres.transfer.sequences import SequenceCopier
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.postgres import Role
 from tenantshift.protocol.types import Footprint
-
-MIN_ANALYZED_BYTES = 1 << 20
-"""A smaller table is cheap to scan under any plan, so its statistics are left to autovacuum."""
 
 
 class RoundCopier:
@@ -36,26 +28,18 @@ class RoundCopier:
 
     def __init__(
         self,
-        server: PostgresServer,
-        database: str,
-        properties: DatabaseProperties,
         session: Session,
-        schema_session: Session,
+        schema: SchemaExport,
         stream: ChangeStream | None,
         sender: StepSender,
     ) -> None:
-        self._server = server
-        self._database = database
-        self._properties = properties
         self._session = session
-        self._schema_session = schema_session  # checks the schema while `session` reads rows
+        self._schema = schema
         self._stream = stream
         self._sender = sender
         self._rows = RowCopier(session, sender)
         self._sequences = SequenceCopier(session, sender)
         self._large_objects = LargeObjectCopier(session, sender)
-        self._schema_stamp: list[str] = []
-        self._roles: list[Role] = []
         self._tables: dict[str, Table] = {}
         self._versions: dict[str, str] = {}
         self._patched_tables: set[str] = set()  # changed row by row since their last full digest
@@ -65,40 +49,21 @@ class RoundCopier:
 
     async def copy_everything(self, footprint: Footprint, original_name: str | None) -> None:
         await self._begin_round()
-        await refuse_unsupported_objects(self._session)
-        self._roles = await read_database_roles(self._server, self._database)
-
-        async def begin_import(inventory_hash: bytes) -> None:
-            await self._sender.add_step(
-                BeginImport(
-                    "the database",
-                    self._properties,
-                    self._roles,
-                    inventory_hash,
-                    footprint,
-                    original_name,
-                )
-            )
-            await self._sender.flush()
-            await self._read_catalogs()
-
-        self._schema = await dump_schema(
-            self._server, self._session, self._database, self._properties, begin_import
+        snapshot = await self._session.fetch_value("SELECT pg_export_snapshot()")
+        await gather_all(
+            [self._schema.copy_schema(snapshot, footprint, original_name), self._read_catalogs()]
         )
-        await self._sender.add_step(CreateDatabase("the database", self._schema))
-        await self._sender.flush()
-        for table in self._tables.values():
-            if table.size_bytes or table.is_extension_member or table.is_materialized_view:
-                async with release_locks_afterwards(self._session):
-                    await self._rows.fill_table(table)
-        for table in self._tables.values():
-            if table.size_bytes >= MIN_ANALYZED_BYTES:
-                await self._rows.analyze_table(table)
+        await self._rows.fill_tables(
+            [
+                table
+                for table in self._tables.values()
+                if table.size_bytes or table.is_extension_member or table.is_materialized_view
+            ]
+        )
         await self._sender.add_step(FinishFirstRound("the reservation"))
         await self._finish_round()
 
     async def _read_catalogs(self) -> None:
-        self._schema_stamp = await read_schema_stamp(self._session)
         self._tables = await read_tables(self._session)
         self._versions = await read_table_versions(self._session)
         unstreamed = [t for t in self._tables.values() if not (self._stream and t.is_logged)]
@@ -112,14 +77,8 @@ class RoundCopier:
         """
         await self._begin_round()
         # A schema change is reported first, because it explains a failure to copy rows.
-        for error in await asyncio.gather(
-            self._check_schema(),
-            self._check_shared_objects(),
-            self._copy_changed_rows(verify_whole_tables),
-            return_exceptions=True,
-        ):
-            if error:
-                raise error
+        checks = self._schema.check_catalogs(), self._schema.check_shared_objects()
+        await gather_all([*checks, self._copy_changed_rows(verify_whole_tables)])
 
     async def _copy_changed_rows(self, verify_whole_tables: bool) -> None:
         changes = await self._find_changes()
@@ -156,16 +115,6 @@ class RoundCopier:
         async with release_locks_afterwards(self._session):
             await self._rows.replace_table(table)
         self._patched_tables.discard(table.name)
-
-    async def _check_schema(self) -> None:
-        await check_schema_stamp(self._schema_session, self._schema_stamp, self._schema)
-        await refuse_unsupported_objects(self._schema_session, is_schema_checked=True)
-
-    async def _check_shared_objects(self) -> None:
-        await check_properties(self._server, self._database, self._properties)
-        for role in await read_database_roles(self._server, self._database):
-            if role not in self._roles:
-                raise RefusedError(f'the schema changed during the move: role "{role.name}"')
 
     async def _find_changes(self) -> ChangeSet:
         previous, self._versions = self._versions, await read_table_versions(self._session)

@@ -1,17 +1,38 @@
 """Makes rows on the target equal to those in the source's snapshot, and verifies them."""
 
 import contextlib
-from collections.abc import AsyncIterator
+import itertools
+from collections.abc import AsyncIterator, Iterable, Iterator
 
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.schema.tables import Literals, Table
 from tenantshift.postgres.session import Session, SqlError
 from tenantshift.postgres.transfer.changes import ChangeSet
+from tenantshift.postgres.transfer.scans import SCAN_BATCH_SIZE, release_locks_afterwards
 from tenantshift.postgres.transfer.sender import BATCH_BYTES, StepSender
 
 ALL_ROWS = "true"
 MAX_KEY_HASH_COUNT = 750_000
 """As text, this many hashes fit in `MAX_STEP_BYTES`."""
+MIN_ANALYZED_BYTES = 1 << 20
+"""A smaller table is cheap to scan under any plan, so its statistics are left to autovacuum."""
+MAX_GROUP_BYTES = BATCH_BYTES
+
+
+def _is_small_and_plain(table: Table) -> bool:
+    is_special = table.is_materialized_view or table.is_extension_member or table.write_adjustments
+    return table.size_bytes <= MAX_GROUP_BYTES and not is_special
+
+
+def _group_small_tables(tables: Iterable[Table]) -> Iterator[list[Table]]:
+    group: list[Table] = []
+    for table in tables:
+        group.append(table)
+        if len(group) == SCAN_BATCH_SIZE or sum(t.size_bytes for t in group) >= MAX_GROUP_BYTES:
+            yield group
+            group = []
+    if group:
+        yield group
 
 
 class RowCopier:
@@ -19,8 +40,30 @@ class RowCopier:
         self._session = session
         self._sender = sender
 
-    async def fill_table(self, table: Table) -> None:
-        """Copy a table for the first time."""
+    async def fill_tables(self, tables: list[Table]) -> None:
+        """Copy tables for the first time."""
+        digests: list[tuple[Table, str]] = []
+        for group in _group_small_tables(filter(_is_small_and_plain, tables)):
+            # TRUNCATE ignores snapshots, so a table stays locked from its copy to its digest.
+            async with release_locks_afterwards(self._session):
+                with self._sender.allow_parallel_steps(True):
+                    for table in group:
+                        await self._send_rows(table, ALL_ROWS)
+                queries = ", ".join(f"({table.build_digest_query(ALL_ROWS)})" for table in group)
+                (row,) = await self._session.fetch_rows(f"SELECT {queries}")
+            digests += zip(group, row, strict=True)
+        for table in itertools.filterfalse(_is_small_and_plain, tables):
+            async with release_locks_afterwards(self._session):
+                await self._fill_table(table)
+        for table in tables:
+            if table.size_bytes >= MIN_ANALYZED_BYTES:
+                await self._analyze_table(table)
+        with self._sender.allow_parallel_steps(True):  # Between copies, they would idle sessions.
+            for table, digest in digests:
+                await self._sender.add_query(table.name, table.build_digest_query(ALL_ROWS))
+                self._sender.expect_result(table.name, digest)
+
+    async def _fill_table(self, table: Table) -> None:
         if table.is_materialized_view or table.is_extension_member:
             await self.replace_table(table)
             return
@@ -28,7 +71,7 @@ class RowCopier:
             async with self._adjust_for_writes(table):
                 await self.copy_rows(table, ALL_ROWS)
 
-    async def analyze_table(self, table: Table) -> None:
+    async def _analyze_table(self, table: Table) -> None:
         with self._sender.allow_parallel_steps(not table.write_adjustments):
             async with self._adjust_for_writes(table):  # ANALYZE evaluates index expressions.
                 await self._sender.add_statements(table.name, f"ANALYZE {table.name}")
@@ -82,12 +125,15 @@ class RowCopier:
 
     async def copy_rows(self, table: Table, condition: str) -> None:
         """Copy rows that the target lacks."""
+        await self._send_rows(table, condition)
+        await self.verify_rows(table, condition)
+
+    async def _send_rows(self, table: Table, condition: str) -> None:
         try:
             async for data in self._session.copy_out(table.build_copy_out(condition)):
                 await self._sender.add_rows(table.name, table.build_copy_in(), data)
         except SqlError as error:
             raise SqlError(f"cannot read {table.name}: {error}") from None
-        await self.verify_rows(table, condition)
 
     async def verify_rows(self, table: Table, condition: str) -> None:
         query = table.build_digest_query(condition)

@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import secrets
+from collections import deque
 from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
 
 from tenantshift.concurrency.retry import retry_transient_errors
+from tenantshift.concurrency.tasks import discard_future
 from tenantshift.postgres.transfer.messages import (
     BATCH_WAIT_SECONDS,
     ApplyBatch,
@@ -22,14 +24,15 @@ from tenantshift.protocol.network import Network
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import MoveSpec
 
-BATCH_BYTES = 3 << 20
-BATCH_STEP_COUNT = 48
+BATCH_BYTES = 4 << 20
+BATCH_STEP_COUNT = 256
+MAX_QUEUED_BATCH_COUNT = 4
 MAX_STEP_BYTES = 16 << 20
 REPLY_TIMEOUT_SECONDS = BATCH_WAIT_SECONDS + 4
 
 
 class StepSender:
-    """One batch is in flight while the next is filled, so both servers work at the same time."""
+    """Batches wait in a short queue, so both servers work at the same time."""
 
     def __init__(
         self, network: Network, move: MoveSpec, report_progress: Callable[[int], None]
@@ -42,13 +45,13 @@ class StepSender:
         self._steps: list[Step] = []
         self._size_bytes = 0
         self._is_parallel = False
-        self._in_flight: asyncio.Task[None] | None = None
+        self._batches: deque[asyncio.Task[None]] = deque()  # Each waits for the one before it.
         self._expected: list[tuple[str, str]] = []
         self._results: list[str] = []
 
     def close(self) -> None:
-        if self._in_flight and not self._in_flight.cancel() and not self._in_flight.cancelled():
-            self._in_flight.exception()  # The export has already failed for another reason.
+        for batch in self._batches:
+            discard_future(batch)
 
     def get_freeze_point(self) -> FreezePoint:
         return FreezePoint(self._sequence, self._transfer_id)
@@ -95,12 +98,17 @@ class StepSender:
 
     async def _finish_steps(self) -> None:
         await self.flush()
-        await self.flush()
+        await self._shorten_queue(0)
+
+    async def _shorten_queue(self, max_length: int) -> None:
+        """A failed batch stays in the queue, so every later call fails too."""
+        while len(self._batches) > max_length or (self._batches and self._batches[0].done()):
+            await self._batches[0]
+            self._batches.popleft()
 
     async def flush(self) -> None:
-        """Wait for the batch in flight, then send the steps that were added since."""
-        if self._in_flight:
-            await self._in_flight
+        """Queue the steps that were added since the last call, as one batch."""
+        await self._shorten_queue(MAX_QUEUED_BATCH_COUNT - 1)
         if self._steps:
             self._sequence += 1
             request = ApplyBatch(
@@ -111,7 +119,9 @@ class StepSender:
                 server=self._move.target.name,
                 incarnation=self._move.target.incarnation,
             )
-            self._in_flight = asyncio.create_task(self._send_batch(request, self._size_bytes))
+            previous = self._batches[-1] if self._batches else None
+            batch = self._send_batch(request, self._size_bytes, previous)
+            self._batches.append(asyncio.create_task(batch))
             self._steps, self._size_bytes = [], 0
 
     async def verify_results(self) -> None:
@@ -125,10 +135,14 @@ class StepSender:
         self._expected.clear()
         self._results.clear()
 
-    async def _send_batch(self, request: ApplyBatch, size_bytes: int) -> None:
+    async def _send_batch(
+        self, request: ApplyBatch, size_bytes: int, previous: asyncio.Task[None] | None
+    ) -> None:
         async def send_request() -> list[str] | None:
             return await self._client.call(self._move.target, request, REPLY_TIMEOUT_SECONDS)
 
+        if previous:
+            await previous
         while (results := await retry_transient_errors(send_request)) is None:
             request = replace(request, steps=[])
             self._report_progress(0)

@@ -5,11 +5,13 @@ import contextlib
 import weakref
 from collections import Counter
 from collections.abc import Iterator
+from dataclasses import dataclass
 
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.databases import TEMPLATE_PREFIX
 from tenantshift.postgres.schema.definition import SchemaDefinition
-from tenantshift.postgres.schema.restore import SchemaRestorer
+from tenantshift.postgres.schema.restore import SchemaRestorer, verify_schema
+from tenantshift.postgres.schema.schema_roles import SchemaRole, replace_roles, resolve_roles
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.transfer.messages import BeginImport
 from tenantshift.postgres.usage import UsageTracker
@@ -17,6 +19,21 @@ from tenantshift.protocol.errors import BudgetExceededError
 
 MAX_TEMPLATE_COUNT = 8
 IDLE_TIMEOUT_SECONDS = 15.0
+
+
+@dataclass
+class _Template:
+    role_oids: list[int]  # of the tenant that it was copied from
+    inventory_hash: bytes | None  # None once another schema has had the same inventory
+
+    def map_roles(self, roles: list[SchemaRole]) -> dict[int, int] | None:
+        """Return None if a role would be both replaced and introduced, which could clash.
+
+        The lists can end with roles that the schema does not name, such as a temporary table's.
+        """
+        pairs = zip(self.role_oids, roles, strict=False)
+        new_oids = {oid: role.oid for oid, role in pairs if oid != role.oid}
+        return None if new_oids.keys() & new_oids.values() else new_oids
 
 
 class TemplateCache:
@@ -30,85 +47,104 @@ class TemplateCache:
         self._restorer = SchemaRestorer(server)
         self._ledger = ledger
         self._usage = usage
-        self._templates: set[str] = set()
-        self._inventory_hashes: dict[str, bytes] = {}  # by template
+        self._templates: dict[str, _Template] = {}
+        self._inherited_names: set[str] = set()
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._user_counts: Counter[str] = Counter()
         self._last_use_times: dict[str, float] = {}  # also of schemas without a template
 
-    def add_templates(self, names: list[str]) -> None:
-        """Take over the templates of the previous primary."""
-        self._templates.update(names)
-        self._last_use_times |= dict.fromkeys(names, asyncio.get_running_loop().time())
-
-    async def copy_predicted_template(self, database: str, step: BeginImport) -> str | None:
-        """Return the template, if there is one. `create_database` undoes a wrong prediction."""
-        for template in self._templates:
-            if self._inventory_hashes.get(template) == step.inventory_hash:
-                with self._retain_template(template):
-                    await self._copy_template(database, template, step)
-                return template
-        return None
+    def discard_templates(self, names: list[str]) -> None:
+        """Have the previous primary's templates dropped. Only it knew their roles."""
+        self._inherited_names.update(names)
 
     async def create_database(
-        self,
-        database: str,
-        step: BeginImport,
-        schema: SchemaDefinition,
-        copied_template: str | None,
+        self, database: str, step: BeginImport, pending_schema: asyncio.Future[SchemaDefinition]
     ) -> None:
-        template = TEMPLATE_PREFIX + schema.fingerprint
-        if template == copied_template:
-            return
-        with self._retain_template(template):
-            if copied_template:
-                await self._usage.drop_database(database)
-            async with self._locks.setdefault(template, asyncio.Lock()):
-                if template not in self._templates:
-                    await self._restore_database(database, template, step, schema)
-                    return
-            await self._copy_template(database, template, step)
+        """Copy the template that the inventory predicts while the source dumps its schema."""
+        roles = await resolve_roles(self._server, step.schema_role_names)
+        predicted_name, new_oids = self._predict_template(step), None
+        if predicted_name:
+            new_oids = await self._copy_template(database, predicted_name, step, roles)
+        schema = await pending_schema
+        name = f"{TEMPLATE_PREFIX}{self._server.generation}_{schema.fingerprint}"
+        if predicted_name and predicted_name != name:
+            if predicted_name in self._templates:
+                self._templates[predicted_name].inventory_hash = None
+            await self._usage.drop_database(database)
+            new_oids = None
+        if new_oids is None:
+            with self._retain_template(name):
+                async with self._locks.setdefault(name, asyncio.Lock()):
+                    if name not in self._templates:
+                        await self._restore_database(database, step, schema, roles)
+                        await self._create_template(name, database, step, roles)
+                        return
+                new_oids = await self._copy_template(database, name, step, roles)
+        if new_oids is None:
+            await self._restore_database(database, step, schema, roles)
+        elif new_oids:
+            session = await self._server.open_session(database, step.properties.client_encoding)
+            with contextlib.closing(session):
+                await replace_roles(session, new_oids)
+                await verify_schema(session, schema, roles)
 
-    async def _copy_template(self, database: str, template: str, step: BeginImport) -> None:
-        await self._server.execute(step.properties.build_create_statement(database, template))
+    def _predict_template(self, step: BeginImport) -> str | None:
+        hashes = {template.inventory_hash: name for name, template in self._templates.items()}
+        return hashes.get(step.inventory_hash)
+
+    async def _copy_template(
+        self, database: str, name: str, step: BeginImport, roles: list[SchemaRole]
+    ) -> dict[int, int] | None:
+        """Return the roles to replace in the copy, or None if there can be no copy."""
+        new_oids = self._templates[name].map_roles(roles)
+        if new_oids is not None:
+            with self._retain_template(name):
+                await self._server.execute(step.properties.build_create_statement(database, name))
+        return new_oids
 
     @contextlib.contextmanager
-    def _retain_template(self, template: str) -> Iterator[None]:
-        self._user_counts[template] += 1
+    def _retain_template(self, name: str) -> Iterator[None]:
+        self._user_counts[name] += 1
         try:
             yield
         finally:
-            self._user_counts -= Counter([template])
-            self._last_use_times[template] = asyncio.get_running_loop().time()
+            self._user_counts -= Counter([name])
+            self._last_use_times[name] = asyncio.get_running_loop().time()
 
     async def drop_idle_templates(self, idle_seconds: float = IDLE_TIMEOUT_SECONDS) -> None:
+        for name in list(self._inherited_names):
+            await self._usage.drop_database(name)
+            self._inherited_names.discard(name)
         now = asyncio.get_running_loop().time()
-        for template, used_at in list(self._last_use_times.items()):
-            if now - used_at < idle_seconds or self._user_counts[template]:
+        for name, used_at in list(self._last_use_times.items()):
+            if now - used_at < idle_seconds or self._user_counts[name]:
                 continue
-            self._last_use_times.pop(template, None)
-            if template in self._templates:
-                self._templates.remove(template)
-                self._inventory_hashes.pop(template, None)
-                async with self._locks.setdefault(template, asyncio.Lock()):
-                    await self._usage.drop_database(template)
+            self._last_use_times.pop(name, None)
+            if self._templates.pop(name, None):
+                async with self._locks.setdefault(name, asyncio.Lock()):
+                    await self._usage.drop_database(name)
 
     async def _restore_database(
-        self, database: str, template: str, step: BeginImport, schema: SchemaDefinition
+        self, database: str, step: BeginImport, schema: SchemaDefinition, roles: list[SchemaRole]
     ) -> None:
-        properties, footprint = step.properties, step.footprint
-        await self._server.execute(properties.build_create_statement(database, "template0"))
-        await self._restorer.restore_schema(database, schema, properties.client_encoding)
-        is_shared = template in self._last_use_times or self._user_counts[template] > 1
+        await self._server.execute(step.properties.build_create_statement(database, "template0"))
+        await self._restorer.restore_schema(database, schema)
+        session = await self._server.open_session(database, step.properties.client_encoding)
+        with contextlib.closing(session):
+            await verify_schema(session, schema, roles)
+
+    async def _create_template(
+        self, name: str, database: str, step: BeginImport, roles: list[SchemaRole]
+    ) -> None:
+        is_shared = name in self._last_use_times or self._user_counts[name] > 1
         if not is_shared or len(self._templates) >= MAX_TEMPLATE_COUNT:
             return
         try:  # A template must not take the capacity that the next import needs.
-            self._ledger.check_capacity(self._usage.get_usage() + footprint + footprint)
+            self._ledger.check_capacity(self._usage.get_usage() + step.footprint + step.footprint)
         except BudgetExceededError:
             return
-        with self._usage.count_pending_files(footprint):
-            statement = properties.build_create_statement(template, database)
+        with self._usage.count_pending_files(step.footprint):
+            statement = step.properties.build_create_statement(name, database)
             await self._server.execute(f"{statement} ALLOW_CONNECTIONS false")
-            self._templates.add(template)
-            self._inventory_hashes[template] = step.inventory_hash
-            await self._usage.measure_database(template)
+            self._templates[name] = _Template([role.oid for role in roles], step.inventory_hash)
+            await self._usage.measure_database(name)

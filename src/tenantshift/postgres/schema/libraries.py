@@ -1,0 +1,35 @@
+"""Checks the libraries that settings preload. Without one of them, no session could start."""
+
+import contextlib
+from collections.abc import Iterable
+
+from tenantshift.postgres.quoting import quote_literal
+from tenantshift.postgres.schema.privileges import parse_setting
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import SqlError
+from tenantshift.protocol.errors import RefusedError
+
+_PLUGIN_DIRECTORY = "$libdir/plugins/"
+
+
+async def check_preloaded_libraries(server: PostgresServer, settings: Iterable[str]) -> None:
+    for name, values in map(parse_setting, settings):
+        for value in filter(None, values):
+            if not await _is_available(server, name, value):
+                raise RefusedError(f'the target cannot load "{value}", which {name} names')
+
+
+async def _is_available(server: PostgresServer, name: str, value: str) -> bool:
+    if name == "local_preload_libraries":  # Any role can set it, but only to a plugin.
+        plugin = value.removeprefix(_PLUGIN_DIRECTORY)
+        return "/" not in plugin and await _load_library(server, _PLUGIN_DIRECTORY + plugin)
+    return name != "session_preload_libraries" or await _load_library(server, value)
+
+
+async def _load_library(server: PostgresServer, library: str) -> bool:
+    with contextlib.closing(await server.open_session(server.maintenance_database)) as session:
+        try:
+            await session.execute(f"LOAD {quote_literal(library)}")
+        except SqlError:
+            return False
+    return True

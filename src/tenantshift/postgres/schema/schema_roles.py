@@ -1,0 +1,122 @@
+"""Treats the roles that a schema names as its parameters, so that tenants can share a template."""
+
+import re
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import Session
+from tenantshift.protocol.errors import RefusedError
+
+# Any order is correct. This one gives the same position to roles that have the same function.
+_SCHEMA_ROLES_QUERY = """
+SELECT r.oid, rolname, quote_ident(rolname)
+FROM pg_shdepend JOIN pg_authid r ON (r.tableoid, r.oid) = (refclassid, refobjid)
+WHERE dbid = (SELECT oid FROM pg_database WHERE datname = %s)
+    AND classid <> 'pg_largeobject'::regclass AND NOT rolsuper
+GROUP BY 1, 2 ORDER BY count(*) FILTER (WHERE deptype = 'o') DESC, count(*) DESC, rolname
+"""
+_NAMED_ROLES_QUERY = """
+SELECT oid, rolname, quote_ident(rolname) FROM pg_authid WHERE rolname = ANY(%s::name[])
+"""
+_ROLE_COLUMNS_QUERY = """
+SELECT relname, attname, atttypid::regtype::text
+FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
+WHERE c.oid < 16384 AND attrelid < 16384 AND relkind = 'r' AND NOT relisshared
+    AND (atttypid = 'aclitem[]'::regtype OR (c.oid, attname) IN (
+        SELECT fktable, fkcols[1] FROM pg_get_catalog_foreign_keys()
+        WHERE pktable = 'pg_authid'::regclass))
+"""
+
+_NAME = re.compile(rb'(?:"[^"]*")++|\w++')
+_SCRIPT_TOKEN = re.compile(
+    rb"""'[^']*'|"[^"]*"|\$(\w*\$).*?\$\1"""
+    rb"|\n(?P<comment>(?:--|\\)[^\n]*(?:\n--[^\n]*)*+)"
+    rb"| (?P<owner>OWNER TO (?:%s);)"
+    % _NAME.pattern
+    + rb'|\n(?P<policy>CREATE POLICY (?:"[^"]*"|[^"(\n])*+)'
+    rb"|\n(?P<privilege>(?:GRANT|REVOKE|ALTER DEFAULT|SET SESSION|CREATE USER MAPPING) "
+    rb"""(?:"[^"]*"|[^"'$\n])*+)""",
+    re.DOTALL,
+)
+_ROLE_LIST = re.compile(
+    rb'"[^"]*"| (TO|FROM|FOR ROLE|MAPPING FOR|AUTHORIZATION) ((?:%s)(?:, (?:%s))*+)(?=[; ])'
+    % (_NAME.pattern, _NAME.pattern)
+)
+
+
+class SchemaRole(NamedTuple):
+    oid: int
+    name: str
+    quoted_name: str
+
+
+async def read_schema_roles(server: PostgresServer, database: str) -> list[SchemaRole]:
+    return [SchemaRole(*row) for row in await server.fetch_rows(_SCHEMA_ROLES_QUERY, database)]
+
+
+async def resolve_roles(server: PostgresServer, names: list[str]) -> list[SchemaRole]:
+    roles = {row[1]: SchemaRole(*row) for row in await server.fetch_rows(_NAMED_ROLES_QUERY, names)}
+    if missing_name := min(names - roles.keys(), default=None):
+        raise RefusedError(f'role "{missing_name}" does not exist on the target')
+    return [roles[name] for name in names]
+
+
+def normalize_script(script: bytes, roles: list[SchemaRole]) -> bytes:
+    """Replace `roles` with their positions, and remove pg_dump's comments and psql commands.
+
+    Literals, expressions and function bodies stay as they are.
+    """
+    labels = {role.quoted_name.encode(): b"\0%d" % index for index, role in enumerate(roles)}
+
+    def replace_role_list(match: re.Match[bytes]) -> bytes:
+        if not match[1]:
+            return match[0]
+        return b" %s %s" % (match[1], _NAME.sub(lambda m: labels.get(m[0], m[0]), match[2]))
+
+    def replace_token(token: re.Match[bytes]) -> bytes:
+        if token.lastgroup is None:
+            return token[0]
+        return b"" if token.lastgroup == "comment" else _ROLE_LIST.sub(replace_role_list, token[0])
+
+    return _SCRIPT_TOKEN.sub(replace_token, script)
+
+
+async def replace_roles(session: Session, new_oids: Mapping[int, int]) -> None:
+    """Rewrite every reference to a key of `new_oids`, in a database that nobody uses yet.
+
+    REASSIGN OWNED would leave grants, policies and default privileges, would lock every relation,
+    and would also reassign the old role's other databases.
+    """
+    old_oids = f"ARRAY{list(new_oids)}::oid[]"
+
+    def map_oid(oid: str) -> str:
+        cases = " ".join(f"WHEN '{old}' THEN '{new}'" for old, new in new_oids.items())
+        return f"(CASE {oid} {cases} ELSE {oid} END)"
+
+    def build_update(catalog: str, column: str, type_name: str) -> str:
+        update = f"UPDATE {catalog} SET {column} ="
+        if type_name == "oid":
+            return f"{update} {map_oid(column)} WHERE {column} = ANY({old_oids})"
+        if type_name == "oid[]":
+            mapped = f"ARRAY(SELECT {map_oid('id')} FROM unnest({column}) id)"
+            return f"{update} {mapped} WHERE {column} && {old_oids}"
+        return f"""
+            WITH acls AS MATERIALIZED (
+                SELECT old_acl, ARRAY(
+                    SELECT format('%s=%s/%s', nullif({map_oid("grantee")}, 0)::regrole,
+                        substring(item::text FROM '^(?:"[^"]*"|[^="])*=([^/]*)'),
+                        {map_oid("grantor")}::regrole)::aclitem
+                    FROM unnest(old_acl::aclitem[]) WITH ORDINALITY items(item, position),
+                        LATERAL (SELECT * FROM aclexplode(ARRAY[item]) LIMIT 1) parties
+                    ORDER BY position) AS new_acl
+                FROM (SELECT DISTINCT {column}::text FROM {catalog}) existing(old_acl))
+            {update} new_acl FROM acls
+            WHERE {column}::text = old_acl AND old_acl <> new_acl::text"""
+
+    await session.execute(
+        *(build_update(*row) for row in await session.fetch_rows(_ROLE_COLUMNS_QUERY)),
+        build_update("pg_shdepend", "refobjid", "oid")
+        + " AND refclassid = 'pg_authid'::regclass"
+        + " AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database())",
+    )

@@ -1,0 +1,209 @@
+"""A database depends on objects outside it, which the target can lack or have in another form."""
+
+import contextlib
+import subprocess
+import tempfile
+import uuid
+from pathlib import Path
+
+import pytest
+
+from tenantshift.verification.polling import wait_until
+from tests.postgres.objects.databases import (
+    REFERENCE,
+    SOURCE,
+    TARGET,
+    DatabasePair,
+    open_connection,
+    parse_case,
+)
+
+TABLESPACE_CASE = """
+-- database options
+TABLESPACE {0}
+
+-- server setup
+CREATE ROLE :tenant_migrations ROLE tenant_owner;
+GRANT CREATE ON TABLESPACE {1} TO :tenant_migrations;
+ALTER ROLE :tenant_migrations SET temp_tablespaces = {1};
+COMMENT ON ROLE :tenant_migrations IS 'Creates partitions';
+
+-- setup
+CREATE TABLE archive (id serial PRIMARY KEY USING INDEX TABLESPACE {1}, body text);
+CREATE TABLE event (id int) PARTITION BY LIST (id) TABLESPACE {1};
+CREATE TABLE event_1 PARTITION OF event FOR VALUES IN (1);
+CREATE INDEX ON event (id);
+CREATE MATERIALIZED VIEW total TABLESPACE {1} AS SELECT count(*) FROM event;
+ALTER DATABASE :database SET default_tablespace = {1};
+
+-- during move
+INSERT INTO archive (body) VALUES ('a');
+INSERT INTO event VALUES (1);
+
+-- check
+CREATE TABLE IF NOT EXISTS event_2 PARTITION OF event FOR VALUES IN (2);
+SELECT relname, spcname FROM pg_class, pg_tablespace t WHERE t.oid = reltablespace AND relname !~ '^pg_' ORDER BY 1;
+"""  # noqa: E501
+EXTENSION_SCRIPT = """
+CREATE TABLE job (id serial PRIMARY KEY, is_standard bool, command text);
+INSERT INTO job (is_standard, command) VALUES (true, 'vacuum'), (true, 'analyze');
+SELECT pg_extension_config_dump('job', 'WHERE NOT is_standard');
+SELECT pg_extension_config_dump('job_id_seq', '');
+CREATE TABLE installation (token uuid DEFAULT gen_random_uuid());
+INSERT INTO installation DEFAULT VALUES;
+"""
+EXTENSION_CASE = parse_case("""
+-- superuser setup
+CREATE EXTENSION scheduler;
+GRANT ALL ON job, job_id_seq, installation TO tenant_owner;
+DELETE FROM job WHERE command = 'vacuum';
+UPDATE job SET command = 'analyze verbose';
+UPDATE installation SET token = md5('a')::uuid;
+
+-- during move
+INSERT INTO job (is_standard, command) VALUES (false, 'report');
+
+-- check
+SELECT * FROM job ORDER BY id;
+SELECT * FROM installation;
+SELECT last_value FROM job_id_seq;
+""")
+STRATEGIES = ["dump", "stream"]
+
+
+def execute_statements(servers, names, *statements):
+    for name in names:
+        with open_connection(servers.get_conninfo(name)) as connection:
+            for statement in statements:
+                connection.execute(statement)
+
+
+def create_tablespace(servers, names, tablespace=None):
+    tablespace = tablespace or f"space_{uuid.uuid4().hex}"
+    creation = f"CREATE TABLESPACE {tablespace} LOCATION ''"
+    execute_statements(servers, names, "SET allow_in_place_tablespaces = on", creation)
+    return tablespace
+
+
+@contextlib.contextmanager
+def override_setting(servers, server, name, value):
+    def is_applied():
+        with open_connection(servers.get_conninfo(server)) as connection:
+            return connection.execute(f"SHOW {name}").fetchone() == (value,)
+
+    reload = "SELECT pg_reload_conf()"
+    execute_statements(servers, [server], f"ALTER SYSTEM SET {name} = '{value}'", reload)
+    try:
+        wait_until(is_applied, f"{server} has {name}={value}")
+        yield
+    finally:
+        execute_statements(servers, [server], f"ALTER SYSTEM RESET {name}", reload)
+        wait_until(lambda: not is_applied(), f"{server} has reset {name}")
+
+
+@pytest.fixture
+def scheduler_extension(servers):
+    """No bundled extension has a configuration table."""
+    with open_connection(servers.get_conninfo(SOURCE)) as connection:
+        ((share,),) = connection.execute("SELECT setting FROM pg_config WHERE name = 'SHAREDIR'")
+    with tempfile.TemporaryDirectory() as root, contextlib.ExitStack() as stack:
+        directory = Path(root + share, "extension")
+        directory.mkdir(parents=True)
+        (directory / "scheduler.control").write_text("default_version = '1'")
+        (directory / "scheduler--1.sql").write_text(EXTENSION_SCRIPT)
+        subprocess.run(["chmod", "--recursive", "a+rX", root], check=True)
+        for server in (SOURCE, TARGET, REFERENCE):
+            stack.enter_context(override_setting(servers, server, "extension_destdir", root))
+        yield
+
+
+# Only Debian's build has the setting `extension_destdir`.
+@pytest.mark.parametrize("versions", [(15, 15)], indirect=True, ids=["15-15"])
+@pytest.mark.parametrize("strategy", STRATEGIES)
+def test_all_rows_of_extension_tables_arrive(servers, scheduler_extension, strategy):
+    pair = DatabasePair(servers, EXTENSION_CASE)
+    with pair.write_continuously():
+        pair.assert_move_succeeds(strategy)
+    pair.assert_equal()
+
+
+@pytest.mark.parametrize("strategy", STRATEGIES)
+def test_relations_keep_their_tablespaces(servers, versions, strategy):
+    tablespaces = [create_tablespace(servers, versions) for _ in range(2)]
+    pair = DatabasePair(servers, parse_case(TABLESPACE_CASE.format(*tablespaces)))
+    with pair.write_continuously():
+        pair.assert_move_succeeds(strategy)
+    pair.assert_equal_on_source_version(versions)
+
+
+def test_default_tablespace_of_target_is_ignored(servers, versions):
+    pair = DatabasePair(servers, parse_case("-- setup\nCREATE TABLE item (id int PRIMARY KEY)"))
+    tablespace = create_tablespace(servers, [TARGET])
+    with override_setting(servers, TARGET, "default_tablespace", tablespace):
+        pair.assert_move_succeeds("dump")
+    pair.assert_equal_on_source_version(versions)
+
+
+@pytest.mark.parametrize(
+    "setup",
+    [
+        "CREATE TABLE item () TABLESPACE {}",
+        "ALTER DATABASE :database SET default_tablespace = {}",
+        "ALTER ROLE tenant_owner IN DATABASE :database SET temp_tablespaces = pg_default, {}",
+        "CREATE ROLE :tenant_a; ALTER ROLE :tenant_a SET session_preload_libraries = {}; "
+        "GRANT CONNECT ON DATABASE :database TO :tenant_a",
+    ],
+)
+def test_name_that_target_lacks_is_refused(servers, setup):
+    name = create_tablespace(servers, [SOURCE, REFERENCE])
+    pair = DatabasePair(servers, parse_case(f"-- superuser setup\n{setup.format(name)}"))
+    pair.assert_move_is_refused("stream", name)
+
+
+ROLE_CASE = parse_case("""
+-- server setup
+CREATE ROLE :tenant_writers;
+CREATE ROLE :tenant_contractor LOGIN IN ROLE :tenant_writers;
+CREATE ROLE :tenant_analyst IN ROLE :tenant_writers, pg_read_all_data;
+GRANT SET ON PARAMETER log_statement TO :tenant_analyst;
+
+-- setup
+CREATE TABLE item ();
+GRANT INSERT ON item TO :tenant_writers;
+GRANT SELECT ON item TO :tenant_analyst;
+""")
+REVOCATIONS = {
+    "REVOKE {0}_writers FROM {0}_contractor": "contractor",
+    "DROP ROLE {0}_contractor": "contractor",
+    "REVOKE {0}_writers FROM {0}_analyst": "analyst",
+    "REVOKE pg_read_all_data FROM {0}_analyst": "analyst",
+    "REVOKE SET ON PARAMETER log_statement FROM {0}_analyst": "analyst",
+}
+
+
+@pytest.mark.parametrize("revocation", REVOCATIONS)
+def test_revoked_access_does_not_return_on_a_previous_server(servers, revocation):
+    pair = DatabasePair(servers, ROLE_CASE)
+    pair.assert_move_succeeds("dump")
+    execute_statements(servers, [TARGET], revocation.format(pair.role_prefix))
+    pair.assert_move_is_refused("dump", REVOCATIONS[revocation], SOURCE)
+
+
+@pytest.mark.parametrize("revocation", REVOCATIONS)
+def test_revocation_during_move_rolls_it_back(servers, revocation):
+    pair = DatabasePair(servers, ROLE_CASE)
+    failpoint = servers.cluster.arm_failpoint("server.before_freeze", "stop")
+    operation_id = pair.start_move("stream")
+    with failpoint.keep_paused():
+        execute_statements(servers, [SOURCE], revocation.format(pair.role_prefix))
+    move = pair.finish_move(operation_id)
+    assert move["phase"] == "rolled_back" and REVOCATIONS[revocation] in move["error"], move
+
+
+def test_role_label_without_provider_is_refused(servers):
+    """No label provider is bundled, so the test writes the label into the catalog."""
+    pair = DatabasePair(servers, ROLE_CASE)
+    role = f"{pair.role_prefix}_analyst"
+    values = f"'{role}'::regrole, 'pg_authid'::regclass, 'anon', 'MASKED'"
+    execute_statements(servers, [SOURCE], f"INSERT INTO pg_shseclabel VALUES ({values})")
+    pair.assert_move_is_refused("dump", role)

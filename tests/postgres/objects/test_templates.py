@@ -1,0 +1,94 @@
+"""A database that starts as a copy of another tenant's schema keeps nothing of that tenant."""
+
+import pytest
+
+from tests.postgres.objects.databases import (
+    REFERENCE,
+    SOURCE,
+    TARGET,
+    DatabasePair,
+    open_connection,
+    parse_case,
+)
+
+SEPARATE_ROLES = parse_case("""
+-- server setup
+CREATE ROLE :tenant_owner;
+CREATE ROLE ":tenant_A=r/""b";
+CREATE ROLE :tenant_reader;
+
+-- superuser setup
+GRANT CREATE ON DATABASE :database TO :tenant_owner;
+ALTER SCHEMA public OWNER TO :tenant_owner;
+CREATE FOREIGN DATA WRAPPER inert;
+CREATE SERVER warehouse FOREIGN DATA WRAPPER inert;
+CREATE USER MAPPING FOR :tenant_reader SERVER warehouse;
+GRANT EXECUTE ON FUNCTION pg_ls_waldir TO :tenant_reader;
+SET ROLE :tenant_owner;
+CREATE EXTENSION citext;
+CREATE TYPE span AS RANGE (subtype = float8);
+CREATE FUNCTION get_one() RETURNS int SECURITY DEFINER RETURN 1;
+CREATE TABLE plan (id serial PRIMARY KEY, name citext);
+INSERT INTO plan (name) VALUES (':tenant');
+ALTER TABLE plan ENABLE ROW LEVEL SECURITY;
+CREATE POLICY visible ON plan TO :tenant_reader USING (id > 0);
+GRANT SELECT, UPDATE ON plan TO ":tenant_A=r/""b" WITH GRANT OPTION;
+GRANT SELECT (name) ON plan TO :tenant_reader, tenant_owner;
+REVOKE ALL ON plan_id_seq FROM :tenant_owner;
+ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO :tenant_reader;
+SET ROLE ":tenant_A=r/""b";
+GRANT UPDATE ON plan TO :tenant_reader;
+
+-- check
+SELECT name::text FROM plan;
+""")
+
+
+def move_together(servers, pairs, strategy):
+    """Returns each tenant's OID for a table on the target. Copies of one template share it."""
+    oids = []
+    for pair, operation_id in [(pair, pair.start_move(strategy)) for pair in pairs]:
+        move = pair.finish_move(operation_id)
+        assert move["phase"] == "succeeded", move["error"]
+        with open_connection(servers.get_conninfo(TARGET, f"{pair.tenant}_e2")) as connection:
+            oids += connection.execute("SELECT 'plan'::regclass::oid").fetchone()
+    return oids
+
+
+@pytest.mark.parametrize("strategy", ["dump", "stream"])
+def test_tenants_with_their_own_roles_share_a_template(servers, versions, strategy):
+    pairs = [DatabasePair(servers, SEPARATE_ROLES) for _ in range(3)]
+    assert len(set(move_together(servers, pairs, strategy))) < len(pairs)
+    for pair in pairs:
+        pair.assert_equal_on_source_version(versions)
+
+
+@pytest.mark.parametrize(
+    "setup",
+    [
+        "CREATE TABLE plan (seats int DEFAULT {})",
+        "CREATE TABLE plan (seats int); CREATE POLICY visible ON plan USING (seats = {})",
+    ],
+)
+def test_schemas_that_differ_inside_an_expression_share_no_template(servers, versions, setup):
+    cases = [parse_case(f"-- setup\n{setup.format(value)}") for value in (1, 1, 2)]
+    pairs = [DatabasePair(servers, case) for case in cases]
+    move_together(servers, pairs[:2], "dump")
+    move_together(servers, pairs[2:], "dump")
+    for pair in pairs:
+        pair.assert_equal_on_source_version(versions)
+
+
+def test_roles_can_trade_places_between_tenants(servers, versions):
+    for server in (SOURCE, REFERENCE):
+        with open_connection(servers.get_conninfo(server)) as connection:
+            connection.execute("CREATE ROLE north; CREATE ROLE south")
+    setup = """-- superuser setup
+        CREATE TABLE plan (); ALTER TABLE plan OWNER TO {0}; GRANT SELECT ON plan TO {1};
+        ALTER DEFAULT PRIVILEGES FOR ROLE {0}, {1} GRANT SELECT ON TABLES TO PUBLIC"""
+    orders = [("north", "south"), ("north", "south"), ("south", "north")]
+    pairs = [DatabasePair(servers, parse_case(setup.format(*order))) for order in orders]
+    move_together(servers, pairs[:2], "dump")
+    move_together(servers, pairs[2:], "dump")
+    for pair in pairs:
+        pair.assert_equal_on_source_version(versions)
