@@ -10,7 +10,8 @@ async def record_running_counts(drop_count):
         async with batches.join_batch():
             running.add(index)
             counts.append(len(running))
-            await asyncio.sleep(0.001 * index)
+            for _ in range(100 + index):
+                await asyncio.sleep(0)
             running.remove(index)
             if index == 1:
                 raise OSError
