@@ -1,4 +1,4 @@
-"""Admin API types for catalog backups and lost servers."""
+"""Admin API types for catalog backups, lost servers and unexpected copies."""
 
 from typing import Annotated
 
@@ -71,3 +71,9 @@ class LossDeclaration(Input, frozen=True, kw_only=True):
 
     incarnation: PositiveCount
     tenants: list[Name]
+
+
+class CopyQuery(Input, frozen=True, kw_only=True):
+    """Selects one of a tenant's copies."""
+
+    epoch: PositiveCount

@@ -4,9 +4,11 @@ import pytest
 
 from tenantshift.catalog.admission import AdmissionError
 from tenantshift.orchestrator.recovery import backup, lost_server
+from tenantshift.orchestrator.recovery.unexpected_copies import delete_unexpected_copy
 from tenantshift.protocol import admin
-from tenantshift.protocol.errors import RefusedError, UnavailableError
+from tenantshift.protocol.errors import NotFoundError, RefusedError, UnavailableError
 from tenantshift.protocol.recovery import LossDeclaration
+from tenantshift.protocol.types import CopyId
 from tests.unit.orchestrator.region import simulate
 
 
@@ -276,8 +278,7 @@ async def test_serving_server_or_unlisted_tenant_is_never_declared_lost(region):
         await region.call_with_core(lost_server.declare_server_lost, "db-0", declaration)
 
 
-@simulate
-async def test_recovery_keeps_a_prepared_import_that_is_the_only_copy(region):
+async def lose_source_and_catalog_after_handoff(region):
     await region.kill_during_move("server.after_handoff_committed", "")
     region.get_nodes("db-0")[0].replace_disk(None)
     region.restart_catalog(None)
@@ -285,5 +286,31 @@ async def test_recovery_keeps_a_prepared_import_that_is_the_only_copy(region):
     await region.wait_for("servers.add_server", region.fleet.servers[0])
     await region.wait_for_recovery()
     await asyncio.sleep(10)
+
+
+@simulate
+async def test_recovery_keeps_a_prepared_import_that_is_the_only_copy(region):
+    await lose_source_and_catalog_after_handoff(region)
     (mismatch,) = (await region.call("region_admin.run_audit")).mismatches
     assert (mismatch.server, mismatch.tenant, mismatch.kind) == ("db-1", "t0", "unexpected_copy")
+
+
+@simulate
+async def test_operator_deletes_an_unexpected_copy(region):
+    await lose_source_and_catalog_after_handoff(region)
+    await region.call_with_core(delete_unexpected_copy, "db-1", CopyId("t0", 2))
+    assert (await region.call("region_admin.run_audit")).mismatches == []
+    with pytest.raises(NotFoundError):
+        await region.call_with_core(delete_unexpected_copy, "db-1", CopyId("t0", 2))
+
+
+@simulate
+async def test_copy_that_is_in_use_is_never_deleted(region):
+    move = await region.kill_during_move("server.after_handoff_committed", "db-0")
+    with pytest.raises(RefusedError, match="open workflow"):
+        await region.call_with_core(delete_unexpected_copy, "db-1", CopyId("t0", 2))
+    region.start("db-0")
+    await region.wait_for_move(move, "succeeded")
+    with pytest.raises(RefusedError, match="live copy"):
+        await region.call_with_core(delete_unexpected_copy, "db-1", CopyId("t0", 2))
+    await region.check_value()

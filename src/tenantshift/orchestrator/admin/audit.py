@@ -35,6 +35,22 @@ async def run_audit(core: Core) -> AuditView:
     )
 
 
+def get_open_workflows(core: Core, server: str) -> dict[str, list[CopyId]]:
+    """Return the copies on `server` that each open workflow is changing."""
+    mirror, workflows = core.catalog.mirror, {}
+    for move in core.fleet.open_moves.values():
+        if server in (move.source, move.target):
+            is_source = move.source == server
+            workflows[move.id] = [move.source_copy if is_source else move.target_copy]
+    for creation in mirror.get_records(CREATIONS).values():
+        if creation.server == server:
+            workflows[creation.id] = [spec.copy for spec in creation.specs]
+    for deletion in mirror.get_records(DELETIONS).values():
+        if deletion.server == server:
+            workflows[deletion.id] = [deletion.copy]
+    return workflows
+
+
 class _ServerAudit:
     def __init__(self, core: Core, name: str) -> None:
         self._core = core
@@ -62,7 +78,7 @@ class _ServerAudit:
         placements = await catalog.read_records(PLACEMENTS, list(entries))
         await catalog.synchronize_mirror()
         self.tenant_count = len(entries)
-        workflows = self._get_open_workflows()
+        workflows = get_open_workflows(self._core, self._name)
         busy = {copy for copies in workflows.values() for copy in copies}
         return [
             *self._check_placements(entries, placements, workflows),
@@ -77,21 +93,6 @@ class _ServerAudit:
         timeout_seconds = SCAN_TIMEOUT_SECONDS + file_count / SCANNED_FILES_PER_SECOND
         request = GetInventory(scan_disks=True, **get_recipient(server))
         return await self._core.commands.send(request, timeout_seconds)
-
-    def _get_open_workflows(self) -> dict[str, list[CopyId]]:
-        """Return the copies on this server that each open workflow is changing."""
-        mirror, workflows = self._core.catalog.mirror, {}
-        for move in self._core.fleet.open_moves.values():
-            if self._name in (move.source, move.target):
-                is_source = move.source == self._name
-                workflows[move.id] = [move.source_copy if is_source else move.target_copy]
-        for creation in mirror.get_records(CREATIONS).values():
-            if creation.server == self._name:
-                workflows[creation.id] = [spec.copy for spec in creation.specs]
-        for deletion in mirror.get_records(DELETIONS).values():
-            if deletion.server == self._name:
-                workflows[deletion.id] = [deletion.copy]
-        return workflows
 
     def _check_placements(
         self,

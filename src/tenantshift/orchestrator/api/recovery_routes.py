@@ -1,10 +1,17 @@
-"""Routes for catalog backups and lost servers."""
+"""Routes for catalog backups, lost servers and unexpected copies."""
 
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.routes import RouteTable
-from tenantshift.orchestrator.recovery import backup, lost_server
+from tenantshift.orchestrator.recovery import backup, lost_server, unexpected_copies
 from tenantshift.protocol.admin import Name
-from tenantshift.protocol.recovery import BackupPage, BackupQuery, LossDeclaration, LossReport
+from tenantshift.protocol.recovery import (
+    BackupPage,
+    BackupQuery,
+    CopyQuery,
+    LossDeclaration,
+    LossReport,
+)
+from tenantshift.protocol.types import CopyId
 
 routes = RouteTable()
 
@@ -31,3 +38,10 @@ async def get_loss_report(context: AdminContext, name: Name) -> LossReport:
 async def declare_server_lost(context: AdminContext, name: Name, body: LossDeclaration) -> None:
     """Give up a server and the data that only it has."""
     await lost_server.declare_server_lost(context.get_services().core, name, body)
+
+
+@routes.add_route("DELETE", "/v1/servers/{name}/copies/{tenant}")
+async def delete_copy(context: AdminContext, name: Name, tenant: Name, query: CopyQuery) -> None:
+    """Delete a copy that has no placement or open workflow."""
+    copy = CopyId(tenant, query.epoch)
+    await unexpected_copies.delete_unexpected_copy(context.get_services().core, name, copy)
