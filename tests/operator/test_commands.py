@@ -67,6 +67,37 @@ def test_seed_file_with_a_bad_row_creates_nothing(cluster):
     assert "first" not in cluster.get_tenants()
 
 
+@pytest.mark.parametrize(
+    "command_line",
+    [
+        "drain --selector platfrom=old",
+        "server set db-0 --load-weight nan",
+        "server delete-copy db-0 acme",
+        "status --ca-file missing.pem",
+    ],
+)
+def test_bad_value_is_named_in_the_error(cluster, command_line):
+    result = cluster.run_command(*command_line.split())
+    assert result.returncode == 2
+    assert command_line.split()[-1] in result.stderr
+
+
+def test_live_copy_is_not_deleted(cluster):
+    (tenant,) = cluster.create_tenants("db-0")
+    assert cluster.run_command("server", "delete-copy", "db-0", f"{tenant}.1").returncode == 1
+    assert cluster.run_command("server", "delete-copy", "db-1", f"{tenant}.1").returncode == 0
+    cluster.assert_seeded_rows([tenant])
+
+
+def test_restart_stops_no_member_while_another_is_down(create_cluster):
+    cluster = create_cluster(1, app_server_count=0, server_defaults={"replica_count": 3})
+    cluster.get_process("db-0-2").kill()
+    process = cluster.get_process("db-0-0").find_process()
+    assert cluster.run_command("restart", "db-0-0").returncode == 1
+    assert process.is_running()
+    assert cluster.run_json("restart", "db-0-0", "db-0-2")["restarted"] == ["db-0-0", "db-0-2"]
+
+
 def test_operation_outlives_its_command_and_a_wait_outlives_the_orchestrators(cluster):
     (tenant,) = cluster.create_tenants("db-0")
     cluster.run_json("region", "pause")
@@ -90,7 +121,7 @@ def test_up_and_down_recognize_a_process_that_was_restarted_from_its_argv(cluste
     restarted, killed = cluster.get_processes("db_server")
     restarted.restart()
     killed.kill()
-    assert cluster.run_json("up", cluster.fleet_file)["started"] == [killed.name]
+    assert cluster.run_json("up")["started"] == [killed.name]
     restarted.pause()
     cluster.stop()
     assert not any(process.is_running() for process in cluster.get_processes())
@@ -99,7 +130,7 @@ def test_up_and_down_recognize_a_process_that_was_restarted_from_its_argv(cluste
 
 
 def test_up_applies_fleet_file_edits_and_keeps_changes_made_by_commands(create_cluster):
-    cluster = create_cluster(1, app_server_count=0)
+    cluster = create_cluster(1, app_server_count=0, server_defaults={"byte_budget": 10**9})
     cluster.run_json("server", "add", "added", "--label", "rack=r1")
     cluster.run_json("server", "set", "db-0", "--max-inbound-moves", 1)
     cluster.stop()
@@ -109,6 +140,7 @@ def test_up_applies_fleet_file_edits_and_keeps_changes_made_by_commands(create_c
     servers = cluster.get_servers()
     assert servers.keys() == {"db-0", "db-1", "added"}
     assert (servers["db-0"]["max_inbound_moves"], servers["db-0"]["file_budget"]) == (1, 9000)
+    assert servers["db-0"]["byte_budget"] is None
     assert [server["name"] for server in cluster.run_json("servers", "-l", "rack=r1")] == ["added"]
 
     assert cluster.run_command("server", "add", "added", "--label", "rack=r2").returncode == 1

@@ -43,3 +43,16 @@ def test_commands_report_a_region_that_is_down_and_work_on_the_others(cluster):
     assert listing.returncode == 0
     assert "region eu is unavailable" in listing.stderr
     assert {server["region"] for server in json.loads(listing.stdout)} == {"us"}
+
+
+def test_wait_does_not_succeed_without_the_part_in_a_region_that_is_down(cluster):
+    both_regions = cluster.run_json("rebalance")["id"]
+    one_region = cluster.run_json("rebalance", "--region", "us")["id"]
+    with cluster.get_process("orchestrator-eu-0").keep_paused():
+        assert cluster.run_command("wait", both_regions, "--timeout", 1).returncode == 1
+        assert cluster.run_command("wait", one_region).returncode == 0
+
+
+def test_removal_in_the_wrong_region_stops_no_member(cluster):
+    assert cluster.run_command("server", "remove", "eu-1", "--region", "us").returncode == 2
+    assert cluster.get_process("eu-1-0").is_running()

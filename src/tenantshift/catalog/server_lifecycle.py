@@ -40,7 +40,8 @@ def build_server_record(spec: ServerSpec) -> ServerRecord:
 
 def override_limits(limits: ServerLimits, request: ServerSpec | ServerUpdate) -> ServerLimits:
     values = {field: getattr(request, field) for field in ServerLimits.__struct_fields__}
-    return replace(limits, **{field: value for field, value in values.items() if value is not None})
+    limits = replace(limits, **{name: value for name, value in values.items() if value is not None})
+    return replace(limits, byte_budget=limits.byte_budget or None)
 
 
 def add_server(transaction: RecordTransaction, server: ServerRecord) -> None:

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 
+from tenantshift.protocol.admin import describe_validation_error
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.recovery import BackupPage
 from tenantshift.runtime.data_directory import open_replacement
@@ -42,7 +43,8 @@ def read_backup(path: Path) -> Iterator[BackupPage]:
     except OSError as error:
         raise InvalidRequestError(f"cannot read {path}: {error.strerror}") from None
     except (UnicodeError, msgspec.DecodeError) as error:
-        raise InvalidRequestError(f"{path} is not a valid catalog backup: {error}") from None
+        reason = describe_validation_error(error)
+        raise InvalidRequestError(f"{path} is not a valid catalog backup: {reason}") from None
     raise InvalidRequestError(f"the backup {path} is truncated")
 
 

@@ -65,6 +65,7 @@ COMMAND_SECTIONS = {
     "Change the fleet": [
         Command("cordon", "servers:cordon_servers", "Stop placing tenants on servers."),
         Command("uncordon", "servers:uncordon_servers", "Allow new tenants on servers."),
+        Command("server list", "servers:list_servers", "The same as `servers`."),
         Command("server show", "servers:show_server", "Show a server and its members."),
         Command("server add", "membership:add_server", "Add a server to the running fleet."),
         Command("server set", "servers:update_server", "Change a server's limits or labels."),
@@ -81,6 +82,7 @@ COMMAND_SECTIONS = {
         Command("catalog backup", "recovery:back_up_catalog", "Write the catalog to a file."),
         Command("catalog restore", "recovery:restore_catalog", "Merge a backup into the catalog."),
         Command("server declare-lost", "recovery:declare_server_lost", "Give up a dead server."),
+        Command("server delete-copy", "recovery:delete_copy", "Delete a copy that has no route."),
     ],
     "PostgreSQL": [
         Command("doctor", "postgres:run_doctor", "Check that tenants can move between servers."),

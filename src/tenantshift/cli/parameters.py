@@ -10,6 +10,7 @@ import typer
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.names import validate_name
+from tenantshift.protocol.types import CopyId
 
 
 def _parse_name(kind: str, text: str) -> str:
@@ -25,6 +26,21 @@ def parse_server_name(text: str) -> str:
 
 def parse_tenant_name(text: str) -> str:
     return _parse_name("tenant", text)
+
+
+def parse_copy_name(text: str) -> CopyId:
+    tenant, _, epoch = text.rpartition(".")
+    if not (tenant and epoch.isdecimal()):
+        raise typer.BadParameter(f"{text!r} is not TENANT.EPOCH, as `audit` prints it")
+    return CopyId(parse_tenant_name(tenant), int(epoch))
+
+
+def parse_load_weight(text: str) -> float:
+    """JSON would turn NaN into null, which means "unchanged"."""
+    try:
+        return float(msgspec.convert(float(text), admin.LoadWeight))
+    except (ValueError, msgspec.ValidationError) as error:
+        raise typer.BadParameter(f"{text!r}: {error}") from None
 
 
 def parse_identifier(text: str) -> str:

@@ -9,6 +9,7 @@ from typing import TypeVar
 
 from tenantshift.cli.fleet_client import FleetClient
 from tenantshift.cli.formatting import format_count, format_elapsed, format_names
+from tenantshift.cli.operation_parts import merge_parts
 from tenantshift.cli.progress import ProgressBar
 from tenantshift.cli.session import Session
 from tenantshift.protocol.admin import MoveView, OperationState, OperationView
@@ -22,10 +23,7 @@ _IDLE_STEPS = ("pending", "done")
 
 
 def wait_for_operation(session: Session, parts: list[OperationView], deadline: float) -> None:
-    """Wait, print the result, and raise unless the operation succeeds.
-
-    An operation that spans regions has one part in each, and all parts have the same ID.
-    """
+    """Wait, print the result, and raise unless the operation succeeds."""
     with _explain_interruption(session, parts[0].id):
         parts = follow_operation(session.fleet, parts, deadline)
     print_operation(session, parts)
@@ -96,11 +94,6 @@ def _describe_activity(parts: Sequence[OperationView]) -> str:
         f"{format_elapsed(now, finish_time)} left" if finish_time > now else "",
     ]
     return " | ".join(filter(None, details))
-
-
-def merge_parts(parts: Sequence[OperationView]) -> OperationView:
-    """Return the part that stands for the whole operation: one that has not succeeded, if any."""
-    return min(parts, key=lambda part: part.state == OperationState.SUCCEEDED)
 
 
 def _describe_state(operation: OperationView) -> str:

@@ -105,6 +105,20 @@ class Cluster:
             if process.info["cmdline"][1:] != expected.get(name)
         ]
 
+    def check_redundancy(self, name: str) -> None:
+        """Refuse to stop a healthy member of a server or catalog that already lacks another."""
+        processes = {p.name: p for p in (*self.file.processes, *self.file.remote_processes)}
+        own = processes.pop(name)
+        if own.role not in (Role.CATALOG, Role.DB_SERVER) or self._check_process(own):
+            return
+        for peer in processes.values():
+            is_member = (peer.role, peer.region, peer.server) == (own.role, own.region, own.server)
+            if is_member and (problem := self._check_process(peer)):
+                raise RefusedError(
+                    f"restarting {name} could cause an outage, because {problem}. Repair that "
+                    f"first, or run `tenantshift down {name}` and `tenantshift up`."
+                )
+
     def wait_until_healthy(
         self, timeout_seconds: float | None, print_note: Callable[[str], None]
     ) -> None:
@@ -155,7 +169,7 @@ class Cluster:
             if record.role in (Role.ORCHESTRATOR, Role.CATALOG):
                 yield from _poll_check(self._check_region, record)
 
-    def _check_process(self, record: ProcessRecord) -> str | None:
+    def _check_process(self, record: ProcessEndpoint) -> str | None:
         try:
             self._transport.check_health(record.url)
         except TRANSIENT_ERRORS as error:

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from tenantshift.launcher import secret_files
 from tenantshift.launcher.fleet import Fleet, ServerConfig
 from tenantshift.launcher.fleet_file import check_topology
 from tenantshift.launcher.layout import Deployment
@@ -18,6 +19,24 @@ _IMMUTABLE_SERVER_KEYS = ("driver", "region", "replica_count")
 def read_deployment(state: StateDirectory) -> Deployment:
     state.read_cluster_file()  # Explains a wrong --state-dir.
     return read_json_file(state.deployment_file, Deployment)
+
+
+def install_fleet(
+    state: StateDirectory,
+    fleet: Fleet,
+    fleet_path: Path,
+    host: str | None,
+    secrets_directory: Path | None,
+) -> Deployment:
+    """Return the deployment of `fleet`, with its secrets stored in `state`."""
+    deployment = apply_fleet(state, fleet, fleet_path, host)
+    if host is None:
+        secret_files.create_local_secrets(fleet, state)
+    else:
+        directory = secrets_directory or secret_files.get_default_secrets_directory(fleet_path)
+        secret_files.install_host_secrets(directory, host, state)
+    secret_files.store_webhook_url(fleet, state)
+    return deployment
 
 
 def check_host(fleet: Fleet, fleet_path: Path, host: str | None) -> None:

@@ -20,7 +20,7 @@ def build_server_spec(server: ServerConfig) -> ServerSpec:
 def build_server_update(previous: ServerSpec, current: ServerSpec) -> ServerUpdate:
     """Return only what was edited in the fleet file, so that `up` does not undo `server set`."""
     limits = {
-        name: getattr(current, name)
+        name: getattr(current, name) or 0  # An update removes `byte_budget` with 0.
         for name in ServerUpdate.__struct_fields__
         if getattr(current, name, None) != getattr(previous, name, None)
     }

@@ -99,10 +99,10 @@ class ServerSpec(Input, frozen=True, kw_only=True):
 
 
 class ServerUpdate(Input, frozen=True, kw_only=True):
-    """Changes to a server. A null field keeps its value."""
+    """Changes to a server. A null field keeps its value. A `byte_budget` of 0 removes it."""
 
     file_budget: PositiveCount | None = None
-    byte_budget: PositiveCount | None = None
+    byte_budget: Count | None = None
     max_tenants: Count | None = None
     max_inbound_moves: Count | None = None
     max_outbound_moves: Count | None = None

@@ -74,7 +74,10 @@ class HttpTransport:
             "Content-Type": "application/json",
             ACTOR_HEADER: quote(actor, safe="@ :/"),
         }
-        self._tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
+        try:
+            self._tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
+        except OSError as error:
+            raise InvalidRequestError(f"cannot use {ca_file=}: {error.strerror}") from None
 
     def check_health(self, url: str) -> str:
         """Return `url` if its process is running."""

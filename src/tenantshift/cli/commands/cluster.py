@@ -11,16 +11,10 @@ from tenantshift.cli.formatting import format_count, format_names
 from tenantshift.cli.parameters import FleetArgument, TimeoutOption
 from tenantshift.cli.session import Session
 from tenantshift.launcher.cluster import Cluster
-from tenantshift.launcher.deployment import apply_fleet, check_host, read_deployment
+from tenantshift.launcher.deployment import check_host, install_fleet, read_deployment
 from tenantshift.launcher.fleet_file import read_fleet_file
 from tenantshift.launcher.processes import find_processes, stop_processes
-from tenantshift.launcher.secret_files import (
-    create_local_secrets,
-    get_default_secrets_directory,
-    install_host_secrets,
-    store_webhook_url,
-)
-from tenantshift.protocol.errors import NotFoundError, TenantshiftError
+from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, TenantshiftError
 
 START_TIMEOUT_SECONDS = 300
 SUPERVISOR_INTERVAL_SECONDS = 1.0
@@ -41,7 +35,9 @@ ProcessesArgument = Annotated[
 
 def start_fleet(
     session: Session,
-    fleet_path: FleetArgument,
+    fleet_path: Annotated[
+        Path | None, typer.Argument(metavar="FLEET.toml", help="Default: as at the last `up`.")
+    ] = None,
     host: HostOption = None,
     secrets_dir: SecretsOption = None,
     wait: Annotated[
@@ -53,16 +49,18 @@ def start_fleet(
 
     Returns when the fleet is healthy. A process that dies later is not restarted: run `up` again.
     """
-    fleet = read_fleet_file(fleet_path)
-    check_host(fleet, fleet_path, host)
+    if fleet_path:
+        fleet = read_fleet_file(fleet_path)
+        check_host(fleet, fleet_path, host)
+    elif host or secrets_dir:
+        raise InvalidRequestError("--host and --secrets-dir need FLEET.toml")
+    else:
+        session.state.read_cluster_file()  # Fails before the lock would create the directory.
     with session.state.acquire_lock():
-        deployment = apply_fleet(session.state, fleet, fleet_path, host)
-        if host is None:
-            create_local_secrets(fleet, session.state)
+        if fleet_path:
+            deployment = install_fleet(session.state, fleet, fleet_path, host, secrets_dir)
         else:
-            secrets_directory = secrets_dir or get_default_secrets_directory(fleet_path)
-            install_host_secrets(secrets_directory, host, session.state)
-        store_webhook_url(fleet, session.state)
+            deployment = read_deployment(session.state)
         cluster = Cluster(session.state, deployment)
         started_names = cluster.start_processes()
         if wait:
@@ -136,18 +134,29 @@ def restart_fleet(
     """Restart this host's processes one at a time, with the settings of the last `up`.
 
     Each must be healthy and in sync again, within the timeout, before the next is stopped.
+    Stopped processes go first. No healthy member is stopped while another of its group is down.
     """
-    deployment = read_deployment(session.state)
     names = _select_processes(session, selection or None)
+    running_names = find_processes(session.state).keys()
+    # Together, because one stopped process may need another to become healthy.
+    if stopped_names := [name for name in names if name not in running_names]:
+        _restart_processes(session, stopped_names, timeout)
     for name in names:
-        session.print_note(f"Restarting {name}")
-        with session.state.acquire_lock():
-            running = find_processes(session.state)
-            stop_processes([running[name]] if name in running else [])
-            cluster = Cluster(session.state, deployment)
-            cluster.start_processes([name])
-            cluster.wait_until_healthy(timeout, session.print_note)
+        if name in running_names:
+            _restart_processes(session, [name], timeout)
     session.print_result({"restarted": names}, f"Restarted {format_count(len(names), 'process')}.")
+
+
+def _restart_processes(session: Session, names: list[str], timeout_seconds: float | None) -> None:
+    with session.state.acquire_lock():
+        cluster = Cluster(session.state, read_deployment(session.state))
+        session.print_note(f"Restarting {format_names(names)}")
+        for name, process in find_processes(session.state).items():
+            if name in names:
+                cluster.check_redundancy(name)
+                stop_processes([process])
+        cluster.start_processes(names)
+        cluster.wait_until_healthy(timeout_seconds, session.print_note)
 
 
 def _select_processes(session: Session, selection: list[str] | None) -> list[str]:

@@ -8,28 +8,18 @@ import typer
 from tenantshift.cli import formatting, waiting
 from tenantshift.cli.commands.moves import format_move, format_queued_moves
 from tenantshift.cli.commands.operations import describe_subject, format_remaining_time
+from tenantshift.cli.operation_parts import find_operation_parts, merge_parts, require_all_parts
 from tenantshift.cli.parameters import IdArgument, TimeoutOption, WatchOption
 from tenantshift.cli.session import Session
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import NotFoundError, RefusedError
 from tenantshift.protocol.types import MovePhase
-from tenantshift.runtime.admin_client import AdminClient
 
 MAX_SHOWN_QUEUED_MOVES = 20
 
 
-def find_operation_parts(session: Session, identifier: str) -> list[admin.OperationView]:
-    def get_parts(client: AdminClient) -> list[admin.OperationView]:
-        try:
-            return [client.get(f"/v1/operations/{identifier}", admin.OperationView)]
-        except NotFoundError:
-            return []
-
-    return session.fleet.merge_lists(get_parts)
-
-
 def _find_workflow(session: Session, identifier: str) -> list[admin.OperationView] | admin.MoveView:
-    if parts := find_operation_parts(session, identifier):
+    if parts := find_operation_parts(session.fleet, identifier):
         return parts
     try:
         return session.fleet.find_resource(f"/v1/moves/{identifier}", admin.MoveView)[1]
@@ -49,7 +39,7 @@ def show_workflow(session: Session, identifier: IdArgument, watch: WatchOption =
             session.print_result(workflow, format_move(workflow))
         else:
             text = formatting.join_sections(*map(_format_operation, workflow))
-            session.print_result(waiting.merge_parts(workflow), text)
+            session.print_result(merge_parts(workflow), text)
 
     session.run_view(print_workflow, watch=watch)
 
@@ -80,10 +70,15 @@ def wait_for_workflow(
     session: Session, identifier: IdArgument, timeout: TimeoutOption = None
 ) -> None:
     """Wait for an operation or a move. Exits 0 only if it succeeds."""
+
+    def find_whole_workflow() -> list[admin.OperationView] | admin.MoveView:
+        workflow = _find_workflow(session, identifier)
+        if isinstance(workflow, list):
+            require_all_parts(session.fleet, workflow)
+        return workflow
+
     deadline = waiting.get_deadline(timeout)
-    workflow = waiting.retry_until_available(
-        session, lambda: _find_workflow(session, identifier), deadline
-    )
+    workflow = waiting.retry_until_available(session, find_whole_workflow, deadline)
     if isinstance(workflow, admin.MoveView):
         waiting.wait_for_move(session, workflow, deadline)
     else:
@@ -125,6 +120,7 @@ def _control_workflow(session: Session, identifier: str, action: admin.ControlAc
         path = f"/v1/operations/{identifier}/{action}"
         parts = [clients[part.region].call("POST", path, admin.OperationView) for part in workflow]
         waiting.print_operation(session, parts)
+        require_all_parts(session.fleet, parts)
 
 
 def pause_region(

@@ -31,6 +31,7 @@ def add_server(
     max_tenants: servers.MaxTenantsOption = None,
     max_inbound_moves: servers.MoveLimitOption = None,
     max_outbound_moves: servers.MoveLimitOption = None,
+    load_weight: servers.LoadWeightOption = None,
     labels: servers.LabelOption = None,
     postgres_version: Annotated[
         int | None, typer.Option(metavar="N", min=15, max=99, help="Of a new PostgreSQL server.")
@@ -54,7 +55,8 @@ def add_server(
         or (DriverName.POSTGRES if connection_string or postgres_version else None),
         "replica_count": replica_count,
         "file_budget": file_budget,
-        "byte_budget": byte_budget,
+        "byte_budget": byte_budget or None,
+        "load_weight": load_weight,
         "max_tenants": max_tenants,
         "max_inbound_moves": max_inbound_moves,
         "max_outbound_moves": max_outbound_moves,
@@ -128,12 +130,20 @@ def remove_server(session: Session, name: ServerArgument, yes: YesOption = False
     try:
         client, _ = session.fleet.find_server(name)
     except NotFoundError:
+        _check_region_was_searched(session, name)
         message = f"Server {name} is not in the fleet."
     else:
         client.delete(f"/v1/servers/{name}")
         message = f"Removed {name}. Delete it from the fleet file too, or `up` adds it again."
     stop_local_server(session, name)
     session.print_result({"name": name}, message)
+
+
+def _check_region_was_searched(session: Session, name: str) -> None:
+    """A server outside --region is not found, but its members must keep running."""
+    for process in () if session.api_url else session.state.read_cluster_file().processes:
+        if process.server == name and process.region not in session.fleet.regions:
+            raise InvalidRequestError(f"server {name} is in region {process.region}")
 
 
 def stop_local_server(session: Session, name: str) -> None:

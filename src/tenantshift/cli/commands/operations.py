@@ -1,7 +1,5 @@
 """Commands that start and list operations."""
 
-import secrets
-from collections.abc import Mapping
 from datetime import UTC, datetime
 from typing import Annotated
 
@@ -10,6 +8,7 @@ from msgspec.structs import replace
 
 from tenantshift.cli import formatting
 from tenantshift.cli.commands.moves import format_queued_moves
+from tenantshift.cli.operation_parts import RegionalSpecs, merge_parts, submit_operation
 from tenantshift.cli.parameters import (
     DetachOption,
     DryRunOption,
@@ -24,13 +23,11 @@ from tenantshift.cli.parameters import (
     parse_server_name,
 )
 from tenantshift.cli.session import Session
-from tenantshift.cli.waiting import get_deadline, merge_parts, wait_for_operation
+from tenantshift.cli.waiting import get_deadline, wait_for_operation
 from tenantshift.protocol import admin
-from tenantshift.protocol.errors import InvalidRequestError, RefusedError
+from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, RefusedError
 from tenantshift.protocol.types import Strategy
 from tenantshift.runtime.admin_client import AdminClient
-
-RegionalSpecs = Mapping[AdminClient, admin.OperationSpec]
 
 
 def move_tenant(
@@ -65,7 +62,11 @@ def drain_servers(
     timeout: TimeoutOption = None,
 ) -> None:
     """Cordon and empty servers. A server in the state `drained` is safe to erase."""
-    groups = _select_servers(session, names, parse_labels(selector))
+    labels = parse_labels(selector)
+    groups = _select_servers(session, names, labels)
+    if not groups:  # Success would tell a script that the intended servers are empty.
+        session.fleet.require_all_regions()
+        raise NotFoundError(f"no server has the labels {formatting.format_labels(labels)}")
     specs = {client: admin.DrainSpec(servers=group) for client, group in groups.items()}
     _run_operation(session, specs, detach=detach, dry_run=dry_run, timeout_seconds=timeout)
 
@@ -178,13 +179,6 @@ def _run_operation(
             session.print_note(f"Started {parts[0].id}.")
             wait_for_operation(session, parts, get_deadline(timeout_seconds))
     session.fleet.require_all_regions()  # A region that was skipped is a partial failure.
-
-
-def submit_operation(specs: RegionalSpecs) -> list[admin.OperationView]:
-    """Start one operation in each region, all under one new ID."""
-    kind = next(iter(specs.values())).__struct_config__.tag
-    path = f"/v1/operations/{kind}-{secrets.token_hex(5)}"
-    return [client.call("PUT", path, admin.OperationView, spec) for client, spec in specs.items()]
 
 
 def _print_plan(session: Session, specs: RegionalSpecs) -> None:

@@ -1,4 +1,4 @@
-"""Commands for a lost catalog or a lost server."""
+"""Commands for a lost catalog or a lost server, and for the copies that they leave."""
 
 import sys
 import time
@@ -12,11 +12,12 @@ import typer
 from tenantshift.cli.backup_file import read_backup, write_backup
 from tenantshift.cli.commands.membership import stop_local_server
 from tenantshift.cli.formatting import format_count
-from tenantshift.cli.parameters import ServerArgument, YesOption
+from tenantshift.cli.parameters import ServerArgument, YesOption, parse_copy_name
 from tenantshift.cli.session import Session
 from tenantshift.protocol.admin import ServerView, TenantView
 from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, UnavailableError
 from tenantshift.protocol.recovery import BackupPage, LossDeclaration, LossReport
+from tenantshift.protocol.types import CopyId
 from tenantshift.runtime.admin_client import AdminClient
 
 REMOVAL_TIMEOUT_SECONDS = 60.0
@@ -101,6 +102,22 @@ def declare_server_lost(
         f"Removed {name}: {len(lost)} tenants were deleted, and {len(surviving)} continue on "
         "other servers. Delete it from the fleet file too, or `up` adds it again.",
     )
+
+
+def delete_copy(
+    session: Session,
+    name: ServerArgument,
+    copy: Annotated[CopyId, typer.Argument(metavar="TENANT.EPOCH", parser=parse_copy_name)],
+    yes: YesOption = False,
+) -> None:
+    """Permanently delete a copy that `audit` reports as an unexpected_copy.
+
+    It may hold the tenant's only data, so save it first. A copy that is in use is refused.
+    """
+    client, _ = session.fleet.find_server(name)
+    session.confirm_action(f"Permanently delete copy {copy} on {name}?", assume_yes=yes)
+    client.delete(f"/v1/servers/{name}/copies/{copy.tenant}?epoch={copy.epoch}")
+    session.print_result({"server": name, "copy": str(copy)}, f"{name} now has no copy {copy}.")
 
 
 def _format_report(report: LossReport) -> str:

@@ -18,6 +18,7 @@ from tenantshift.cli.parameters import (
     ServersArgument,
     WatchOption,
     parse_labels,
+    parse_load_weight,
 )
 from tenantshift.cli.session import Session
 from tenantshift.launcher.registration import describe_server_problem
@@ -26,10 +27,15 @@ from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.types import ServerState
 
 FileBudgetOption = Annotated[int | None, typer.Option(metavar="N", min=1, help="Maximum inodes.")]
-ByteBudgetOption = Annotated[int | None, typer.Option(metavar="N", min=1, help="Maximum bytes.")]
+ByteBudgetOption = Annotated[
+    int | None, typer.Option(metavar="N", min=0, help="Maximum bytes. 0: unlimited.")
+]
 MaxTenantsOption = Annotated[int | None, typer.Option(metavar="N", min=0, help="Maximum tenants.")]
 LoadWeightOption = Annotated[
-    float | None, typer.Option(metavar="WEIGHT", help="Relative share of the request load.")
+    float | None,
+    typer.Option(
+        metavar="WEIGHT", parser=parse_load_weight, help="Relative share of the request load."
+    ),
 ]
 MoveLimitOption = Annotated[
     int | None, typer.Option(metavar="N", min=0, help="Maximum concurrent moves.")
@@ -111,7 +117,7 @@ def print_server(session: Session, server: ServerView) -> None:
         "Files": f"{server.file_count:,} used and {server.reserved_file_count:,} reserved "
         f"of {server.file_budget:,}",
         "Size": format_bytes(server.size_bytes) + byte_budget,
-        "Load": f"{server.load:,.0f} requests/s",
+        "Load": f"{server.load:,.0f} requests/s, with weight {server.load_weight:g}",
         "Inbound moves": f"{server.inbound_move_count} of {server.max_inbound_moves}",
         "Outbound moves": f"{server.outbound_move_count} of {server.max_outbound_moves}",
         "Incarnation": server.incarnation,
