@@ -7,19 +7,18 @@ import argparse
 import itertools
 import json
 import os
-import shutil
 
 from benchmarks.scale import measurements
 from benchmarks.scale.subscribers import SubscriberHost
 from benchmarks.scale.testbed import (
     FULL_SERVER_COUNT,
+    TENANTS_PER_SERVER,
     WORKER_PROCESS_COUNT,
     Testbed,
     assign_tenants,
     start_testbed,
 )
 from benchmarks.scale.workers import start_workers
-from tenantshift.verification.cluster import LocalCluster, create_cluster_directory
 
 MAX_DRAINED_SERVER_COUNT = 10
 
@@ -27,7 +26,7 @@ MAX_DRAINED_SERVER_COUNT = 10
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--scale", type=float, default=0.01, help="1 is 1,000 servers and routers")
-    parser.add_argument("--tenants-per-server", type=int, default=1500)
+    parser.add_argument("--tenant-count", type=int, help="default: 1,500 for each server")
     parser.add_argument("--replica-count", type=int, default=3)
     parser.add_argument("--orchestrator-count", type=int, default=2)
     parser.add_argument("--soak-moves", type=int, default=0, help="then drain for this many moves")
@@ -40,12 +39,18 @@ def print_figures(name: str, figures: measurements.Figures) -> None:
     print(json.dumps(rounded), flush=True)
 
 
+def get_group_size(server_count: int) -> int:
+    """Return how many servers are drained at once."""
+    return min(MAX_DRAINED_SERVER_COUNT, server_count // 3)
+
+
 def run_measurements(testbed: Testbed, arguments: argparse.Namespace) -> None:
     servers = list(testbed.tenants_by_server)
-    group_size = min(MAX_DRAINED_SERVER_COUNT, len(servers) // 3)
+    group_size = get_group_size(len(servers))
     groups = itertools.cycle(
         [servers[i : i + group_size] for i in range(1, len(servers), group_size)]
     )
+    print_figures("members", {"start_seconds": testbed.start_seconds})
     print_figures("creation", measurements.measure_creation(testbed))
     print_figures("heartbeats", measurements.measure_heartbeats(testbed, arguments.replica_count))
     names = [f"router-{index}" for index in range(len(servers))]
@@ -67,24 +72,12 @@ def run_measurements(testbed: Testbed, arguments: argparse.Namespace) -> None:
 
 def main() -> None:
     arguments = parse_arguments()
-    tenants = assign_tenants(
-        round(FULL_SERVER_COUNT * arguments.scale), arguments.tenants_per_server
-    )
-    fleet = {
-        "catalog": "etcd",
-        "orchestrator_count": arguments.orchestrator_count,
-        "app_server_count": 1,
-        "rebalancer": {"enabled": False},
-        "servers": [{"name": "unused", "replica_count": 1, "max_tenants": 0}],  # `up` needs one
-    }
-    directory = create_cluster_directory("scale")
-    print_figures("start", {"directory": str(directory), **vars(arguments)})
-    with (
-        LocalCluster(directory, fleet) as cluster,
-        start_testbed(cluster, tenants, arguments.replica_count) as testbed,
-    ):
+    server_count = round(FULL_SERVER_COUNT * arguments.scale)
+    tenant_count = arguments.tenant_count or TENANTS_PER_SERVER * server_count
+    tenants = assign_tenants(server_count, tenant_count, 2 * get_group_size(server_count))
+    print_figures("start", vars(arguments))
+    with start_testbed(tenants, arguments.replica_count, arguments.orchestrator_count) as testbed:
         run_measurements(testbed, arguments)
-    shutil.rmtree(directory)
 
 
 if __name__ == "__main__":

@@ -4,26 +4,17 @@ See docs/catalog.md. Prints one JSON object for each measurement.
 """
 
 import argparse
-import shutil
 import time
 
 from benchmarks.scale import measurements
 from benchmarks.scale.__main__ import print_figures
 from benchmarks.scale.testbed import Testbed, start_testbed
-from tenantshift.verification.cluster import LocalCluster, create_cluster_directory
 from tenantshift.verification.polling import wait_until
 
 ORCHESTRATOR_COUNTS = (4, 2, 1)
 DRAINED_SERVER_COUNT = 10
 TAKEOVER_SECONDS = 5
 RECOVERY_TIMEOUT_SECONDS = 1800
-FLEET = {
-    "catalog": "etcd",
-    "orchestrator_count": ORCHESTRATOR_COUNTS[0],
-    "app_server_count": 1,
-    "rebalancer": {"enabled": False},
-    "servers": [{"name": "unused", "replica_count": 1, "max_tenants": 0}],  # `up` needs one
-}
 
 
 def measure_move_rates(testbed: Testbed) -> None:
@@ -66,13 +57,11 @@ def main() -> None:
         f"db-{server}": [f"tenant-{server}-{i}" for i in range(arguments.tenants_per_server)]
         for server in range(arguments.server_count)
     }
-    directory = create_cluster_directory("orchestrators")
-    with LocalCluster(directory, FLEET) as cluster, start_testbed(cluster, tenants, 1) as testbed:
+    with start_testbed(tenants, 1, ORCHESTRATOR_COUNTS[0]) as testbed:
         print_figures("creation", measurements.measure_creation(testbed))
         measure_move_rates(testbed)
         measure_recovery(testbed)
         testbed.check_consistency()
-    shutil.rmtree(directory)
 
 
 if __name__ == "__main__":

@@ -20,6 +20,7 @@ from tenantshift.protocol.membership import (
     Heartbeat,
     LogPosition,
     MemberReport,
+    ReadAssignment,
     RequestPromotion,
     ServerAssignment,
 )
@@ -115,7 +116,7 @@ class LightweightServer:
 
     async def run(self) -> None:
         clients = [await self._start_member(member) for member in self._members]
-        await asyncio.gather(self._run_primary(clients[0]), *(client.run() for client in clients))
+        await asyncio.gather(self._run_primary(clients), *(client.run() for client in clients))
 
     async def _start_member(self, member: str) -> ControlPlaneClient:
         dispatcher = Dispatcher() if member == self._members[0] else _StandbyDispatcher()
@@ -130,17 +131,22 @@ class LightweightServer:
             self._receive_assignment,
         )
 
-    async def _run_primary(self, client: ControlPlaneClient) -> None:
+    async def _run_primary(self, clients: list[ControlPlaneClient]) -> None:
+        """Starts with the requests that the members of a real server send when they start."""
         assignment = await self._assignments.get()
+        reads = (functools.partial(client.call, ReadAssignment(self._name)) for client in clients)
+        await asyncio.gather(*map(retry_transient_errors, reads))
         promotion = RequestPromotion(
             server=self._name,
             incarnation=assignment.incarnation,
             expected=assignment.configuration,
             member=self._members[0],
         )
-        reply = await retry_transient_errors(lambda: client.call(promotion))
+        reply = await retry_transient_errors(lambda: clients[0].call(promotion))
         self._generation = reply.assignment.configuration.generation
         self._service.start_primary(self.driver, assignment.incarnation, self._generation)
+        for client in clients:
+            client.report_change()
         while assignment := await self._assignments.get():
             if assignment.catalog:
                 with contextlib.suppress(TenantshiftError):

@@ -3,22 +3,26 @@
 import contextlib
 import functools
 import itertools
+import shutil
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from benchmarks.scale.control_plane import ControlPlaneCluster
 from benchmarks.scale.servers import HandoffEvent, ListActiveTenants, ServerHost, TakeHandoffs
 from benchmarks.scale.workers import Region, WorkerPool, start_workers
 from tenantshift.launcher.state import StateDirectory
 from tenantshift.runtime.credentials import read_credentials
 from tenantshift.verification.admin_client import AdminClient
-from tenantshift.verification.cluster import LocalCluster
+from tenantshift.verification.cluster import create_cluster_directory
 from tenantshift.verification.endpoints import Endpoints
 from tenantshift.verification.polling import wait_until
 
 FULL_SERVER_COUNT = 1000
+TENANTS_PER_SERVER = 1500
 LARGEST_SERVER_TENANT_COUNT = 4000
 WORKER_PROCESS_COUNT = 8
 CONCURRENT_REQUESTS_PER_ORCHESTRATOR = 12
@@ -26,10 +30,11 @@ CONCURRENT_REQUESTS_PER_ORCHESTRATOR = 12
 
 @dataclass
 class Testbed:
-    cluster: LocalCluster
+    cluster: ControlPlaneCluster
     region: Region
     servers: WorkerPool
     tenants_by_server: dict[str, list[str]]  # as created; the first server is the largest
+    start_seconds: float  # from starting all members at once until all are healthy
 
     def list_tenants(self) -> list[str]:
         return list(itertools.chain.from_iterable(self.tenants_by_server.values()))
@@ -74,28 +79,44 @@ def post_concurrently(endpoints: Endpoints, path: str, bodies: list[object]) -> 
         list(pool.map(post_body, itertools.cycle(clients), bodies))
 
 
-def assign_tenants(server_count: int, tenants_per_server: int) -> dict[str, list[str]]:
-    servers = [f"db-{index}" for index in range(server_count)]
-    tenants = [f"tenant-{index:07}" for index in range(server_count * tenants_per_server)]
-    others = tenants[LARGEST_SERVER_TENANT_COUNT:]
-    return {servers[0]: tenants[:LARGEST_SERVER_TENANT_COUNT]} | {
-        server: others[index :: server_count - 1] for index, server in enumerate(servers[1:])
-    }
+def assign_tenants(
+    server_count: int, tenant_count: int, drained_server_count: int
+) -> dict[str, list[str]]:
+    """The largest server comes first, then those that are drained. The others share the rest."""
+    counts = [LARGEST_SERVER_TENANT_COUNT] + [TENANTS_PER_SERVER] * drained_server_count
+    remaining_count, other_count = tenant_count - sum(counts), server_count - len(counts)
+    counts += [len(range(index, remaining_count, other_count)) for index in range(other_count)]
+    names = (f"tenant-{index:07}" for index in itertools.count())
+    return {f"db-{index}": list(itertools.islice(names, n)) for index, n in enumerate(counts)}
 
 
 @contextlib.contextmanager
 def start_testbed(
-    cluster: LocalCluster, tenants_by_server: dict[str, list[str]], replica_count: int
+    tenants_by_server: dict[str, list[str]], replica_count: int, orchestrator_count: int
 ) -> Iterator[Testbed]:
-    state = StateDirectory(cluster.state_directory)
-    processes = state.read_cluster_file().processes
-    addresses = [process.rpc_address for process in processes if process.role == "orchestrator"]
-    region = Region(read_credentials(state.credentials_file), addresses)
+    """The cluster's directory is under TMPDIR, and is kept after a failure."""
+    directory = create_cluster_directory("scale")
     names = list(tenants_by_server)
     host_type = functools.partial(ServerHost, replica_count=replica_count)
-    with start_workers(host_type, region, names, WORKER_PROCESS_COUNT) as servers:
-        testbed = Testbed(cluster, region, servers, tenants_by_server)
-        bodies = [{"name": name, "replica_count": replica_count} for name in names]
-        post_concurrently(cluster.get_endpoints(), "/v1/servers", bodies)
-        cluster.wait_until_in_sync()
-        yield testbed
+    max_tenants = 2 * max(map(len, tenants_by_server.values()))
+    spec = {"replica_count": replica_count, "max_tenants": max_tenants}
+    with ControlPlaneCluster(directory, orchestrator_count) as cluster:
+        region, start_time = _read_region(cluster), time.monotonic()
+        with start_workers(host_type, region, names, WORKER_PROCESS_COUNT) as servers:
+            bodies = [{"name": name, **spec} for name in names]
+            post_concurrently(cluster.get_endpoints(), "/v1/servers", bodies)
+            cluster.wait_until_in_sync()
+            start_seconds = time.monotonic() - start_time
+            yield Testbed(cluster, region, servers, tenants_by_server, start_seconds)
+    shutil.rmtree(directory)
+
+
+def _read_region(cluster: ControlPlaneCluster) -> Region:
+    state = StateDirectory(cluster.state_directory)
+    cluster_file = state.read_cluster_file()
+    addresses = [
+        process.rpc_address
+        for process in (*cluster_file.processes, *cluster_file.remote_processes)
+        if process.role == "orchestrator"
+    ]
+    return Region(read_credentials(state.credentials_file), state.tls_directory, addresses)

@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import functools
 import gc
 import multiprocessing
 import resource
 from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import structlog
@@ -16,20 +18,27 @@ from tenantshift.protocol.errors import UnreachableError
 from tenantshift.protocol.network import Dispatcher, ReplyT, Request
 from tenantshift.runtime.credentials import Credentials
 from tenantshift.runtime.rpc import RpcServer, TcpNetwork
+from tenantshift.runtime.tls import create_client_context, create_server_context
 
 REQUEST_TIMEOUT_SECONDS = 600
+
+_get_client_context = functools.cache(create_client_context)
+_get_server_context = functools.cache(create_server_context)
 
 
 class Region(NamedTuple):
     credentials: Credentials
+    tls_directory: Path
     orchestrator_addresses: list[str]
 
     def create_network(self) -> TcpNetwork:
-        return TcpNetwork(lambda: self.credentials.cluster_tokens[0])
+        tls = _get_client_context(self.tls_directory)
+        return TcpNetwork(lambda: self.credentials.cluster_tokens[0], tls)
 
     async def serve_rpc(self, dispatcher: Dispatcher, port: int = 0) -> str:
         server = RpcServer(dispatcher, lambda: self.credentials)
-        return f"{LOOPBACK_ADDRESS}:{await server.listen(LOOPBACK_ADDRESS, port)}"
+        tls = _get_server_context(self.tls_directory)
+        return f"{LOOPBACK_ADDRESS}:{await server.listen(LOOPBACK_ADDRESS, port, tls)}"
 
 
 class WorkerPool:
