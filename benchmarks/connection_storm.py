@@ -1,18 +1,21 @@
 """Times how long thousands of TLS clients need to connect to one busy RPC server at once.
 
 Run `python -m benchmarks.connection_storm`. Each client sends a request every 3 s, as the members
-of a large region do, and the server's event loop has other work to do.
+of a large region do, and the server's event loop has other work to do. With `--churn-seconds`
+the clients then keep reconnecting, which shows the memory that a long-running server needs.
 """
 
 import argparse
 import asyncio
 import contextlib
 import multiprocessing
+import random
 import resource
 import tempfile
 import time
 from pathlib import Path
 
+import psutil
 import uvloop
 
 from tenantshift.launcher.certificates import CertificateAuthority
@@ -69,6 +72,13 @@ async def run_server(tls_directory: Path, port: int, arguments: argparse.Namespa
         time.sleep(arguments.busy_ms / 1000)
         await asyncio.sleep(0)
     print(f"{len(connected)} of {client_count} clients in {time.monotonic() - start_time:.1f} s")
+    for _ in range(arguments.churn_seconds):
+        for connection in random.sample(list(server.connections), len(server.connections) // 5):
+            connection.transport.abort()
+        await asyncio.sleep(1)
+    await asyncio.sleep(REQUEST_INTERVAL_SECONDS)
+    rss_mib, cpu_seconds = psutil.Process().memory_info().rss >> 20, time.process_time()
+    print(f"{len(server.connections)} connections, {rss_mib=}, {cpu_seconds=:.1f}")
     server.close()
 
 
@@ -76,6 +86,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--busy-ms", type=float, default=3, help="other work per loop iteration")
     parser.add_argument("--seconds", type=float, default=45)
+    parser.add_argument("--churn-seconds", type=int, default=0)
     arguments = parser.parse_args()
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
