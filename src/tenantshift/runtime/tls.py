@@ -10,7 +10,9 @@ KEY_FILE_NAME = "key.pem"
 
 def create_server_context(directory: Path) -> ssl.SSLContext:
     """Clients authenticate with tokens, so no client certificate is requested."""
-    return _create_context(directory, ssl.Purpose.CLIENT_AUTH)
+    context = _create_context(directory, ssl.Purpose.CLIENT_AUTH)
+    context.num_tickets = 0  # No client of the fleet resumes a session.
+    return context
 
 
 def create_client_context(directory: Path) -> ssl.SSLContext:

@@ -1,4 +1,7 @@
 import asyncio
+import contextlib
+import errno
+import socket
 import struct
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -7,6 +10,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from tenantshift.launcher.certificates import CertificateAuthority
 from tenantshift.protocol.errors import (
     InvalidRequestError,
     OutcomeUnknownError,
@@ -19,6 +23,8 @@ from tenantshift.protocol.network import Dispatcher, Request
 from tenantshift.runtime.credentials import Credentials
 from tenantshift.runtime.rpc import MAX_FRAME_BYTES, RpcServer, TcpNetwork, client, server
 from tenantshift.runtime.rpc.framing import FrameProtocol, encode_frame
+from tenantshift.runtime.rpc.listener import ACCEPT_BATCH_SIZE
+from tenantshift.runtime.tls import create_client_context, create_server_context
 
 
 class Echo(Request[bytes], frozen=True):
@@ -47,8 +53,17 @@ def build_credentials(*cluster_tokens):
     )
 
 
-@pytest.fixture
-async def peer():
+def create_tls_contexts(directory):
+    """Return a server and a client context under a new authority."""
+    directory.mkdir()
+    CertificateAuthority(directory).issue_certificate([], directory)
+    return create_server_context(directory), create_client_context(directory)
+
+
+@pytest.fixture(params=["plaintext", "tls"])
+async def peer(request, tmp_path):
+    uses_tls = request.param == "tls"
+    server_tls, client_tls = create_tls_contexts(tmp_path / "tls") if uses_tls else (None, None)
     peer = SimpleNamespace(
         credentials=build_credentials("cluster"), token="cluster", blocked=asyncio.Event()
     )
@@ -68,8 +83,9 @@ async def peer():
     dispatcher.register(Refuse, refuse_request)
     dispatcher.register(Block, block_forever)
     peer.server = RpcServer(dispatcher, lambda: peer.credentials)
-    peer.port = await peer.server.listen("127.0.0.1", 0)
-    network = TcpNetwork(lambda: peer.token)
+    peer.port = await peer.server.listen("127.0.0.1", 0, server_tls)
+    peer.server_tls, peer.client_tls = server_tls, client_tls
+    network = TcpNetwork(lambda: peer.token, client_tls)
     peer.call = lambda request, timeout=30: network.call(f"127.0.0.1:{peer.port}", request, timeout)
     yield peer
     network.close()
@@ -140,10 +156,52 @@ async def test_connection_limit_is_enforced(peer, monkeypatch):
 async def test_oversized_frame_is_refused_by_sender_and_receiver(peer):
     with pytest.raises(InvalidRequestError, match="exceeds"):
         await peer.call(Echo(bytes(MAX_FRAME_BYTES + 1)))
-    reader, writer = await asyncio.open_connection("127.0.0.1", peer.port)
+    reader, writer = await asyncio.open_connection("127.0.0.1", peer.port, ssl=peer.client_tls)
     writer.write(struct.pack("<IQQB", MAX_FRAME_BYTES + 1, 0, 0, 0))
     assert b"exceeds limit" in await reader.read()
     writer.close()
+
+
+@pytest.mark.parametrize("peer", ["tls"], indirect=True)
+async def test_certificate_of_another_authority_is_refused(peer, tmp_path):
+    _, other_tls = create_tls_contexts(tmp_path / "other")
+    network = TcpNetwork(lambda: peer.token, other_tls)
+    with pytest.raises(UnreachableError, match="certificate verify failed"):
+        await network.call(f"127.0.0.1:{peer.port}", Echo(b""), 30)
+
+
+@pytest.mark.parametrize("peer", ["tls"], indirect=True)
+async def test_certificate_of_another_address_is_refused(peer):
+    peer.server.close()
+    port = await peer.server.listen("127.0.0.2", 0, peer.server_tls)
+    network = TcpNetwork(lambda: peer.token, peer.client_tls)
+    with pytest.raises(UnreachableError, match="address mismatch"):
+        await network.call(f"127.0.0.2:{port}", Echo(b""), 30)
+
+
+@pytest.mark.parametrize("peer", ["tls"], indirect=True)
+async def test_plaintext_client_of_tls_server_is_disconnected(peer):
+    network = TcpNetwork(lambda: peer.token)
+    with pytest.raises(UnreachableError, match=r"connection (closed|lost)"):
+        await network.call(f"127.0.0.1:{peer.port}", Echo(b""), 30)
+
+
+async def test_waiting_connections_are_accepted_in_one_loop_iteration(peer):
+    with contextlib.ExitStack() as sockets:
+        for _ in range(ACCEPT_BATCH_SIZE):
+            sockets.enter_context(socket.create_connection(("127.0.0.1", peer.port)))
+        while not peer.server.connections:
+            await asyncio.sleep(0)
+        assert len(peer.server.connections) == ACCEPT_BATCH_SIZE
+
+
+async def test_server_accepts_again_after_running_out_of_descriptors(peer, monkeypatch):
+    def fail_once(_):
+        monkeypatch.undo()
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    monkeypatch.setattr(socket.socket, "accept", fail_once)
+    assert await peer.call(Echo(b"row")) == b"row"
 
 
 class FrameCollector(FrameProtocol):

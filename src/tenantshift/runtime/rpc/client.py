@@ -5,7 +5,7 @@ import itertools
 import socket
 import ssl
 from collections.abc import Callable
-from typing import Any, NamedTuple, cast
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -26,6 +26,7 @@ from tenantshift.runtime.rpc.framing import (
     Hello,
     encode_frame,
 )
+from tenantshift.runtime.rpc.tls_transport import TlsTransport
 
 CONNECT_TIMEOUT_SECONDS = 3.0
 HANDSHAKE_TIMEOUT_SECONDS = 15.0
@@ -66,16 +67,12 @@ class _Connection(FrameProtocol):
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
                 host, port = split_address(self._address)
-                await self._loop.create_connection(lambda: self, host, port)
+                protocol = TlsTransport(self, tls, host) if tls else self
+                await self._loop.create_connection(lambda: protocol, host, port)
                 self.transport.get_extra_info("socket").setsockopt(
                     socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MS
                 )
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
-                if tls is not None:
-                    secured = await self._loop.start_tls(
-                        self.transport, self, tls, server_hostname=host
-                    )
-                    self.transport = cast(asyncio.Transport, secured)
                 hello = Hello(PROTOCOL_VERSION, token)
                 self.send_frame(encode_frame(CONNECTION_REQUEST_ID, "Hello", hello))
                 await self._accepted.wait()

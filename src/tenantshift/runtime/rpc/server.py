@@ -28,13 +28,12 @@ from tenantshift.runtime.rpc.framing import (
     Hello,
     encode_frame,
 )
+from tenantshift.runtime.rpc.listener import Listener
+from tenantshift.runtime.rpc.tls_transport import TlsTransport
 
 MAX_CONNECTIONS = 10_000
 MAX_HELLO_BYTES = 1024
 HELLO_TIMEOUT_SECONDS = 10.0
-LISTEN_BACKLOG = 128
-"""A full queue of TLS handshakes must drain well within the connection timeout of clients.
-Otherwise all time goes to connections that they have abandoned (journal/fleet-scale.md)."""
 
 
 class RpcServer:
@@ -46,10 +45,12 @@ class RpcServer:
 
     async def listen(self, host: str, port: int, tls: ssl.SSLContext | None = None) -> int:
         """Start accepting connections. Return the port, which the kernel picks if `port` is 0."""
-        self._listener = await asyncio.get_running_loop().create_server(
-            lambda: _Connection(self), host, port, ssl=tls, backlog=LISTEN_BACKLOG
-        )
-        return int(self._listener.sockets[0].getsockname()[1])
+
+        def create_protocol() -> asyncio.Protocol:
+            return TlsTransport(_Connection(self), tls, None) if tls else _Connection(self)
+
+        self._listener = Listener(host, port, create_protocol)
+        return self._listener.port
 
     def close(self) -> None:
         self._listener.close()
