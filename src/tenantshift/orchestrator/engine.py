@@ -36,6 +36,7 @@ class Workflow(ABC, Generic[RecordT]):
 
     kind: str
     table: Table[RecordT]
+    shard: str | None = None  # None: the first of `get_servers`, or else the name of the record
 
     @abstractmethod
     async def run_step(self, record: RecordT) -> None:
@@ -50,7 +51,7 @@ class Workflow(ABC, Generic[RecordT]):
         """Called before each retry. Every step has failed for the last `seconds`."""
 
     def get_servers(self, record: RecordT) -> Sequence[str]:
-        """Return the servers that the steps call. The first is the shard; else the name is."""
+        """Return the servers that the steps call."""
         return ()
 
     def is_open(self, record: RecordT) -> bool:
@@ -142,7 +143,7 @@ class WorkflowEngine:
         if self._fleet.region.recovery_reason and workflow.table is not REGION.table:
             return False
         servers = workflow.get_servers(record)
-        return self._leases.is_owner(servers[0] if servers else name, servers)
+        return self._leases.is_owner(workflow.shard or next(iter(servers), name), servers)
 
     async def _run_steps(self, key: _WorkflowKey) -> None:
         workflow, name = key

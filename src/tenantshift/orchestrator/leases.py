@@ -21,6 +21,9 @@ from tenantshift.protocol.errors import TRANSIENT_ERRORS
 
 RENEWAL_INTERVAL_SECONDS = 1.0
 LEASE_TIMEOUT_SECONDS = 3.0
+MOVE_SHARD = "moves"
+"""One orchestrator both admits and runs the region's moves, so that their changes to a ledger share
+commits instead of conflicting. See journal/admission.md."""
 
 logger = structlog.get_logger()
 

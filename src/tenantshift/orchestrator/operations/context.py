@@ -12,6 +12,7 @@ from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.admin.attempts import transact_unless_repeated
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.engine import Workflow
+from tenantshift.orchestrator.leases import MOVE_SHARD
 from tenantshift.orchestrator.operations.move_history import MoveHistory
 from tenantshift.orchestrator.operations.records import (
     OPERATIONS,
@@ -69,8 +70,8 @@ class OperationContext:
 
     def is_scheduling(self) -> bool:
         """Whether this orchestrator runs the region's `SchedulingWorkflow`s."""
-        servers = sorted(self.core.fleet.servers)
-        return bool(servers) and self.core.leases.is_owner(servers[0], servers)
+        servers = list(self.core.fleet.servers)
+        return bool(servers) and self.core.leases.is_owner(MOVE_SHARD, servers)
 
     def get_campaign_stages(self) -> dict[str, Stage]:
         """Return the stage of each server in an unfinished campaign."""
@@ -248,6 +249,8 @@ class OperationContext:
 class SchedulingWorkflow(Workflow[RecordT]):
     """Runs on the one orchestrator that schedules the region's moves."""
 
+    shard = MOVE_SHARD
+
     def __init__(self, context: OperationContext) -> None:
         self._context = context
         self._catalog = context.core.catalog
@@ -255,7 +258,7 @@ class SchedulingWorkflow(Workflow[RecordT]):
 
     def get_servers(self, record: RecordT) -> Sequence[str]:
         """Every such workflow names all servers, so all of them have the same owner."""
-        return sorted(self._fleet.servers)
+        return list(self._fleet.servers)
 
 
 class OperationWorkflow(SchedulingWorkflow[OperationRecord]):

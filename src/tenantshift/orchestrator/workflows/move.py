@@ -8,6 +8,7 @@ from tenantshift.catalog.records import MoveRecord
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.engine import Workflow
+from tenantshift.orchestrator.leases import MOVE_SHARD
 from tenantshift.orchestrator.moves import advance_move, cancel_move
 from tenantshift.orchestrator.workflows.lost_move import resolve_lost_move
 from tenantshift.orchestrator.workflows.move_steps import MoveSteps
@@ -18,6 +19,7 @@ from tenantshift.protocol.types import MovePhase
 class MoveWorkflow(Workflow[MoveRecord]):
     kind = "move"
     table = OPEN_MOVES
+    shard = MOVE_SHARD
 
     def __init__(self, core: Core) -> None:
         self._core = core
