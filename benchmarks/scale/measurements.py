@@ -42,7 +42,10 @@ def measure_heartbeats(testbed: Testbed, replica_count: int) -> Figures:
     cpu_seconds = testbed.get_cpu_seconds("orchestrator") - cpu_seconds
     cores = cpu_seconds / IDLE_SECONDS / orchestrator_count
     server_count = len(testbed.tenants_by_server)
-    rate = server_count * replica_count / get_heartbeat_interval(server_count, replica_count)
+    rate = sum(
+        server_count / get_heartbeat_interval(server_count, replica_count, is_standby=index > 0)
+        for index in range(replica_count)
+    )
     return {"idle_cores": cores, "cpu_us_per_heartbeat": 1e6 * cores / rate}
 
 

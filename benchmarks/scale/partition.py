@@ -24,11 +24,17 @@ WARM_UP_SECONDS = 20
 OBSERVATION_SECONDS = 60
 
 
-def measure_partition(cluster: LocalCluster, isolation: Isolation, arguments: argparse.Namespace) -> Figures:
+def measure_partition(
+    cluster: LocalCluster, isolation: Isolation, arguments: argparse.Namespace
+) -> Figures:
     tenants = [f"tenant-{index}" for index in range(TENANT_COUNT)]
     endpoints = cluster.get_endpoints()
     post_concurrently(endpoints, "/v1/tenants", [{"tenants": [{"name": n} for n in tenants]}])
-    workload = Workload(tenants=tenants, requests_per_second=REQUESTS_PER_SECOND, request_timeout_seconds=arguments.request_timeout_seconds)
+    workload = Workload(
+        tenants=tenants,
+        requests_per_second=REQUESTS_PER_SECOND,
+        request_timeout_seconds=arguments.request_timeout_seconds,
+    )
     generation_sum = _sum_generations(cluster)
     with Recording(endpoints, workload, cluster.directory / "history") as recording:
         time.sleep(WARM_UP_SECONDS)

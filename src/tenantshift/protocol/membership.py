@@ -8,14 +8,19 @@ from tenantshift.protocol.types import CatalogVersion, DriverName, ServerLimits,
 
 HEARTBEAT_INTERVAL_SECONDS = 1.0
 MIN_IN_SYNC_COUNT = 2
-_REGION_HEARTBEATS_PER_SECOND = 1000
+_INTERVAL_SECONDS_PER_MEMBER = 0.001
+_STANDBY_INTERVAL_SECONDS_PER_MEMBER = 0.003
 
 
-def get_heartbeat_interval(server_count: int, replica_count: int) -> float:
-    """Every orchestrator receives every heartbeat, so a large region sends them less often."""
-    return max(
-        HEARTBEAT_INTERVAL_SECONDS, server_count * replica_count / _REGION_HEARTBEATS_PER_SECOND
-    )
+def get_heartbeat_interval(
+    server_count: int, replica_count: int, *, is_standby: bool = False
+) -> float:
+    """Every orchestrator receives every heartbeat, so a large region sends them less often.
+
+    A standby that has caught up can wait longest, because its primary reports its failure.
+    """
+    seconds = _STANDBY_INTERVAL_SECONDS_PER_MEMBER if is_standby else _INTERVAL_SECONDS_PER_MEMBER
+    return max(HEARTBEAT_INTERVAL_SECONDS, server_count * replica_count * seconds)
 
 
 class QuarantinedError(RefusedError):
@@ -104,7 +109,10 @@ class Heartbeat(Request[AssignmentReply], frozen=True, kw_only=True):
         assignment = self.report.assignment
         if assignment is None:
             return HEARTBEAT_INTERVAL_SECONDS
-        return get_heartbeat_interval(assignment.server_count, len(assignment.members))
+        is_standby = self.report.is_ready and self.member != assignment.configuration.primary
+        return get_heartbeat_interval(
+            assignment.server_count, len(assignment.members), is_standby=is_standby
+        )
 
 
 class RefreshAssignment(Request[None], frozen=True):

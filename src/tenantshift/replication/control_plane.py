@@ -3,6 +3,7 @@
 import asyncio
 import zlib
 from collections.abc import Callable, Sequence
+from random import Random
 
 import structlog
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, TenantshiftError
 from tenantshift.protocol.membership import (
+    HEARTBEAT_INTERVAL_SECONDS,
     AssignmentReply,
     Heartbeat,
     RefreshAssignment,
@@ -69,6 +71,8 @@ class ControlPlaneClient:
 
     async def run(self) -> None:
         """Send heartbeats to every orchestrator until cancelled."""
+        # Spreads the requests of a region's servers over its orchestrators.
+        Random(self._build_heartbeat().server).shuffle(self._addresses)
         async with asyncio.TaskGroup() as tasks:
             for address in self._wakeups:
                 tasks.create_task(self._send_heartbeats(address))
@@ -87,7 +91,8 @@ class ControlPlaneClient:
                 if remaining:
                     address = remaining.pop(0)
                     calls.append(self._network.call(address, request, REQUEST_TIMEOUT_SECONDS))
-                timeout = HEDGE_DELAY_SECONDS if remaining else None
+                # If several are slow, all are probably overloaded, and more copies would not help.
+                timeout = HEDGE_DELAY_SECONDS * len(calls) ** 2 if remaining else None
                 await asyncio.wait(calls, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
                 for call in [call for call in calls if call.done()]:
                     calls.remove(call)
@@ -115,6 +120,8 @@ class ControlPlaneClient:
                     logger.warning("heartbeat_failed", orchestrator=address, error=str(error))
                 last_error_code = error.code
                 self._addresses.sort(key=address.__eq__)  # `call` tries this address last.
+                if heartbeat.report.is_serving:  # A restarted orchestrator needs these first.
+                    interval_seconds = HEARTBEAT_INTERVAL_SECONDS * interval_fraction
                 delay_seconds = min(delay_seconds * 1.25, interval_seconds)
             else:
                 delay_seconds, last_error_code = interval_seconds, None

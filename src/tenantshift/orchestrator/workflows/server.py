@@ -28,7 +28,7 @@ from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.types import CatalogVersion, ServerState, UsageReport
 
 WITNESS_COUNT = 16
-WITNESS_POLL_SECONDS = 0.1
+WITNESS_POLL_COUNT = 35
 
 
 class ServerWorkflow(Workflow[ServerRecord]):
@@ -89,14 +89,15 @@ class ServerWorkflow(Workflow[ServerRecord]):
         """Let others learn of a new server before it gets tenants, so that recovery expects it."""
         fleet = self._core.fleet
         server_count, peers = len(fleet.servers), list(islice(fleet.servers, WITNESS_COUNT))
+        timeout_seconds = fleet.heartbeat_timeout_seconds
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(fleet.heartbeat_timeout_seconds):
+            async with asyncio.timeout(timeout_seconds):
                 while any(
                     beat.report.assignment and beat.report.assignment.server_count < server_count
                     for peer in peers
                     for beat in fleet.heartbeats.get_recent_heartbeats(peer)
                 ):
-                    await asyncio.sleep(WITNESS_POLL_SECONDS)
+                    await asyncio.sleep(timeout_seconds / WITNESS_POLL_COUNT)
 
     async def _apply(
         self,
