@@ -14,9 +14,10 @@ from tenantshift.catalog.store import (
 )
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.orchestrator.fleet import Fleet
+from tenantshift.orchestrator.recent_routes import RecentRoutes
 from tenantshift.orchestrator.route_lookup import build_route_set
 from tenantshift.protocol.errors import UnavailableError
-from tenantshift.protocol.routing import FeedCursor, Route, RouteChanges
+from tenantshift.protocol.routing import FeedCursor, LookupReply, LookupRoutes, Route, RouteChanges
 
 RETAINED_CHANGE_COUNT = 100_000
 MAX_REPLY_ROUTES = 5000
@@ -33,9 +34,10 @@ class _LoggedRoute(NamedTuple):
 
 
 class RouteFeed:
-    def __init__(self, session: StoreSession, fleet: Fleet) -> None:
+    def __init__(self, session: StoreSession, fleet: Fleet, recent_routes: RecentRoutes) -> None:
         self._session = session
         self._fleet = fleet
+        self._recent_routes = recent_routes
         self._log: list[_LoggedRoute] = []  # each change in (_start_revision, _watched_revision]
         self._start_revision = self._watched_revision = self._published_revision = 0
         self._replies: dict[FeedCursor, RouteChanges] = {}  # for the current publication
@@ -63,6 +65,17 @@ class RouteFeed:
         self._waiting_count -= 1
         return self._get_reply(cursor)
 
+    def find_cached_reply(self, request: LookupRoutes) -> LookupReply | None:
+        """Answer from memory, if the feed will give the router each change that the reply lacks."""
+        cursor = request.applied_cursor
+        if not (cursor and cursor.boot_id == self._session.boot_id and self._is_watching):
+            return None
+        if not self._start_revision <= cursor.revision <= self._watched_revision:
+            return None
+        known = build_route_set(self._fleet, self._recent_routes.find_routes(request.tenants))
+        is_complete = len(known.routes) == len(request.tenants)
+        return LookupReply(known.routes, known.endpoints) if is_complete else None
+
     def get_lag_seconds(self, cursor: FeedCursor) -> float:
         """Return the age of the oldest retained change after `cursor`."""
         is_current_boot = cursor.boot_id == self._session.boot_id
@@ -76,6 +89,7 @@ class RouteFeed:
         self._start_revision = self._watched_revision = self._published_revision = revision
         self._log.clear()
         self._replies.clear()
+        self._recent_routes.invalidate_all_routes()
         self._is_watching = True
         try:
             async for batch in self._session.watch(PLACEMENTS.prefix, revision):
@@ -86,10 +100,12 @@ class RouteFeed:
     def _append_batch(self, batch: ChangeBatch) -> None:
         now = asyncio.get_running_loop().time()
         for change in batch.changes:
+            tenant = PLACEMENTS.get_name(change.key)
+            self._recent_routes.invalidate_route(tenant)
             placement = PLACEMENTS.decode(change.value) if change.value else None
             # The write that opens a workflow leaves the route as it was.
             if placement is not None and placement.workflow_id is None:
-                route = Route(PLACEMENTS.get_name(change.key), placement.server, placement.epoch)
+                route = Route(tenant, placement.server, placement.epoch)
                 self._log.append(_LoggedRoute(change.version, now, route))
         if len(self._log) > 2 * RETAINED_CHANGE_COUNT:
             self._start_revision = self._log[-RETAINED_CHANGE_COUNT - 1].revision

@@ -1,4 +1,4 @@
-"""Answers route lookups from the catalog. No route is cached here."""
+"""Answers route lookups from the catalog."""
 
 import asyncio
 from collections import deque
@@ -9,6 +9,7 @@ from tenantshift.catalog.client import Catalog
 from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.catalog.records import Placement
 from tenantshift.orchestrator.fleet import Fleet
+from tenantshift.orchestrator.recent_routes import RecentRoutes
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.routing import ListRoutes, LookupReply, LookupRoutes, Route, RouteSet
 
@@ -37,9 +38,10 @@ def build_route_set(fleet: Fleet, routes: list[Route]) -> RouteSet:
 class RouteLookup:
     """Merges concurrent lookups into a few reads, so that cold caches cannot starve workflows."""
 
-    def __init__(self, catalog: Catalog, fleet: Fleet) -> None:
+    def __init__(self, catalog: Catalog, fleet: Fleet, recent_routes: RecentRoutes) -> None:
         self._catalog = catalog
         self._fleet = fleet
+        self._recent_routes = recent_routes
         self._queue: deque[_QueuedLookup] = deque()
         self._has_queued = asyncio.Event()
         self._is_stopped = False
@@ -111,15 +113,18 @@ class RouteLookup:
 
     async def _read_routes(self, names: list[str]) -> tuple[dict[str, Route], str | None]:
         """Return the routes, and the reason why the other tenants may exist nevertheless."""
-        routes = _extract_routes(await self._catalog.read_records(PLACEMENTS, names))
+        routes = await self._recent_routes.load_routes(names, self._read_placed_routes)
         if missing := [name for name in names if name not in routes]:
             try:
                 self._fleet.check_catalog_complete()
             except UnavailableError as error:
                 return routes, str(error)
             # A recovery may have ended between the first read and the check.
-            routes |= _extract_routes(await self._catalog.read_records(PLACEMENTS, missing))
+            routes |= await self._read_placed_routes(missing)
         return routes, None
+
+    async def _read_placed_routes(self, names: list[str]) -> dict[str, Route]:
+        return _extract_routes(await self._catalog.read_records(PLACEMENTS, names))
 
 
 def _extract_routes(placements: Mapping[str, Placement]) -> dict[str, Route]:

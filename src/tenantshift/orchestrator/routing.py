@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from tenantshift.catalog.keys import LEASES
 from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.recent_routes import RecentRoutes
 from tenantshift.orchestrator.route_feed import RouteFeed
 from tenantshift.orchestrator.route_lookup import RouteLookup
 from tenantshift.protocol.admin import AppServerView
@@ -15,6 +16,7 @@ from tenantshift.protocol.routing import (
     FeedCursor,
     ListRoutes,
     ListSubscribers,
+    LookupReply,
     LookupRoutes,
     PollRoutes,
     RouteChanges,
@@ -37,12 +39,13 @@ class RoutingService:
 
     def __init__(self, core: Core) -> None:
         self._core = core
-        self._feed = RouteFeed(core.catalog.session, core.fleet)
-        self._lookup = RouteLookup(core.catalog, core.fleet)
+        recent_routes = RecentRoutes()
+        self._feed = RouteFeed(core.catalog.session, core.fleet, recent_routes)
+        self._lookup = RouteLookup(core.catalog, core.fleet, recent_routes)
         self._subscribers: OrderedDict[str, _Subscriber] = OrderedDict()
 
     def register_handlers(self, dispatcher: Dispatcher) -> None:
-        dispatcher.register(LookupRoutes, self._lookup.look_up_routes)
+        dispatcher.register(LookupRoutes, self._look_up_routes)
         dispatcher.register(ListRoutes, self._lookup.list_routes)
         dispatcher.register(PollRoutes, self._poll_routes)
         dispatcher.register(ListSubscribers, self._list_subscribers)
@@ -72,6 +75,9 @@ class RoutingService:
             )
             for status in latest.values()
         ]
+
+    async def _look_up_routes(self, request: LookupRoutes) -> LookupReply:
+        return self._feed.find_cached_reply(request) or await self._lookup.look_up_routes(request)
 
     async def _poll_routes(self, request: PollRoutes) -> RouteChanges:
         now = asyncio.get_running_loop().time()

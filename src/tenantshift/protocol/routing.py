@@ -28,12 +28,24 @@ class LookupReply(RouteSet, frozen=True):
     incomplete_reason: str | None = None  # None: a tenant that `routes` omits does not exist
 
 
+class FeedCursor(Struct, frozen=True):
+    """A catalog revision, valid at every orchestrator until the catalog restarts."""
+
+    boot_id: str
+    revision: int
+
+
 class LookupRoutes(Request[LookupReply], frozen=True):
-    """A linearizable read of the catalog."""
+    """A linearizable read of the catalog.
+
+    With `applied_cursor`, a route may instead be as old as that cursor of the feed. That a tenant
+    does not exist is always a linearizable result.
+    """
 
     allows_data_token = True
 
     tenants: Annotated[list[str], Meta(max_length=MAX_LOOKUP_TENANTS)]
+    applied_cursor: FeedCursor | None = None
 
 
 class ListRoutes(Request[RouteSet], frozen=True):
@@ -45,13 +57,6 @@ class ListRoutes(Request[RouteSet], frozen=True):
     allows_data_token = True
 
     after_tenant: str | None = None
-
-
-class FeedCursor(Struct, frozen=True):
-    """A catalog revision, valid at every orchestrator until the catalog restarts."""
-
-    boot_id: str
-    revision: int
 
 
 class RouteChanges(RouteSet, frozen=True):

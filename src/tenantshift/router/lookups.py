@@ -2,13 +2,15 @@
 
 import asyncio
 import itertools
+import math
 
 from tenantshift.protocol.errors import TenantNotFoundError, TenantshiftError, UnavailableError
-from tenantshift.protocol.routing import MAX_LOOKUP_TENANTS, LookupRoutes
+from tenantshift.protocol.routing import MAX_LOOKUP_TENANTS, FeedCursor, LookupRoutes
 from tenantshift.router.orchestrators import OrchestratorClient
 from tenantshift.router.route_cache import RouteCache
 
 LOOKUP_TIMEOUT_SECONDS = 1.5
+LINEARIZABLE_PERIOD_SECONDS = 5.0
 REVALIDATION_BATCH_SIZE = 64
 REVALIDATION_IDLE_RATIO = 20
 """Revalidation waits this multiple of each lookup's duration, so it slows down under load."""
@@ -17,6 +19,7 @@ REVALIDATION_IDLE_RATIO = 20
 class _Lookup:
     def __init__(self) -> None:
         self.finished = asyncio.Event()
+        self.must_be_linearizable = False
         self.is_found = False
         self.failure: str | None = None
 
@@ -35,17 +38,20 @@ class LookupBatcher:
         self._has_queued = asyncio.Event()
         self.tenants_in_flight: frozenset[str] = frozenset()
         self.lookup_count = 0
+        self.applied_cursor: FeedCursor | None = None
+        self._linearizable_until = -math.inf
 
     def schedule_lookup(self, tenant: str) -> None:
         """Refresh the tenant's route and its server's addresses in the background."""
-        if tenant not in self._queued:
-            self._queued[tenant] = _Lookup()
-            self._has_queued.set()
+        self._queue_lookup(tenant).must_be_linearizable = True
+
+    def report_stale_route(self) -> None:
+        """Bypass the orchestrator's cache for a while, because it may hold the same route."""
+        self._linearizable_until = asyncio.get_running_loop().time() + LINEARIZABLE_PERIOD_SECONDS
 
     async def look_up_tenant(self, tenant: str, timeout_seconds: float) -> None:
         """Cache the tenant's route. Raises `TenantNotFoundError` or `UnavailableError`."""
-        self.schedule_lookup(tenant)
-        lookup = self._queued[tenant]
+        lookup = self._queue_lookup(tenant)
         try:
             async with asyncio.timeout(timeout_seconds):
                 await lookup.finished.wait()
@@ -75,8 +81,17 @@ class LookupBatcher:
                 await self._send_batch({tenant: self._queued.pop(tenant) for tenant in tenants})
             self._has_queued.clear()
 
+    def _queue_lookup(self, tenant: str) -> _Lookup:
+        if tenant not in self._queued:
+            self._queued[tenant] = _Lookup()
+            self._has_queued.set()
+        return self._queued[tenant]
+
     async def _send_batch(self, batch: dict[str, _Lookup]) -> None:
-        request = LookupRoutes(list(batch))
+        is_linearizable = asyncio.get_running_loop().time() < self._linearizable_until or any(
+            lookup.must_be_linearizable for lookup in batch.values()
+        )
+        request = LookupRoutes(list(batch), None if is_linearizable else self.applied_cursor)
         self.tenants_in_flight = frozenset(batch)
         self.lookup_count += len(batch)
         try:

@@ -1,6 +1,7 @@
 """Calls to whichever orchestrator of a region answers."""
 
 from collections.abc import Sequence
+from random import Random
 
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, InvalidRequestError, UnavailableError
@@ -8,13 +9,19 @@ from tenantshift.protocol.network import ReplyT, Request
 
 
 class OrchestratorClient:
-    """Stays with one orchestrator, chosen at random to spread the load, until it fails."""
+    """Stays with one orchestrator, chosen at random to spread the load, until it fails.
 
-    def __init__(self, environment: Environment, addresses: Sequence[str]) -> None:
+    The same `affinity_key` makes the same choice, so a restarted router finds its routes cached.
+    """
+
+    def __init__(
+        self, environment: Environment, addresses: Sequence[str], affinity_key: str | None = None
+    ) -> None:
         if not addresses:
             raise InvalidRequestError("at least one orchestrator address is required")
         self._network = environment.network
-        self._addresses = environment.random.sample(addresses, len(addresses))
+        random = environment.random if affinity_key is None else Random(affinity_key)
+        self._addresses = random.sample(addresses, len(addresses))
 
     async def call(self, request: Request[ReplyT], timeout_seconds: float) -> ReplyT:
         """Try a read-only request on each orchestrator in turn, for `timeout_seconds` each."""

@@ -47,7 +47,7 @@ class Router:
     ) -> None:
         self.network = environment.network
         self.cache = RouteCache()
-        self._orchestrators = OrchestratorClient(environment, orchestrator_addresses)
+        self._orchestrators = OrchestratorClient(environment, orchestrator_addresses, name)
         self.lookups = LookupBatcher(self._orchestrators, self.cache)
         self._name = name
         self._refresh_interval_seconds = refresh_interval_seconds
@@ -67,6 +67,7 @@ class Router:
                     revalidation = tasks.create_task(self.lookups.revalidate_cache())
                 self.cache.apply_routes(changes, self.lookups.tenants_in_flight)
                 self.applied_revision = changes.cursor.revision
+                self.lookups.applied_cursor = changes.cursor
 
     async def call(
         self,
@@ -123,6 +124,7 @@ class Router:
                     raise StaleEpochError(f"redirected to the obsolete epoch={result.epoch}")
             except _STALE_ROUTE_ERRORS:
                 self.cache.discard_route(tenant, destination.epoch)
+                self.lookups.report_stale_route()
                 raise
             self.redirect_count += 1
             self.cache.apply_redirect(tenant, result)

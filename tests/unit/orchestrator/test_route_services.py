@@ -10,7 +10,7 @@ from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.catalog.records import Placement
 from tenantshift.catalog.store import MAX_READ_KEYS, StoreSession, Transaction
 from tenantshift.catalog.stores.memory import MemoryStore
-from tenantshift.orchestrator import route_feed
+from tenantshift.orchestrator import recent_routes, route_feed
 from tenantshift.orchestrator.route_lookup import MAX_QUEUE_SECONDS, RouteLookup
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import UnavailableError
@@ -47,9 +47,10 @@ class Services:
     def __init__(self, store):
         self.store, self.fleet = store, FakeFleet()
         self._session = StoreSession(store, store.boot_id)
-        self.feed = route_feed.RouteFeed(self._session, self.fleet)
+        cache = recent_routes.RecentRoutes()
+        self.feed = route_feed.RouteFeed(self._session, self.fleet, cache)
         catalog = Catalog(self._session, Environment(None, Random(0)), "orchestrator")
-        self.lookup = RouteLookup(catalog, self.fleet)
+        self.lookup = RouteLookup(catalog, self.fleet, cache)
         self.tasks = [asyncio.create_task(service.run()) for service in (self.feed, self.lookup)]
 
     async def place_tenants(self, tenants, server="db-0", epoch=1, **fields):
@@ -177,3 +178,50 @@ async def test_list_continues_past_a_page_of_deleted_tenants():
     await services.place_tenants(["live"])
     assert (await services.lookup.list_routes(ListRoutes())).routes == [Route("live", "db-0", 1)]
     assert (await services.lookup.list_routes(ListRoutes("live"))).routes == []
+
+
+@run_in_virtual_time
+async def test_repeated_lookup_is_cached_until_the_route_changes():
+    services, cursor = await start_services()
+    await services.place_tenants(["acme"])
+    await asyncio.sleep(1)
+    request = LookupRoutes(["acme"], cursor)
+    assert services.feed.find_cached_reply(request) is None
+    reply = await services.lookup.look_up_routes(LookupRoutes(["acme", "absent"]))
+    assert services.feed.find_cached_reply(request) == reply
+    for uncached in (
+        LookupRoutes(["acme"]),
+        LookupRoutes(["acme", "absent"], cursor),
+        LookupRoutes(["acme"], FeedCursor("old", cursor.revision)),
+        LookupRoutes(["acme"], FeedCursor(cursor.boot_id, cursor.revision + 100)),
+    ):
+        assert services.feed.find_cached_reply(uncached) is None
+    await services.place_tenants(["acme"], "db-1", 2)
+    await asyncio.sleep(1)
+    assert services.feed.find_cached_reply(request) is None
+
+
+@run_in_virtual_time
+async def test_route_that_changes_during_its_lookup_is_not_cached():
+    services, cursor = await start_services()
+    await services.place_tenants(["acme"])
+    await asyncio.sleep(1)
+    services.store.reply_delay_seconds = 0.5
+    reply = services.lookup.look_up_routes(LookupRoutes(["acme"]))
+    await asyncio.sleep(0.1)
+    await services.place_tenants(["acme"], "db-1", 2)
+    assert (await reply).routes == [Route("acme", "db-0", 1)]
+    assert services.feed.find_cached_reply(LookupRoutes(["acme"], cursor)) is None
+
+
+@run_in_virtual_time
+async def test_least_recently_used_route_is_evicted(monkeypatch):
+    monkeypatch.setattr(recent_routes, "MAX_ROUTE_COUNT", 2)
+    services, cursor = await start_services()
+    await services.place_tenants("abc")
+    await asyncio.sleep(1)
+    await services.lookup.look_up_routes(LookupRoutes(["a", "b"]))
+    assert services.feed.find_cached_reply(LookupRoutes(["a"], cursor))
+    await services.lookup.look_up_routes(LookupRoutes(["c"]))
+    assert services.feed.find_cached_reply(LookupRoutes(["a", "c"], cursor))
+    assert services.feed.find_cached_reply(LookupRoutes(["b"], cursor)) is None

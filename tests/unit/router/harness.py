@@ -100,6 +100,7 @@ class Region:
         self.source, self.target = Server(self.network, "source"), Server(self.network, "target")
         self.endpoints = [self.source.endpoint, self.target.endpoint]
         self.routes = {}
+        self.cached_routes = {}  # answer the lookups that need not be linearizable
         self.incomplete_reason = None
         self.lookup_delay_seconds = 0
         self.lookups = []
@@ -136,7 +137,8 @@ class Region:
 
     async def _look_up_routes(self, request):
         self.lookups.append(request.tenants)
-        routes = [self.routes[tenant] for tenant in request.tenants if tenant in self.routes]
+        known = self.routes | (self.cached_routes if request.applied_cursor else {})
+        routes = [known[tenant] for tenant in request.tenants if tenant in known]
         await asyncio.sleep(self.lookup_delay_seconds)
         return LookupReply(routes, self.endpoints, self.incomplete_reason)
 

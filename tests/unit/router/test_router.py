@@ -183,3 +183,13 @@ def test_full_cache_evicts_its_oldest_routes():
     for tenant in "abcde":
         cache.apply_redirect(tenant, Redirect(ServerEndpoint("db", 1, 1, ()), 1, TOKEN))
     assert cache.list_tenants() == ["c", "d", "e"]
+
+
+@run_in_virtual_time
+async def test_stale_route_from_an_orchestrators_cache_is_read_from_the_catalog():
+    region = Region()
+    await region.publish_routes()
+    region.cached_routes = dict(region.routes)
+    region.place_tenant("acme", region.target, epoch=2)
+    assert (await region.put_row()).server == "target"
+    assert len(region.source.requests) == 1
