@@ -8,7 +8,7 @@ from functools import partial
 from tenantshift.catalog.committer import MAX_KEYS_PER_TRANSACTION, Committer, ResultT
 from tenantshift.catalog.keys import WATCH_BARRIERS
 from tenantshift.catalog.mirror import Mirror
-from tenantshift.catalog.record_cache import RecordCache
+from tenantshift.catalog.record_cache import MAX_UNMIRRORED_RECORDS, RecordCache
 from tenantshift.catalog.store import MAX_READ_KEYS, StoreError, StoreSession
 from tenantshift.catalog.tables import AnyKey, Key, RecordT, Table
 from tenantshift.catalog.transaction import RecordTransaction
@@ -34,8 +34,8 @@ class Catalog:
         self.session = session
         self.mirror = Mirror(session)
         self._barrier = WATCH_BARRIERS[process_name]
-        cache = RecordCache(session, self.mirror)
-        self._committer = Committer(session, cache, environment, process_name)
+        self._cache = RecordCache(session, self.mirror)
+        self._committer = Committer(session, self._cache, environment, process_name)
 
     async def run(self) -> None:
         """Serve transactions and update the mirror, after `mirror.load()`, until a restart."""
@@ -54,6 +54,13 @@ class Catalog:
         raised only if the store then stays down for `TRANSACTION_TIMEOUT_SECONDS`.
         """
         return await self._committer.transact(keys, function)
+
+    async def prefetch_records(self, keys: Sequence[AnyKey]) -> None:
+        """Cache the records of `keys`, which saves each of their next transactions a read."""
+        missing_keys = self._cache.list_missing_keys(keys[:MAX_UNMIRRORED_RECORDS])
+        with contextlib.suppress(StoreError):
+            for batch in split_batches(missing_keys, MAX_READ_KEYS):
+                await self._cache.read_records(batch)
 
     async def synchronize_mirror(self) -> None:
         """Wait until the mirror has every commit that finished before this call, by any process.

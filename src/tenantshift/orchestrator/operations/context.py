@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 
+from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.catalog.records import MoveRecord
 from tenantshift.catalog.tables import RecordT
 from tenantshift.catalog.transaction import RecordTransaction
@@ -132,6 +133,7 @@ class OperationContext:
         options = replace(options, write_rates=snapshot.write_rates)
         del snapshot  # It holds many inventories, and the wait can be long.
         with self.scheduler.enqueue_moves(plan.moves, options) as queue:
+            await self.core.catalog.prefetch_records([PLACEMENTS[move.tenant] for move in queue])
             await self._wait_for_queue(queue, plan, targets)
         refusal = str(queue.last_refusal) if queue.last_refusal else None
         blocked_reason = None if queue.admitted_tenants else plan.blocked_reason or refusal
