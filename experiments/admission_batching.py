@@ -68,17 +68,56 @@ def form_single_batch(self):
     return [batch]
 
 
+def form_batches_by_key(self):
+    """Concurrent commits, each of the functions that share keys."""
+    if not self._free_markers:
+        return []
+    batches = []
+    blocked_keys = set(self._locked_keys)
+    candidates, self._waiting = self._waiting, []
+    for submission in candidates:
+        if submission.future.done():
+            continue
+        keys = submission.exclusive_keys
+        related = [batch for batch in batches if not batch.keys.keys().isdisjoint(keys)]
+        key_count = len(submission.keys) + sum(len(batch.keys) for batch in related)
+        has_marker = related or len(batches) < len(self._free_markers)
+        fits = has_marker and key_count <= committer.MAX_KEYS_PER_TRANSACTION
+        if not (fits and blocked_keys.isdisjoint(keys)):
+            blocked_keys.update(keys)
+            self._waiting.append(submission)
+            continue
+        if not related:
+            related = [committer._Batch()]
+            batches += related
+        for other in related[1:]:
+            related[0].submissions += other.submissions
+            related[0].keys |= other.keys
+            batches.remove(other)
+        related[0].submissions.append(submission)
+        related[0].keys |= dict.fromkeys(submission.keys)
+    return batches
+
+
 NO_PREFETCH = mock.patch.object(RecordCache, "list_missing_keys", lambda self, keys: [])
 replace_batching = partial(mock.patch.object, committer.Committer, "_form_batches")
+SMALL_COMMITS = mock.patch.multiple(
+    committer, MAX_CONCURRENT_COMMITS=32, MAX_KEYS_PER_TRANSACTION=127
+)
+BY_KEY = [replace_batching(form_batches_by_key), SMALL_COMMITS]
 
 # Name: the patches, and whether the handoff has a transaction of its own.
 VARIANTS = {
-    "no batching": ([replace_batching(form_unmerged_batches), NO_PREFETCH], True),
-    "one batch at a time": ([replace_batching(form_single_batch), NO_PREFETCH], True),
-    "batch by shared keys": ([NO_PREFETCH], True),
-    "by key, prefetch": ([], True),
-    "by key, 3 transactions": ([NO_PREFETCH], False),
-    "by key, both": ([], False),
+    "no batching": ([replace_batching(form_unmerged_batches), SMALL_COMMITS, NO_PREFETCH], True),
+    "one batch at a time": (
+        [replace_batching(form_single_batch), SMALL_COMMITS, NO_PREFETCH],
+        True,
+    ),
+    "batch by shared keys": ([*BY_KEY, NO_PREFETCH], True),
+    "by key, prefetch": (BY_KEY, True),
+    "by key, 3 transactions": ([*BY_KEY, NO_PREFETCH], False),
+    "by key, both": (BY_KEY, False),
+    "two batches at a time, both": ([], False),
 }
 
 

@@ -24,23 +24,17 @@ WARM_UP_SECONDS = 20
 OBSERVATION_SECONDS = 60
 
 
-def measure_partition(
-    cluster: LocalCluster, isolation: Isolation, arguments: argparse.Namespace
-) -> Figures:
+def measure_partition(cluster: LocalCluster, isolation: Isolation, seconds: float) -> Figures:
     tenants = [f"tenant-{index}" for index in range(TENANT_COUNT)]
     endpoints = cluster.get_endpoints()
     post_concurrently(endpoints, "/v1/tenants", [{"tenants": [{"name": n} for n in tenants]}])
-    workload = Workload(
-        tenants=tenants,
-        requests_per_second=REQUESTS_PER_SECOND,
-        request_timeout_seconds=arguments.request_timeout_seconds,
-    )
+    workload = Workload(tenants=tenants, requests_per_second=REQUESTS_PER_SECOND)
     generation_sum = _sum_generations(cluster)
     with Recording(endpoints, workload, cluster.directory / "history") as recording:
         time.sleep(WARM_UP_SECONDS)
         for process in cluster.get_processes(*CONTROL_PLANE_ROLES):
             isolation.partition_process(process, is_one_way=False)
-        time.sleep(arguments.seconds)
+        time.sleep(seconds)
         isolation.heal_partitions()
         healed_at = time.monotonic()
         healthy_seconds = time_call(cluster.wait_until_in_sync)
@@ -72,7 +66,6 @@ def main() -> None:
     parser.add_argument("--server-count", type=int, default=8)
     parser.add_argument("--app-server-count", type=int, default=16)
     parser.add_argument("--seconds", type=float, default=30, help="duration of the partition")
-    parser.add_argument("--request-timeout-seconds", type=float, default=60, help="with retries")
     arguments = parser.parse_args()
     fleet = {
         "catalog": "etcd",
@@ -90,7 +83,7 @@ def main() -> None:
         for process in processes:
             process.start(isolation.get_group_id(process))
         cluster.start()
-        print_figures("partition", measure_partition(cluster, isolation, arguments))
+        print_figures("partition", measure_partition(cluster, isolation, arguments.seconds))
     isolation.unmount_filesystems()
     shutil.rmtree(directory)
 

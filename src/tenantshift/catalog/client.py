@@ -56,10 +56,9 @@ class Catalog:
         return await self._committer.transact(keys, function)
 
     async def prefetch_records(self, keys: Sequence[AnyKey]) -> None:
-        """Cache the records of `keys`, which saves each of their next transactions a read."""
-        missing_keys = self._cache.list_missing_keys(keys[:MAX_UNMIRRORED_RECORDS])
+        """Read `keys` into the cache, which saves their next transactions a read or a conflict."""
         with contextlib.suppress(StoreError):
-            for batch in split_batches(missing_keys, MAX_READ_KEYS):
+            for batch in split_batches(keys[:MAX_UNMIRRORED_RECORDS], MAX_READ_KEYS):
                 await self._cache.read_records(batch)
 
     async def synchronize_mirror(self) -> None:

@@ -1,14 +1,14 @@
-"""Runs transaction functions exactly once, merging those that contend for a key.
+"""Runs transaction functions exactly once, with group commit.
 
-A function waits only while another commit of this process holds one of its keys. Functions that
-wait for the same key then run in order on one cached snapshot, and commit as one store
-transaction. So a ledger costs one round trip per batch rather than per move, and a conflict with
-another orchestrator repeats only the work that shares a key. See journal/admission.md.
+A function waits while another commit of this process holds one of its keys, or while
+`MAX_CONCURRENT_COMMITS` are running. The waiting functions then run in order on one cached
+snapshot, and commit as one store transaction. A commit costs far more CPU than a function, in the
+store and in every orchestrator that watches it. See journal/admission.md.
 """
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -31,8 +31,8 @@ from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import InvalidRequestError, OutcomeUnknownError, UnavailableError
 
-MAX_KEYS_PER_TRANSACTION = 127  # etcd's default limit is 128, and the commit marker takes one
-MAX_CONCURRENT_COMMITS = 32
+MAX_KEYS_PER_TRANSACTION = 500
+MAX_CONCURRENT_COMMITS = 2
 TRANSACTION_TIMEOUT_SECONDS = 10.0
 RETRY_DELAY_SECONDS = 0.1
 
@@ -141,35 +141,26 @@ class Committer:
         self._waiting += submissions
         self._can_dispatch.notify()
 
-    def _form_batches(self) -> list[_Batch]:
+    def _form_batches(self) -> Iterator[_Batch]:
+        """The caller locks the keys of each batch, and takes a marker, before the next forms."""
+        while self._free_markers and (batch := self._take_batch()).submissions:
+            yield batch
+
+    def _take_batch(self) -> _Batch:
         """Take the submissions that can start. None overtakes an earlier one that shares a key."""
-        if not self._free_markers:
-            return []
-        batches: list[_Batch] = []
-        blocked_keys = set(self._locked_keys)
+        batch, blocked_keys = _Batch(), set(self._locked_keys)
         candidates, self._waiting = self._waiting, []
         for submission in candidates:
             if submission.future.done():
                 continue
-            keys = submission.exclusive_keys
-            related = [batch for batch in batches if not batch.keys.keys().isdisjoint(keys)]
-            key_count = len(submission.keys) + sum(len(batch.keys) for batch in related)
-            has_marker = related or len(batches) < len(self._free_markers)
-            fits = has_marker and key_count <= MAX_KEYS_PER_TRANSACTION
-            if not (fits and blocked_keys.isdisjoint(keys)):
-                blocked_keys.update(keys)
+            fits = len(batch.keys) + len(submission.keys) <= MAX_KEYS_PER_TRANSACTION
+            if fits and blocked_keys.isdisjoint(submission.exclusive_keys):
+                batch.submissions.append(submission)
+                batch.keys |= dict.fromkeys(submission.keys)
+            else:
+                blocked_keys.update(submission.exclusive_keys)
                 self._waiting.append(submission)
-                continue
-            if not related:
-                related = [_Batch()]
-                batches += related
-            for other in related[1:]:
-                related[0].submissions += other.submissions
-                related[0].keys |= other.keys
-                batches.remove(other)
-            related[0].submissions.append(submission)
-            related[0].keys |= dict.fromkeys(submission.keys)
-        return batches
+        return batch
 
     async def _run_batch(self, batch: _Batch, marker: Key[int]) -> None:
         try:
@@ -184,7 +175,7 @@ class Committer:
         self._can_dispatch.notify()
 
     async def _commit_batch(self, batch: _Batch, marker: Key[int]) -> None:
-        keys = [*batch.keys, marker]
+        keys, conflict_count = [*batch.keys, marker], 0
         cached_records = self._cache.find_records(keys)
         while not all(submission.future.done() for submission in batch.submissions):
             try:
@@ -197,6 +188,11 @@ class Committer:
                     return
             except ConflictError:
                 CONFLICTS.inc()
+                conflict_count += 1
+                # One key that another process keeps writing must not starve the whole batch.
+                if conflict_count > 1 and len(batch.submissions) > 1:
+                    self._halve_batch(batch)
+                    keys = [*batch.keys, marker]
                 # The watch has often delivered the conflicting commit already.
                 if (cached_records := self._cache.find_records(keys)) != records:
                     continue
@@ -205,8 +201,16 @@ class Committer:
             except TransactionTooLargeError:
                 if len(batch.submissions) == 1:
                     raise
-                self._requeue_submissions(batch, len(batch.submissions) // 2)
+                self._halve_batch(batch)
+                keys = [*batch.keys, marker]
             cached_records = None
+
+    def _halve_batch(self, batch: _Batch) -> None:
+        self._requeue_submissions(batch, len(batch.submissions) // 2)
+        self._locked_keys.difference_update(batch.keys)
+        batch.keys = dict.fromkeys(key for item in batch.submissions for key in item.keys)
+        self._locked_keys.update(batch.keys)
+        self._can_dispatch.notify()
 
     def _requeue_submissions(self, batch: _Batch, start_index: int) -> None:
         self._waiting[:0] = batch.submissions[start_index:]

@@ -55,7 +55,7 @@ class RecordCache:
                 change = Change(key.path, entry.value, entry.version)
             if key.table.is_mirrored:
                 changes.append(change)
-            else:
+            elif self._unmirrored.get(key, _ABSENT).version <= snapshot.revision:
                 self._store_unmirrored(key, records[key])
         self._mirror.apply_changes(changes)
         return records

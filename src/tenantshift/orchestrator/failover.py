@@ -207,6 +207,7 @@ class Failover:
         """Keep all positions in one record, so that a large region costs few catalog writes."""
         while True:
             await self._positions_wakeup.wait()
+            await self._catalog.prefetch_records([REPORTED_POSITIONS])  # Others write it too.
             try:
                 await self._catalog.transact([REPORTED_POSITIONS], self._merge_positions)
             except TRANSIENT_ERRORS:

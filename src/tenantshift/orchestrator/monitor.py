@@ -15,13 +15,14 @@ from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.leases import MOVE_SHARD
 from tenantshift.orchestrator.recovery.detection import adopt_assignment, is_assignment_newer
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotFoundError
 from tenantshift.protocol.membership import AssignmentReply, Heartbeat, ServerAssignment
 from tenantshift.protocol.types import UsageReport
 
 FLUSH_INTERVAL_SECONDS = 0.25
-MAX_SERVERS_PER_FLUSH = 10  # bounds the catalog's write rate, whatever the fleet's size
+MAX_SERVERS_PER_FLUSH = 40  # bounds the catalog's write rate, whatever the fleet's size
 SIZE_TOLERANCE = 0.01
 
 
@@ -41,7 +42,7 @@ class ServerMonitor:
         reply = self._fleet.get_assignment_reply(server)
         self._observe_heartbeat(heartbeat)
         is_outdated = _is_outdated(server, self._fleet.get_ledger(server.name), heartbeat)
-        if is_outdated and self._core.leases.is_owner(server.name, [server.name]):
+        if is_outdated and self._core.leases.is_owner(MOVE_SHARD, [server.name]):
             self._outdated_servers[server.name] = None
             self._has_outdated_servers.notify()
         return reply

@@ -9,6 +9,7 @@ from random import Random
 from msgspec.structs import replace
 
 from tenantshift.catalog import admission
+from tenantshift.catalog.committer import MAX_KEYS_PER_TRANSACTION
 from tenantshift.catalog.keys import LEDGERS, OPEN_MOVES, PLACEMENTS
 from tenantshift.catalog.moves import MoveTransitions, get_transition_keys
 from tenantshift.catalog.placements import write_placement
@@ -32,7 +33,8 @@ class InterleavingStore(MemoryStore):
 
     async def commit(self, boot_id, transaction):
         await asyncio.sleep(0)
-        assert max(len(transaction.writes), len(transaction.expected_versions)) <= 128
+        key_count = max(len(transaction.writes), len(transaction.expected_versions))
+        assert key_count <= MAX_KEYS_PER_TRANSACTION + 1  # with the commit marker
         self.commit_count += 1
         commit = partial(super().commit, boot_id, transaction)
         return await (self.commit_faults.pop(0)(commit) if self.commit_faults else commit())

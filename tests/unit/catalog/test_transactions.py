@@ -8,6 +8,7 @@ from tenantshift.catalog.mirror import Mirror
 from tenantshift.catalog.store import (
     Change,
     CommitOutcomeUnknownError,
+    ConflictError,
     StoreUnavailableError,
     Transaction,
     open_session,
@@ -57,10 +58,35 @@ async def test_concurrent_transactions_are_serializable(catalog, other_catalog, 
 async def test_contending_transactions_share_commits_within_the_key_limit(catalog, shared_store):
     shared_store.commit_count = 0
     await asyncio.gather(
-        *(increment_counters(catalog, KEY, UNMIRRORED[f"{i}"]) for i in range(500))
+        *(increment_counters(catalog, KEY, UNMIRRORED[f"{i}"]) for i in range(1800))
     )
-    assert await catalog.read_record(KEY) == 500
+    assert await catalog.read_record(KEY) == 1800
     assert shared_store.commit_count == 4
+
+
+async def test_unrelated_transactions_share_a_commit(catalog, shared_store):
+    shared_store.commit_count = 0
+    await asyncio.gather(*(increment_counters(catalog, MIRRORED[f"{i}"]) for i in range(100)))
+    assert shared_store.commit_count == 1
+
+
+async def test_contended_key_does_not_starve_the_rest_of_its_batch(catalog, shared_store):
+    commit = shared_store.commit
+
+    async def conflict_on_key(boot_id, transaction):
+        await asyncio.sleep(0)
+        if KEY.path in transaction.expected_versions:
+            raise ConflictError("another process wrote the key")
+        return await commit(boot_id, transaction)
+
+    shared_store.commit = conflict_on_key
+    first, contended, last = (
+        asyncio.ensure_future(increment_counters(catalog, key))
+        for key in (MIRRORED["first"], KEY, MIRRORED["last"])
+    )
+    assert (await first, await last) == (1, 1)
+    shared_store.commit = commit
+    assert await contended == 1
 
 
 async def test_oversized_transaction_fails_alone(catalog):
