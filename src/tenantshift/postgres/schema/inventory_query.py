@@ -87,10 +87,9 @@ def _describe_annotation(
     catalog: str, label: str, address: str, fields: str, condition: str
 ) -> _Kind:
     """`address` names the catalog, OID and column of the annotated object."""
-    identity = f"(pg_identify_object({address})).identity"
     return _Kind(
-        rf"{catalog} o WHERE {condition} AND (SELECT {identity} !~ '\mpg_temp(_\d+)?\.')",
-        f"'{label}', {identity}, {fields}",
+        f"{catalog} o WHERE {condition}",
+        f"'{label}', (pg_identify_object({address})).identity, {fields}",
         address.split(", ")[1],
     )
 
@@ -333,4 +332,5 @@ def build_inventory_query(role_oids: list[int], include_unchanged: bool) -> str:
     FROM ({_LINES}) inventory(description, is_built_in),
         -- A name that becomes a keyword, such as `json`, changes its quotes or its qualifier.
         LATERAL (SELECT replace(replace(description, 'pg_catalog.', ''), '"', '')) plain(line)
+    WHERE description NOT LIKE 'the %pg\\_temp.%'
     """

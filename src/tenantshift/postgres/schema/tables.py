@@ -60,12 +60,14 @@ WITH RECURSIVE columns AS (
         ORDER BY attnum) AS items
     FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
     WHERE {_STORED_RELATIONS} AND attnum > 0 AND NOT attisdropped GROUP BY 1),
-base_types(type_id, base_id) AS (
-    SELECT oid, oid FROM pg_type WHERE typtype <> 'd'
-    UNION ALL SELECT oid, base_id FROM pg_type JOIN base_types ON typbasetype = type_id),
+domains(type_id, base_id) AS (
+    SELECT d.oid, b.oid FROM pg_type d JOIN pg_type b ON b.oid = d.typbasetype
+    WHERE d.typtype = 'd' AND b.typtype <> 'd'
+    UNION ALL SELECT oid, base_id FROM pg_type JOIN domains ON typbasetype = type_id),
 keys AS (
     SELECT indrelid AS oid, json_agg(json_build_array(
-        quote_ident(attname), format_type(base_id, -1),
+        quote_ident(attname),
+        format_type(coalesce((SELECT base_id FROM domains WHERE type_id = atttypid), atttypid), -1),
         (SELECT format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname)
          FROM pg_opclass oc
          JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy)
@@ -75,7 +77,6 @@ keys AS (
     FROM pg_index JOIN pg_class c ON c.oid = indrelid
     CROSS JOIN generate_series(0, indnkeyatts - 1) position
     JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[position]
-    JOIN base_types ON type_id = atttypid
     WHERE {_STORED_RELATIONS} AND indimmediate AND CASE relreplident
         WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END
     GROUP BY 1),

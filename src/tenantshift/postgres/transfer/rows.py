@@ -16,6 +16,7 @@ MAX_KEY_HASH_COUNT = 750_000
 """As text, this many hashes fit in `MAX_STEP_BYTES`."""
 MIN_ANALYZED_BYTES = 1 << 20
 """A smaller table is cheap to scan under any plan, so its statistics are left to autovacuum."""
+MIN_OVERLAPPED_SCAN_BYTES = 1 << 20
 MAX_GROUP_BYTES = BATCH_BYTES
 
 
@@ -137,7 +138,7 @@ class RowCopier:
 
     async def verify_rows(self, table: Table, condition: str) -> None:
         query = table.build_digest_query(condition)
-        is_slow = condition == ALL_ROWS and table.size_bytes > BATCH_BYTES
+        is_slow = condition == ALL_ROWS and table.size_bytes >= MIN_OVERLAPPED_SCAN_BYTES
         await self._compare_queries(table, query, query, is_slow)
 
     async def _compare_queries(

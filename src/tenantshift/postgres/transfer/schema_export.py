@@ -1,6 +1,9 @@
 """Has the target create a database with the source's schema, and detects later changes to it."""
 
-from tenantshift.concurrency.tasks import gather_all
+import asyncio
+from collections.abc import Awaitable
+
+from tenantshift.concurrency.tasks import discard_future
 from tenantshift.postgres.schema.definition import build_definition, dump_schema, hash_inventory
 from tenantshift.postgres.schema.inventory import find_different_object, read_inventory
 from tenantshift.postgres.schema.properties import DatabaseProperties, check_properties
@@ -34,52 +37,53 @@ class SchemaExport:
         self._session = session
         self._sender = sender
 
-    async def copy_schema(
+    def start_copy(
         self, snapshot: str, footprint: Footprint, original_name: str | None
-    ) -> None:
-        session, properties = self._session, self._properties
-        script = b""
+    ) -> Awaitable[object]:
+        """Queue the first two steps. `snapshot` must stay open until the result is done."""
+        beginning = self._sender.queue_pending_step(
+            self._describe_database(snapshot, footprint, original_name)
+        )
+        return self._sender.queue_pending_step(self._dump_schema(snapshot, beginning))
 
-        async def run_pg_dump() -> None:
-            nonlocal script
-            encoding = properties.client_encoding
-            script = await dump_schema(self._server, self._database, snapshot, encoding)
-
+    async def _describe_database(
+        self, snapshot: str, footprint: Footprint, original_name: str | None
+    ) -> BeginImport:
+        server, session = self._server, self._session
         await session.execute(BEGIN_SNAPSHOT, f"SET TRANSACTION SNAPSHOT '{snapshot}'")
-        await gather_all([self._begin_import(footprint, original_name), run_pg_dump()])
+        await refuse_unsupported_objects(session)
+        self._schema_roles = await read_schema_roles(server, self._database)
+        self._roles = await read_database_roles(server, self._database)
+        role_names = [role.name for role in self._roles.roles]
+        settings = self._properties.collect_settings(self._roles.roles)
+        self._inventory = await read_inventory(session, self._schema_roles)
+        return BeginImport(
+            "the database",
+            self._properties,
+            self._roles,
+            [role.name for role in self._schema_roles],
+            await read_used_tablespaces(server, session, role_names, settings),
+            hash_inventory(self._inventory, self._properties),
+            footprint,
+            original_name,
+        )
+
+    async def _dump_schema(self, snapshot: str, beginning: Awaitable[object]) -> CreateDatabase:
+        session, properties = self._session, self._properties
+        dump = asyncio.create_task(
+            dump_schema(self._server, self._database, snapshot, properties.client_encoding)
+        )
+        try:
+            await beginning
+            self._stamp = await read_schema_stamp(session)
+            script = await dump
+        finally:
+            discard_future(dump)
         schema = await build_definition(
             session, script, self._inventory, properties, self._schema_roles
         )
         await session.execute("COMMIT")
-        await self._sender.add_step(CreateDatabase("the database", schema))
-        await self._sender.flush()
-
-    async def _begin_import(self, footprint: Footprint, original_name: str | None) -> None:
-        await refuse_unsupported_objects(self._session)
-        self._schema_roles = await read_schema_roles(self._server, self._database)
-        self._roles = await read_database_roles(self._server, self._database)
-        roles = self._roles.roles
-        tablespaces = await read_used_tablespaces(
-            self._server,
-            self._session,
-            [role.name for role in roles],
-            self._properties.collect_settings(roles),
-        )
-        self._inventory = await read_inventory(self._session, self._schema_roles)
-        await self._sender.add_step(
-            BeginImport(
-                "the database",
-                self._properties,
-                self._roles,
-                [role.name for role in self._schema_roles],
-                tablespaces,
-                hash_inventory(self._inventory, self._properties),
-                footprint,
-                original_name,
-            )
-        )
-        await self._sender.flush()
-        self._stamp = await read_schema_stamp(self._session)
+        return CreateDatabase("the database", schema)
 
     async def check_catalogs(self) -> None:
         await check_schema_stamp(

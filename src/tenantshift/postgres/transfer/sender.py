@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 import secrets
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Coroutine, Iterator
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -26,7 +27,7 @@ from tenantshift.protocol.types import MoveSpec
 
 BATCH_BYTES = 4 << 20
 BATCH_STEP_COUNT = 256
-MAX_QUEUED_BATCH_COUNT = 4
+MAX_QUEUED_BATCH_COUNT = 5
 MAX_STEP_BYTES = 16 << 20
 REPLY_TIMEOUT_SECONDS = BATCH_WAIT_SECONDS + 4
 
@@ -46,12 +47,13 @@ class StepSender:
         self._size_bytes = 0
         self._is_parallel = False
         self._batches: deque[asyncio.Task[None]] = deque()  # Each waits for the one before it.
+        self._pending_steps: list[asyncio.Task[Step]] = []
         self._expected: list[tuple[str, str]] = []
         self._results: list[str] = []
 
     def close(self) -> None:
-        for batch in self._batches:
-            discard_future(batch)
+        for task in (*self._batches, *self._pending_steps):
+            discard_future(task)
 
     def get_freeze_point(self) -> FreezePoint:
         return FreezePoint(self._sequence, self._transfer_id)
@@ -110,19 +112,33 @@ class StepSender:
         """Queue the steps that were added since the last call, as one batch."""
         await self._shorten_queue(MAX_QUEUED_BATCH_COUNT - 1)
         if self._steps:
-            self._sequence += 1
+            self._queue_batch(self._steps, self._size_bytes)
+            self._steps, self._size_bytes = [], 0
+
+    def queue_pending_step(self, work: Coroutine[Any, Any, Step]) -> asyncio.Task[Step]:
+        """Start `work`, whose result precedes every step that has not been flushed."""
+        self._pending_steps.append(asyncio.create_task(work))
+        self._queue_batch(self._pending_steps[-1], 0)
+        return self._pending_steps[-1]
+
+    def _queue_batch(self, steps: list[Step] | asyncio.Task[Step], size_bytes: int) -> None:
+        self._sequence += 1
+        sequence, previous = self._sequence, self._batches[-1] if self._batches else None
+
+        async def send_in_order() -> None:
+            if previous:
+                await previous
             request = ApplyBatch(
                 self._move.target_copy,
                 self._transfer_id,
-                self._sequence,
-                self._steps,
+                sequence,
+                steps if isinstance(steps, list) else [await steps],
                 server=self._move.target.name,
                 incarnation=self._move.target.incarnation,
             )
-            previous = self._batches[-1] if self._batches else None
-            batch = self._send_batch(request, self._size_bytes, previous)
-            self._batches.append(asyncio.create_task(batch))
-            self._steps, self._size_bytes = [], 0
+            await self._send_batch(request, size_bytes)
+
+        self._batches.append(asyncio.create_task(send_in_order()))
 
     async def verify_results(self) -> None:
         """Return once the target has applied every step, with the expected results."""
@@ -135,14 +151,10 @@ class StepSender:
         self._expected.clear()
         self._results.clear()
 
-    async def _send_batch(
-        self, request: ApplyBatch, size_bytes: int, previous: asyncio.Task[None] | None
-    ) -> None:
+    async def _send_batch(self, request: ApplyBatch, size_bytes: int) -> None:
         async def send_request() -> list[str] | None:
             return await self._client.call(self._move.target, request, REPLY_TIMEOUT_SECONDS)
 
-        if previous:
-            await previous
         while (results := await retry_transient_errors(send_request)) is None:
             request = replace(request, steps=[])
             self._report_progress(0)
