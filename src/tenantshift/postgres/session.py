@@ -30,6 +30,7 @@ _SETTINGS = {
     "transform_null_equals": "off",
     "row_security": "off",
     "default_tablespace": "",
+    "default_table_access_method": "heap",
     "jit": "off",
     "max_parallel_workers_per_gather": "0",
     "client_min_messages": "error",

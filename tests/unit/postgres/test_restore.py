@@ -1,6 +1,10 @@
 from hypothesis import given, strategies
 
-from tenantshift.postgres.schema.restore import group_index_statements, split_script
+from tenantshift.postgres.schema.restore import (
+    MIN_PARALLEL_TABLE_COUNT,
+    plan_parallel_stages,
+    split_script,
+)
 
 HIDDEN_STATEMENT = b";\nCREATE INDEX hidden ON public.a USING btree (id);"
 STATEMENTS = [
@@ -19,11 +23,18 @@ STATEMENTS = [
 def test_index_statements_are_grouped_by_table():
     pieces = split_script(b"".join(STATEMENTS))
     assert pieces == [*STATEMENTS, b""]
-    assert group_index_statements(pieces) == [[4, 6], [5]]
+    assert plan_parallel_stages(pieces) == [[[4, 6], [5]]]
+
+
+def test_function_separates_stages_of_tables():
+    tables = [b"\nCREATE TABLE a ();", b"\nALTER TABLE a OWNER TO b;"] * MIN_PARALLEL_TABLE_COUNT
+    first, second = plan_parallel_stages([*tables, STATEMENTS[1], *tables])
+    assert first == [[position, position + 1] for position in range(0, len(tables), 2)]
+    assert second[0][0] == len(tables) + 1
 
 
 def test_script_with_tablespace_runs_in_order():
-    assert group_index_statements([*STATEMENTS, b"\nSET default_tablespace = fast;"]) == []
+    assert plan_parallel_stages([*STATEMENTS, b"\nSET default_tablespace = fast;"]) == []
 
 
 @given(strategies.text(alphabet="a;'\"$-\\\n"))

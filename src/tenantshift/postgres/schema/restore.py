@@ -1,15 +1,14 @@
 """Restores a dumped schema, and verifies the result.
 
 PostgreSQL syncs each new index to disk, even an empty one, and that wait is most of a restore.
-So the indexes are built by several sessions, whose syncs the file system combines.
+So several sessions create the indexes and the tables, most of which have a TOAST index.
 """
 
 import asyncio
 import contextlib
-import itertools
 import re
 import zlib
-from collections import defaultdict
+from collections import defaultdict, deque
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.schema.definition import SchemaDefinition
@@ -19,7 +18,9 @@ from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session, SqlError
 from tenantshift.protocol.errors import RefusedError
 
-MAX_INDEX_SESSION_COUNT = 8
+MAX_SESSION_COUNT = 8
+MAX_SERVER_SESSION_COUNT = 24
+MIN_PARALLEL_TABLE_COUNT = 16
 
 # A piece is a statement, or part of a rule or function body that has unquoted semicolons.
 _PIECE = re.compile(
@@ -33,7 +34,13 @@ _INDEX = re.compile(
     + rb"(?:CREATE (?:UNIQUE )?INDEX %s ON (%s) USING" % (_NAME, _NAME)
     + rb"|ALTER TABLE ONLY (%s)\s+ADD CONSTRAINT %s (?:PRIMARY KEY|UNIQUE))" % (_NAME, _NAME)
 )
-_TABLESPACE_SETTING = re.compile(rb"\nSET default_tablespace = (?!'';)")
+_TABLE = re.compile(_PREFIX + rb"CREATE (?:UNLOGGED )?TABLE ")
+_TABLE_ADDITION = re.compile(
+    _PREFIX
+    + rb"(?:(?:CREATE|ALTER) SEQUENCE |COMMENT ON "
+    + rb"|ALTER TABLE %s (?:OWNER TO|ALTER COLUMN %s ADD GENERATED) )" % (_NAME, _NAME)
+)
+_STORAGE_SETTING = re.compile(rb"\nSET default_table(?:space|_access_method) = (?!'';|heap;)")
 
 # Before version 17, a multirange type keeps its creator as owner when its range type gets another.
 _MULTIRANGE_OWNERS = b"""
@@ -46,15 +53,35 @@ DO $$ DECLARE statement text; BEGIN
 END $$
 """
 
+Stage = list[list[int]]
+"""For each table, the positions of its pieces."""
+
 
 def split_script(script: bytes) -> list[bytes]:
     return [match[0] for match in _PIECE.finditer(script)]
 
 
-def group_index_statements(pieces: list[bytes]) -> list[list[int]]:
-    """Return for each table the positions of index statements that need no earlier `SET`."""
-    if any(map(_TABLESPACE_SETTING.search, pieces)):
+def plan_parallel_stages(pieces: list[bytes]) -> list[Stage]:
+    """Return the stages in the script's order. Their sessions lack the script's settings."""
+    if any(map(_STORAGE_SETTING.search, pieces)):
         return []
+    return sorted(filter(None, [*_group_table_statements(pieces), _group_index_statements(pieces)]))
+
+
+def _group_table_statements(pieces: list[bytes]) -> list[Stage]:
+    """Any other statement ends a stage. A function, for one, changes how later defaults resolve."""
+    stages: list[Stage] = [[]]
+    for position, piece in enumerate(pieces):
+        if piece.isascii() and _TABLE.match(piece):
+            stages[-1].append([position])
+        elif stages[-1] and piece.isascii() and _TABLE_ADDITION.match(piece):
+            stages[-1][-1].append(position)
+        elif stages[-1]:
+            stages.append([])
+    return [stage for stage in stages if len(stage) >= MIN_PARALLEL_TABLE_COUNT]
+
+
+def _group_index_statements(pieces: list[bytes]) -> Stage:
     positions = defaultdict(list)
     for position, piece in enumerate(pieces):
         if piece.isascii() and (match := _INDEX.match(piece)):
@@ -72,33 +99,38 @@ async def verify_schema(
 class SchemaRestorer:
     def __init__(self, server: PostgresServer) -> None:
         self._server = server
-        self._index_sessions = asyncio.Semaphore(MAX_INDEX_SESSION_COUNT)
+        self._session_slots = asyncio.Semaphore(MAX_SERVER_SESSION_COUNT)
 
     async def restore_schema(self, database: str, schema: SchemaDefinition) -> None:
         pieces = await asyncio.to_thread(split_script, zlib.decompress(schema.compressed_script))
-        groups = group_index_statements(pieces)
-        head = pieces[: groups[0][0]] if groups else []
-        if head:
-            await self._run_script(database, head)
-            await self._build_indexes(database, pieces, groups)
-        settings = filter(_SETTING.match, head)
-        await self._run_script(database, [*settings, *pieces[len(head) :], _MULTIRANGE_OWNERS])
+        pieces.append(_MULTIRANGE_OWNERS)
+        start = 0
+        for stage in [*await asyncio.to_thread(plan_parallel_stages, pieces), []]:
+            end = stage[0][0] if stage else len(pieces)
+            settings = filter(_SETTING.match, pieces[:start])
+            await self._run_script(database, [*settings, *pieces[start:end]])
+            await self._run_stage(database, pieces, stage)
+            start = end
 
-    async def _build_indexes(
-        self, database: str, pieces: list[bytes], groups: list[list[int]]
-    ) -> None:
-        """Clear each piece that succeeds. One that fails runs again, in the script's order."""
-        remaining_groups = iter(groups)
+    async def _run_stage(self, database: str, pieces: list[bytes], stage: Stage) -> None:
+        """Clear the pieces that succeed. The others run again, in the script's order."""
+        remaining_groups = deque(stage)
+
+        async def run_groups(session: Session) -> None:
+            while remaining_groups:
+                positions = remaining_groups.popleft()
+                with contextlib.suppress(SqlError):
+                    await session.execute(b"".join(pieces[p] for p in positions).decode())
+                    for position in positions:
+                        pieces[position] = b""
 
         async def run_session() -> None:
-            async with self._index_sessions:
-                with contextlib.closing(await self._server.open_session(database)) as session:
-                    for position in itertools.chain.from_iterable(remaining_groups):
-                        with contextlib.suppress(SqlError):
-                            await session.execute(pieces[position].decode())
-                            pieces[position] = b""
+            async with self._session_slots:
+                if remaining_groups:
+                    with contextlib.closing(await self._server.open_session(database)) as session:
+                        await run_groups(session)
 
-        await gather_all(run_session() for _ in range(min(len(groups), MAX_INDEX_SESSION_COUNT)))
+        await gather_all(run_session() for _ in range(min(len(stage), MAX_SESSION_COUNT)))
 
     async def _run_script(self, database: str, pieces: list[bytes]) -> None:
         """Each statement commits separately: one transaction could fill the server's lock table."""
