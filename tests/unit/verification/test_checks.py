@@ -64,6 +64,11 @@ INVALID_HISTORIES = {
             create_write("a", 0, 1, origin=Origin.FINAL_CHECK, outcome=Outcome.REFUSED)
         ],
         "write held for 181 s": [create_write("a", 0, 181)],
+        "one row blocked for 181 s": [
+            create_write("a", 0, 1, outcome=Outcome.REFUSED),
+            create_write("b", 2, 3, key="other"),
+            create_write("c", 181, 182, outcome=Outcome.REFUSED, due_at=0),
+        ],
         "writes refused for 181 s": [
             create_write("a", 0, 1, outcome=Outcome.REFUSED),
             create_write("b", 180, 181, outcome=Outcome.REFUSED),

@@ -2,7 +2,13 @@ import pytest
 
 from tenantshift.verification.checks.violation import Promise
 from tenantshift.verification.faults.injector import Fault, Role
-from tenantshift.verification.faults.results import FaultResult, check_single_fault, list_failovers
+from tenantshift.verification.faults.results import (
+    FaultResult,
+    assign_outages,
+    check_single_fault,
+    list_failovers,
+)
+from tests.unit.verification.builders import create_write
 
 
 @pytest.mark.parametrize(
@@ -15,8 +21,14 @@ from tenantshift.verification.faults.results import FaultResult, check_single_fa
     ],
 )
 def test_cost_of_a_single_fault_is_bounded(role, failovers, outage_seconds, expected_promises):
-    result = FaultResult(Fault.KILL, role, "process", 0, 10, failovers, outage_seconds)
+    result = FaultResult(Fault.KILL, role, "process", 10, failovers, outage_seconds)
     assert [violation.promise for violation in check_single_fault(result)] == expected_promises
+
+
+def test_outage_belongs_to_the_fault_during_which_it_began():
+    results = [FaultResult(Fault.KILL, Role.PRIMARY, "process", end, []) for end in (10, 20)]
+    assign_outages(results, [create_write("a", 8, 15), create_write("b", 16, 17)])
+    assert [result.longest_write_outage_seconds for result in results] == [7, 1]
 
 
 def test_conversion_is_not_a_failover():

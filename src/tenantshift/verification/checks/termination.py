@@ -15,6 +15,7 @@ def list_outages(operations: Iterable[Operation]) -> Iterator[tuple[float, Opera
 
     An outage lasts from the time at which a write was due until that write, or any other sent
     since, is answered without an error. An outage that never ends lasts until its last failure.
+    Retries keep their due time, so a blocked row counts although other rows are writable.
     """
     writes = (
         operation
@@ -43,13 +44,14 @@ def _measure_outages(writes: list[Operation]) -> Iterator[tuple[float, Operation
     for write in sorted(writes, key=lambda item: item.due_at, reverse=True):
         while answered and answered[-1].sent_at >= write.due_at:
             answered_at = min(answered_at, answered.pop().completed_at)
-        yield answered_at - write.due_at, write
+        ended_at = max(answered_at, write.sent_at) if write.is_error else answered_at
+        yield ended_at - write.due_at, write
 
 
 def check_outages(history: History) -> Iterator[Violation]:
     for duration_seconds, write in find_longest_outages(history.operations):
         if duration_seconds > MAX_WRITE_OUTAGE_SECONDS:
-            message = f"tenant={write.tenant} accepted no write for {duration_seconds:.0f} s"
+            message = f"tenant={write.tenant} did not accept a write for {duration_seconds:.0f} s"
             yield Violation(Promise.TERMINATION, message, (write,))
 
 

@@ -9,13 +9,17 @@ from pathlib import Path
 
 import msgspec
 
-from tenantshift.verification.checks.termination import measure_longest_outage
 from tenantshift.verification.checks.violation import Promise, Violation
 from tenantshift.verification.cluster import LocalCluster, SeededTenant
 from tenantshift.verification.contents import check_seeded_rows
 from tenantshift.verification.faults.injector import Fault, FaultInjector, Role, is_applicable
 from tenantshift.verification.faults.isolation import Isolation, enter_private_namespaces
-from tenantshift.verification.faults.results import FaultResult, check_single_fault, list_failovers
+from tenantshift.verification.faults.results import (
+    FaultResult,
+    assign_outages,
+    check_single_fault,
+    list_failovers,
+)
 from tenantshift.verification.faults.rolling_rebuild import RollingRebuild
 from tenantshift.verification.process import ClusterProcess
 from tenantshift.verification.recording import Recording
@@ -89,13 +93,8 @@ class FaultHarness:
                 message = f"audit failed: {audit.stdout}{audit.stderr}"
                 self._violations.append(Violation(Promise.TERMINATION, message))
         report.violations.extend(self._violations + injector.violations)
+        assign_outages(results, recording.history.operations)
         for result in results:
-            result.longest_write_outage_seconds = measure_longest_outage(
-                operation
-                for operation in recording.history.operations
-                if result.injected_at <= operation.completed_at
-                and operation.due_at <= result.recovered_at
-            )
             if self._settings.catalog == "etcd" and not self._settings.overlap_count:
                 report.violations.extend(check_single_fault(result))
         return report, results
@@ -165,7 +164,6 @@ class FaultHarness:
         self._cluster.wait_until_in_sync()
         rebuild.wait_for_move(process.server)
         initial_servers = self._cluster.get_servers()
-        injected_at = time.monotonic()
         with contextlib.ExitStack() as active_faults:
             active_faults.enter_context(injector.inject_fault(fault, process))
             for overlapping in self._choose_overlapping_faults(process):
@@ -182,7 +180,7 @@ class FaultHarness:
         self._cluster.wait_until_in_sync()
         failovers = list_failovers(initial_servers, self._cluster.get_servers())
         unrelated = [server for server in failovers if server != process.server]
-        return FaultResult(fault, role, process.name, injected_at, time.monotonic(), unrelated)
+        return FaultResult(fault, role, process.name, time.monotonic(), unrelated)
 
     def _choose_overlapping_faults(
         self, first_process: ClusterProcess

@@ -1,13 +1,18 @@
 """What one fault cost, and the promises about a single fault."""
 
+import bisect
 from collections.abc import Iterator, Mapping
 from typing import Any
 
 import msgspec
 
-from tenantshift.verification.checks.termination import MAX_SINGLE_FAULT_OUTAGE_SECONDS
+from tenantshift.verification.checks.termination import (
+    MAX_SINGLE_FAULT_OUTAGE_SECONDS,
+    list_outages,
+)
 from tenantshift.verification.checks.violation import Promise, Violation
 from tenantshift.verification.faults.injector import Fault, Role
+from tenantshift.verification.history import Operation
 
 _ServersByName = Mapping[str, Mapping[str, Any]]
 
@@ -18,10 +23,18 @@ class FaultResult(msgspec.Struct):
     fault: Fault
     role: Role
     process: str
-    injected_at: float
     recovered_at: float
     unrelated_failovers: list[str]
     longest_write_outage_seconds: float = 0.0
+
+
+def assign_outages(results: list[FaultResult], operations: list[Operation]) -> None:
+    """Attributes each outage to the first fault that had not been repaired at its start."""
+    for seconds, write in list_outages(operations):
+        index = bisect.bisect(results, write.due_at, key=lambda result: result.recovered_at)
+        if index < len(results):
+            result = results[index]
+            result.longest_write_outage_seconds = max(result.longest_write_outage_seconds, seconds)
 
 
 def list_failovers(before: _ServersByName, after: _ServersByName) -> list[str]:
