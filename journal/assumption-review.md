@@ -43,6 +43,53 @@ close its descriptors while that call runs, because EBADF is now fatal.
 | An RPC that fails as not sent was never sent; routers repeat no write of unknown outcome | Reading only |
 | SQLite readers see only synced commits; statements and etcd transactions stay within those systems' limits | Reading only |
 
+## Second review: against upstream
+
+The first review compared behaviour. The second, by another model that had written none of the code,
+read etcd's source and changelogs (3.4.23 to 3.7.5), parts of SQLite's source, and Linux's
+`fs/sync.c`. The most productive step was to read every fix *after* the installed etcd: Debian 12
+ships 3.4.23, and that branch has reached 3.4.45.
+
+| Assumption | What upstream does | Fix | Test |
+|---|---|---|---|
+| Exiting after a failed sync is enough | The unwritten pages stay cached as clean. The restarted member's `fsync` succeeded, it recovered the frame from the cache and appended after it. After a remount, frame 7 of 12 was unreadable. **Data loss** with one replica. | Drop the WAL's cached pages before recovery | `faults/test_failed_syncs.py` |
+| A watch reports a compaction | Before 3.4.31, a watch with 128 unsent batches loses the error and continues at the current revision (etcd PR 17555). It went from revision 136 to 203 without an event. | Every 100 batches, check that the last revision is still readable | `faults/test_catalog_stores.py` |
+| A linearizable read is never stale | Before 3.4.42, 3.5.28 and 3.6.9 it can be, after a pause of the leader (etcd issue 20418). A stale commit marker would run a transaction twice. Not reproduced: the test imitates the reply. | Key reads go through the log. A range read must reach the revision of one that did. | the same |
+| `--force-new-cluster` leaves one member | Before 3.5.25 it keeps the learners of a snapshot. The supervisors crashed, and the catalog stayed down. | The supervisor removes them | the same |
+| etcd has only the flags that it is given | It also reads `ETCD_` variables. With `ETCD_NAME` set, the catalog never started again. | etcd gets only `PATH` | the same |
+| etcd fails to start only on corrupt data | It also needs space for two 64 MB log segments. Reasoned, not reproduced. | A directory on a full disk is not quarantined | `unit/catalog/test_etcd_rules.py` |
+| Every etcd 3.x takes the same flags | 3.7 has removed two of them | It is refused | the same |
+| A statement takes 2,000 parameters | SQLite before 3.32 takes 999 | It is refused | none |
+
+The first attempt to reproduce the watch bug passed: with values of 20 kB, gRPC probably frees many
+slots at once. It took values of 300 kB and a fixed flow-control window.
+
+For stale reads, refusing the affected releases would have excluded Debian's. Rejecting a revision
+below the highest one seen costs nothing, but protects only one process's own writes. A read through
+the log took 2.8 ms (2.6-3.1) instead of 2.2 ms (2.0-2.6): medians of 400 reads in three alternating
+runs, on a shared disk at a load near 27. Ranges stay outside the log, because one page of a large
+prefix would hold up every commit.
+
+These held, by reading:
+
+| System | Assumption |
+|---|---|
+| etcd | A transaction of 1 MiB and 1,000 keys is within the request limit of 1.5 MiB |
+| etcd | "No leader", "too many requests" and a learner's refusal come before the proposal |
+| etcd | Periodic progress notifications are ordered with events. Only requested ones were not (before 3.4.25), and none is requested. |
+| etcd | Its leases are not used, so their bugs do not apply |
+| SQLite | With `synchronous = FULL` each commit syncs the WAL, and a new WAL's directory is synced |
+| SQLite | The WAL reset bug (before 3.51.3) needs two connections that write or checkpoint; one does. Backups go through the API, not the file. |
+| Linux | Short writes are continued. No code distinguishes ENOSPC from EDQUOT. The WAL is filled with zeros, not with `fallocate`. Each process raises its descriptor limit. |
+
+Using the product found five more faults:
+
+- conda's Python has no `os.RWF_NOWAIT`, so every move failed there. Only installing on it showed that.
+- `wait` exited 0 when another part of its operation was in a region that was down.
+- `drain --selector` exited 0 for a misspelled label, which a script takes for "safe to erase".
+- `server remove` with another `--region` stopped a live server and moved its directories aside.
+- `restart` stopped a second member of a server while one was down.
+
 ## Known limits
 
 - `syncfs` reports no writeback errors before Linux 5.8.
@@ -50,8 +97,12 @@ close its descriptors while that call runs, because EBADF is now fatal.
   server make no progress, and roll back at their deadline.
 - A source does not compact a tenant during its move, and `byte_budget` counts only live rows.
 - Epoch floors and redirects stay until a server is rebuilt, one for each tenant that has left it.
-- The etcd supervisor takes any failure of etcd to open its directory for corruption. It keeps the
-  directory, and the member rejoins empty. Only etcd 3.4.23 was run.
+- With enough free space, the etcd supervisor takes any failure of etcd to open its directory for
+  corruption. It keeps the directory, and the member rejoins empty.
+- Only etcd 3.4.23 was run. 3.5 and 3.6 were checked against their source.
+- Before 3.4.38, etcd can corrupt a member that receives a snapshot while it defragments. A member
+  defragments only after a space alarm, and just after it has applied a compaction.
+- On a copy-on-write file system, overwriting the WAL needs free space, so a full disk stops a member.
 
 ## Structure
 

@@ -81,7 +81,7 @@ COMMAND_SECTIONS = {
     "Recover": [
         Command("catalog backup", "recovery:back_up_catalog", "Write the catalog to a file."),
         Command("catalog restore", "recovery:restore_catalog", "Merge a backup into the catalog."),
-        Command("server declare-lost", "recovery:declare_server_lost", "Give up a dead server."),
+        Command("server declare-lost", "recovery:declare_server_lost", "Remove a lost server."),
         Command("server delete-copy", "recovery:delete_copy", "Delete a copy that has no route."),
     ],
     "PostgreSQL": [

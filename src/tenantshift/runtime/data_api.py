@@ -49,7 +49,7 @@ class DataApi:
     def authenticate_request(self, request: HttpRequest) -> None:
         scheme, _, token = request.headers.get(b"authorization", b"").partition(b" ")
         accepted_tokens = self._get_credentials().data_tokens
-        if scheme.lower() != b"bearer" or not contains_token(accepted_tokens, _to_text(token)):
+        if scheme.lower() != b"bearer" or not contains_token(accepted_tokens, _decode_text(token)):
             raise UnauthorizedError("send the header 'Authorization: Bearer DATA_TOKEN'")
 
 
@@ -67,8 +67,8 @@ def _parse_row_request(request: HttpRequest, requires_epoch: bool) -> RowRequest
         tenant, table, key = map(unquote_to_bytes, match.groups())
     return RowRequest(
         operation,
-        _to_text(tenant),
-        _to_text(table),
+        _decode_text(tenant),
+        _decode_text(table),
         key,
         request.body if operation is RowOperation.PUT else b"",
         None if operation is RowOperation.GET else _parse_precondition(request.headers),
@@ -111,5 +111,5 @@ def _build_response(operation: RowOperation, result: RowResult) -> HttpResponse:
     return HttpResponse(204, header_lines)
 
 
-def _to_text(value: bytes) -> str:
+def _decode_text(value: bytes) -> str:
     return value.decode(errors="replace")

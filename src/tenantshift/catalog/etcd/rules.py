@@ -72,7 +72,7 @@ def should_bootstrap(
 
 
 def should_stop(own: MemberStatus, peers: Sequence[MemberStatus], state_seconds: float) -> bool:
-    """Whether a voter's cluster has no future. `peers` must have been read before `own`."""
+    """Whether a voter's cluster must be replaced. `peers` must have been read before `own`."""
     stopped = _select_members(peers, MemberState.STOPPED)
     serving = _select_members(peers, MemberState.SERVING)
     bootstrapping = _select_members(peers, MemberState.BOOTSTRAPPING)

@@ -72,7 +72,7 @@ def declare_server_lost(
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only list the tenants.")] = False,
     yes: YesOption = False,
 ) -> None:
-    """Give up a server that is gone for good, and delete the tenants that only it had.
+    """Remove a permanently lost server, and delete the tenants that only it had.
 
     A tenant that was moving continues from its copy on the other server, if that is complete.
     Make sure that no member of the server can run again. A script must pass --yes.
@@ -84,8 +84,10 @@ def declare_server_lost(
         return
     session.print_note(_format_report(report))
     if not (yes or (sys.stdin.isatty() and sys.stderr.isatty())):
-        raise InvalidRequestError(f"pass --yes to give up server {name} and the data listed above")
-    session.confirm_action(f"Give up server {name}?", assume_yes=yes)
+        raise InvalidRequestError(
+            f"pass --yes to remove server {name} and delete the data listed above"
+        )
+    session.confirm_action(f"Declare server {name} lost?", assume_yes=yes)
     names = [tenant.name for tenant in report.tenants]
     declaration = LossDeclaration(incarnation=report.incarnation, tenants=names)
     client.call("POST", f"/v1/servers/{name}/loss", NoneType, declaration)

@@ -36,7 +36,7 @@ async def get_loss_report(context: AdminContext, name: Name) -> LossReport:
 
 @routes.add_route("POST", "/v1/servers/{name}/loss")
 async def declare_server_lost(context: AdminContext, name: Name, body: LossDeclaration) -> None:
-    """Give up a server and the data that only it has."""
+    """Remove a lost server, and delete the tenants that only it has."""
     await lost_server.declare_server_lost(context.get_services().core, name, body)
 
 
