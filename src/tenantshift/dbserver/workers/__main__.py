@@ -17,12 +17,10 @@ from tenantshift.dbserver.workers.messages import (
     SetShare,
     WorkerSettings,
 )
+from tenantshift.dbserver.workers.priority import lower_cpu_priority
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.protocol.types import CopyId
 from tenantshift.runtime.process import ProcessContext, run_process
-
-NICE_INCREMENT = 5
-"""On a busy machine, the processes that serve tenants run first."""
 
 
 class Worker:
@@ -75,9 +73,9 @@ async def serve(settings: WorkerSettings, context: ProcessContext) -> None:
     dispatcher = Dispatcher()
     worker.register_handlers(dispatcher)
     print(await context.serve_rpc(dispatcher), flush=True)
+    await lower_cpu_priority()  # Only now, because the start has a timeout.
     await worker.wait_until_idle()
 
 
 if __name__ == "__main__":
-    os.nice(NICE_INCREMENT)
     run_process(WorkerSettings, serve)
