@@ -76,13 +76,15 @@ def read_file(disk: Disk, path: str) -> bytes:
         return disk.read_at(descriptor, 0, disk.get_file_size(descriptor))
 
 
-def write_replacement(disk: Disk, path: str, data: bytes) -> str:
-    """Write the temporary file of `replace_file`, and return its path."""
-    temporary_path = f"{path}.next"
-    with open_descriptor(disk, temporary_path, create=True) as descriptor:
+def get_replacement_path(path: str) -> str:
+    return f"{path}.next"
+
+
+def write_replacement(disk: Disk, path: str, data: bytes) -> None:
+    """Write the temporary file of `replace_file`."""
+    with open_descriptor(disk, get_replacement_path(path), create=True) as descriptor:
         disk.write_at(descriptor, 0, data)
         disk.truncate_file(descriptor, len(data))
-    return temporary_path
 
 
 async def replace_file(
@@ -92,7 +94,13 @@ async def replace_file(
 
     Uses one more inode, `path + ".next"`, so calls for one path must not overlap.
     """
-    temporary_path = write_replacement(disk, path, data)
+    write_replacement(disk, path, data)
+    await commit_replacement(disk, path, prerequisite_paths)
+
+
+async def commit_replacement(disk: Disk, path: str, prerequisite_paths: Sequence[str] = ()) -> None:
+    """Finish `replace_file` after the temporary file has been written."""
+    temporary_path = get_replacement_path(path)
     await disk.sync_paths([temporary_path, *prerequisite_paths])
     disk.rename_file(temporary_path, path)
     await disk.sync_paths([path.rpartition("/")[0] or "."])

@@ -1,11 +1,13 @@
 """The versioned and checksummed encoding of files that are replaced as a whole."""
 
 import struct
+from collections.abc import Iterable
 from typing import TypeVar
 
 import msgspec
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64, xxh3_64_intdigest
 
+from tenantshift.dbserver.disk import Disk
 from tenantshift.protocol.errors import UnavailableError, UnsupportedVersionError
 
 FORMAT_VERSION = 1
@@ -23,6 +25,18 @@ class CorruptDataError(UnavailableError):
 def encode_envelope(value: object) -> bytes:
     body = msgspec.msgpack.encode(value)
     return _HEADER.pack(FORMAT_VERSION, xxh3_64_intdigest(body, FORMAT_VERSION)) + body
+
+
+async def write_envelope(disk: Disk, descriptor: int, body_chunks: Iterable[bytes]) -> None:
+    """Fill a file in steps, so that commits wait for one chunk at most. This is not a sync."""
+    checksum, offset = xxh3_64(seed=FORMAT_VERSION), _HEADER.size
+    for chunk in body_chunks:
+        checksum.update(chunk)
+        disk.write_at(descriptor, offset, chunk)
+        offset += len(chunk)
+        await disk.write_back([descriptor])
+    disk.write_at(descriptor, 0, _HEADER.pack(FORMAT_VERSION, checksum.intdigest()))
+    disk.truncate_file(descriptor, offset)
 
 
 def decode_envelope(data: bytes, value_type: type[ValueT], description: str) -> ValueT:

@@ -1,3 +1,4 @@
+import asyncio
 import shutil
 
 import pytest
@@ -95,3 +96,18 @@ async def test_corrupt_checkpoint_is_reported_at_start(create_server):
     CORRUPTIONS["flipped"](server.primary.directory / "checkpoint")
     with pytest.raises(CorruptDataError, match="checkpoint"):
         await server.restart()
+
+
+async def test_checkpoint_of_several_chunks_excludes_concurrent_writes(create_server):
+    server = await create_server()
+    await server.create_tenant()
+    expected = {b"%d" % index: bytes([index]) * 900_000 for index in range(4)}
+    for key, value in expected.items():
+        await server.put_row("a", key, value)
+    checkpoint = asyncio.create_task(server.primary.engine.write_checkpoint())
+    while not checkpoint.done():
+        await server.put_row("a", b"0", b"after the checkpoint")
+    await checkpoint
+    del server.entries[server.primary.engine.get_checkpoint_position().index :]
+    await server.restart()
+    assert {key: await server.get_value("a", key) for key in expected} == expected
