@@ -1,5 +1,6 @@
 import asyncio
 import os
+from pathlib import Path
 
 import msgspec
 import psutil
@@ -10,6 +11,7 @@ from tenantshift.dbserver.jobs.messages import DeleteJob, ReadTables, SeedJob, T
 from tenantshift.dbserver.os_disk import OsDisk
 from tenantshift.dbserver.settings import DbServerSettings
 from tenantshift.dbserver.workers.pool import ProcessPool
+from tenantshift.dbserver.workers.priority import AUTOGROUP_PATH, WORKER_NICENESS
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, InvalidRequestError, UnreachableError
 from tenantshift.runtime.credentials import Credentials
 from tenantshift.runtime.rpc import TcpNetwork
@@ -21,6 +23,10 @@ ENDLESS_JOB = SeedJob(FIRST_COPY, table_count=10**9, size_bytes=0)
 def list_workers(data_directory):
     children = [child for child in psutil.Process().children() if child.status() != "zombie"]
     return [child for child in children if f"--data-directory={data_directory}" in child.cmdline()]
+
+
+def read_autogroup(pid):
+    return Path(f"/proc/{pid}/autogroup").read_text() if AUTOGROUP_PATH.exists() else ""
 
 
 @pytest.fixture
@@ -71,6 +77,16 @@ async def test_one_worker_starts_on_demand_and_is_reused(pool, tmp_path):
     await pool.run_job(DeleteJob(FIRST_COPY))
     assert os.listdir(tmp_path / "tenants") == []
     assert len(list_workers(tmp_path)) == 1
+
+
+async def test_worker_lowers_its_own_priority_and_not_its_members(pool, tmp_path):
+    own_priority = os.nice(0), read_autogroup(os.getpid())
+    await pool.get_read_address()
+    (worker,) = list_workers(tmp_path)
+    await wait_until(lambda: worker.nice() == min(19, os.nice(0) + WORKER_NICENESS))
+    if os.access(AUTOGROUP_PATH, os.W_OK):
+        await wait_until(lambda: f"nice {WORKER_NICENESS}" in read_autogroup(worker.pid))
+    assert (os.nice(0), read_autogroup(os.getpid())) == own_priority
 
 
 async def test_cancelled_job_creates_no_more_files(pool, tmp_path):
