@@ -14,7 +14,7 @@ from tenantshift.dbserver.store.state import Store
 from tenantshift.dbserver.store.table_cache import ABSENT_TABLE, LoadedTable, TableCache
 from tenantshift.dbserver.tables.index import RowLocation
 from tenantshift.dbserver.tables.manifest import check_table_count
-from tenantshift.dbserver.tables.records import Change, encode_record, get_record_checksum
+from tenantshift.dbserver.tables.records import Change, hash_table_name, measure_row
 from tenantshift.protocol.data import RowOperation, RowRequest, RowResult
 from tenantshift.protocol.errors import (
     NotPrimaryError,
@@ -167,8 +167,17 @@ class DataPath:
         gate.requests.count += 1
         table, key = request.table, request.key
         pending = gate.uncommitted_writes.get((table, key))
-        previous = pending or _get_version(_find_committed_row(copy, loaded, request))
-        if refusal := _check_row_state(request, previous.lsn if previous.size else None):
+        table_hash = hash_table_name(table)
+        row = pending or _find_committed_row(copy, loaded, request)
+        if isinstance(row, Change):
+            old_size, old_checksum = measure_row(table_hash, key, row.value, row.lsn)
+        else:
+            old_size, old_checksum = (row.size, row.checksum) if row else (0, 0)
+        value = request.value if request.operation is RowOperation.PUT else None
+        is_conditional = request.precondition or value is None
+        if is_conditional and (
+            refusal := _check_row_state(request, row.lsn if row and old_size else None)
+        ):
             return self._refuse_write(refusal, pending)
         creates_table = loaded is ABSENT_TABLE and not (
             table in copy.latest_changes or table in gate.uncommitted_tables
@@ -177,9 +186,8 @@ class DataPath:
             table_count = copy.summary.table_count + len(gate.uncommitted_tables) + 1
             check_table_count(request.tenant, table_count)
         lsn = (gate.last_write or copy.summary).lsn + 1
-        value = request.value if request.operation is RowOperation.PUT else None
-        size, checksum = _measure_row(table, key, value, lsn)
-        hash_delta, size_delta = checksum ^ previous.checksum, size - previous.size
+        size, checksum = measure_row(table_hash, key, value, lsn)
+        hash_delta, size_delta = checksum ^ old_checksum, size - old_size
         change = Change(lsn, table, key, value, creates_table, hash_delta, size_delta)
         growth = self._check_growth(change) if size_delta > 0 else None
         committed = self._log.append_record(encode_log_record(RowWritten(copy.id, change)))
@@ -226,9 +234,6 @@ class DataPath:
         raise error
 
 
-_ABSENT_ROW = RowLocation(offset=0, size=0, lsn=0, checksum=0)
-
-
 def _find_committed_row(
     copy: TenantCopy, loaded: LoadedTable, request: RowRequest
 ) -> Change | RowLocation | None:
@@ -236,21 +241,6 @@ def _find_committed_row(
     if table_changes and (change := table_changes.get(request.key)):
         return None if change.value is None else change
     return loaded.table_index.rows.get(request.key)
-
-
-def _get_version(row: Change | RowLocation | None) -> RowLocation:
-    if isinstance(row, Change):
-        size, checksum = _measure_row(row.table, row.key, row.value, row.lsn)
-        return RowLocation(0, size, row.lsn, checksum)
-    return row or _ABSENT_ROW
-
-
-def _measure_row(table: str, key: bytes, value: bytes | None, lsn: int) -> tuple[int, int]:
-    """Return what a row adds to its table's live size and content hash."""
-    if value is None:
-        return 0, 0
-    record = encode_record(table, key, value, lsn)
-    return len(record), get_record_checksum(record)
 
 
 def _check_row_state(request: RowRequest, row_lsn: int | None) -> RefusedError | None:

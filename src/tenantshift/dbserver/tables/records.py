@@ -29,12 +29,25 @@ def hash_table_name(table: str) -> int:
     return xxh3_64_intdigest(table.encode())
 
 
-def encode_record(table: str, key: bytes, value: bytes | None, lsn: int) -> bytes:
+def _encode_checked_part(key: bytes, value: bytes | None, lsn: int) -> bytes:
     body = value or b""
-    header = _CHECKED_HEADER.pack(RECORD_VERSION, value is None, len(key), len(body), lsn)
-    checked = header + key + body
+    return (
+        _CHECKED_HEADER.pack(RECORD_VERSION, value is None, len(key), len(body), lsn) + key + body
+    )
+
+
+def encode_record(table: str, key: bytes, value: bytes | None, lsn: int) -> bytes:
+    checked = _encode_checked_part(key, value, lsn)
     checksum = xxh3_64_intdigest(checked, hash_table_name(table))
     return checksum.to_bytes(CHECKSUM_SIZE, "little") + checked
+
+
+def measure_row(table_hash: int, key: bytes, value: bytes | None, lsn: int) -> tuple[int, int]:
+    """Return what a row adds to its table's live size and content hash."""
+    if value is None:
+        return 0, 0
+    checked = _encode_checked_part(key, value, lsn)
+    return CHECKSUM_SIZE + len(checked), xxh3_64_intdigest(checked, table_hash)
 
 
 def get_record_checksum(record: bytes) -> int:
