@@ -109,6 +109,11 @@ class LocalLog:
         if self._is_checkpoint_due():
             self._checkpoint_wakeup.notify()
 
+    def commit_soon(self, index: int) -> None:
+        """Like `commit_through`, but first let the write of the entries just appended start."""
+        self._commit_index = max(self._commit_index, index)
+        asyncio.get_running_loop().call_soon(lambda: self.commit_through(self._commit_index))
+
     def discard_through(self, index: int, min_retained_bytes: int = 0) -> None:
         """Free the memory of applied entries up to `index`."""
         index = min(index, self.applied.index)

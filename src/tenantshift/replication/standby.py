@@ -106,7 +106,7 @@ class Standby:
 
     async def append_entries(self, request: AppendEntries) -> StandbyState:
         log, frame, primary = self._log, request.frame, request.primary
-        if self._follow_primary(primary):
+        if self._follow_primary(primary, defers_commit=True):
             self._require_no_installation()
             if not log.contains(frame.previous):
                 log.require_uncommitted(frame.previous)
@@ -115,7 +115,7 @@ class Standby:
                 if not log.contains(entry.position):
                     log.append_entry(entry)
             last_index = frame.previous.index + len(frame.entries)
-            log.commit_through(min(last_index, primary.committed.index))
+            log.commit_soon(min(last_index, primary.committed.index))
             while log.durable.index < last_index and self.generation == primary.generation:
                 await self._progress.wait()
         return self._build_state(primary.envelope)
@@ -168,7 +168,7 @@ class Standby:
             raise UnavailableError("this member has not read its generation from the catalog")
         return self.generation
 
-    def _follow_primary(self, primary: PrimaryState) -> bool:
+    def _follow_primary(self, primary: PrimaryState, *, defers_commit: bool = False) -> bool:
         """Return whether the request is current. Otherwise the reply tells the sender why not."""
         if primary.generation < self._get_generation(primary.envelope):
             return False
@@ -180,8 +180,9 @@ class Standby:
             return False
         if self.installation is None:
             self._catch_up_target = self._catch_up_target or primary
-            if self._log.contains(primary.committed):
-                self._log.commit_through(primary.committed.index)
+            committed = self._log.applied if defers_commit else primary.committed
+            if self._log.contains(committed):
+                self._log.commit_through(committed.index)  # Also applies a deferred commit.
             self.observe_progress()
         return True
 
