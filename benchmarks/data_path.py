@@ -23,7 +23,6 @@ TENANTS = [f"tenant-{index}" for index in range(100)]
 TABLE_COUNT = 4
 KEYS_PER_CLIENT = 8
 CLIENT_PROCESS_COUNT = 8
-CLIENTS_PER_PROCESS = 32
 VALUE_BYTES = 100
 
 
@@ -50,17 +49,19 @@ async def run_client(client: RowClient, deadline: float) -> int:
     return write_count
 
 
-def run_client_process(addresses: list[str], token: str, seconds: float) -> int:
+def run_client_process(addresses: list[str], token: str, seconds: float, client_count: int) -> int:
     async def run_clients() -> list[int]:
         async with connect_router(addresses, token) as router:
             client, deadline = RowClient(router), time.monotonic() + seconds
-            runs = (run_client(client, deadline) for _ in range(CLIENTS_PER_PROCESS))
+            runs = (run_client(client, deadline) for _ in range(client_count))
             return await asyncio.gather(*runs)
 
     return sum(uvloop.run(run_clients()))
 
 
-def measure_write_rate(cluster: LocalCluster, seconds: float) -> tuple[float, float]:
+def measure_write_rate(
+    cluster: LocalCluster, seconds: float, clients_per_process: int
+) -> tuple[float, float]:
     """Returns the writes per second, and the primary's CPU microseconds for each."""
     primary = cluster.get_primary("db-0").find_process()
     cpu_seconds = -sum(primary.cpu_times()[:2])
@@ -70,7 +71,9 @@ def measure_write_rate(cluster: LocalCluster, seconds: float) -> tuple[float, fl
     ]
     with ProcessPoolExecutor(CLIENT_PROCESS_COUNT) as pool:
         runs = [
-            pool.submit(run_client_process, addresses, document["data_token"], seconds)
+            pool.submit(
+                run_client_process, addresses, document["data_token"], seconds, clients_per_process
+            )
             for _ in range(CLIENT_PROCESS_COUNT)
         ]
         time.sleep(seconds)  # The reads follow.
@@ -82,11 +85,15 @@ def measure_write_rate(cluster: LocalCluster, seconds: float) -> tuple[float, fl
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--seconds", type=float, default=8)
+    parser.add_argument("--clients-per-process", type=int, default=32, help="in 8 processes")
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
     tenants = [SeededTenant(name, "db-0", 100, 100_000) for name in TENANTS]
     with start_cluster(arguments, 1, tenants) as cluster:
-        runs = [measure_write_rate(cluster, arguments.seconds) for _ in range(arguments.repeats)]
+        runs = [
+            measure_write_rate(cluster, arguments.seconds, arguments.clients_per_process)
+            for _ in range(arguments.repeats)
+        ]
     rates, cpu_microseconds = map(format_range, zip(*runs, strict=True))
     print(f"{rates} durable writes/s; {cpu_microseconds} µs of the primary each")
 
