@@ -11,7 +11,7 @@ from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.dbserver.disk import Disk
 from tenantshift.dbserver.envelope import decode_envelope, encode_envelope
 from tenantshift.dbserver.jobs.delete import delete_directory
-from tenantshift.dbserver.jobs.messages import ReadTables
+from tenantshift.dbserver.jobs.messages import ListStandbys, ReadTables
 from tenantshift.dbserver.jobs.pacer import MAX_SHARE, Pacer
 from tenantshift.dbserver.jobs.runner import JobExecutor, JobRunner
 from tenantshift.dbserver.serving.driver import MemberParts, StandinDriver
@@ -115,6 +115,7 @@ class StorageEngine:
         dispatcher.register(ImportFiles, self._parts.importer.import_files)
         dispatcher.register(ImportChanges, self._parts.importer.import_changes)
         dispatcher.register(LoadTables, self._parts.importer.load_tables)
+        dispatcher.register(ListStandbys, self._parts.members.list_standbys)
         dispatcher.register(ReadTables, self._runner.read_tables)
         self._peer_service.register_handlers(dispatcher)
 

@@ -29,6 +29,7 @@ class PullJob(_CopyJob, frozen=True):
     footprint: Footprint  # that the budget covers; a copy with more files is refused
     live_rows_only: bool = False  # the dump strategy
     corrupt_tables: tuple[str, ...] = ()  # fetched whatever their LSN
+    standby_index: int | None = None  # of the sender's standby to try first
 
 
 class SeedJob(_CopyJob, frozen=True):
@@ -60,6 +61,10 @@ class GetManifest(Request[ManifestOffer], frozen=True):
     copy: CopyId
     min_lsn: int
     mismatched_tables: tuple[str, ...]  # failed verification, so the sender checks its files
+
+
+class ListStandbys(Request[list[str]], frozen=True):
+    """Ask a primary for the addresses of its in-sync standbys."""
 
 
 class TableRange(Struct, frozen=True, array_like=True, gc=False):

@@ -5,6 +5,7 @@ corrupt file.
 """
 
 import asyncio
+import contextlib
 import zlib
 from collections import deque
 from collections.abc import Iterator
@@ -17,7 +18,13 @@ from tenantshift.concurrency.tasks import discard_future
 from tenantshift.dbserver.envelope import CorruptDataError
 from tenantshift.dbserver.jobs.compaction import compact_tables, needs_compaction
 from tenantshift.dbserver.jobs.context import JobContext
-from tenantshift.dbserver.jobs.messages import GetManifest, PullJob, ReadTables, TableRange
+from tenantshift.dbserver.jobs.messages import (
+    GetManifest,
+    ListStandbys,
+    PullJob,
+    ReadTables,
+    TableRange,
+)
 from tenantshift.dbserver.jobs.send import MAX_READ_BYTES
 from tenantshift.dbserver.jobs.writer import TableWriter
 from tenantshift.dbserver.tables.index import TableIndex
@@ -35,6 +42,7 @@ from tenantshift.protocol.names import validate_name
 
 RESUME_POINT_INTERVAL_SECONDS = 10.0
 _CALL_TIMEOUT_SECONDS = 30.0
+_STANDBY_TIMEOUT_SECONDS = 3.0
 _MAX_READS_IN_FLIGHT = 3
 _MIN_RANGE_COST_BYTES = 4096  # Bounds the number of files in one read.
 
@@ -55,22 +63,43 @@ _Batch = list[tuple[_TableTransfer, TableRange]]
 
 async def pull_tables(context: JobContext, job: PullJob) -> CopySummary:
     """Run `job`. After a failure, the next run skips the tables that this one committed."""
+    if job.standby_index is not None:
+        with contextlib.suppress(*TRANSIENT_ERRORS):
+            timeout_seconds = _STANDBY_TIMEOUT_SECONDS
+            standbys = await context.network.call(
+                job.sender_address, ListStandbys(), timeout_seconds
+            )
+            if job.standby_index < len(standbys):
+                standby_job = replace(job, sender_address=standbys[job.standby_index])
+                return await _pull_from_sender(context, standby_job, timeout_seconds)
+    return await _pull_from_sender(context, job, _CALL_TIMEOUT_SECONDS)
+
+
+async def _pull_from_sender(
+    context: JobContext, job: PullJob, timeout_seconds: float
+) -> CopySummary:
     try:
         manifest = read_manifest(context.disk, job.copy)
     except CorruptDataError:
         manifest = Manifest()
     context.copied_bytes = sum(entry.size for entry in manifest.tables.values())
     with TableWriter(context, job.copy) as writer:
-        await _Pull(context, job, writer, manifest).run()
+        await _Pull(context, job, writer, manifest, timeout_seconds).run()
     return manifest.summary
 
 
 class _Pull:
     def __init__(
-        self, context: JobContext, job: PullJob, writer: TableWriter, manifest: Manifest
+        self,
+        context: JobContext,
+        job: PullJob,
+        writer: TableWriter,
+        manifest: Manifest,
+        timeout_seconds: float,
     ) -> None:
         self._context = context
         self._job = job
+        self._timeout_seconds = timeout_seconds
         self._writer = writer
         self._manifest = manifest
         self._get_time = asyncio.get_running_loop().time
@@ -109,7 +138,7 @@ class _Pull:
     async def _fetch_manifest(self, suspects: tuple[str, ...] = ()) -> tuple[Manifest, str]:
         job = self._job
         request = GetManifest(job.sender_copy, self._min_lsn, suspects)
-        offer = await self._context.network.call(job.sender_address, request, _CALL_TIMEOUT_SECONDS)
+        offer = await self._context.network.call(job.sender_address, request, self._timeout_seconds)
         description = f"the manifest of {job.sender_copy} from {job.sender_address}"
         remote = decode_manifest(offer.manifest, description)
         self._min_lsn = remote.summary.lsn  # The sender may restart with an older disk.
@@ -170,7 +199,7 @@ class _Pull:
         try:
             for batch in batches:
                 request = ReadTables(self._job.sender_copy, [item[1] for item in batch])
-                reply = self._context.network.call(read_address, request, _CALL_TIMEOUT_SECONDS)
+                reply = self._context.network.call(read_address, request, self._timeout_seconds)
                 reads.append((batch, reply))
                 if len(reads) == _MAX_READS_IN_FLIGHT:
                     await self._store_batch(*reads.popleft())

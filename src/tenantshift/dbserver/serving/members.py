@@ -2,9 +2,11 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from typing import Any, TypeVar
 
-from tenantshift.dbserver.jobs.messages import PullJob, SeedJob
+from msgspec.structs import replace
+
+from tenantshift.dbserver.jobs.messages import ListStandbys, PullJob, SeedJob
 from tenantshift.dbserver.jobs.traffic import TrafficMonitor
 from tenantshift.dbserver.store.log_records import FilesInstalled, encode_log_record
 from tenantshift.dbserver.store.peer_service import (
@@ -17,7 +19,7 @@ from tenantshift.dbserver.store.peer_service import (
 )
 from tenantshift.protocol.commands import DiskScan
 from tenantshift.protocol.errors import UnavailableError
-from tenantshift.protocol.network import Network, RequestT
+from tenantshift.protocol.network import Network, Request, RequestT
 from tenantshift.protocol.types import CopyId
 from tenantshift.replication.interfaces import ReplicatedLog
 
@@ -63,6 +65,9 @@ class InSyncMembers:
         request = ScanDisk()
         return await self._call_members(request, self._local.scan_disk, _SCAN_TIMEOUT_SECONDS)
 
+    async def list_standbys(self, request: ListStandbys) -> list[str]:
+        return [peer.rpc_address for peer in self._log.get_required_peers()]
+
     async def _call_members(
         self,
         request: RequestT,
@@ -74,8 +79,20 @@ class InSyncMembers:
         await self._log.confirm_read()  # The peers have now applied what this member has.
         replies: list[ReplyT] = await asyncio.gather(
             call_locally(request),
-            *(self._network.call(peer.rpc_address, request, timeout_seconds) for peer in peers),
+            *(
+                self._network.call(
+                    peer.rpc_address, _adapt_request(request, index), timeout_seconds
+                )
+                for index, peer in enumerate(peers)
+            ),
         )
         if any(peer not in peers for peer in self._log.get_required_peers()):
             raise UnavailableError(f"a member joined during {type(request).__name__}")
         return replies
+
+
+def _adapt_request(request: Request[Any], standby_index: int) -> Request[Any]:
+    """Each standby pulls from a different member of the source, which spreads the reads."""
+    if isinstance(request, StoreFiles) and isinstance(request.job, PullJob):
+        return replace(request, job=replace(request.job, standby_index=standby_index))
+    return request
