@@ -210,7 +210,7 @@ class VirtualDisk:
             new_parent.change({new_name: inode})
             parent.change({name: None})
 
-    async def remove_files(self, paths):
+    async def remove_files(self, paths, *, thread_count=1, is_idle=False):
         for path in paths:
             with contextlib.suppress(FileNotFoundError):
                 self._remove_entry(path)

@@ -40,8 +40,13 @@ class Disk(Protocol):
     def rename_file(self, path: str, new_path: str) -> None:
         """Rename a file or a directory. A file replaces `new_path` atomically."""
 
-    async def remove_files(self, paths: Sequence[str]) -> None:
-        """Unlink files, which can wait for the device. A missing file is not an error."""
+    async def remove_files(
+        self, paths: Sequence[str], *, thread_count: int = 1, is_idle: bool = False
+    ) -> None:
+        """Unlink files, which can wait for the device. A missing file is not an error.
+
+        With `is_idle`, the device serves other requests first.
+        """
 
     def create_directory(self, path: str) -> None:
         """Create the directory unless it exists. Its parent must exist."""

@@ -5,20 +5,25 @@ import contextlib
 import ctypes
 import errno
 import functools
+import mmap
 import os
 import sys
+import threading
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, NoReturn, cast
 
 from tenantshift.dbserver.disk import open_descriptor
+from tenantshift.dbserver.file_remover import FileRemover
 
 # Above this number of paths, one syncfs is cheaper than one fsync each.
 _MAX_FSYNC_COUNT = 16
-_SHRINK_STEP_BYTES = 512 * 1024
 _SYNC_FILE_RANGE_WRITE = 2
 _SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
+_RWF_NOWAIT = 8
+_MAX_CACHED_READ_BYTES = 2 << 20
+_WHOLE_FILE = ctypes.c_int64(0)
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -32,6 +37,9 @@ class OsDisk:
 
     def __init__(self, data_directory: Path) -> None:
         self._root = os.open(data_directory, os.O_RDONLY | os.O_DIRECTORY)
+        self._read_cached = _CacheReader().read_cached
+        self._remover = FileRemover(self._root)
+        self._syncfs_lock = threading.Lock()  # Of two concurrent calls, only one gets an error.
         self.observe_commit: Callable[[float], None] = lambda latency_seconds: None
 
     def open_file(self, path: str, *, create: bool = False) -> int:
@@ -58,7 +66,7 @@ class OsDisk:
         except FileNotFoundError:
             return b""
         try:
-            return (os.pread if may_block else _read_cached)(descriptor, size, offset)
+            return (os.pread if may_block else self._read_cached)(descriptor, size, offset)
         finally:
             os.close(descriptor)
 
@@ -86,8 +94,10 @@ class OsDisk:
     def rename_file(self, path: str, new_path: str) -> None:
         os.rename(path, new_path, src_dir_fd=self._root, dst_dir_fd=self._root)
 
-    async def remove_files(self, paths: Sequence[str]) -> None:
-        await asyncio.to_thread(self._remove_files, paths)
+    async def remove_files(
+        self, paths: Sequence[str], *, thread_count: int = 1, is_idle: bool = False
+    ) -> None:
+        await self._remover.remove_files(paths, thread_count, is_idle)
 
     def create_directory(self, path: str) -> None:
         if not os.access(path, os.F_OK, dir_fd=self._root):
@@ -130,45 +140,48 @@ class OsDisk:
         await asyncio.to_thread(self._sync_paths, paths)
 
     async def write_back(self, descriptors: Sequence[int]) -> None:
-        work = asyncio.get_running_loop().run_in_executor(None, _write_back, descriptors)
+        """A thread only waits for the last file: one call for each would contend for the GIL.
+
+        A wait consumes an I/O error, which a later fsync on a new descriptor would not report.
+        """
+        for descriptor in descriptors:
+            _sync_file_range(descriptor, _SYNC_FILE_RANGE_WRITE)
+        work = asyncio.get_running_loop().run_in_executor(
+            None, _sync_file_range, descriptors[-1], _SYNC_FILE_RANGE_WRITE_AND_WAIT
+        )
         try:
             await asyncio.shield(work)
         finally:
-            while not work.done():  # A cancelled caller would close the descriptors under it.
+            while not work.done():  # A cancelled caller would close the descriptor under it.
                 with contextlib.suppress(asyncio.CancelledError):
                     await asyncio.shield(work)
-
-    def _remove_files(self, paths: Sequence[str]) -> None:
-        for path in paths:
-            with contextlib.suppress(FileNotFoundError):
-                self._shrink_file(path)
-                os.unlink(path, dir_fd=self._root)
-
-    def _shrink_file(self, path: str) -> None:
-        """Free a large file's blocks in steps, because commits wait behind one large discard."""
-        status = os.lstat(path, dir_fd=self._root)
-        if status.st_size > _SHRINK_STEP_BYTES and status.st_nlink == 1:
-            with open_descriptor(self, path) as descriptor:
-                for size in reversed(range(0, status.st_size, _SHRINK_STEP_BYTES)):
-                    self.truncate_file(descriptor, size)
+        for descriptor in descriptors[:-1]:
+            _sync_file_range(descriptor, _SYNC_FILE_RANGE_WRITE_AND_WAIT)
 
     def _sync_paths(self, paths: Sequence[str]) -> None:
         if len(paths) > _MAX_FSYNC_COUNT:
-            _sync_and_close(_sync_file_system, os.dup(self._root))
+            with self._syncfs_lock:
+                _sync_and_close(_sync_file_system, os.dup(self._root))
             return
         for path in paths:
             _sync_and_close(os.fsync, os.open(path, os.O_RDONLY, dir_fd=self._root))
 
 
-def _read_cached(descriptor: int, size: int, offset: int) -> bytes | None:
-    """Return None unless all `size` bytes are in the page cache."""
-    buffer = bytearray(size)
-    try:
-        is_complete = os.preadv(descriptor, [buffer], offset, os.RWF_NOWAIT) == size
-    except OSError as error:
-        # A file system in memory, such as tmpfs, does not support the flag.
-        return os.pread(descriptor, size, offset) if error.errno == errno.EOPNOTSUPP else None
-    return bytes(buffer) if is_complete else None
+class _CacheReader:
+    """Calls `preadv2` directly, because a Python built against an old glibc lacks its flags."""
+
+    def __init__(self) -> None:
+        self._buffer = mmap.mmap(-1, _MAX_CACHED_READ_BYTES, mmap.MAP_PRIVATE)
+        address = ctypes.addressof(ctypes.c_char.from_buffer(self._buffer))
+        self._iovec = (ctypes.c_size_t * 2)(address, 0)
+
+    def read_cached(self, descriptor: int, size: int, offset: int) -> bytes | None:
+        """Return None unless all `size` bytes are in the page cache."""
+        self._iovec[1] = min(size, _MAX_CACHED_READ_BYTES)
+        read_size = _libc.preadv2(descriptor, self._iovec, 1, ctypes.c_int64(offset), _RWF_NOWAIT)
+        if read_size < 0 and ctypes.get_errno() == errno.EOPNOTSUPP:
+            return os.pread(descriptor, size, offset)  # tmpfs does not support the flag.
+        return self._buffer[:size] if read_size == size else None
 
 
 def _sync_and_close(sync: Callable[[int], None], descriptor: int) -> None:
@@ -187,17 +200,11 @@ def _exit_after_failed_sync(error: Exception) -> NoReturn:
 
 def _sync_file_system(descriptor: int) -> None:
     _check_sync_result(_libc.syncfs(descriptor))
+    os.fsync(descriptor)  # Before Linux 5.17, syncfs ignores a failed journal commit or flush.
 
 
-def _write_back(descriptors: Sequence[int]) -> None:
-    """Start writeback of all files, then wait for it.
-
-    The wait consumes an I/O error: a later fsync on a new descriptor would not report it.
-    """
-    whole_file = ctypes.c_int64(0)
-    for flags in (_SYNC_FILE_RANGE_WRITE, _SYNC_FILE_RANGE_WRITE_AND_WAIT):
-        for descriptor in descriptors:
-            _check_sync_result(_libc.sync_file_range(descriptor, whole_file, whole_file, flags))
+def _sync_file_range(descriptor: int, flags: int) -> None:
+    _check_sync_result(_libc.sync_file_range(descriptor, _WHOLE_FILE, _WHOLE_FILE, flags))
 
 
 def _check_sync_result(return_value: int) -> None:

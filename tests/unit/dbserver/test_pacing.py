@@ -3,9 +3,16 @@ from random import Random
 
 import pytest
 
+from tenantshift.dbserver.jobs.messages import DeleteJob, FlushJob
 from tenantshift.dbserver.jobs.pacer import MAX_SHARE, Pacer
 from tenantshift.dbserver.jobs.traffic import TrafficMonitor
-from tenantshift.dbserver.workers.pacing import MIN_WINDOW, PacingController, divide_window
+from tenantshift.dbserver.workers.pacing import (
+    MIN_WINDOW,
+    PacingController,
+    assign_shares,
+    divide_window,
+)
+from tenantshift.protocol.types import CopyId
 from tests.simulation.loop import VirtualLoop
 
 
@@ -79,6 +86,13 @@ def test_oldest_jobs_get_the_window_and_no_job_stops():
     assert divide_window(2.5, 5) == [1, 1, 0.5, 0.01, 0.01]
     assert divide_window(3, 2) == [1.5, 1.5]
     assert divide_window(float("inf"), 1) == [MAX_SHARE]
+
+
+def test_flush_goes_first_and_deletions_have_a_smaller_window():
+    flush = FlushJob(CopyId("flushed", 1), [], may_compact=False)
+    deletions = [DeleteJob(CopyId("deleted", epoch)) for epoch in range(10)]
+    assert assign_shares(1, [*deletions, flush])[flush.copy] == 1
+    assert list(assign_shares(32, deletions).values()) == [1] * 4 + [0.01] * 6
 
 
 @pytest.mark.parametrize(("share", "expected_seconds"), [(0.1, 10), (0.5, 2), (1, 1), (4, 1)])

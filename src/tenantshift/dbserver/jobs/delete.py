@@ -2,14 +2,18 @@
 
 import asyncio
 import itertools
+import math
 
-from tenantshift.concurrency.batching import split_batches
 from tenantshift.dbserver.disk import Disk
 from tenantshift.dbserver.jobs.pacer import Pacer
 from tenantshift.dbserver.tables.manifest import TENANTS_DIRECTORY
 from tenantshift.protocol.failpoints import reach_failpoint
 
-_BATCH_FILE_COUNT = 32
+_THREADS_PER_SHARE = 16
+_MAX_THREAD_COUNT = 32
+_FILES_PER_THREAD = 32
+_STARVATION_SECONDS = 1.0
+_BEST_EFFORT_TIME_FACTOR = 10  # Bounds the time lost to starvation to about a tenth.
 
 
 async def delete_directory(disk: Disk, pacer: Pacer, directory: str) -> None:
@@ -27,8 +31,20 @@ async def delete_directory(disk: Disk, pacer: Pacer, directory: str) -> None:
 
 
 async def _remove_files(disk: Disk, pacer: Pacer, paths: list[str]) -> None:
-    """An unlink may wait for the device to discard its blocks, so batches run concurrently."""
-    batches = split_batches(paths, _BATCH_FILE_COUNT)
-    while concurrent := list(itertools.islice(batches, round(pacer.get_batch_scale()))):
-        await asyncio.gather(*map(disk.remove_files, concurrent))
+    """An unlink may wait for the device to discard its blocks, so many run concurrently.
+
+    A disk that is always busy starves the idle I/O class, so a very slow batch suspends its use.
+    """
+    remaining, get_time = iter(paths), asyncio.get_running_loop().time
+    best_effort_until = -math.inf
+    while True:
+        thread_count = min(_MAX_THREAD_COUNT, round(_THREADS_PER_SHARE * pacer.get_batch_scale()))
+        if not (batch := list(itertools.islice(remaining, thread_count * _FILES_PER_THREAD))):
+            return
+        started_at = get_time()
+        is_idle = started_at > best_effort_until
+        thread_count = math.ceil(len(batch) / _FILES_PER_THREAD)
+        await disk.remove_files(batch, thread_count=thread_count, is_idle=is_idle)
+        if is_idle and (seconds := get_time() - started_at) > _STARVATION_SECONDS:
+            best_effort_until = started_at + seconds * _BEST_EFFORT_TIME_FACTOR
         await pacer.finish_batch()

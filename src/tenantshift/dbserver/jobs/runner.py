@@ -36,6 +36,9 @@ class JobExecutor(Protocol):
         However the call ends, even by cancellation, the job no longer touches the disk.
         """
 
+    def prepare_reads(self) -> None:
+        """Start a process for `ReadTables`, at the same time as the receiver starts its own."""
+
     async def get_read_address(self) -> str:
         """Return the address of a process that serves `ReadTables`."""
 
@@ -70,6 +73,9 @@ class JobRunner:
     async def read_tables(self, request: ReadTables) -> list[bytes]:
         async with self._read_lock:
             return await read_tables(self._disk, request)
+
+    def prepare_reads(self) -> None:
+        """This process serves them."""
 
     async def get_read_address(self) -> str:
         return self._address

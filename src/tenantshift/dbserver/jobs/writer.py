@@ -15,7 +15,7 @@ from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.types import CopyId
 
 _BATCH_COST_BYTES = 256 * 1024
-_REQUEST_COST_BYTES = 28 * 1024  # A write request occupies the device as long as these bytes do.
+_REQUEST_COST_BYTES = 24 * 1024  # A write request occupies the device as long as these bytes do.
 
 
 class TableWriter:

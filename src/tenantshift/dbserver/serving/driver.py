@@ -160,6 +160,7 @@ class StandinDriver:
         if copy is None:
             raise StaleEpochError(f"the source has no active copy {move.source_copy}")
         if move.target_copy not in self._exports:
+            parts.files.select_executor(copy.summary.footprint).prepare_reads()
             gate = self._gates.get_gate(copy.id)
             self._exports[move.target_copy] = Export(
                 copy, gate, parts.files, parts.cache, parts.client, parts.rpc_address

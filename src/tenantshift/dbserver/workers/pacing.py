@@ -1,12 +1,17 @@
 """Adapts a member's bulk disk work to the latency of its commits. See journal/bulk-io.md."""
 
+from collections.abc import Sequence
+
+from tenantshift.dbserver.jobs.messages import DeleteJob, FlushJob, Job
 from tenantshift.dbserver.jobs.pacer import MAX_SHARE
 from tenantshift.dbserver.jobs.traffic import BaseLatency
+from tenantshift.protocol.types import CopyId
 
 MIN_WINDOW = 0.5
 MAX_WINDOW = 32.0
 _INITIAL_WINDOW = 1.0
 _MAX_WINDOW_WITH_TRAFFIC = 8.0
+_MAX_DELETION_WINDOW = 4.0  # Above it the kernel throttles discards, which then do not merge.
 _MIN_SHARE = 0.01  # A waiting transfer still advances, so that its move does not time out.
 
 # These two factors balance when 5% of the commits are slow.
@@ -38,6 +43,16 @@ class PacingController:
             self.window = max(MIN_WINDOW, self.window * _DECREASE_FACTOR)
         elif self.window < min(_MAX_WINDOW_WITH_TRAFFIC, job_count * MAX_SHARE):
             self.window *= _INCREASE_FACTOR
+
+
+def assign_shares(window: float, jobs: Sequence[Job]) -> dict[CopyId, float]:
+    """A flush goes before moves, because writes wait for it."""
+    copies = [job.copy for job in sorted(jobs, key=lambda job: not isinstance(job, FlushJob))]
+    shares = dict(zip(copies, divide_window(window, len(copies)), strict=True))
+    deleted = [job.copy for job in jobs if isinstance(job, DeleteJob)]
+    if sum(shares[copy] for copy in deleted) > _MAX_DELETION_WINDOW:
+        shares.update(zip(deleted, divide_window(_MAX_DELETION_WINDOW, len(deleted)), strict=True))
+    return shares
 
 
 def divide_window(window: float, job_count: int) -> list[float]:

@@ -13,13 +13,13 @@ import msgspec
 
 from tenantshift.concurrency.tasks import discard_future
 from tenantshift.concurrency.wakeup import Wakeup
-from tenantshift.dbserver.jobs.messages import DeleteJob, FlushJob, Job
+from tenantshift.dbserver.jobs.messages import FlushJob, Job
 from tenantshift.dbserver.jobs.traffic import TrafficMonitor
 from tenantshift.dbserver.os_disk import OsDisk
 from tenantshift.dbserver.settings import MAX_WORKER_COUNT, DbServerSettings
 from tenantshift.dbserver.tables.manifest import CopySummary
 from tenantshift.dbserver.workers.messages import CancelJob, RunJob, SetShare, WorkerSettings
-from tenantshift.dbserver.workers.pacing import MAX_WINDOW, PacingController, divide_window
+from tenantshift.dbserver.workers.pacing import MAX_WINDOW, PacingController, assign_shares
 from tenantshift.dbserver.workers.process import WorkerProcess
 from tenantshift.protocol.errors import OutcomeUnknownError, TenantshiftError, UnreachableError
 from tenantshift.protocol.network import Network
@@ -27,7 +27,7 @@ from tenantshift.protocol.types import CopyId
 
 _FULL_LOAD = 16  # of a job that keeps a worker's interpreter busy
 _READ_LOAD = 4
-_PARTIAL_LOADS = {FlushJob: 4, DeleteJob: 1}  # These jobs mostly wait for the device.
+_FLUSH_LOAD = 4
 _ASSUMED_READ_SECONDS = 1.0  # A member does not learn when another has finished reading.
 _POLL_INTERVAL_SECONDS = 0.5
 _SHARE_TOLERANCE = 0.1
@@ -66,7 +66,7 @@ class ProcessPool:
         disk.observe_commit = self._observe_commit
 
     async def run_job(self, job: Job) -> CopySummary:
-        load = _PARTIAL_LOADS.get(type(job), _FULL_LOAD)
+        load = _FLUSH_LOAD if isinstance(job, FlushJob) else _FULL_LOAD
         self._jobs[job.copy] = _RunningJob(job)
         self._assign_shares()
         if self._probe is None or self._probe.done():
@@ -77,6 +77,10 @@ class ProcessPool:
         finally:
             del self._jobs[job.copy]
             self._assign_shares()
+
+    def prepare_reads(self) -> None:
+        with self._occupy_worker(0):
+            pass
 
     async def get_read_address(self) -> str:
         occupation = contextlib.ExitStack()
@@ -93,10 +97,10 @@ class ProcessPool:
         return self._controller.window if self.traffic.has_traffic() else MAX_WINDOW
 
     def _assign_shares(self) -> None:
-        """A flush goes before moves, because writes wait for it."""
         self.traffic.has_bulk_work = bool(self._jobs)
-        jobs = sorted(self._jobs.values(), key=lambda item: not isinstance(item.job, FlushJob))
-        for running, share in zip(jobs, divide_window(self.get_window(), len(jobs)), strict=True):
+        jobs = [running.job for running in self._jobs.values()]
+        for copy, share in assign_shares(self.get_window(), jobs).items():
+            running = self._jobs[copy]
             if not math.isclose(share, running.share, rel_tol=_SHARE_TOLERANCE):
                 running.share = share
                 running.wakeup.notify()

@@ -1,0 +1,51 @@
+import asyncio
+import os
+from unittest.mock import AsyncMock, Mock
+
+import psutil
+import pytest
+
+from tenantshift.dbserver.file_remover import assign_io_classes
+from tenantshift.dbserver.jobs.delete import delete_directory
+from tenantshift.dbserver.jobs.pacer import MAX_SHARE, Pacer
+from tenantshift.dbserver.os_disk import OsDisk
+from tests.simulation.loop import VirtualLoop
+
+
+@pytest.mark.parametrize("file_count", [0, 32, 33, 1025])
+async def test_deletion_removes_every_file_and_keeps_the_caller_priority(tmp_path, file_count):
+    directory = tmp_path / "tenants/acme.1"
+    directory.mkdir(parents=True)
+    for index in range(file_count):
+        (directory / str(index)).touch()
+    expected = psutil.Process().ionice(), os.sched_getaffinity(0)
+    await delete_directory(OsDisk(tmp_path), Pacer(MAX_SHARE), "tenants/acme.1")
+    assert not directory.exists()
+    assert (psutil.Process().ionice(), os.sched_getaffinity(0)) == expected
+
+
+async def test_failed_unlink_reaches_the_caller(tmp_path):
+    (tmp_path / "directory").mkdir()
+    with pytest.raises(IsADirectoryError):
+        await OsDisk(tmp_path).remove_files(["missing", "directory"], thread_count=2, is_idle=True)
+
+
+def test_idle_unlinks_are_consecutive():
+    paths = [f"{index:02}" for index in range(20)]
+    unlinks = assign_io_classes(paths)
+    assert sorted(path for path, _ in unlinks) == paths
+    assert [path for path, is_idle in unlinks if is_idle] == paths[:16]
+
+
+def test_starved_deletion_leaves_the_idle_class():
+    async def remove_files(paths, thread_count, is_idle):
+        await asyncio.sleep(10 if is_idle else len(paths) / 10_000)
+
+    async def measure_deletion():
+        started_at = loop.time()
+        await delete_directory(disk, Pacer(1), "tenants/acme.1")
+        return loop.time() - started_at
+
+    disk, loop = Mock(remove_files=remove_files, sync_paths=AsyncMock()), VirtualLoop()
+    disk.list_directory.return_value = ["table"] * 50_000
+    assert loop.run_until_complete(measure_deletion()) == pytest.approx(15, 0.05)
