@@ -42,6 +42,26 @@ not include catalog loss. A promotion by a catalog that the server has not confi
 log comparison too. The first version declined whenever any member had a newer log, which stalled a
 server forever on one uncommitted entry, in 6 of about 20,000 schedules.
 
+## Losing the catalog and a member's disk together
+
+The simulation at first lost one or the other. With both, 2 of about 10,000 schedules lost
+acknowledged writes. The third member was unreachable, and the emptied member served as the witness
+for a removed standby in one, and followed a deposed primary in the other.
+
+| Option | Result |
+|---|---|
+| After any catalog restart, a restarted member waits for all others | Safe. But a regional power loss in which one machine fails would stop every server with a member there. Not built. |
+| Wait only on evidence: an empty log, or a catalog in recovery (chosen) | Covers every combination except an old catalog together with an old or damaged disk. Two members then cannot tell that state from an ordinary power loss. |
+
+Hearing from all members once is not enough, because the one with the newest log can fail again. The
+restarted member therefore answers comparisons with the newest log end that it has seen. That
+stalled 11 of about 5,000 schedules with both losses: a member outside `in_sync` had one uncommitted
+entry more than the others, or the entry had never been synced and was gone. An unconfirmed catalog
+may now promote such a member, and members report only durable log ends.
+
+The same schedules showed that a primary which still lacked files was reported as healthy, which
+invited the operator to take down the only member that had them.
+
 ## Detection
 
 Members detect failures, not orchestrators: they already exchange messages, and it is their links

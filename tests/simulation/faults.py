@@ -13,7 +13,8 @@ logger = structlog.get_logger()
 class FaultInjector:
     """Any number of faults may overlap, except that disk loss stays within what is promised.
 
-    That is the catalog's disk, and one disk at a time of each server that has standbys.
+    That is the catalog's disk, and one disk at a time of each server that has standbys. If
+    the catalog's disk is old, a member's is empty, because two consistent rollbacks leave no trace.
     """
 
     def __init__(self, fleet):
@@ -45,12 +46,16 @@ class FaultInjector:
         fleet.handle_failpoint = self._handle_failpoint
         fleet.network.duplication_probability = random.choice([0, 0.02, 0.2])
         async with asyncio.TaskGroup() as tasks:
-            if random.random() < 0.3:
-                tasks.create_task(self._lose_disks([fleet.catalog]))
+            member_faults = ["empty_disk", "old_disk", "corrupt_file"]
+            if random.random() < 0.35:
+                catalog_faults = self._choose_subset(["empty_disk", "old_disk"])
+                tasks.create_task(self._lose_disks([fleet.catalog], catalog_faults))
+                if "old_disk" in catalog_faults:
+                    member_faults = ["empty_disk"]
             if random.random() < 0.5 and fleet.replica_count > 1:
                 for server in fleet.servers:
                     members = [node for node in fleet.members if node.server is server]
-                    tasks.create_task(self._lose_disks(members))
+                    tasks.create_task(self._lose_disks(members, member_faults))
             while True:
                 await asyncio.sleep(random.expovariate(1 / self._mean_gap_seconds))
                 if random.random() < 0.6:
@@ -143,27 +148,26 @@ class FaultInjector:
         repairs = [self.cut_power(node) for node in self._fleet.nodes]
         return lambda: [repair() for repair in repairs]
 
-    async def _lose_disks(self, replicas):
+    async def _lose_disks(self, replicas, faults):
         """Lose the disk of one of `replicas`, and of another once the first is in sync again."""
         random = self._random
         await asyncio.sleep(random.uniform(0, 5))
         nodes = random.choices(replicas, k=random.randint(1, 2))
-        snapshots = [node.snapshot_disk() if random.random() < 0.6 else None for node in nodes]
+        snapshots = [node.snapshot_disk() for node in nodes]
         await asyncio.sleep(random.uniform(0, 6))
         for node, snapshot in zip(nodes, snapshots, strict=True):
-            is_corruption = len(replicas) > 1 and random.random() < 0.3
-            self._lose_disk(node, snapshot, is_corruption)
-            if is_corruption and len(replicas) == 2:
+            fault = random.choice(faults)
+            self._lose_disk(node, fault, snapshot)
+            if fault == "corrupt_file" and len(replicas) == 2:
                 return  # Until the damage is detected, the other disk has the only intact copy.
             await asyncio.sleep(random.uniform(0, 3))
             while len(replicas) > 1 and not all(member.is_in_sync() for member in replicas):
                 await asyncio.sleep(0.1)
 
-    def _lose_disk(self, node, snapshot, is_corruption):
+    def _lose_disk(self, node, fault, snapshot):
         repair = self.cut_power(node)
-        if is_corruption:
+        if fault == "corrupt_file":
             node.volume.corrupt_file(self._random)
-            self._schedule_repair(f"corrupt_file {node.name}", repair)
         else:
-            node.replace_disk(snapshot)
-            self._schedule_repair(f"{'old' if snapshot else 'empty'}_disk {node.name}", repair)
+            node.replace_disk(snapshot if fault == "old_disk" else None)
+        self._schedule_repair(f"{fault} {node.name}", repair)

@@ -161,7 +161,7 @@ class MemberNode(Node):
             return False
         report = self.member.build_report()
         in_sync = report.assignment.configuration.in_sync if report.is_ready else ()
-        return len(in_sync) == self.fleet.replica_count
+        return len(in_sync) == self.fleet.replica_count and not report.is_repairing
 
     def _get_sync_seconds(self):
         return self.fleet.random.random() * self.max_sync_seconds

@@ -43,7 +43,7 @@ from tenantshift.protocol.errors import NotPrimaryError
 from tenantshift.protocol.membership import LogPosition
 from tenantshift.protocol.network import Dispatcher, Network
 from tenantshift.protocol.server_client import ServerClient
-from tenantshift.protocol.types import Redirect
+from tenantshift.protocol.types import CopyRole, Redirect
 from tenantshift.replication.interfaces import Peer, ReplicatedLog
 
 _INSTALLS_PER_CHECKPOINT = 256
@@ -202,6 +202,10 @@ class StorageEngine:
 
     def notify_caught_up(self) -> None:
         self._files.resume()
+
+    def is_repairing(self) -> bool:
+        roles = map(self.store.ledger.state.get_role, self.store.incomplete_copies)
+        return CopyRole.ACTIVE in roles
 
     def is_complete(self) -> bool:
         return not (self.store.incomplete_copies or self._files.has_obsolete_copies())

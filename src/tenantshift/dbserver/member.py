@@ -108,7 +108,12 @@ class Member:
             return replace(self._closed_report, assignment=self._stored_assignment)
         report = self.incarnation.replica.build_report()
         usage = self.incarnation.service.build_report()
-        return replace(report, assignment=self._stored_assignment, usage=usage)
+        return replace(
+            report,
+            assignment=self._stored_assignment,
+            usage=usage,
+            is_repairing=self.incarnation.engine.is_repairing(),
+        )
 
     def _build_heartbeat(self) -> Heartbeat:
         settings = self._settings

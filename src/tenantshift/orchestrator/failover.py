@@ -11,7 +11,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from tenantshift.catalog.keys import LEDGERS, REMOVED_SERVERS, SERVERS
+from tenantshift.catalog.keys import LEDGERS, REGION, REMOVED_SERVERS, SERVERS
 from tenantshift.catalog.records import Ledger, ServerRecord
 from tenantshift.catalog.servers import (
     build_unknown_server_error,
@@ -31,6 +31,7 @@ from tenantshift.protocol.membership import (
     ProposeInSync,
     QuarantinedError,
     ReadAssignment,
+    RecordStatus,
     ReplicaConfiguration,
     RequestPromotion,
 )
@@ -84,14 +85,16 @@ def promote_member(
     server = _read_server(transaction, request.server, request.incarnation, request.expected)
     current = server.configuration
     is_current = (server.incarnation, current) == (request.incarnation, request.expected)
-    if not is_current or request.member not in current.in_sync or server.is_lost:
+    may_be_stale = server.confirmed_boot_id != transaction.boot_id
+    candidates = server.members if may_be_stale else current.in_sync
+    if not is_current or request.member not in candidates or server.is_lost:
         return server, None
     ledger = transaction.get(LEDGERS[server.name]) or Ledger()
     is_empty = request.log_end == EMPTY_LOG_POSITION
     if request.log_end < reported or (is_empty and ledger.placement_count):
         return _refuse_old_log(transaction, server, request, reported, not ledger.is_empty)
     promoted = rules.apply_promotion(current, server.members, request.member, request.log_end)
-    promoted = replace(promoted, may_be_stale=server.confirmed_boot_id != transaction.boot_id)
+    promoted = replace(promoted, may_be_stale=may_be_stale)
     server = replace(server, configuration=promoted, quarantine_reason=None)
     return _put_server(transaction, server), None
 
@@ -182,7 +185,17 @@ class Failover:
         server = await self._catalog.read_record(SERVERS[request.server])
         if server is None:
             raise build_unknown_server_error(request.server)
-        return self._fleet.get_assignment_reply(server)
+        status = await self._read_record_status(server)
+        return replace(self._fleet.get_assignment_reply(server), record_status=status)
+
+    async def _read_record_status(self, server: ServerRecord) -> RecordStatus:
+        if server.confirmed_boot_id == self._fleet.boot_id:
+            return RecordStatus.CURRENT
+        region = await self._catalog.read_record(REGION)
+        if region is None or region.recovery_reason is not None:
+            return RecordStatus.LOST
+        is_new = server.confirmed_boot_id is None
+        return RecordStatus.CURRENT if is_new else RecordStatus.UNCONFIRMED
 
     async def propose_in_sync(self, request: ProposeInSync) -> AssignmentReply:
         change = partial(change_in_sync, request=request)

@@ -55,9 +55,13 @@ class HeartbeatTable:
         return [r.heartbeat for r in self.get_last_heartbeats(server).values() if r.is_recent]
 
     def get_ready_heartbeats(self, server: ServerRecord) -> dict[str, Heartbeat]:
-        """Return the heartbeats of the members that are ready in the current incarnation."""
+        """Return the heartbeats of the members that are ready, and hold every live tenant."""
         received = self.get_last_heartbeats(server.name).items()
-        return {member: r.heartbeat for member, r in received if r.is_ready(server.incarnation)}
+        return {
+            member: r.heartbeat
+            for member, r in received
+            if r.is_ready(server.incarnation) and not r.heartbeat.report.is_repairing
+        }
 
     def get_primary_heartbeat(self, server: ServerRecord) -> Heartbeat | None:
         """Return the heartbeat of the current primary, if it is serving."""

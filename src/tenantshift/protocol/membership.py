@@ -1,5 +1,7 @@
 """Requests between the members of a server and the orchestrators of its region."""
 
+from enum import StrEnum
+
 from msgspec import Struct
 
 from tenantshift.protocol.errors import RefusedError
@@ -76,9 +78,18 @@ class ServerAssignment(Struct, frozen=True, kw_only=True):
     server_count: int = 0  # of the region; tells an emptied catalog that it lacks a server
 
 
+class RecordStatus(StrEnum):
+    """Whether the catalog's record of a server may lack changes."""
+
+    CURRENT = "current"
+    UNCONFIRMED = "unconfirmed"  # by the server, since the catalog restarted
+    LOST = "lost"  # unconfirmed, and the catalog is known to be old or empty
+
+
 class AssignmentReply(Struct, frozen=True):
     assignment: ServerAssignment
     member_addresses: dict[str, str]  # RPC addresses of the members that have registered
+    record_status: RecordStatus = RecordStatus.CURRENT  # set only for `ReadAssignment`
 
 
 class MemberReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -87,6 +98,7 @@ class MemberReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
     assignment: ServerAssignment | None = None  # as persisted; None on an empty disk
     is_serving: bool = False  # it is the primary, and its generation record has committed
     is_ready: bool = False  # it is serving, or is a standby that has caught up
+    is_repairing: bool = False  # it lacks files of a live tenant
     committed: LogPosition = EMPTY_LOG_POSITION
     usage: UsageReport | None = None  # only while serving
     problem: str | None = None  # a condition that needs an operator

@@ -87,14 +87,16 @@ class Election:
 
     def _can_lead(self, replies: dict[str, ProbeReply]) -> bool:
         group = self._group
-        in_sync = group.configuration.in_sync
-        if group.own.name not in in_sync or (len(group.members) > 1 and not replies):
+        own, in_sync = self._describe_member(), group.configuration.in_sync
+        peer_ends = [reply.end for name, reply in replies.items() if name in in_sync]
+        required_end = max(reply.required_end for reply in (own, *replies.values()))
+        if own.end < required_end or (len(group.members) > 1 and not replies):
             return False
+        if group.own.name not in in_sync:  # A lost catalog may have forgotten that it joined.
+            return bool(peer_ends) and max(peer_ends) < required_end
         if not rules.needs_log_comparison(self._standby.is_caught_up, len(group.members)):
             return True
-        own_end = self._describe_member().end
-        peer_ends = [reply.end for name, reply in replies.items() if name in in_sync]
-        return bool(peer_ends) and all(rules.is_log_current(own_end, end) for end in peer_ends)
+        return bool(peer_ends) and all(rules.is_log_current(own.end, end) for end in peer_ends)
 
     def _is_next_candidate(self, replies: dict[str, ProbeReply], now: float) -> bool:
         candidates = replies | {self._group.own.name: self._describe_member()}

@@ -80,9 +80,11 @@ class ProbeReply(Struct, frozen=True):
     is_stalled: bool  # it is a primary that cannot commit
     is_complete: bool  # it is ready, and holds the files of every copy
     end: LogPosition
+    required_end: LogPosition  # It supports no candidate whose log ends before this.
 
 
 class ProbeMember(Request[ProbeReply], frozen=True):
     """Sent by a member that hears no primary. It changes no role."""
 
     envelope: Envelope
+    is_restarting: bool = False  # Then any member answers, once the `end` of its reply is durable.

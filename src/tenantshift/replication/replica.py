@@ -1,7 +1,6 @@
 """One member's part in the replicated log, through all its changes of role."""
 
 import asyncio
-import contextlib
 
 import structlog
 
@@ -12,7 +11,6 @@ from tenantshift.protocol.errors import NotPrimaryError, TenantshiftError, Unava
 from tenantshift.protocol.membership import (
     AssignmentReply,
     MemberReport,
-    ReadAssignment,
     ReplicaConfiguration,
     ServerAssignment,
 )
@@ -24,9 +22,10 @@ from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.interfaces import Peer, StateMachine
 from tenantshift.replication.local_log import LocalLog
 from tenantshift.replication.primary import Primary
+from tenantshift.replication.restart import Restart
 from tenantshift.replication.standby import Standby
 
-CATALOG_RETRY_SECONDS = 0.25
+SYNC_POLL_SECONDS = 0.01
 RECENT_CONTACT_SECONDS = 0.8 * SILENCE_SECONDS
 """Shorter than the silence that starts a probe, so two standbys of a dead primary agree at once."""
 
@@ -56,6 +55,7 @@ class Replica:
         self._boot_id = environment.random.randrange(1, 1 << 63)
         self._report_change = control_plane.report_change
         self._primary: Primary | None = None
+        self._restart = Restart(self.group)
         self._wakeup = Wakeup()
 
     def attach(self, log: LocalLog, state_machine: StateMachine, dispatcher: Dispatcher) -> None:
@@ -109,7 +109,9 @@ class Replica:
             is_serving=self._primary is not None and self._primary.is_serving,
             is_ready=self._standby.is_ready,
             committed=self._log.applied,
-            problem=self._election.quarantine_reason or self._log.checkpoint_problem,
+            problem=self._restart.problem
+            or self._election.quarantine_reason
+            or self._log.checkpoint_problem,
         )
 
     def _require_primary(self) -> Primary:
@@ -118,26 +120,14 @@ class Replica:
         return self._primary
 
     async def _run_roles(self) -> None:
-        await self._read_generation()
+        generation, self._standby.required_end = await self._restart.read_bounds(self._log.end)
+        self._standby.raise_generation(generation)
         while True:
             configuration = self.group.configuration
             if self._is_promoted(configuration):
                 await self._lead_generation(configuration)
             else:
                 await self._wakeup.wait(await self._election.check_primary())
-
-    async def _read_generation(self) -> None:
-        group = self.group
-        disk_generation = max(group.configuration.generation, self._log.end.generation)
-        while True:
-            with contextlib.suppress(TenantshiftError):  # The heartbeats log the cause.
-                reply = await group.call_orchestrator(ReadAssignment(group.server))
-                if reply.assignment.incarnation == group.incarnation:
-                    break
-            await asyncio.sleep(CATALOG_RETRY_SECONDS)
-        catalog_generation = reply.assignment.configuration.generation
-        generation = rules.get_restart_generation(catalog_generation, disk_generation)
-        self._standby.raise_generation(generation)
 
     def _is_promoted(self, configuration: ReplicaConfiguration) -> bool:
         return (
@@ -175,7 +165,7 @@ class Replica:
         generation, member_count = configuration.generation, len(self.group.members)
         peers = sorted(self.group.get_peer_names(), key=self._election.suspects.__contains__)
         if rules.needs_log_comparison(self._standby.is_caught_up, member_count):
-            is_current = None
+            is_current = None if self._log.end >= self._standby.required_end else False
             for name in peers:
                 if name in configuration.in_sync and is_current is None:
                     is_current = await self._compare_log(name, generation)
@@ -221,6 +211,11 @@ class Replica:
 
     async def _answer_probe(self, request: messages.ProbeMember) -> messages.ProbeReply:
         self.group.accept_envelope(request.envelope)
+        if request.is_restarting:
+            reply = self._describe_member()
+            while self._log.durable < reply.end and self._log.contains(reply.end):
+                await asyncio.sleep(SYNC_POLL_SECONDS)
+            return reply
         if self._standby.generation is None:
             raise UnavailableError("this member has not read its generation from the catalog")
         if request.envelope.sender.name in self._election.suspects:
@@ -238,4 +233,5 @@ class Replica:
             is_stalled=is_stalled,
             is_complete=self._standby.is_complete(),
             end=self._log.end,
+            required_end=self._standby.required_end,
         )

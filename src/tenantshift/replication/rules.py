@@ -7,7 +7,13 @@ from collections.abc import Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
-from tenantshift.protocol.membership import MIN_IN_SYNC_COUNT, LogPosition, ReplicaConfiguration
+from tenantshift.protocol.membership import (
+    EMPTY_LOG_POSITION,
+    MIN_IN_SYNC_COUNT,
+    LogPosition,
+    RecordStatus,
+    ReplicaConfiguration,
+)
 
 
 def get_commit_index(durable_indexes: Iterable[int], generation_record_index: int) -> int:
@@ -40,6 +46,18 @@ def get_restart_generation(catalog_generation: int, disk_generation: int) -> int
     The disk may be old, so it cannot tell which generations the member has acknowledged.
     """
     return max(catalog_generation, disk_generation)
+
+
+def needs_every_peer(record_status: RecordStatus, own_end: LogPosition) -> bool:
+    """Return whether a restarted member must read the log end of all others before it votes.
+
+    If both the catalog and this member have lost data, any one other member may be the only one
+    that holds a committed entry. Without evidence of either loss, two members are enough, so that
+    a server outlives a power loss of the region in which one machine fails.
+    """
+    if record_status is RecordStatus.UNCONFIRMED:
+        return own_end == EMPTY_LOG_POSITION
+    return record_status is RecordStatus.LOST
 
 
 def needs_log_comparison(is_caught_up: bool, member_count: int) -> bool:
@@ -77,11 +95,12 @@ def apply_in_sync_proposal(
 def apply_promotion(
     current: ReplicaConfiguration, members: Sequence[str], member: str, log_end: LogPosition
 ) -> ReplicaConfiguration:
-    """Return the configuration in which the in-sync `member` is the primary.
+    """Return the configuration in which `member` is the primary.
 
     Each member has its own residue class of generations, so two members never share one, even
     if the catalog forgets a promotion.
     """
     generation = current.generation + 1
     generation += (members.index(member) + 1 - generation) % len(members)
-    return ReplicaConfiguration(current.in_sync, generation, current.version + 1, member, log_end)
+    in_sync = tuple(name for name in members if name == member or name in current.in_sync)
+    return ReplicaConfiguration(in_sync, generation, current.version + 1, member, log_end)

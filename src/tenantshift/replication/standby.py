@@ -7,7 +7,7 @@ from collections.abc import Callable
 import structlog
 
 from tenantshift.protocol.errors import UnavailableError
-from tenantshift.protocol.membership import LogPosition
+from tenantshift.protocol.membership import EMPTY_LOG_POSITION, LogPosition
 from tenantshift.replication import rules
 from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.interfaces import Peer, StateMachine
@@ -41,6 +41,7 @@ class Standby:
         self.generation: int | None = None  # None: not read from the catalog yet, or stopped
         self.primary: Peer | None = None
         self.is_caught_up = False
+        self.required_end = EMPTY_LOG_POSITION  # of a primary's log, until this member catches up
         self.is_ready = False
         self.last_contact_time = -math.inf
         self.installation: asyncio.Task[None] | None = None
@@ -93,6 +94,8 @@ class Standby:
         if self.is_ready or target is None or not log.contains(target.end):
             return
         self.is_caught_up |= log.durable.index >= target.end.index
+        if self.is_caught_up:
+            self.required_end = EMPTY_LOG_POSITION
         # Until its generation record commits, a primary does not know what is committed.
         is_current = log.applied.generation == target.generation
         # That record may need this member to join, and no commit depends on its files before then.
@@ -143,7 +146,7 @@ class Standby:
             raise UnavailableError(f"generation={request.generation} is older than {generation}")
         self.raise_generation(rules.get_fenced_generation(generation, request.generation))
         self.last_contact_time = asyncio.get_running_loop().time()
-        return self._log.end
+        return max(self._log.end, self.required_end)
 
     async def _install_received_snapshot(self, position: LogPosition) -> None:
         snapshot, self._snapshot = bytes(self._snapshot), bytearray()

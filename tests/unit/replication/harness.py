@@ -7,6 +7,7 @@ import gc
 from random import Random
 
 import msgspec
+from msgspec.structs import replace
 
 from tenantshift.dbserver.disk import read_file, replace_file
 from tenantshift.protocol import membership
@@ -166,6 +167,7 @@ class Server:
         self.network = VirtualNetwork(loop, self.random)
         self.names = tuple(f"db-{index}" for index in range(member_count))
         self.configuration = ReplicaConfiguration(self.names)
+        self.record_status = membership.RecordStatus.CURRENT
         self.members = [Member(self, name) for name in self.names]
         self.applied_records = []
         self.acknowledged_count = 0  # the prefix of `applied_records` that a client has seen
@@ -198,8 +200,10 @@ class Server:
 
     def promote(self, name, log_end=EMPTY_LOG_POSITION):
         """Safety must hold whichever in-sync member is promoted, at any time."""
-        assert name in self.configuration.in_sync
+        may_be_stale = self.record_status is not membership.RecordStatus.CURRENT
+        assert may_be_stale or name in self.configuration.in_sync
         self.configuration = rules.apply_promotion(self.configuration, self.names, name, log_end)
+        self.configuration = replace(self.configuration, may_be_stale=may_be_stale)
 
     def build_reply(self):
         assignment = membership.ServerAssignment(
@@ -211,7 +215,8 @@ class Server:
             limits=ServerLimits(),
             configuration=self.configuration,
         )
-        return membership.AssignmentReply(assignment, {name: name for name in self.names})
+        addresses = {name: name for name in self.names}
+        return membership.AssignmentReply(assignment, addresses, self.record_status)
 
     def check_applied(self, index, record):
         if index == len(self.applied_records):

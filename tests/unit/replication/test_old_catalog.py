@@ -6,8 +6,11 @@ import contextlib
 import pytest
 from msgspec.structs import replace
 
+from tenantshift.protocol.membership import RecordStatus
 from tenantshift.replication import rules
-from tests.unit.replication.harness import SafetyViolationError, run_scenario
+from tests.simulation.disk import Volume
+from tests.unit.replication.harness import CATALOG, SafetyViolationError, run_scenario
+from tests.unit.replication.test_rules import exercise_members
 
 
 async def promote_removed_member(server):
@@ -22,11 +25,7 @@ async def promote_removed_member(server):
     server.configuration = replace(server.configuration, may_be_stale=True)
     removed.process.context.run(removed.replica.observe_assignment, server.build_reply())
     server.network.blocked_links.clear()
-    for _ in range(100):
-        for member in (removed, remaining):
-            await server.read_records(member)
-            await server.write_record(member)
-        await asyncio.sleep(0.05)
+    await exercise_members(server, [removed, remaining], 5)
     primary.start()
     await server.wait_until_healthy()
 
@@ -37,6 +36,39 @@ def test_removed_member_declines_its_promotion(has_witnesses, monkeypatch):
         monkeypatch.setattr(rules, "count_witnesses", lambda *_: 0)
     with contextlib.nullcontext() if has_witnesses else pytest.raises(SafetyViolationError):
         run_scenario(promote_removed_member)
+
+
+@pytest.mark.parametrize("has_rule", [True, False])
+@pytest.mark.parametrize("status", [RecordStatus.UNCONFIRMED, RecordStatus.LOST])
+def test_member_that_lost_its_disk_with_the_catalog_waits_for_all(status, has_rule, monkeypatch):
+    async def scenario(server):
+        primary, removed, remaining = server.get_roles()
+        old_configuration = server.configuration
+        old_volume = remaining.volume.take_snapshot(server.random)
+        server.isolate(removed)
+        assert await server.write_record(primary, timeout_seconds=5.0)
+        primary.kill()
+
+        server.configuration, server.record_status = old_configuration, status
+        remaining.restart(old_volume if status is RecordStatus.LOST else Volume())
+        server.network.blocked_links.clear()
+        await exercise_members(server, [removed, remaining], 5)
+        assert primary.name in remaining.get_report().problem
+
+        # The only member with the write shows its log end, and fails again before it is promoted.
+        server.disconnect(primary.name, [CATALOG])
+        primary.start()
+        await server.wait_until(lambda: remaining.get_report().problem is None)
+        primary.kill()
+        await exercise_members(server, [removed, remaining], 5)
+        server.network.blocked_links.clear()
+        primary.start()
+        await server.wait_until_healthy()
+
+    if not has_rule:
+        monkeypatch.setattr(rules, "needs_every_peer", lambda *_: False)
+    with contextlib.nullcontext() if has_rule else pytest.raises(SafetyViolationError):
+        run_scenario(scenario)
 
 
 def test_uncommitted_entry_of_one_member_does_not_block_a_promotion():
@@ -51,5 +83,22 @@ def test_uncommitted_entry_of_one_member_does_not_block_a_promotion():
         server.configuration = replace(server.configuration, may_be_stale=True)
         candidate.process.context.run(candidate.replica.observe_assignment, server.build_reply())
         await server.wait_until(lambda: candidate.get_report().is_serving, timeout_seconds=0.3)
+
+    run_scenario(scenario)
+
+
+def test_member_outside_in_sync_is_promoted_if_a_lost_catalog_requires_its_log():
+    async def scenario(server):
+        primary, first, second = server.get_roles()
+        server.isolate(primary)
+        assert not await server.write_record(primary)
+        server.promote(first.name)
+        server.configuration = replace(server.configuration, in_sync=(first.name, second.name))
+        server.record_status = RecordStatus.LOST
+        for member in server.members:
+            member.restart()
+        server.network.blocked_links.clear()
+        await server.wait_until_healthy()
+        assert server.configuration.primary == primary.name
 
     run_scenario(scenario)
