@@ -88,7 +88,7 @@ class Assignment:
         return float((self.demand[self.list_moved_tenants()] @ self._cost_weights).sum())
 
     def check_constraints(self, tenants: Indexes, targets: Indexes, demand: Floats) -> Mask:
-        """Return, per row, whether the target has room for `demand` and matches the selector."""
+        """Return, per row, whether `demand` fits on the target and the selector matches."""
         is_allowed: Mask = np.asarray((demand <= self._free_capacity[targets]).all(axis=1))
         is_allowed &= (
             self.usage[targets, FILES] + demand[:, FILES] <= self._soft_file_limits[targets]

@@ -76,7 +76,7 @@ class Bands:
             + (deficit * (1 + deficit)) @ _RESOURCE_WEIGHTS
         )
 
-    def compute_relief(self, server: int, usage: Floats, new_usage: Floats) -> Floats:
+    def compute_penalty_reduction(self, server: int, usage: Floats, new_usage: Floats) -> Floats:
         """Return how far each row of `new_usage` reduces the violations that `usage` has.
 
         Violations that `new_usage` would add are ignored.

@@ -1,5 +1,6 @@
-"""The policy of continuous rebalancing: a dead band, a move allowance and file budget relief."""
+"""The policy of continuous rebalancing: a dead band, a move allowance and file budget pressure."""
 
+import copy
 from dataclasses import replace
 from math import inf
 
@@ -35,7 +36,7 @@ def list_imbalanced_servers(fleet: Fleet, dead_band: float) -> list[str]:
 
 
 def has_file_pressure(fleet: Fleet, dead_band: float) -> bool:
-    """Whether an active server approaches its file budget while others have more room."""
+    """Whether an active server approaches its file budget while others have more capacity."""
     bands = Bands(fleet, fleet.is_active, _build_policy(dead_band).trigger)
     file_counts = fleet.usage[:, FILES]
     is_nearly_full = file_counts > FILE_PRESSURE_THRESHOLD * fleet.capacity[:, FILES]
@@ -57,8 +58,11 @@ def plan_continuous_round(
         policy = replace(policy, min_gain=0.0, overload_weights=(_URGENT_OVERLOAD_WEIGHT,))
     else:
         max_move_count -= int(_RESERVED_ALLOWANCE * daily_move_allowance)
-        fleet.is_active &= ~fleet.build_mask(list_servers(stages, Stage.FILLING))
-        fleet.has_inbound_slots &= ~fleet.build_mask(list_servers(stages, Stage.PENDING))
+        is_filling = fleet.build_mask(list_servers(stages, Stage.FILLING))
+        is_pending = fleet.build_mask(list_servers(stages, Stage.PENDING))
+        fleet = copy.copy(fleet)
+        fleet.is_active = fleet.is_active & ~is_filling
+        fleet.has_inbound_slots = fleet.has_inbound_slots & ~is_pending
     if max_move_count <= 0:
         return Plan([])
     plan = yield from plan_balance(fleet, policy, constraints)

@@ -159,7 +159,7 @@ def _refine_targets(
 def _plan_evictions(
     fleet: Fleet, placer: Placer, tenant: str, demand: Floats, constraints: Constraints
 ) -> Planning[list[PlannedMove]]:
-    """Return moves after which one server has room for `demand`, or no moves."""
+    """Return moves after which one server has capacity for `demand`, or no moves."""
     allowed = placer.eligible & fleet.match_selector(constraints.selectors.get(tenant, {}))
     candidates = np.flatnonzero(allowed & (demand <= fleet.capacity).all(axis=1))
     shortage = np.maximum(placer.usage + demand - fleet.capacity, 0) / fleet.compute_scale()
@@ -223,7 +223,7 @@ def _describe_shortage(
     detail = (
         f"{servers} lack capacity for {missing}"
         if missing
-        else f"none of {servers} has room for all of tenant {name}"
+        else f"none of {servers} has capacity for all of tenant {name}"
     )
     return (
         f"{needed[TENANTS]:,.0f} tenant(s) with {needed[FILES]:,.0f} files fit on no server: "

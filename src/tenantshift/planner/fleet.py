@@ -23,7 +23,7 @@ RESOURCE_COUNT = 4
 MINIMUM_SCALE = (20.0, 1.0, float(1 << 30), 1.0)
 
 # Tenants grow. A plan fills a server beyond the first fraction of a limit only to avoid moving a
-# tenant twice or because the fleet is that full, and beyond the second only if no other has room.
+# tenant twice or because the fleet is that full, and beyond the second only if no other fits.
 SOFT_LIMIT_FRACTION = 0.9
 HEADROOM_THRESHOLD = 0.98
 
@@ -212,7 +212,7 @@ class Fleet:
 def describe_resources(amounts: Floats) -> str:
     """Format the positive entries of a resource vector, such as "5,000 files and 2 tenants"."""
     units = ((FILES, 1, "files"), (BYTES, 1 << 20, "MiB"), (TENANTS, 1, "tenants"))
-    return " and ".join(
+    return ", ".join(
         f"{np.ceil(amounts[resource] / divisor):,.0f} {unit}"
         for resource, divisor, unit in units
         if amounts[resource] > 0

@@ -56,7 +56,7 @@ class Placer:
         self._penalty = penalty
 
     def place_tenant(self, demand: Floats, allowed: Mask | None = None) -> int | None:
-        """Add `demand` to the best eligible server in `allowed`; return None if none has room."""
+        """Add `demand` to the best eligible server in `allowed`; return None if none fits."""
         scores = self._coefficients @ np.concatenate((demand, demand * demand))
         scores += self._penalty
         if allowed is not None:
@@ -90,7 +90,7 @@ class Placer:
 
 
 def place_new_tenants(fleet: Fleet, tenants: Sequence[tuple[int, int, Labels]]) -> list[str | None]:
-    """Choose a server for each `(file_count, size_bytes, selector)`, or None if none has room."""
+    """Choose a server for each `(file_count, size_bytes, selector)`, or None if none fits."""
     if not fleet.is_active.any():
         return [None] * len(tenants)
     placer = Placer(fleet, fleet.is_active)

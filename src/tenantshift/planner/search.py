@@ -150,7 +150,7 @@ class BalanceSearch:
     def _try_exchanges(self, server: int) -> Planning[bool]:
         """Force a move that does not help by itself, and keep it if the following descent does.
 
-        This finds swaps, and makes room for a hot tenant by moving cooler ones off its target.
+        This finds swaps, and frees capacity for a hot tenant by moving cooler ones off its target.
         """
         if self._remaining_step_count <= 0:
             return False
@@ -159,8 +159,8 @@ class BalanceSearch:
         demand = assignment.demand[tenants]
         gains = self._compute_gains(tenants, targets, demand)
         usage = assignment.usage[server] + np.where((targets == server)[:, None], demand, -demand)
-        relief = self._bands.compute_relief(server, assignment.usage[server], usage)
-        rows = np.flatnonzero(np.isfinite(gains) & (relief >= relief.max(initial=0) / 2))
+        reduction = self._bands.compute_penalty_reduction(server, assignment.usage[server], usage)
+        rows = np.flatnonzero(np.isfinite(gains) & (reduction >= reduction.max(initial=0) / 2))
         penalties, log_length = self._compute_penalties(), len(assignment.undo_log)
         accepted_penalties = np.where(self._servers == server, 0.0, penalties)
         for row in rows[np.argsort(-gains[rows], kind="stable")][:_EXCHANGE_ATTEMPT_COUNT]:

@@ -59,7 +59,7 @@ def describe_server(view: FleetView, server: ServerRecord) -> Server:
 
 
 def choose_servers(view: FleetView, requests: Sequence[CreationRequest]) -> list[str | None]:
-    """Choose a server for each new tenant; None means that no server has room for it."""
+    """Choose a server for each new tenant; None means that no server has capacity for it."""
     fleet = Fleet(describe_server(view, server) for server in view.servers.values())
     tenants = [(r.footprint.file_count, r.footprint.size_bytes, r.selector) for r in requests]
     return place_new_tenants(fleet, tenants)
