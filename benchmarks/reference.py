@@ -6,10 +6,8 @@ the `tenantshift` command of any other commit. The data is under TMPDIR.
 
 import argparse
 import os
-import shutil
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from benchmarks.reference_fleet import (
@@ -20,6 +18,7 @@ from benchmarks.reference_fleet import (
     generate_tenants,
     measure_imbalance,
 )
+from benchmarks.removal import remove_cluster_directory
 from tenantshift.verification.cluster import (
     DEFAULT_EXECUTABLE,
     LocalCluster,
@@ -165,9 +164,7 @@ def main() -> None:
         sys.exit("the correctness check failed, so this run has no rebuild time")
     print_guards(report)
     print(f"rebuild time: {rebuild_seconds:.2f} s", flush=True)
-    with ThreadPoolExecutor() as executor:  # One thread needs minutes for 800,000 files.
-        list(executor.map(shutil.rmtree, directory.glob("state/data/*/tenants/*")))
-    shutil.rmtree(directory)
+    remove_cluster_directory(directory)
 
 
 if __name__ == "__main__":

@@ -10,19 +10,22 @@ import argparse
 import contextlib
 import itertools
 import shutil
-import statistics
 import subprocess
 import sys
+import tempfile
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+from benchmarks.common import format_range
 from benchmarks.peers.roofline import measure_cutover_floor, measure_file_phases, sync_file_system
 from benchmarks.peers.scripted_peer import ScriptedPeer
+from benchmarks.reference import MAX_LATENCY_RATIO
+from benchmarks.removal import remove_cluster_directory
 from tenantshift.verification.cluster import LocalCluster, SeededTenant, create_cluster_directory
 from tenantshift.verification.contents import check_seeded_rows
 from tenantshift.verification.guards import get_latency, summarize_durations
@@ -37,7 +40,7 @@ IDLE_SECONDS = 5
 # A throttled peer moves only this many tenants per process, which is enough to give its rate.
 TENANTS_PER_THROTTLED_PROCESS = 4
 UNTHROTTLED_PEERS = [ScriptedPeer("tar", MOVE_LIMIT), ScriptedPeer("rsync", MOVE_LIMIT)]
-THROTTLED_PEERS = [
+THROTTLED_PEERS = [  # tried in this order until one holds the latency guard
     ScriptedPeer("tar", 4),
     ScriptedPeer("tar", 1),
     ScriptedPeer("tar", 4, batch_file_count=100),
@@ -73,50 +76,47 @@ class Comparison:
         cluster.run_json("uncordon", SOURCE)
         cluster.seed_tenants(tenants)
         if not arguments.skip_peers:
-            self._measure_roofline()
-            for peer in UNTHROTTLED_PEERS:
-                self._measure_peer(peer, len(tenants))
-            for peer in THROTTLED_PEERS if arguments.requests_per_second else ():
-                self._measure_peer(peer, TENANTS_PER_THROTTLED_PROCESS * peer.concurrency)
+            self._measure_peers()
         self._measure_drain("tenantshift", len(tenants), partial(cluster.run_json, "drain", SOURCE))
         if violations := check_seeded_rows(cluster.get_endpoints(), tenants):
             sys.exit(f"a moved tenant has wrong contents: {violations[0]}")
 
-    @contextlib.contextmanager
-    def _copy_tenants(self, count: int) -> Iterator[tuple[list[Path], Path]]:
-        """Yields synced copies of `count` of the source's tenants, and an empty target."""
+    def _measure_peers(self) -> None:
+        """The files are copies of the source's. Each method moves them on from the previous one."""
         root = self._cluster.directory / "peer"
-        source, target = root / "source", root / "target"
-        source.mkdir(parents=True)
-        target.mkdir()
+        root.mkdir()
         originals = sorted(self._cluster.get_primary(SOURCE).data_directory.glob("tenants/*"))
         with ThreadPoolExecutor(MOVE_LIMIT) as executor:
-            commands = (["cp", "-a", original, source] for original in originals[:count])
-            list(executor.map(subprocess.check_call, commands))
-        sync_file_system(root)
-        yield list(source.iterdir()), target
-        with ThreadPoolExecutor(MOVE_LIMIT) as executor:
-            list(executor.map(subprocess.check_call, (["rm", "-r", p] for p in target.iterdir())))
+            list(executor.map(subprocess.check_call, (["cp", "-a", p, root] for p in originals)))
+        paths = [root / original.name for original in originals]
+        for peer in UNTHROTTLED_PEERS:
+            paths = self._measure_peer(peer, paths, root)
+        for peer in THROTTLED_PEERS if self._arguments.requests_per_second else ():
+            count = TENANTS_PER_THROTTLED_PROCESS * peer.concurrency
+            paths[:count] = self._measure_peer(peer, paths[:count], root)
+            if self.samples[str(peer)][-1].p99_ratio <= MAX_LATENCY_RATIO:
+                break
+        self._measure_roofline(paths, Path(tempfile.mkdtemp(dir=root)))
         shutil.rmtree(root)
 
-    def _measure_roofline(self) -> None:
-        with self._copy_tenants(self._arguments.tenant_count) as (sources, target):
-            durations = measure_file_phases(sources, target, MOVE_LIMIT)
-        # The `create` phase reads the files too.
-        durations["create + sync + unlink"] = sum(durations.values()) - durations["read"]
+    def _measure_roofline(self, sources: list[Path], target: Path) -> None:
+        durations = measure_file_phases(sources, target, MOVE_LIMIT)
+        copy_seconds = durations["create"] + durations["sync"]  # `create` reads the files too.
+        for phase in ("unlink", "merged unlink"):
+            durations[f"create + sync + {phase}"] = copy_seconds + durations[phase]
         for phase, seconds in durations.items():
             self.samples[f"roofline: {phase}"].append(Sample(len(sources) / seconds))
 
-    def _measure_peer(self, peer: ScriptedPeer, tenant_count: int) -> None:
-        with self._copy_tenants(tenant_count) as (sources, target):
-            self._measure_drain(
-                str(peer), len(sources), partial(peer.drain_tenants, sources, target)
-            )
+    def _measure_peer(self, peer: ScriptedPeer, sources: list[Path], root: Path) -> list[Path]:
+        """Returns the new paths of `sources`."""
+        target = Path(tempfile.mkdtemp(dir=root))
+        self._measure_drain(str(peer), len(sources), partial(peer.drain_tenants, sources, target))
+        return [target / source.name for source in sources]
 
     def _measure_drain(self, name: str, tenant_count: int, drain: Callable[[], object]) -> None:
         sync_file_system(self._cluster.directory)
         with self._create_recording() as recording:
-            time.sleep(IDLE_SECONDS)
+            time.sleep(IDLE_SECONDS if recording else 0)
             started_at = time.monotonic()
             drain()
             finished_at = time.monotonic()
@@ -154,12 +154,6 @@ def compute_p99_ratio(recording: Recording, started_at: float, finished_at: floa
     )
 
 
-def format_range(values: list[float]) -> str:
-    if not values:
-        return "-"
-    return f"{statistics.median(values):.2f} ({min(values):.2f}-{max(values):.2f})"
-
-
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--tenant-count", type=int, default=48)
@@ -186,12 +180,12 @@ def main() -> None:
         for repetition in range(arguments.repetitions):
             comparison.run_methods(repetition)
     print(f"cutover floor: {cutover_floor}")
-    print(f"{'median (range)':34}{'tenants/s':26}live p99 / idle p99")
+    print(f"{'median (range)':42}{'runs':6}{'tenants/s':26}live p99 / idle p99")
     for name, samples in comparison.samples.items():
-        rates = format_range([sample.tenants_per_second for sample in samples])
-        ratios = format_range([sample.p99_ratio for sample in samples if sample.p99_ratio])
-        print(f"{name:34}{rates:26}{ratios}")
-    shutil.rmtree(directory)
+        rates = format_range([sample.tenants_per_second for sample in samples], 2)
+        ratios = [sample.p99_ratio for sample in samples if sample.p99_ratio]
+        print(f"{name:42}{len(samples):<6}{rates:26}{format_range(ratios, 2) if ratios else '-'}")
+    remove_cluster_directory(directory)
 
 
 if __name__ == "__main__":
