@@ -13,11 +13,25 @@ prefix="/opt/tenantshift/postgresql-$newer_version"
 for directory in "$prefix" "/usr/lib/postgresql/$newer_version"; do
   [ ! -x "$directory/bin/postgres" ] || exit 0
 done
-if ! command -v micromamba >/dev/null; then
-  echo "PostgreSQL $newer_version comes from conda-forge: install micromamba and run this again." >&2
-  exit 1
-fi
 echo "Installing PostgreSQL $newer_version in $prefix"
 umask 022
-micromamba create --quiet --yes --always-copy --prefix "$prefix" \
-  --override-channels --channel conda-forge "postgresql=$newer_version"
+# py-rattler is the conda project's installer library, so no conda program has to be present.
+installer=$(mktemp --directory)
+trap 'rm -rf "$installer"' EXIT
+"${PYTHON:-python3}" -m venv "$installer"
+"$installer/bin/pip" install --quiet --disable-pip-version-check 'py-rattler==0.30.*'
+RATTLER_CACHE_DIR="$installer/cache" "$installer/bin/python" - "$newer_version" "$prefix" <<'PYTHON'
+import asyncio
+import sys
+
+import rattler
+
+
+async def install_postgres(version: str, prefix: str) -> None:
+    system = rattler.VirtualPackage.detect()
+    records = await rattler.solve(["conda-forge"], [f"postgresql={version}"], virtual_packages=system)
+    await rattler.install(records, prefix, show_progress=False)
+
+
+asyncio.run(install_postgres(*sys.argv[1:]))
+PYTHON
