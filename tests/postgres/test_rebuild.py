@@ -1,5 +1,9 @@
 """The main job on real PostgreSQL servers."""
 
+import psutil
+import pytest
+
+from tenantshift.orchestrator.operations.move_history import MAX_ROLLBACKS_PER_TENANT
 from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
 from tenantshift.verification.polling import wait_until
 from tests.postgres.pgbench import check_pgbench
@@ -9,6 +13,7 @@ from tests.postgres.support import (
     create_postgres_cluster,
     list_databases,
 )
+from tests.postgres.writers import check_writers
 
 NEWER_VERSION = 17
 UPGRADE = [str(DEFAULT_EXECUTABLE), "server", "reinstall", f"--postgres-version={NEWER_VERSION}"]
@@ -91,6 +96,29 @@ def test_paused_agent_does_not_run_the_hook_in_the_next_incarnation(create_clust
     operation.assert_ends_in("succeeded")
     assert_nothing_leaked(cluster)
     assert (cluster.directory / "runs").read_text() == "run\n"
+
+
+@pytest.mark.parametrize("command", [pytest.param("drain", marks=pytest.mark.extended), "rebuild"])
+def test_operation_finishes_although_agent_restarts_roll_back_its_moves(create_cluster, command):
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0)
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    steps = ["postgres.after_first_round", "server.before_import_prepared"]  # source, then target
+    restart_count = MAX_ROLLBACKS_PER_TENANT + 1
+
+    with check_writers(cluster, tenant):
+        failpoint = cluster.arm_failpoint(steps[0], "stop")
+        operation_id = cluster.start_operation(command, "db-0")
+        for index in range(1, restart_count + 1):
+            paused = psutil.Process(failpoint.wait_until_hit())
+            (agent,) = (item for item in cluster.get_processes() if item.find_process() == paused)
+            if index < restart_count:
+                failpoint = cluster.arm_failpoint(steps[index % 2], "stop")
+            agent.restart()
+        assert cluster.wait_for_operation(operation_id, "paused")["state"] == "succeeded"
+
+    phases = [move["phase"] for move in cluster.list_moves()]
+    assert phases.count("rolled_back") >= restart_count
+    assert_nothing_leaked(cluster)
 
 
 def test_rebuild_under_data_api_traffic(create_cluster):

@@ -2,13 +2,13 @@
 
 import asyncio
 import statistics
-from collections import Counter, OrderedDict, deque
+from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from tenantshift.catalog.keys import OPEN_MOVES
+from tenantshift.catalog.keys import OPEN_MOVES, SERVERS
 from tenantshift.catalog.mirror import Mirror
-from tenantshift.catalog.records import MoveRecord
+from tenantshift.catalog.records import MoveRecord, ServerRecord
 from tenantshift.protocol.types import MovePhase
 
 # A moved tenant's load average restarts on its target and includes the cutover's retries.
@@ -20,6 +20,9 @@ TARGET_AVOIDANCE_SECONDS = 120.0
 # One crash rolls back every open move of a server once, which must not stop an operation.
 MAX_ROLLBACKS_PER_TENANT = 5
 MAX_CONSECUTIVE_ROLLBACKS = 100
+# A failover rolls back a PostgreSQL move. Only this many suggest that the tenant causes them.
+MAX_ROLLBACKS_WITH_FAILOVERS = 15
+_FAILOVER_DETECTION_SECONDS = 10.0
 _FIRST_RETRY_SECONDS = 0.5
 _MAX_RETRY_DOUBLINGS = 6
 
@@ -38,7 +41,9 @@ class MoveHistory:
         self._loop = asyncio.get_running_loop()
         self.last_move_times: dict[str, float] = {}
         """By server: when one of its moves last changed."""
+        self._failover_times: dict[str, deque[float]] = defaultdict(lambda: deque(maxlen=100))
         mirror.subscribe(OPEN_MOVES, self._observe_move)
+        mirror.subscribe(SERVERS, self._observe_server)
 
     def remember_rate(self, tenant: str, request_rate: float) -> None:
         now = self._loop.time()
@@ -96,21 +101,42 @@ class MoveHistory:
 
     def describe_rollback_burst(self, operation_id: str) -> str | None:
         """Say why the operation should stop retrying, if it should."""
-        rollbacks = self.list_rollbacks(operation_id)
-        if not rollbacks:
-            return None
-        tenant, count = Counter(move.tenant for move in rollbacks).most_common(1)[0]
-        if count >= MAX_ROLLBACKS_PER_TENANT:
-            reason = next(move.abort_reason for move in rollbacks[::-1] if move.tenant == tenant)
-            return f"{count} moves of tenant {tenant} rolled back; the last: {reason}"
-        count = len(self.list_rollbacks(operation_id, self._loop.time() - self._last_success_time))
-        if count >= MAX_CONSECUTIVE_ROLLBACKS:
-            return f"{count} moves in a row rolled back; the last: {rollbacks[-1].abort_reason}"
+        start = self._loop.time() - ROLLBACK_WINDOW_SECONDS
+        rollbacks = [entry for entry in self._rollbacks if entry.move.operation_id == operation_id]
+        unexplained = [entry for entry in rollbacks if not self._overlaps_failover(entry)]
+        for entries, limit in (
+            (unexplained, MAX_ROLLBACKS_PER_TENANT),
+            (rollbacks, MAX_ROLLBACKS_WITH_FAILOVERS),
+        ):
+            moves = [move for time, move in entries if time >= start]
+            for tenant, count in Counter(move.tenant for move in moves).most_common(1):
+                if count >= limit:
+                    reason = next(m.abort_reason for m in reversed(moves) if m.tenant == tenant)
+                    return f"{count} moves of tenant {tenant} rolled back; the last: {reason}"
+        moves = [move for time, move in unexplained if time >= self._last_success_time]
+        if len(moves) >= MAX_CONSECUTIVE_ROLLBACKS:
+            return f"{len(moves)} moves in a row rolled back; the last: {moves[-1].abort_reason}"
         return None
+
+    def _overlaps_failover(self, rollback: _Rollback) -> bool:
+        move = rollback.move
+        start = rollback.time - (move.events[-1].time - move.started_at)
+        return any(
+            start <= time <= rollback.time + _FAILOVER_DETECTION_SECONDS
+            for server in (move.source, move.target)
+            for time in self._failover_times.get(server, ())
+        )
 
     def forget_rollbacks(self, operation_id: str) -> None:
         kept = [entry for entry in self._rollbacks if entry.move.operation_id != operation_id]
         self._rollbacks = deque(kept, maxlen=self._rollbacks.maxlen)
+
+    def _observe_server(
+        self, name: str, previous: ServerRecord | None, server: ServerRecord | None
+    ) -> None:
+        previous_generation = previous.configuration.generation if previous else 0
+        if server and 0 < previous_generation < server.configuration.generation:
+            self._failover_times[name].append(self._loop.time())
 
     def _observe_move(self, _: str, previous: MoveRecord | None, move: MoveRecord | None) -> None:
         if move is None or (previous is not None and previous.phase is move.phase):
