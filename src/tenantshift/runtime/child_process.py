@@ -46,7 +46,8 @@ class ServiceDirectory:
                     f"create the user {SERVICE_USER}, or do not run as root"
                 ) from None
             os.chown(path, user.pw_uid, user.pw_gid)
-            self._prefix += [f"--reuid={user.pw_uid}", f"--regid={user.pw_gid}", "--clear-groups"]
+            group_id = os.getegid() or user.pw_gid  # Packet filters can select by group.
+            self._prefix += [f"--reuid={user.pw_uid}", f"--regid={group_id}", "--clear-groups"]
 
     def copy_tls_files(self, tls_directory: Path) -> None:
         for name in (CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME):

@@ -56,8 +56,7 @@ def is_applicable(fault: Fault, role: Role, driver: str) -> bool:
         return is_standin_member and role is Role.PRIMARY
     if fault.affects_disk:
         return is_standin_member or role is Role.CATALOG
-    # These change their group ID, which is what a partition selects by.
-    return not (fault.requires_isolation and role in (Role.POSTGRES, Role.PGBOUNCER))
+    return True
 
 
 class FaultInjector:
