@@ -1,9 +1,12 @@
 """Connections to the servers and tenants of a PostgreSQL test cluster."""
 
+import contextlib
 import json
 
 import psycopg
 
+from tenantshift.router import connect_router
+from tenantshift.router.postgres import PostgresClient
 from tenantshift.verification.polling import wait_until
 
 
@@ -35,6 +38,8 @@ def connect_to_server(cluster, server, database="postgres", user="postgres", **p
         "target_session_attrs": "primary",
         "password": parameters.get("password") or get_password(cluster, user),
         "autocommit": True,
+        "keepalives_idle": 1,  # A server that is killed behind a partition sends no reset.
+        "keepalives_interval": 1,
     }
     return psycopg.connect(dbname=database, user=user, **defaults | parameters)
 
@@ -87,6 +92,54 @@ def get_primary_instance(cluster, server):
         return cluster.get_process(names[connection.info.port])
 
 
-def promote_standby(cluster, server):
-    with connect_to_server(cluster, server, target_session_attrs="standby") as connection:
+def connect_to_instance(cluster, instance, *arguments, **parameters):
+    (port,) = get_sql_ports(cluster, instance.name).values()
+    address = {"host": "127.0.0.1", "port": port, "target_session_attrs": "any"}
+    return connect_to_server(cluster, instance.server, *arguments, **address | parameters)
+
+
+def list_instances(cluster, server):
+    return [cluster.get_process(name) for name in get_sql_ports(cluster, f"{server}-postgres-")]
+
+
+def promote_standby(cluster, old_primary):
+    """Promotes the standby with the latest WAL position, and returns its process."""
+
+    def fetch_position(standby):
+        with connect_to_instance(cluster, standby) as connection:
+            lsn = "greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn())"
+            return fetch_value(connection, f"SELECT {lsn} - '0/0'")
+
+    standbys = [item for item in list_instances(cluster, old_primary.server) if item != old_primary]
+    standby = max(standbys, key=fetch_position)
+    with connect_to_instance(cluster, standby) as connection:
         assert fetch_value(connection, "SELECT pg_promote()")
+    return standby
+
+
+def wait_for_standbys(cluster, server):
+    expected_count = len(list_instances(cluster, server)) - 1
+    query = "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum' AND state = %s"
+    with connect_to_server(cluster, server) as connection:
+        wait_until(
+            lambda: fetch_value(connection, query, "streaming") == expected_count,
+            f"the standbys of {server} are streaming",
+        )
+
+
+@contextlib.asynccontextmanager
+async def open_library_client(cluster):
+    cluster_file = json.loads((cluster.state_directory / "cluster.json").read_text())
+    addresses = [p["rpc_address"] for p in cluster_file["processes"] if p["role"] == "orchestrator"]
+    async with connect_router(addresses, cluster_file["data_token"]) as router:
+        with contextlib.closing(PostgresClient(router, password=get_password(cluster))) as client:
+            yield client
+
+
+def list_pooler_routes(cluster):
+    """Returns the rows of the first PgBouncer's SHOW DATABASES, by tenant."""
+    role, port = "tenantshift_sidecar", min(get_sql_ports(cluster, "pgbouncer").values())
+    url = f"postgresql://{role}@127.0.0.1:{port}/pgbouncer"
+    parameters = {"password": get_password(cluster, role), "row_factory": psycopg.rows.dict_row}
+    with connect_to_url(url, **parameters) as connection:
+        return {row["name"]: row for row in connection.execute("SHOW DATABASES")}

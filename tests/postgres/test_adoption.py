@@ -175,10 +175,12 @@ def test_doctor_names_the_differences_between_servers(existing, fleet):
 def test_unusable_connection_strings_are_refused(existing, fleet):
     with connect_to_server(existing, "db-0") as connection:
         connection.execute("CREATE ROLE plain LOGIN PASSWORD 'hunter2'")
+    (other_port,) = get_sql_ports(existing, "db-1").values()
     for connection_string, expected_status, expected_text in (
         ("host=127.0.0.1 password=hunter2 oops", 2, "invalid connection string"),
         (build_url(existing, "db-0", password="hunter2"), 1, "password authentication failed"),
         (build_url(existing, "db-0", "plain", "hunter2"), 1, "SUPERUSER"),
+        (f"{build_url(existing, 'db-0')},127.0.0.1:{other_port}", 1, "are different servers"),
         (build_url(existing, "db-0"), 1, "belongs to server=db-0"),
     ):
         arguments = ("server", "add", "db-2", "--connection-string", connection_string)

@@ -11,41 +11,22 @@ import psutil
 import pytest
 
 from tenantshift.verification.polling import wait_until
+from tests.postgres.cutover_steps import (
+    FAULT_SECONDS,
+    SERVERS,
+    assert_move_ends,
+    list_cases,
+    pause_move_at,
+)
 from tests.postgres.support import (
-    assert_nothing_leaked,
     create_postgres_cluster,
     get_primary_instance,
     promote_standby,
 )
 from tests.postgres.writers import Write, check_writers, find_violations
 
-STEPS = [
-    "postgres.after_fence",
-    "server.before_handoff_committed",
-    "server.after_handoff_committed",
-    "server.before_import_activated",
-    "sidecar.after_pause",
-    "sidecar.before_resume",
-    "server.after_import_prepared",
-    "server.after_freeze",
-    "server.after_import_activated",
-    "postgres.after_pause",
-    "postgres.after_first_round",
-]
 REDUNDANT_VICTIMS = ["source-agent", "target-agent", "sidecar"]
 VICTIMS = [*REDUNDANT_VICTIMS, "source-postgres", "target-postgres", "pgbouncer", "orchestrators"]
-SERVERS = {"source": "db-0", "target": "db-1"}
-PAUSE_SECONDS = 7  # longer than max_write_pause and than every failure timeout
-
-
-def list_cases(faults):
-    return [
-        pytest.param(
-            step, *fault, marks=[] if step_index == index % len(STEPS) else pytest.mark.extended
-        )
-        for index, fault in enumerate(faults)
-        for step_index, step in enumerate(STEPS)
-    ]
 
 
 @pytest.fixture(scope="module")
@@ -72,11 +53,6 @@ def find_victims(cluster, victim):
     return [cluster.get_process("pgbouncer-default-0-0" + "-sidecar-0" * (kind == "sidecar"))]
 
 
-def pause_move_at(cluster, tenant, step):
-    strategy = ("stream", "dump")[STEPS.index(step) % 2]
-    return cluster.pause_operation_at(step, "move", tenant, "--to=db-1", f"--strategy={strategy}")
-
-
 def inject_fault(cluster, tenant, step, victims, action, repairs):
     """The process that has reached `step` continues, unless it is a victim itself."""
     with contextlib.ExitStack() as failpoint:
@@ -87,12 +63,6 @@ def inject_fault(cluster, tenant, step, victims, action, repairs):
             repairs.callback(process.start if action == "kill" else process.resume)
             getattr(process, action)()
     return operation
-
-
-def assert_move_ends(cluster, tenant, operation):
-    state = cluster.wait_for_operation(operation.id)["state"]
-    assert_nothing_leaked(cluster)
-    assert cluster.get_tenants()[tenant]["server"] == {"succeeded": "db-1", "failed": "db-0"}[state]
 
 
 @pytest.mark.parametrize(
@@ -114,7 +84,7 @@ def test_fault_during_cutover(cluster, tenant, step, victim, action):
             if victim in REDUNDANT_VICTIMS:
                 cluster.wait_for_operation(operation.id)
             elif action == "pause":
-                time.sleep(PAUSE_SECONDS)
+                time.sleep(FAULT_SECONDS)
             if victim in (*REDUNDANT_VICTIMS, "orchestrators"):
                 writers.wait_for_pooled_write()
         assert_move_ends(cluster, tenant, operation)
@@ -129,7 +99,7 @@ def test_standby_promotion_during_cutover(cluster, tenant, step, side):
     with check_writers(cluster, tenant):
         with pause_move_at(cluster, tenant, step) as operation:
             old_primary.kill()
-            promote_standby(cluster, SERVERS[side])
+            promote_standby(cluster, old_primary)
             old_primary.start()  # It becomes the synchronous standby that commits wait for.
         assert_move_ends(cluster, tenant, operation)
 

@@ -1,13 +1,21 @@
 """The data API and the file budget on PostgreSQL."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
-from tests.postgres.support import assert_nothing_leaked, create_postgres_cluster
+from tenantshift.verification.polling import wait_until
+from tests.postgres.support import (
+    assert_nothing_leaked,
+    connect_to_server,
+    create_postgres_cluster,
+    fetch_value,
+)
 
 
 @pytest.fixture(scope="module")
 def cluster(create_shared_cluster):
-    return create_postgres_cluster(create_shared_cluster)
+    return create_postgres_cluster(create_shared_cluster, app_server_count=2)
 
 
 def count_files(cluster, server):
@@ -31,6 +39,25 @@ def test_rows_keep_their_etags_and_lsns_across_a_move(cluster):
     assert api.delete_row(*row, headers=condition).status == 412
     assert api.get_row(*row).body == b""
     assert (api.delete_row(*row).status, api.get_row(*row).status) == (204, 404)
+
+
+def test_app_server_that_is_paused_before_its_commit_does_not_block_the_row(cluster):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    cluster.wait_for_write(tenant, "db-0")
+    paused, healthy = cluster.get_processes("app_server")
+    row, query = (tenant, "load-0", "marker"), "SELECT count(*) FROM pg_locks WHERE NOT granted"
+
+    with (
+        connect_to_server(cluster, "db-0", f"{tenant}_e1") as blocker,
+        ThreadPoolExecutor() as pool,
+    ):
+        blocker.execute('BEGIN; SELECT FROM "load-0" FOR UPDATE')
+        pool.submit(cluster.get_data_api(paused).put_row, *row, b"first")
+        wait_until(lambda: fetch_value(blocker, query), "the write has reached the server")
+        with paused.keep_paused():
+            blocker.execute("COMMIT")
+            api = cluster.get_data_api(healthy)
+            wait_until(lambda: api.put_row(*row, b"second").status == 204, "the row is writable")
 
 
 def test_file_budget_refuses_tables_and_imports(cluster):

@@ -1,8 +1,12 @@
-"""Who can log in through PgBouncer, and to what."""
+"""Who can log in through PgBouncer, to what, and how its tenants are paused."""
 
 import psycopg
 import pytest
 
+from tenantshift.pgbouncer.console import Console
+from tenantshift.pgbouncer.files import ConfigurationFiles
+from tenantshift.pgbouncer.pooler import Pooler
+from tenantshift.protocol.postgres import POOLER_ADMIN_ROLE
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support import (
     connect_to_server,
@@ -10,7 +14,10 @@ from tests.postgres.support import (
     create_postgres_cluster,
     fetch_value,
     get_password,
+    get_sql_ports,
 )
+
+POOLER = "pgbouncer-default-0-0"
 
 
 @pytest.fixture(scope="module")
@@ -35,6 +42,9 @@ def test_logins_follow_the_roles_of_the_server(cluster):
         connect_to_tenant(cluster, "acme", user="reader", password="secret").close()
         connection.execute("ALTER ROLE reader NOLOGIN")
     wait_for_refusal(url, "authentication failed", user="reader", password="secret")
+    # PgBouncer before 1.26.2 resets the password of a role that leaves this file to an empty one.
+    users_file = cluster.get_process(POOLER).data_directory / "users.txt"
+    assert '"reader" "SCRAM-SHA-256$' in users_file.read_text()
     wait_for_refusal(url, "authentication failed", password="wrong")
     wait_for_refusal(
         url, "authentication failed", user="postgres", password=get_password(cluster, "postgres")
@@ -50,6 +60,24 @@ def test_deleted_tenant_loses_its_route_and_can_be_created_again(cluster):
     cluster.run_json("tenant", "create", "globex")
     with connect_to_tenant(cluster, "globex") as connection:
         assert fetch_value(connection, "SELECT current_database()") == "globex_e2"
+
+
+async def test_pause_does_not_wait_for_the_transaction_of_another_paused_tenant(cluster):
+    tenants = cluster.create_tenants("db-0", count=2, file_count=0)
+    passwords = {POOLER_ADMIN_ROLE: get_password(cluster, POOLER_ADMIN_ROLE)}
+    console = Console(f"127.0.0.1:{get_sql_ports(cluster, POOLER)[POOLER]}", lambda: passwords)
+    files = ConfigurationFiles(cluster.get_process(POOLER).data_directory)
+    pooler = Pooler(console, files, lambda: passwords)
+    with (
+        connect_to_tenant(cluster, tenants[0]) as busy,
+        connect_to_tenant(cluster, tenants[1]) as idle,
+        cluster.get_process(f"{POOLER}-sidecar-0").keep_paused(),
+        cluster.get_process(f"{POOLER}-sidecar-1").keep_paused(),
+    ):
+        busy.execute("BEGIN")
+        idle.execute("SELECT")
+        assert not await pooler.pause_tenant(tenants[0], timeout_seconds=0.2)
+        assert await pooler.pause_tenant(tenants[1], timeout_seconds=30)
 
 
 def test_name_of_the_admin_console_is_refused(cluster):

@@ -10,7 +10,7 @@ from tests.postgres.support import connect_to_url, create_postgres_cluster, fetc
 HOSTS = ["a", "b"]
 
 
-def test_tenant_moves_over_tls(create_cluster):
+def test_tenant_moves_over_tls_and_other_tenants_keep_their_connections(create_cluster):
     hosts = [
         {
             "name": name,
@@ -34,10 +34,16 @@ def test_tenant_moves_over_tls(create_cluster):
             "postgres_password"
         ]
         tenant = cluster.run_json("tenant", "create", "acme", "--server=db-0", "--state-dir=b")
+        other = cluster.run_json("tenant", "create", "globex", "--server=db-0", "--state-dir=b")
 
-        with connect_to_url(tenant["connection_url"], password=password) as connection:
+        with (
+            connect_to_url(tenant["connection_url"], password=password) as connection,
+            connect_to_url(other["connection_url"], password=password) as other_connection,
+        ):
+            other_pid = fetch_value(other_connection, "SELECT pg_backend_pid()")
             connection.execute("CREATE TABLE note AS SELECT 'hello' AS body")
             cluster.run_json("move", "acme", "--to=db-1", "--strategy=stream", "--state-dir=b")
+            assert fetch_value(other_connection, "SELECT pg_backend_pid()") == other_pid
             assert connection.pgconn.ssl_in_use
             assert fetch_value(
                 connection, "SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()"

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import json
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -10,8 +9,6 @@ import pytest
 
 from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.router import connect_router
-from tenantshift.router.postgres import PostgresClient
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support import (
     assert_nothing_leaked,
@@ -19,7 +16,7 @@ from tests.postgres.support import (
     connect_to_tenant,
     create_postgres_cluster,
     fetch_value,
-    get_password,
+    open_library_client,
 )
 from tests.postgres.writers import check_writers
 
@@ -138,8 +135,6 @@ def test_stuck_move_drops_its_slot_before_the_disk_fills(cluster, tenant):
 
 
 async def test_library_transactions_follow_moves_without_an_error(cluster, tenant):
-    cluster_file = json.loads((cluster.state_directory / "cluster.json").read_text())
-    addresses = [p["rpc_address"] for p in cluster_file["processes"] if p["role"] == "orchestrator"]
     databases = []
 
     def move_there_and_back():
@@ -157,15 +152,14 @@ async def test_library_transactions_follow_moves_without_an_error(cluster, tenan
             await insert_note(client)
         await insert_note(client)
 
-    async with connect_router(addresses, cluster_file["data_token"]) as router:
-        with contextlib.closing(PostgresClient(router, password=get_password(cluster))) as client:
-            await insert_note(client)
-            with pytest.raises(ZeroDivisionError):
-                async with client.begin_transaction(tenant) as connection:
-                    await connection.execute(INSERT)
-                    raise ZeroDivisionError
-            moves = asyncio.create_task(asyncio.to_thread(move_there_and_back))
-            await asyncio.gather(moves, *(insert_notes(client, moves) for _ in range(3)))
+    async with open_library_client(cluster) as client:
+        await insert_note(client)
+        with pytest.raises(ZeroDivisionError):
+            async with client.begin_transaction(tenant) as connection:
+                await connection.execute(INSERT)
+                raise ZeroDivisionError
+        moves = asyncio.create_task(asyncio.to_thread(move_there_and_back))
+        await asyncio.gather(moves, *(insert_notes(client, moves) for _ in range(3)))
 
     assert len(set(databases)) == 3
     assert count_notes(cluster, tenant) == len(databases)

@@ -1,19 +1,14 @@
 """Prepares the connection string of an existing PostgreSQL server for its agents."""
 
 import asyncio
-import contextlib
 import os
 
 from tenantshift.launcher.fleet import Fleet
 from tenantshift.launcher.secret_files import store_password
 from tenantshift.launcher.state import StateDirectory
+from tenantshift.postgres.hosts import build_connection_parameters, connect_to_primaries
 from tenantshift.postgres.ledger_store import read_identity
-from tenantshift.postgres.session import Session
-from tenantshift.postgres.takeover import (
-    build_connection_parameters,
-    build_ownership_error,
-    check_server_support,
-)
+from tenantshift.postgres.takeover import build_ownership_error
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
 from tenantshift.protocol.postgres import format_password_key
 from tenantshift.runtime.libpq import split_password
@@ -37,8 +32,8 @@ def accept_connection_string(
 
 async def _check_connection(server: str, connection_string: str, password: str | None) -> None:
     parameters = build_connection_parameters(connection_string, password)
-    with contextlib.closing(await Session.connect(parameters)) as session:
-        check_server_support(session)
+    async with connect_to_primaries(parameters) as primaries:
+        session = primaries[0].session
         stored = await read_identity(session)
         if stored and stored.assignment.server != server:
             raise build_ownership_error(session, stored)

@@ -110,6 +110,7 @@ def _refuse_old_log(
     is_empty = request.log_end == EMPTY_LOG_POSITION
     # The agents of a PostgreSQL server all report on that server's disk.
     is_only_disk = len(server.members) == 1 or server.driver is DriverName.POSTGRES
+    is_only_disk = is_only_disk and not request.is_tentative
     is_confirmed = server.confirmed_boot_id == transaction.boot_id
     if not has_tenants and (is_empty or (is_only_disk and is_confirmed)):
         # An empty disk confirms an empty ledger. The new incarnation fences delayed commands.

@@ -5,7 +5,6 @@ import contextlib
 import fcntl
 from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
-from typing import Annotated
 
 import msgspec
 
@@ -17,11 +16,17 @@ from tenantshift.protocol.postgres import (
     format_password_key,
 )
 from tenantshift.runtime.child_process import write_service_file
+from tenantshift.runtime.stored_json import FORMAT_VERSION, decode_stored_json
 
 DATABASES_FILE_NAME = "databases.ini"
 USERS_FILE_NAME = "users.txt"
 LOCK_TIMEOUT_SECONDS = 1.0
 LOCK_POLL_SECONDS = 0.001
+
+_STANDBY_CHECK = "SET LOCAL exit_on_error = on; SET TRANSACTION READ WRITE"
+"""Ends a new connection to a standby. PgBouncer ignores a mere error of its `connect_query`."""
+_UNUSABLE_VERIFIER = f"SCRAM-SHA-256$4096:{'A' * 22}==${'A' * 43}=:{'A' * 43}="
+"""No password has these zero keys. PgBouncer would give an omitted role an empty password."""
 
 Locations = dict[str, DatabaseLocation]
 
@@ -30,8 +35,16 @@ class Configuration(msgspec.Struct):
     """Stored in the first line of the databases file, as a comment."""
 
     locations: Locations = {}
-    verifiers: dict[str, str] = {}
-    format_version: Annotated[int, msgspec.Meta(le=1)] = 1
+    verifiers: dict[str, str] = {}  # empty for a role that may no longer log in
+    format_version: int = FORMAT_VERSION
+
+
+def merge_locations(current: Locations, updates: Locations) -> None:
+    """A route never returns to an earlier copy, or to a primary that has been superseded."""
+    for tenant, new in updates.items():
+        old = current.get(tenant, new)
+        if (new.epoch, new.generation) >= (old.epoch, old.generation):
+            current[tenant] = new
 
 
 def _quote_text(text: str, quote: str) -> str:
@@ -42,16 +55,20 @@ def _format_databases(configuration: Configuration) -> str:
     lines = [f"; {msgspec.json.encode(configuration, order='sorted').decode()}", "[databases]"]
     for tenant, location in sorted(configuration.locations.items()):  # Sorted entries load faster.
         host, database = (_quote_text(text, "'") for text in (location.host, location.database))
-        lines.append(f"{tenant} = host={host} port={location.port} dbname={database}")
+        lines.append(
+            f"{tenant} = host={host} port={location.port} dbname={database} "
+            f"connect_query='{_STANDBY_CHECK}'"
+        )
     return "\n".join(lines) + "\n"
 
 
 def _format_users(verifiers: Mapping[str, str], passwords: Mapping[str, str]) -> str:
     """A password never replaces a SCRAM hash: PgBouncer would keep using that hash's keys."""
     hashes = {r: v for r, v in verifiers.items() if v.startswith("SCRAM-") and r != OWNER_ROLE}
+    secrets = {**dict.fromkeys(verifiers, _UNUSABLE_VERIFIER), **passwords, **hashes}
     entries = [
         " ".join(_quote_text(text, '"') for text in (role, secret))
-        for role, secret in sorted({**passwords, **hashes}.items())
+        for role, secret in sorted(secrets.items())
         if role != SUPERUSER_ROLE and not role.startswith(format_password_key(""))
     ]
     return "".join(f"{entry}\n" for entry in entries if entry.isprintable())
@@ -70,7 +87,7 @@ class ConfigurationFiles:
     def read_configuration(self) -> Configuration:
         try:
             with self._databases_file.open("rb") as file:
-                return msgspec.json.decode(file.readline()[1:] or b"{}", type=Configuration)
+                return decode_stored_json(file.readline()[1:] or b"{}", Configuration, file.name)
         except FileNotFoundError:
             raise UnavailableError(f"{self._databases_file} does not exist yet") from None
 

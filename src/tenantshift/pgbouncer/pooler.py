@@ -5,14 +5,20 @@ import contextlib
 from collections.abc import AsyncIterator, Callable, Mapping
 
 from tenantshift.pgbouncer.console import Console
-from tenantshift.pgbouncer.files import Configuration, ConfigurationFiles, Locations
-from tenantshift.protocol.errors import RefusedError
+from tenantshift.pgbouncer.files import (
+    Configuration,
+    ConfigurationFiles,
+    Locations,
+    merge_locations,
+)
+from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
+
+PAUSE_REPLY_SECONDS = 0.05
+POLL_INTERVAL_SECONDS = 0.003
 
 
 class Pooler:
-    """A route's epoch never decreases, whichever sidecar writes it."""
-
     def __init__(
         self,
         console: Console,
@@ -34,12 +40,9 @@ class Pooler:
         """With `is_complete`, a role that `verifiers` omits can no longer log in."""
         async with self._edit_configuration() as configuration:
             if is_complete:
-                configuration.verifiers.clear()
+                configuration.verifiers = dict.fromkeys(configuration.verifiers, "")
             configuration.verifiers |= verifiers
-            for tenant, location in locations.items():
-                current = configuration.locations.get(tenant, location)
-                if location.epoch >= current.epoch:
-                    configuration.locations[tenant] = location
+            merge_locations(configuration.locations, locations)
 
     async def remove_routes(self, max_epochs: Mapping[str, int]) -> None:
         async with self._edit_configuration() as configuration:
@@ -49,8 +52,27 @@ class Pooler:
                 if location.epoch > max_epochs.get(tenant, 0)
             }
 
-    async def pause_tenant(self, tenant: str, timeout_seconds: float) -> None:
-        await self._console.run_command(f'PAUSE "{tenant}"', timeout_seconds)
+    async def pause_tenant(self, tenant: str, timeout_seconds: float) -> bool:
+        """Return whether the tenant's transactions have ended. It stays paused either way."""
+        start_time = asyncio.get_running_loop().time()
+        # PAUSE interrupts a server login, which PgBouncer counts as a failure of the server.
+        await self._wait_for_connections(tenant, "new", start_time + timeout_seconds / 2)
+        with contextlib.suppress(UnavailableError):
+            await self._console.run_command(f'PAUSE "{tenant}"', PAUSE_REPLY_SECONDS)
+            return True
+        # The reply also waits for the transactions of every other paused tenant.
+        return await self._wait_for_connections(tenant, "active", start_time + timeout_seconds)
+
+    async def _wait_for_connections(self, tenant: str, state: str, deadline: float) -> bool:
+        """Return whether no connection on the tenant's current route was left in `state`."""
+        while any(
+            (row["database"], row["state"]) == (tenant, state) and not row["close_needed"]
+            for row in await self._console.run_command("SHOW SERVERS")
+        ):
+            if asyncio.get_running_loop().time() > deadline:
+                return False
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        return True
 
     async def resume_tenant(self, tenant: str) -> None:
         with contextlib.suppress(RefusedError):  # It is not paused.

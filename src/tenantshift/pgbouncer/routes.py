@@ -1,19 +1,18 @@
 """Keeps a PgBouncer's routes in step with the route feed."""
 
 import asyncio
-import contextlib
 from collections.abc import Sequence
 from functools import partial
+from typing import NamedTuple
 
 from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.concurrency.wakeup import Wakeup
-from tenantshift.pgbouncer.files import Locations
+from tenantshift.pgbouncer.files import Locations, merge_locations
 from tenantshift.pgbouncer.pooler import Pooler
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.postgres import DatabaseDirectory, GetDatabaseDirectory, get_shard_index
 from tenantshift.protocol.routing import Route, RouteSet
-from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import DriverName, ServerEndpoint
 from tenantshift.router.feed import follow_feed, list_routes
 from tenantshift.router.orchestrators import OrchestratorClient
@@ -23,10 +22,16 @@ DIRECTORY_INTERVAL_SECONDS = 1.0
 DIRECTORY_TIMEOUT_SECONDS = 2.0
 
 
+class _Agent(NamedTuple):
+    server: str
+    address: str
+
+
 class RouteFollower:
     """The feed says which servers to ask. Their agents know the current host and database names.
 
     Agents are also polled, which covers a promoted standby and a control plane that is down.
+    Each is polled separately, because during a partition one may serve a superseded primary.
     """
 
     def __init__(
@@ -38,14 +43,14 @@ class RouteFollower:
         shard_count: int,
     ) -> None:
         self._orchestrators = OrchestratorClient(environment, orchestrator_addresses)
-        self._client = ServerClient(environment.network)
+        self._network = environment.network
         self._pooler = pooler
         self._shard_index = shard_index
         self._shard_count = shard_count
         self._routes: dict[str, Route] = {}
         self._endpoints: dict[str, ServerEndpoint] = {}
-        self._directories: dict[str, DatabaseDirectory] = {}
-        self._wakeups: dict[str, Wakeup] = {}
+        self._directories: dict[_Agent, DatabaseDirectory] = {}
+        self._wakeups: dict[_Agent, Wakeup] = {}
         self._tasks = asyncio.TaskGroup()
 
     def find_destination(self, tenant: str) -> Destination | None:
@@ -66,12 +71,8 @@ class RouteFollower:
         verifiers = {}
         for _, directory in sorted(self._directories.items(), reverse=True):
             verifiers.update(directory.verifiers)
-            for tenant, location in directory.locations.items():
-                if (
-                    tenant in self._routes
-                    and location.epoch >= locations.get(tenant, location).epoch
-                ):
-                    locations[tenant] = location
+            merge_locations(locations, directory.locations)
+        locations = {tenant: locations[tenant] for tenant in locations.keys() & self._routes.keys()}
         is_complete = locations.keys() >= self._pooler.get_epochs().keys()
         await self._pooler.add_routes(locations, verifiers, is_complete)
 
@@ -102,28 +103,32 @@ class RouteFollower:
             await self._pooler.remove_routes(deleted)
 
     def _request_directory(self, server: str) -> None:
-        if server not in self._wakeups:
-            self._wakeups[server] = Wakeup()
-            self._tasks.create_task(self._follow_server(server))
-        self._wakeups[server].notify()
+        for address in self._endpoints[server].addresses:
+            agent = _Agent(server, address)
+            if agent not in self._wakeups:
+                self._wakeups[agent] = Wakeup()
+                self._tasks.create_task(self._follow_agent(agent))
+            self._wakeups[agent].notify()
 
-    async def _follow_server(self, server: str) -> None:
-        while any(route.server == server for route in self._routes.values()):
-            await self._wakeups[server].wait(DIRECTORY_INTERVAL_SECONDS)
-            with contextlib.suppress(TenantshiftError):
-                await self._refresh_directory(self._endpoints[server])
-        del self._wakeups[server]
-        self._directories.pop(server, None)
+    async def _follow_agent(self, agent: _Agent) -> None:
+        while any(route.server == agent.server for route in self._routes.values()):
+            await self._wakeups[agent].wait(DIRECTORY_INTERVAL_SECONDS)
+            try:
+                await self._refresh_directory(agent)
+            except TenantshiftError:
+                self._directories.pop(agent, None)  # The other sidecar may have a later one.
+        del self._wakeups[agent]
+        self._directories.pop(agent, None)
 
-    async def _refresh_directory(self, endpoint: ServerEndpoint) -> None:
-        known = self._directories.get(endpoint.name)
+    async def _refresh_directory(self, agent: _Agent) -> None:
+        known = self._directories.get(agent)
         request = GetDatabaseDirectory(
             self._shard_index,
             self._shard_count,
             known.version if known else b"",
-            server=endpoint.name,
-            incarnation=endpoint.incarnation,
+            server=agent.server,
+            incarnation=self._endpoints[agent.server].incarnation,
         )
-        if directory := await self._client.call(endpoint, request, DIRECTORY_TIMEOUT_SECONDS):
-            self._directories[endpoint.name] = directory
+        if directory := await self._network.call(agent.address, request, DIRECTORY_TIMEOUT_SECONDS):
+            self._directories[agent] = directory
             await self.write_routes()

@@ -96,13 +96,13 @@ class Sidecar:
     async def _pause_tenant(self, request: PauseTenant) -> bool:
         tenant = request.copy.tenant
         try:
-            await self._pooler.pause_tenant(tenant, request.timeout_seconds)
+            is_idle = await self._pooler.pause_tenant(tenant, request.timeout_seconds)
             reach_failpoint("sidecar.after_pause")
         except UnavailableError:
             return False
         finally:
             self._start_resumption(tenant, Destination(request.source, request.copy.epoch, b""))
-        return True
+        return is_idle
 
     def _start_resumption(self, tenant: str, source: Destination | None) -> None:
         if tenant not in self._resumptions:

@@ -10,18 +10,19 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 import structlog
-from msgspec import Struct
 
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.handoff.administration import RunHook
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres import takeover
 from tenantshift.postgres.driver import PostgresDriver
+from tenantshift.postgres.facts import collect_facts
+from tenantshift.postgres.hosts import build_connection_parameters, connect_to_primaries
 from tenantshift.postgres.ledger_store import LedgerStore, read_identity, start_generation
+from tenantshift.postgres.peers import AgentStatus, ProbeAgent, probe_agents
 from tenantshift.postgres.poolers import PoolerClient
 from tenantshift.postgres.primary import REQUEST_ROUTES, AgentPrimary
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import Session
 from tenantshift.postgres.settings import AgentSettings
 from tenantshift.postgres.transfer.export import ExportContext
 from tenantshift.protocol import membership
@@ -29,28 +30,15 @@ from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotPrimaryError, TenantshiftError
 from tenantshift.protocol.membership import EMPTY_LOG_POSITION, LogPosition, ServerAssignment
-from tenantshift.protocol.network import Dispatcher, Request
-from tenantshift.protocol.postgres import format_password_key
+from tenantshift.protocol.network import Dispatcher
+from tenantshift.protocol.postgres import GetServerFacts, ServerFacts, format_password_key
 from tenantshift.replication.control_plane import ControlPlaneClient, merge_assignment
 
 PROBE_INTERVAL_SECONDS = 0.25
 TAKEOVER_TIMEOUT_SECONDS = 15.0
-_UNCHECKED_POSITION = LogPosition(2**62, 0)
-"""For a request that may be delayed, so that it cannot quarantine a server that has moved on."""
+_MAX_LOG_INDEX = 2**62
 
 logger = structlog.get_logger()
-
-
-class AgentStatus(Struct, frozen=True):
-    server: str
-    incarnation: int
-    committed: LogPosition
-    is_leading: bool  # it is the primary, or is becoming it
-    is_serving: bool
-
-
-class ProbeAgent(Request[AgentStatus], frozen=True):
-    pass
 
 
 class Agent:
@@ -78,7 +66,7 @@ class Agent:
         self._peer_addresses: list[str] = []
         self._known_position = EMPTY_LOG_POSITION  # the latest of either agent, in this incarnation
         self._primary: AgentPrimary | None = None
-        self._is_leading = self._is_peer_serving = False
+        self._is_leading = self._is_peer_serving = self._is_peer_reachable = False
         self._problem: str | None = None
 
         self.dispatcher = Dispatcher()
@@ -87,6 +75,7 @@ class Agent:
         self._control_plane.register_handlers(self.dispatcher)
         for request_type in REQUEST_ROUTES:
             self.dispatcher.register(request_type, self._handle_request)
+        self.dispatcher.register(GetServerFacts, self._collect_facts)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -152,10 +141,17 @@ class Agent:
             self._primary is not None,
         )
 
-    async def _handle_request(self, request: ServerRequest[Any]) -> Any:
+    def _require_primary(self, request: ServerRequest[Any]) -> AgentPrimary:
         self._service.check_request(request)
         assert self._primary is not None
-        return await REQUEST_ROUTES[type(request)](self._primary)(request)
+        return self._primary
+
+    async def _handle_request(self, request: ServerRequest[Any]) -> Any:
+        return await REQUEST_ROUTES[type(request)](self._require_primary(request))(request)
+
+    async def _collect_facts(self, request: GetServerFacts) -> ServerFacts:
+        driver = self._require_primary(request).driver
+        return await collect_facts(driver, self._get_connection_parameters(), self._get_passwords())
 
     async def _run_fenced_hook(self, name: str, server: str, incarnation: int) -> None:
         """A hook may erase the ledger, so only the catalog can stop an agent that was paused."""
@@ -166,14 +162,12 @@ class Agent:
     def _get_connection_parameters(self) -> dict[str, Any]:
         key = self._settings.password_key or format_password_key(self._settings.server)
         password = self._get_passwords().get(key)
-        return takeover.build_connection_parameters(self._settings.connection_string, password)
+        return build_connection_parameters(self._settings.connection_string, password)
 
     async def _load_assignment(self) -> None:
         """A catalog that has lost its data learns the server from the stored assignment."""
-        with contextlib.closing(
-            await Session.connect(self._get_connection_parameters())
-        ) as session:
-            stored = await read_identity(session)
+        async with connect_to_primaries(self._get_connection_parameters()) as primaries:
+            stored = await read_identity(primaries[0].session)
         if stored and stored.assignment.server == self._settings.server:
             self._assignment = self._assignment or stored.assignment
 
@@ -194,17 +188,8 @@ class Agent:
 
     async def _probe_peers(self, assignment: ServerAssignment) -> bool:
         """Return whether another agent leads."""
-        statuses = []
-        for address in self._peer_addresses:
-            with contextlib.suppress(TenantshiftError):
-                status = await self._network.call(
-                    address, ProbeAgent(), takeover.FAILURE_TIMEOUT_SECONDS
-                )
-                if (status.server, status.incarnation) == (
-                    assignment.server,
-                    assignment.incarnation,
-                ):
-                    statuses.append(status)
+        statuses = await probe_agents(self._network, self._peer_addresses, assignment)
+        self._is_peer_reachable = bool(statuses)
         self._require_incarnation(assignment.incarnation)
         self._known_position = max([self._known_position, *(s.committed for s in statuses)])
         if self._is_peer_serving != any(status.is_serving for status in statuses):
@@ -219,11 +204,11 @@ class Agent:
 
     async def _take_over(self, assignment: ServerAssignment) -> PostgresServer | None:
         """Return None if the other agent is the primary."""
-        parameters = self._get_connection_parameters()
-        with contextlib.closing(await Session.connect(parameters)) as session:
+        async with connect_to_primaries(self._get_connection_parameters()) as primaries:
+            host, session = primaries[0], primaries[0].session
             asyncio.get_running_loop().call_later(TAKEOVER_TIMEOUT_SECONDS, session.close)
-            takeover.check_server_support(session)
             stored = await read_identity(session)
+            takeover.check_single_primary(primaries, stored)
             stored_generation = stored.position.generation if stored else 0
             log_end = await takeover.find_log_end(session, stored, assignment)
             if await takeover.is_generation_active(session, stored_generation):
@@ -231,15 +216,16 @@ class Agent:
             self._is_leading = True
             if not await self._request_approval(assignment, log_end):
                 return None
-            generation = takeover.choose_generation(stored_generation, assignment)
+            generation = takeover.choose_generation(stored_generation, assignment, host.timeline)
             await start_generation(session, stored, assignment, generation)
-            parameters |= {"host": session.info.host, "port": session.info.port}
-            return PostgresServer(parameters, session.major_version, generation)
+            return PostgresServer(host.parameters, session.major_version, generation)
 
     async def _request_approval(self, assignment: ServerAssignment, log_end: LogPosition) -> bool:
         """Without the control plane, only an agent that has seen the latest state may go on."""
+        # The other agent may serve a promoted standby that this one cannot reach.
+        is_tentative = not self._is_peer_reachable and log_end != EMPTY_LOG_POSITION
         try:
-            if not await self._request_promotion(assignment, log_end):
+            if not await self._request_promotion(assignment, log_end, is_tentative):
                 return False
         except TRANSIENT_ERRORS:
             if self._known_position == EMPTY_LOG_POSITION:
@@ -250,13 +236,16 @@ class Agent:
             )
         return True
 
-    async def _request_promotion(self, assignment: ServerAssignment, log_end: LogPosition) -> bool:
+    async def _request_promotion(
+        self, assignment: ServerAssignment, log_end: LogPosition, is_tentative: bool
+    ) -> bool:
         request = membership.RequestPromotion(
             server=assignment.server,
             incarnation=assignment.incarnation,
             expected=assignment.configuration,
             member=self._settings.name,
             log_end=log_end,
+            is_tentative=is_tentative,
         )
         result = (await self._control_plane.call(request)).assignment
         return (result.incarnation, result.configuration.primary) == (
@@ -274,9 +263,7 @@ class Agent:
         )
         await driver.start()
         self._require_incarnation(incarnation)
-        self._primary = primary = AgentPrimary(
-            driver, self._service, incarnation, self._get_passwords
-        )
+        self._primary = primary = AgentPrimary(driver, self._service, incarnation)
         self._service.start_primary(driver, incarnation, server.generation)
         logger.info(
             "agent_serving", generation=server.generation, host=server.host, port=server.port
@@ -295,7 +282,12 @@ class Agent:
         assignment = self._require_incarnation(primary.incarnation)
         if assignment.configuration.primary != self._settings.name:
             await primary.driver.confirm_primary()
-            await self._request_promotion(assignment, _UNCHECKED_POSITION)
+            log_end = LogPosition(primary.driver.server.generation, _MAX_LOG_INDEX)
+            try:
+                await self._request_promotion(assignment, log_end, is_tentative=True)
+            except membership.QuarantinedError:  # A later generation has begun on another host.
+                self._step_down()
+                raise
         await primary.apply_assignment(assignment)
         await self._assignment_wakeup.wait()
 

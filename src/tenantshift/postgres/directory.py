@@ -45,6 +45,12 @@ class Directory:
             raise UnavailableError(f"the database of copy {copy} is missing")
         return postgres.OwnedLocation(self._get_location(copy), owners[copy.tenant])
 
+    async def get_primary_address(
+        self, request: postgres.GetPrimaryAddress
+    ) -> postgres.PrimaryAddress:
+        server = self._server
+        return postgres.PrimaryAddress(server.host, server.port, server.generation)
+
     async def create_row_table(self, request: postgres.CreateRowTable) -> None:
         await self._driver.wait_for_cutover(request.copy)
         self._require_active(request.copy)
@@ -70,11 +76,9 @@ class Directory:
         query = "SELECT FROM pg_roles WHERE rolname = %s AND rolcanlogin AND NOT rolsuper"
         if not await self._server.fetch_rows(query, request.role):
             return False
-        await self._server.execute(
-            "SET LOCAL synchronous_commit = on",
-            f"ALTER ROLE {quote_identifier(request.role)} "
-            f"PASSWORD {quote_literal(request.verifier)}",
-        )
+        role, verifier = quote_identifier(request.role), quote_literal(request.verifier)
+        async with self._server.borrow_session() as session:
+            await session.commit_durably(f"ALTER ROLE {role} PASSWORD {verifier}")
         return True
 
     async def get_owners(self, request: postgres.GetDatabaseOwners) -> dict[str, str]:
@@ -108,5 +112,5 @@ class Directory:
     def _get_location(self, copy: CopyId) -> postgres.DatabaseLocation:
         server = self._server
         return postgres.DatabaseLocation(
-            server.host, server.port, self._names.get_name(copy), copy.epoch
+            server.host, server.port, self._names.get_name(copy), copy.epoch, server.generation
         )

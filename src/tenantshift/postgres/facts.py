@@ -2,14 +2,17 @@
 
 import asyncio
 import contextlib
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterator, Mapping
 from functools import partial
+from typing import Any
 
 from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.postgres.driver import PostgresDriver
+from tenantshift.postgres.hosts import connect_to_primaries, describe_superseded_primary
 from tenantshift.postgres.programs import find_client_program
 from tenantshift.postgres.schema.roles import list_roles_needing_equal_verifier, read_roles
 from tenantshift.postgres.schema.unsupported import find_unsupported_object
+from tenantshift.postgres.server import APPLICATION_NAME
 from tenantshift.postgres.session import SessionLostError, SqlError
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.postgres import Finding, ServerFacts
@@ -18,6 +21,7 @@ from tenantshift.protocol.types import ServerLimits
 MAX_CONCURRENT_INSPECTIONS = 8
 APPLICATION_CONNECTIONS = 100
 CONNECTIONS_PER_MOVE = 5
+MAX_KEEPALIVE_IDLE_SECONDS = 300
 LOCKS_PER_MOVE = 1000
 """pg_dump locks every table of a tenant until it has finished."""
 
@@ -28,6 +32,10 @@ _REQUIRED_SETTINGS = {
     "track_counts": ("on", "load and growth are not measured"),
 }
 _SETTINGS_QUERY = "SELECT name, setting, context FROM pg_settings"
+_OTHER_REPLICATION_QUERY = f"""
+SELECT (SELECT count(*) FROM pg_replication_slots WHERE NOT temporary), count(*)
+FROM pg_stat_replication WHERE NOT starts_with(application_name, '{APPLICATION_NAME}')
+"""
 # The agent's sessions override these settings, so they are read from the configuration files.
 _SESSION_DEFAULTS_QUERY = """
 SELECT name, coalesce(
@@ -60,6 +68,10 @@ UNION SELECT 'superuser ' || rolname FROM pg_roles r, pg_database d
     WHERE rolsuper AND datname = current_database()
         AND (r.oid = datdba OR r.oid IN (SELECT refobjid FROM pg_shdepend WHERE dbid = d.oid))
 """
+_ASYNCHRONOUS_REPLICATION_QUERY = """
+SELECT bool_and(sync_state = 'async') FROM pg_stat_replication JOIN pg_stat_activity USING (pid)
+WHERE datid IS NULL AND replay_lsn IS NOT NULL
+"""
 _UNREACHABLE_OWNERS_QUERY = """
 SELECT DISTINCT rolname FROM pg_database JOIN pg_authid r ON r.oid = datdba
 WHERE datname = ANY(%s::name[]) AND rolcanlogin AND NOT rolsuper
@@ -67,12 +79,18 @@ WHERE datname = ANY(%s::name[]) AND rolcanlogin AND NOT rolsuper
 """
 
 
-async def collect_facts(driver: PostgresDriver, roles_with_password: Container[str]) -> ServerFacts:
+async def collect_facts(
+    driver: PostgresDriver,
+    connection_parameters: Mapping[str, Any],
+    roles_with_password: Container[str],
+) -> ServerFacts:
     server = driver.server
     databases = await driver.names.list_databases()
     settings = await server.fetch_rows(_SETTINGS_QUERY)
+    ((slot_count, sender_count),) = await server.fetch_rows(_OTHER_REPLICATION_QUERY)
+    limits = driver.ledger.state.limits or ServerLimits()
     facts = ServerFacts(
-        findings=list(_check_settings(settings, driver.ledger.state.limits or ServerLimits())),
+        findings=list(_check_settings(settings, limits, slot_count, sender_count)),
         roles=await read_roles(server),
         roles_needing_equal_verifier=set(await list_roles_needing_equal_verifier(server)),
         features=await server.fetch_column(_FEATURES_QUERY),
@@ -80,6 +98,7 @@ async def collect_facts(driver: PostgresDriver, roles_with_password: Container[s
         session_defaults=dict(await server.fetch_rows(_SESSION_DEFAULTS_QUERY)),
     )
     await _check_programs(driver, facts)
+    await _check_replication(connection_parameters, facts)
     for role in await server.fetch_column(_UNREACHABLE_OWNERS_QUERY, databases):
         if role not in roles_with_password:
             problem = f'role "{role}" has no SCRAM hash, so it cannot log in to PgBouncer'
@@ -92,7 +111,10 @@ async def collect_facts(driver: PostgresDriver, roles_with_password: Container[s
     return facts
 
 
-def _check_settings(rows: list[tuple[str, str, str]], limits: ServerLimits) -> Iterator[Finding]:
+def _check_settings(
+    rows: list[tuple[str, str, str]], limits: ServerLimits, slot_count: int, sender_count: int
+) -> Iterator[Finding]:
+    """`slot_count` and `sender_count` are in use without any move."""
     values = {name: value for name, value, _ in rows}
     restarting = {name for name, _, context in rows if context == "postmaster"}
 
@@ -109,12 +131,15 @@ def _check_settings(rows: list[tuple[str, str, str]], limits: ServerLimits) -> I
     if values["max_slot_wal_keep_size"] == "-1":
         consequence = "only the agents limit the WAL that a replication slot retains"
         yield Finding("warning", *describe_setting("max_slot_wal_keep_size", consequence, "16GB"))
+    if int(values["tcp_keepalives_idle"]) > MAX_KEEPALIVE_IDLE_SECONDS:
+        consequence = "the transaction of a lost client blocks its tenant's moves for that long"
+        yield Finding("warning", *describe_setting("tcp_keepalives_idle", consequence, 5))
     export_count = limits.max_outbound_moves
     move_count = export_count + limits.max_inbound_moves
     for name, minimum in {
         "max_connections": APPLICATION_CONNECTIONS + CONNECTIONS_PER_MOVE * move_count,
-        "max_replication_slots": export_count,
-        "max_wal_senders": export_count,
+        "max_replication_slots": slot_count + export_count,
+        "max_wal_senders": sender_count + export_count,
         "max_locks_per_transaction": LOCKS_PER_MOVE
         * export_count
         // int(values["max_connections"]),
@@ -135,6 +160,15 @@ async def _check_programs(driver: PostgresDriver, facts: ServerFacts) -> None:
     except SqlError as error:
         fix = "install PostgreSQL's contrib modules"
         facts.findings.append(Finding("error", f"streamed moves fail: {error}", fix))
+
+
+async def _check_replication(connection_parameters: Mapping[str, Any], facts: ServerFacts) -> None:
+    async with connect_to_primaries(connection_parameters) as primaries:
+        if problem := describe_superseded_primary(primaries):
+            facts.findings.append(Finding("error", problem, "stop it, and make it a standby"))
+        if await primaries[0].session.fetch_value(_ASYNCHRONOUS_REPLICATION_QUERY):
+            problem = "no standby is synchronous, so a promotion can undo commits and moves"
+            facts.findings.append(Finding("warning", problem, "set synchronous_standby_names"))
 
 
 async def _inspect_database(driver: PostgresDriver, facts: ServerFacts, database: str) -> None:

@@ -34,9 +34,10 @@ _OLDER_SESSIONS_QUERY = rf"""
 SELECT pid FROM pg_stat_activity
 WHERE substring(application_name FROM '^{APPLICATION_NAME} (\d{{1,18}})$')::bigint < %s
 """
+# A WAL archiver has no replay position, and a logical subscriber has a database.
 _LAGGING_STANDBY_QUERY = """
 SELECT lsn::text FROM pg_stat_get_wal_senders() w, coalesce(%s, pg_current_wal_flush_lsn()) lsn
-WHERE state = 'streaming' AND flush_lsn < lsn
+WHERE state = 'streaming' AND flush_lsn < lsn AND replay_lsn IS NOT NULL
     AND (SELECT datid FROM pg_stat_get_activity(w.pid)) IS NULL
 """
 
@@ -76,7 +77,7 @@ async def start_generation(
     session: Session, stored: StoredIdentity | None, assignment: ServerAssignment, generation: int
 ) -> None:
     """Compare and swap the generation. A new incarnation starts with an empty ledger."""
-    statements = ["SET synchronous_commit = on", "SET lock_timeout = '5s'"]
+    statements = ["SET lock_timeout = '5s'"]
     if stored:
         statements.append(_build_fenced_update(stored.position.generation, generation))
     if stored and stored.assignment.incarnation != assignment.incarnation:
@@ -88,7 +89,7 @@ async def start_generation(
             f"INSERT INTO tenantshift.server VALUES ({FORMAT_VERSION}, "
             f"{_quote_assignment(assignment)}, {generation}, 0, {_quote_encoded(LedgerState())})",
         ]
-    await session.execute(*statements)
+    await session.commit_durably(*statements)
 
 
 def _build_fenced_update(expected_generation: int, generation: int, *assignments: str) -> str:
@@ -130,7 +131,6 @@ class LedgerStore:
         pids = await server.fetch_column(_OLDER_SESSIONS_QUERY, server.generation)
         await server.terminate_backends(pids)
         session = await server.open_session(server.maintenance_database)
-        await session.execute("SET synchronous_commit = on")
         ledger, log_index = await read_ledger(session)
         store = cls(session, ledger, LogPosition(server.generation, log_index))
         await store._wait_for_standbys()
@@ -143,7 +143,7 @@ class LedgerStore:
         if log_index % RECORDS_PER_SNAPSHOT == 0:
             assignments.append(f"snapshot = {_quote_encoded(self.ledger.state)}")
             statements.append("DELETE FROM tenantshift.log")
-        await self._session.execute(
+        await self._session.commit_durably(
             _build_fenced_update(generation, generation, *assignments),
             *statements,
             f"INSERT INTO tenantshift.log VALUES ({log_index}, {_quote_encoded(record)})",
@@ -153,7 +153,7 @@ class LedgerStore:
 
     async def store_assignment(self, assignment: ServerAssignment) -> None:
         generation, value = self.position.generation, _quote_assignment(assignment)
-        await self._session.execute(
+        await self._session.commit_durably(
             _build_fenced_update(generation, generation, f"assignment = {value}")
         )
 

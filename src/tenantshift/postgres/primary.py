@@ -1,7 +1,7 @@
 """What an agent runs while it is the primary in one generation."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable
 from typing import Any
 
 import structlog
@@ -9,7 +9,6 @@ import structlog
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.directory import Directory
 from tenantshift.postgres.driver import PostgresDriver
-from tenantshift.postgres.facts import collect_facts
 from tenantshift.postgres.transfer.messages import ApplyBatch
 from tenantshift.protocol import postgres
 from tenantshift.protocol.errors import NotPrimaryError, TenantshiftError
@@ -23,18 +22,11 @@ logger = structlog.get_logger()
 
 
 class AgentPrimary:
-    def __init__(
-        self,
-        driver: PostgresDriver,
-        service: ServerService,
-        incarnation: int,
-        get_passwords: Callable[[], Mapping[str, str]],
-    ) -> None:
+    def __init__(self, driver: PostgresDriver, service: ServerService, incarnation: int) -> None:
         self.driver = driver
         self.directory = Directory(driver, service)
         self.incarnation = incarnation
         self._service = service
-        self._get_passwords = get_passwords
         self._stored_assignment: ServerAssignment | None = None
 
     async def confirm_periodically(self) -> None:
@@ -70,18 +62,15 @@ class AgentPrimary:
             await self.driver.store_assignment(assignment)
             self._stored_assignment = assignment
 
-    async def get_facts(self, request: postgres.GetServerFacts) -> postgres.ServerFacts:
-        return await collect_facts(self.driver, self._get_passwords())
-
 
 REQUEST_ROUTES: dict[type, Callable[[AgentPrimary], Callable[[Any], Awaitable[Any]]]] = {
     ApplyBatch: lambda primary: primary.driver.apply_batch,
     postgres.LocateDatabase: lambda primary: primary.directory.locate_database,
+    postgres.GetPrimaryAddress: lambda primary: primary.directory.get_primary_address,
     postgres.CreateRowTable: lambda primary: primary.directory.create_row_table,
     postgres.GetDatabaseDirectory: lambda primary: primary.directory.get_directory,
     postgres.GetDatabaseOwners: lambda primary: primary.directory.get_owners,
     postgres.GetReleaseName: lambda primary: primary.directory.get_release_name,
     postgres.ListUnmanagedDatabases: lambda primary: primary.directory.list_unmanaged_databases,
     postgres.SetRoleVerifier: lambda primary: primary.directory.set_role_verifier,
-    postgres.GetServerFacts: lambda primary: primary.get_facts,
 }

@@ -10,7 +10,12 @@ import psycopg
 from psycopg import pq
 
 from tenantshift.protocol.errors import RefusedError, UnavailableError
-from tenantshift.runtime.libpq import Connection, abort_connection, describe_error
+from tenantshift.runtime.libpq import (
+    Connection,
+    abort_connection,
+    describe_error,
+    require_replication,
+)
 
 COPY_CHUNK_BYTES = 256 << 10
 
@@ -41,7 +46,7 @@ _SETTINGS = {
     "idle_in_transaction_session_timeout": "0",
     "idle_session_timeout": "0",
     "wal_sender_timeout": "60s",
-    # The ledger's session turns this on. Its commits also flush everything that precedes them.
+    # `commit_durably` turns this on, which also flushes every earlier commit.
     "synchronous_commit": "off",
 }
 SESSION_OPTIONS = " ".join(f"-c {name}={value}" for name, value in _SETTINGS.items())
@@ -117,6 +122,12 @@ class Session:
         """Run `statements` in one round trip, and in one transaction unless they control it."""
         with self._run_operation():
             await self._connection.execute(";\n".join(statements))
+
+    async def commit_durably(self, *statements: str) -> None:
+        """Like `execute`, but return only once the disk and the synchronous standbys have it."""
+        settings = "SET LOCAL synchronous_commit = on", "SET LOCAL client_min_messages = warning"
+        with self._run_operation(), require_replication(self._connection):
+            await self.execute(*settings, *statements)
 
     async def fetch_rows(self, query: str, *parameters: object) -> list[tuple[Any, ...]]:
         with self._run_operation():

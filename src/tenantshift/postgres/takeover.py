@@ -1,51 +1,37 @@
 """Decides from a server's stored state whether an agent may become its primary."""
 
-from typing import Any
-
-from psycopg.conninfo import conninfo_to_dict
-
+from tenantshift.postgres.hosts import PrimaryHost, describe_superseded_primary
 from tenantshift.postgres.ledger_store import StoredIdentity, read_ledger
 from tenantshift.postgres.server import APPLICATION_NAME
 from tenantshift.postgres.session import Session
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.membership import EMPTY_LOG_POSITION, LogPosition, ServerAssignment
 
-MIN_MAJOR_VERSION = 15
-GENERATIONS_PER_INCARNATION = 1_000_000
+GENERATIONS_PER_TIMELINE = 10**6
+GENERATIONS_PER_INCARNATION = 10**10
 FAILURE_TIMEOUT_SECONDS = 2.5
-_DEFAULT_PARAMETERS = {
-    "dbname": "postgres",
-    "connect_timeout": "3",
-    "keepalives_idle": "5",
-    "keepalives_interval": "2",
-    "tcp_user_timeout": "10000",
-}
 
 
-def build_connection_parameters(connection_string: str, password: str | None) -> dict[str, Any]:
-    """libpq tries each host of the string, and keeps the one that is not a standby."""
-    return {
-        **_DEFAULT_PARAMETERS,
-        **conninfo_to_dict(connection_string, password=password),
-        "target_session_attrs": "primary",
-        "client_encoding": "UTF8",
-    }
+def _compute_generation_floor(incarnation: int, timeline: int) -> int:
+    """An erased server or a promoted standby has not seen the latest generations.
+
+    Reusing one would admit a paused agent's sessions, or the routes of a superseded primary.
+    """
+    floor = (incarnation - 1) * GENERATIONS_PER_INCARNATION
+    return floor + (timeline - 1) * GENERATIONS_PER_TIMELINE
 
 
-def check_server_support(session: Session) -> None:
-    if session.major_version < MIN_MAJOR_VERSION:
-        raise RefusedError(
-            f"PostgreSQL {session.major_version} is not supported: use {MIN_MAJOR_VERSION} or newer"
-        )
-    if session.info.parameter_status("is_superuser") != "on":
-        role = session.info.user
-        raise RefusedError(f'the agent needs a superuser: ALTER ROLE "{role}" SUPERUSER')
-
-
-def choose_generation(stored_generation: int, assignment: ServerAssignment) -> int:
-    """An erased server must not reuse a number, which would admit a paused agent's sessions."""
-    floor = (assignment.incarnation - 1) * GENERATIONS_PER_INCARNATION
+def choose_generation(stored_generation: int, assignment: ServerAssignment, timeline: int) -> int:
+    floor = _compute_generation_floor(assignment.incarnation, timeline)
     return max(stored_generation, floor + assignment.configuration.generation) + 1
+
+
+def check_single_primary(primaries: list[PrimaryHost], stored: StoredIdentity | None) -> None:
+    """Of two primaries, the older one has the clients until an agent has served the newer one."""
+    if stored and (problem := describe_superseded_primary(primaries)):
+        floor = _compute_generation_floor(stored.assignment.incarnation, primaries[0].timeline)
+        if stored.position.generation <= floor:
+            raise RefusedError(f"{problem}: stop one of them")
 
 
 async def is_generation_active(session: Session, generation: int) -> bool:
@@ -54,7 +40,7 @@ async def is_generation_active(session: Session, generation: int) -> bool:
         await session.fetch_value(
             "SELECT true FROM pg_stat_activity "
             "WHERE application_name = %s AND query_start > now() - make_interval(secs => %s) "
-            "AND datname = current_database() AND state = 'idle'",
+            "AND datname = current_database() AND usename = session_user AND state = 'idle'",
             f"{APPLICATION_NAME} {generation}",
             FAILURE_TIMEOUT_SECONDS,
         )

@@ -149,6 +149,8 @@ class RequestPromotion(Request[AssignmentReply], frozen=True, kw_only=True):
     expected: ReplicaConfiguration
     member: str
     log_end: LogPosition = EMPTY_LOG_POSITION
+    is_tentative: bool = False
+    """`log_end` may be that of a superseded PostgreSQL primary, so it must not cause quarantine."""
 
 
 class ProposeInSync(Request[AssignmentReply], frozen=True, kw_only=True):

@@ -55,6 +55,16 @@ def format_connection_url(role: str, addresses: Iterable[str], database: str) ->
     return f"postgresql://{quote(role, safe='')}@{','.join(addresses)}/{database}"
 
 
+class PrimaryAddress(Struct, frozen=True, array_like=True):
+    host: str
+    port: int
+    generation: int  # of the agent that reported it; a promotion raises it
+
+
+class GetPrimaryAddress(ServerRequest[PrimaryAddress], frozen=True):
+    allows_data_token = True
+
+
 class DatabaseLocation(Struct, frozen=True, array_like=True):
     """Where clients connect to one copy."""
 
@@ -62,6 +72,7 @@ class DatabaseLocation(Struct, frozen=True, array_like=True):
     port: int
     database: str
     epoch: int
+    generation: int  # as in `PrimaryAddress`
 
 
 class OwnedLocation(Struct, frozen=True, tag=True):

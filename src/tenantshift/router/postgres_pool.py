@@ -11,11 +11,12 @@ import psycopg
 
 from tenantshift.protocol.errors import OutcomeUnknownError, UnavailableError
 from tenantshift.protocol.network import Network
-from tenantshift.protocol.postgres import LocateDatabase, OwnedLocation
+from tenantshift.protocol.postgres import LocateDatabase, OwnedLocation, PrimaryAddress
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import CopyId, Redirect
+from tenantshift.router.postgres_primary import PrimaryTracker
 from tenantshift.router.route_cache import Destination
-from tenantshift.runtime.libpq import Connection, describe_error
+from tenantshift.runtime.libpq import NETWORK_TIMEOUTS, Connection, describe_error
 
 MAX_CONNECTIONS_PER_SERVER = 64
 MAX_CONNECTIONS_PER_COPY = 8
@@ -137,6 +138,7 @@ class ConnectionPool:
         self.client = ServerClient(network)
         self._get_parameters = get_parameters
         self._pools: dict[str, _ServerPool] = defaultdict(_ServerPool)
+        self._trackers: dict[str, PrimaryTracker] = defaultdict(lambda: PrimaryTracker(network))
         self._queues: weakref.WeakValueDictionary[CopyId, _Queue] = weakref.WeakValueDictionary()
 
     def close(self) -> None:
@@ -151,6 +153,7 @@ class ConnectionPool:
         growth_time = asyncio.get_running_loop().time() + GROWTH_DELAY_SECONDS
         try:
             async with asyncio.timeout(timeout_seconds), contextlib.AsyncExitStack() as cleanup:
+                await self._trackers[destination.endpoint.name].check_primary(destination.endpoint)
                 async with queue.lock:
                     idle = await pool.acquire_slot(copy, growth_time)
                 cleanup.callback(pool.release_slot, copy, None)
@@ -172,14 +175,19 @@ class ConnectionPool:
         reply = await locate_database(self.client, tenant, destination)
         if isinstance(reply, Redirect):
             return reply
+        location = reply.location
+        parameters: dict[str, Any] = {**NETWORK_TIMEOUTS, **self._get_parameters(reply.owner)}
         try:
-            return await psycopg.AsyncConnection.connect(
-                host=reply.location.host,
-                port=reply.location.port,
-                dbname=reply.location.database,
+            connection = await psycopg.AsyncConnection.connect(
+                host=location.host,
+                port=location.port,
+                dbname=location.database,
                 target_session_attrs="primary",  # A demoted server would give stale reads.
                 autocommit=True,
-                **self._get_parameters(reply.owner),
+                **parameters,
             )
         except psycopg.OperationalError as error:
             raise UnavailableError(describe_error(error)) from None
+        address = PrimaryAddress(location.host, location.port, location.generation)
+        self._trackers[destination.endpoint.name].add_connection(connection, address)
+        return connection

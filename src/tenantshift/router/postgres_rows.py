@@ -22,13 +22,22 @@ from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY, LSN_SEQUENCE, Create
 from tenantshift.protocol.types import CopyId, Redirect
 from tenantshift.router.postgres_pool import ConnectionPool
 from tenantshift.router.route_cache import Destination
-from tenantshift.runtime.libpq import Connection, abort_after_timeout, describe_error
+from tenantshift.runtime.libpq import (
+    Connection,
+    abort_after_timeout,
+    describe_error,
+    require_replication,
+)
 
 _NEXT_LSN = f"nextval('{LSN_SEQUENCE}')"
 # The row's lock precedes its LSN, so that the LSNs of one row are in commit order.
+# The timeouts release the locks of an app server that is paused or partitioned before its COMMIT.
 _BEGIN_WRITE = f"""BEGIN ISOLATION LEVEL READ COMMITTED;
+SET LOCAL lock_timeout = '1s';
 SELECT pg_advisory_xact_lock_shared({CUTOVER_LOCK_KEY}),
     set_config('synchronous_commit', 'on', true),
+    set_config('idle_in_transaction_session_timeout', '2s', true),
+    set_config('client_min_messages', 'warning', true),
     pg_advisory_xact_lock(hashtext({{name}}), hashtext({{key}}::text));
 """
 _PREVIOUS_LSN = "(SELECT lsn FROM {table} WHERE key = {key})"
@@ -73,7 +82,7 @@ class PostgresRowBackend:
         except psycopg.errors.UndefinedTable:
             await self._create_table(request, destination, deadline - get_time())
             raise UnavailableError(f"table {request.table} is being created") from None
-        except psycopg.OperationalError as error:
+        except (psycopg.OperationalError, psycopg.errors.IdleInTransactionSessionTimeout) as error:
             raise UnavailableError(describe_error(error)) from None
         except psycopg.Error as error:
             raise RefusedError(f"table {request.table}: {describe_error(error)}") from None
@@ -105,7 +114,8 @@ async def _execute_request(connection: Connection, request: RowRequest, server: 
         await connection.rollback()
         raise _build_missing_row_error(request)
     try:
-        await connection.commit()
+        with require_replication(connection):
+            await connection.commit()
     except psycopg.OperationalError as error:
         raise OutcomeUnknownError(describe_error(error)) from None
     return RowResult(

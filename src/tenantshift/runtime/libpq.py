@@ -14,6 +14,9 @@ from tenantshift.protocol.errors import InvalidRequestError
 
 Connection = psycopg.AsyncConnection[Any]
 
+NETWORK_TIMEOUTS = {"connect_timeout": "3", "keepalives_idle": "5", "keepalives_interval": "2"}
+"""Omits `tcp_user_timeout`, which also ends a connection whose healthy peer is not reading."""
+
 
 def split_password(connection_string: str) -> tuple[str, str | None]:
     """Return the string without its password, and the password."""
@@ -43,6 +46,27 @@ def abort_connection(connection: Connection) -> None:
         socket.socket(fileno=os.dup(connection.pgconn.socket)) as duplicate,
     ):
         duplicate.shutdown(socket.SHUT_RDWR)
+
+
+@contextlib.contextmanager
+def require_replication(connection: Connection) -> Iterator[None]:
+    """Fail if a commit in the block stopped waiting for its synchronous standbys.
+
+    PostgreSQL answers a cancellation of that wait with success, and a warning without a code.
+    """
+    warnings: list[str] = []
+
+    def record_warning(notice: psycopg.errors.Diagnostic) -> None:
+        if notice.source_function == "SyncRepWaitForLSN":
+            warnings.append(str(notice.message_primary))
+
+    connection.add_notice_handler(record_warning)
+    try:
+        yield
+    finally:
+        connection.remove_notice_handler(record_warning)
+    if warnings:
+        raise psycopg.OperationalError(warnings[0])
 
 
 @contextlib.contextmanager

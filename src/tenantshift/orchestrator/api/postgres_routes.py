@@ -1,7 +1,5 @@
 """Routes that apply only to PostgreSQL servers."""
 
-import msgspec
-
 from tenantshift.orchestrator.admin import adoption, doctor
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.routes import RouteTable
@@ -28,7 +26,13 @@ async def list_databases(
     """List the physical databases of a server's tenants."""
     directory = await adoption.fetch_directory(context.get_services().core, name)
     return [
-        postgres_admin.DatabaseView(tenant=tenant, **msgspec.structs.asdict(location))
+        postgres_admin.DatabaseView(
+            tenant=tenant,
+            epoch=location.epoch,
+            host=location.host,
+            port=location.port,
+            database=location.database,
+        )
         for tenant, location in sorted(directory.locations.items())
     ]
 

@@ -6,6 +6,7 @@ from msgspec import Meta, Struct, field
 
 from tenantshift.protocol.network import Request
 from tenantshift.runtime.settings import ProcessSettings
+from tenantshift.runtime.stored_json import FORMAT_VERSION
 
 
 class InstanceAddress(Struct, frozen=True):
@@ -32,7 +33,7 @@ class InstanceSettings(ProcessSettings, frozen=True, kw_only=True):
 class Installation(Struct, frozen=True):
     ended_incarnation: int  # the incarnation whose rebuild replaced the previous installation
     major_version: int | None
-    format_version: Annotated[int, Meta(le=1)] = 1
+    format_version: int = FORMAT_VERSION
 
 
 class InstanceStatus(Struct, frozen=True):

@@ -24,7 +24,9 @@ from tenantshift.protocol.errors import TRANSIENT_ERRORS, UnavailableError
 from tenantshift.protocol.postgres import SUPERUSER_ROLE, format_connection_url
 from tenantshift.runtime.child_process import ServiceDirectory, write_service_file
 from tenantshift.runtime.data_directory import sync_directory
+from tenantshift.runtime.libpq import NETWORK_TIMEOUTS
 from tenantshift.runtime.process import ProcessContext
+from tenantshift.runtime.stored_json import decode_stored_json
 from tenantshift.runtime.tls import CERTIFICATE_FILE_NAME, KEY_FILE_NAME
 
 POLL_INTERVAL_SECONDS = 0.1
@@ -41,10 +43,16 @@ _PARAMETERS = {
     "max_wal_size": "4GB",
     "wal_keep_size": "1GB",
     "wal_sender_timeout": "5s",  # A cutover waits for a silent standby this long.
+    "wal_receiver_timeout": "5s",
     "wal_retrieve_retry_interval": "500ms",
+    # A client behind a partition otherwise holds its locks for two hours.
+    "tcp_keepalives_idle": "5",
+    "tcp_keepalives_interval": "2",
     "unix_socket_directories": "",
     "log_checkpoints": "off",
 }
+_STANDBY_TIMEOUT = {"tcp_user_timeout": "3000"}
+"""A standby ignores `connect_timeout`, and would try an unreachable host for two minutes."""
 
 
 class Supervisor:
@@ -59,7 +67,7 @@ class Supervisor:
         self._installation = Installation(0, settings.major_version)
         if self._installation_file.exists():
             contents = self._installation_file.read_bytes()
-            self._installation = msgspec.json.decode(contents, type=Installation)
+            self._installation = decode_stored_json(contents, Installation, self._installation_file)
         self._own = next(item for item in settings.instances if item.name == settings.name)
         self._peers = [item for item in settings.instances if item != self._own]
         self._requested_installation = self._installation
@@ -144,7 +152,10 @@ class Supervisor:
             names = ", ".join(f'"{peer.name}"' for peer in self._peers)
             parameters["synchronous_standby_names"] = f"ANY 1 ({names})"
             parameters["primary_conninfo"] = make_conninfo(
-                url, target_session_attrs="primary", application_name=self._own.name
+                url,
+                target_session_attrs="primary",
+                application_name=self._own.name,
+                **(NETWORK_TIMEOUTS | _STANDBY_TIMEOUT),
             )
         if self._settings.tls_directory:
             self._directory.copy_tls_files(Path(self._settings.tls_directory))

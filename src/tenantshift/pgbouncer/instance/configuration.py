@@ -1,0 +1,52 @@
+"""The main configuration file of a PgBouncer."""
+
+from collections.abc import Mapping
+
+from tenantshift.pgbouncer.files import DATABASES_FILE_NAME, USERS_FILE_NAME
+from tenantshift.pgbouncer.settings import PoolerSettings
+from tenantshift.protocol.postgres import POOLER_ADMIN_ROLE
+from tenantshift.runtime.tls import CERTIFICATE_FILE_NAME, KEY_FILE_NAME
+
+_PARAMETERS = {
+    "pool_mode": "transaction",
+    "auth_type": "scram-sha-256",
+    "auth_file": USERS_FILE_NAME,
+    "admin_users": POOLER_ADMIN_ROLE,
+    "max_client_conn": "10000",
+    "server_idle_timeout": "60",
+    # After a failed or interrupted login, a pool disconnects clients until it has tried again.
+    "server_login_retry": "0.05",
+    "server_tls_sslmode": "prefer",
+    # Queries that were sent to a lost primary would otherwise occupy the whole pool for hours.
+    "reserve_pool_size": "5",
+    "tcp_keepidle": "5",
+    "tcp_keepintvl": "2",
+    "ignore_startup_parameters": "extra_float_digits",
+    "unix_socket_dir": "",
+    "log_connections": "0",
+    "log_disconnections": "0",
+    "log_stats": "0",
+}
+_TLS_PARAMETERS = {
+    "client_tls_sslmode": "require",
+    "client_tls_cert_file": CERTIFICATE_FILE_NAME,
+    "client_tls_key_file": KEY_FILE_NAME,
+    "server_tls_sslmode": "require",
+}
+UNLOADABLE_TLS_PARAMETERS = {"client_tls_sslmode": "require", "client_tls_key_file": ""}
+"""With these, a RELOAD logs an error and keeps the TLS settings that PgBouncer started with."""
+
+
+def build_parameters(settings: PoolerSettings, host: str, port: int) -> dict[str, str]:
+    return {
+        **_PARAMETERS,
+        "listen_addr": host,
+        "listen_port": str(port),
+        **(_TLS_PARAMETERS if settings.tls_directory else {}),
+        **settings.parameters,
+    }
+
+
+def format_main_file(parameters: Mapping[str, str]) -> str:
+    lines = "".join(f"{name} = {value}\n" for name, value in parameters.items())
+    return f"[pgbouncer]\n{lines}%include {DATABASES_FILE_NAME}\n"

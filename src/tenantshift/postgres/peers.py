@@ -1,0 +1,35 @@
+"""What an agent knows about the other agent of its server."""
+
+import contextlib
+
+from msgspec import Struct
+
+from tenantshift.postgres.takeover import FAILURE_TIMEOUT_SECONDS
+from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.membership import LogPosition, ServerAssignment
+from tenantshift.protocol.network import Network, Request
+
+
+class AgentStatus(Struct, frozen=True):
+    server: str
+    incarnation: int
+    committed: LogPosition
+    is_leading: bool  # it is the primary, or is becoming it
+    is_serving: bool
+
+
+class ProbeAgent(Request[AgentStatus], frozen=True):
+    pass
+
+
+async def probe_agents(
+    network: Network, addresses: list[str], assignment: ServerAssignment
+) -> list[AgentStatus]:
+    """Return the status of each agent that answers for the incarnation of `assignment`."""
+    statuses = []
+    for address in addresses:
+        with contextlib.suppress(TenantshiftError):
+            status = await network.call(address, ProbeAgent(), FAILURE_TIMEOUT_SECONDS)
+            if (status.server, status.incarnation) == (assignment.server, assignment.incarnation):
+                statuses.append(status)
+    return statuses

@@ -1,0 +1,67 @@
+"""Ends a client's connections to a PostgreSQL primary that a promoted standby has superseded.
+
+On such a connection a read returns old data without an error, or waits for minutes.
+"""
+
+import asyncio
+import contextlib
+import math
+import weakref
+
+from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.network import Network
+from tenantshift.protocol.postgres import GetPrimaryAddress, PrimaryAddress
+from tenantshift.protocol.types import ServerEndpoint
+from tenantshift.runtime.libpq import Connection, abort_connection
+
+CHECK_INTERVAL_SECONDS = 0.5
+CHECK_TIMEOUT_SECONDS = 0.5
+MAX_CHECK_AGE_SECONDS = 2.0
+
+
+class PrimaryTracker:
+    """For one server. Connections stay usable while no agent answers."""
+
+    def __init__(self, network: Network) -> None:
+        self._network = network
+        self._get_time = asyncio.get_running_loop().time
+        self._primary: PrimaryAddress | None = None
+        self._connections: weakref.WeakSet[Connection] = weakref.WeakSet()
+        self._checked_at = -math.inf
+        self._check: asyncio.Task[None] | None = None
+
+    def add_connection(self, connection: Connection, address: PrimaryAddress) -> None:
+        if self._apply_address(address):
+            self._connections.add(connection)
+        else:
+            abort_connection(connection)
+
+    async def check_primary(self, endpoint: ServerEndpoint) -> None:
+        """Call this before using a connection. It waits only if the server has been idle."""
+        age_seconds = self._get_time() - self._checked_at
+        if age_seconds > CHECK_INTERVAL_SECONDS:
+            self._check = self._check or asyncio.create_task(self._ask_agents(endpoint))
+            if age_seconds > MAX_CHECK_AGE_SECONDS:
+                await asyncio.shield(self._check)
+
+    async def _ask_agents(self, endpoint: ServerEndpoint) -> None:
+        """During a partition, each agent may be serving a different primary."""
+        request = GetPrimaryAddress(server=endpoint.name, incarnation=endpoint.incarnation)
+
+        async def ask_agent(agent: str) -> None:
+            with contextlib.suppress(TenantshiftError):
+                self._apply_address(await self._network.call(agent, request, CHECK_TIMEOUT_SECONDS))
+
+        await asyncio.gather(*map(ask_agent, endpoint.addresses))
+        self._check, self._checked_at = None, self._get_time()
+
+    def _apply_address(self, address: PrimaryAddress) -> bool:
+        """Return whether `address` has the host and port of the latest known primary."""
+        known = self._primary or address
+        is_known_host = (address.host, address.port) == (known.host, known.port)
+        if address.generation < known.generation:
+            return is_known_host
+        self._primary = address
+        while self._connections and not is_known_host:
+            abort_connection(self._connections.pop())
+        return True

@@ -1,0 +1,215 @@
+"""Partitions PostgreSQL, PgBouncer and their agents and sidecars. Requires root.
+
+The default run covers each partition at one step of a cutover. `-m extended` runs every step.
+"""
+
+import contextlib
+import ctypes
+import itertools
+import subprocess
+import time
+
+import pytest
+
+from tenantshift.verification.faults.partitions import PacketFilter
+from tenantshift.verification.polling import wait_until
+from tests.postgres.cutover_steps import (
+    FAULT_SECONDS,
+    SERVERS,
+    assert_move_ends,
+    list_cases,
+    pause_move_at,
+)
+from tests.postgres.support import (
+    assert_nothing_leaked,
+    connect_to_instance,
+    connect_to_url,
+    create_postgres_cluster,
+    fetch_value,
+    get_password,
+    get_primary_instance,
+    get_sql_ports,
+    list_instances,
+    list_pooler_routes,
+    promote_standby,
+    wait_for_standbys,
+)
+from tests.postgres.writers import check_writers
+
+CLONE_NEWNET = 0x4000_0000
+POOLER = "pgbouncer-default-0-0"
+PARTITIONS = [
+    ("source-primary", "all", "both"),
+    ("source-primary", "source-standbys", "both"),
+    ("target-primary", "target-standbys", "inbound"),
+    ("target-primary", "all", "outbound"),
+    ("pgbouncer", "all", "both"),
+    ("pgbouncer", "target-primary", "inbound"),
+    ("source-primary", "source-agent", "outbound"),
+    ("sidecars", "source-agent", "both"),
+    ("target-primary", "all", "both"),
+    ("source-primary", "all", "inbound"),
+    ("pgbouncer", "source-primary", "outbound"),
+]
+
+
+@pytest.fixture(scope="module")
+def network_namespace():
+    """Applies to this thread, and to the threads and processes that it starts."""
+    libc = ctypes.CDLL(None)
+    with open("/proc/thread-self/ns/net") as original:
+        assert libc.unshare(CLONE_NEWNET) == 0, "creating a network namespace requires root"
+        try:
+            subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+            yield
+        finally:
+            assert libc.setns(original.fileno(), CLONE_NEWNET) == 0
+
+
+@pytest.fixture(scope="module")
+def cluster(network_namespace, create_shared_cluster):
+    return create_postgres_cluster(
+        create_shared_cluster, 2, {"replica_count": 3}, app_server_count=1
+    )
+
+
+@pytest.fixture(scope="module")
+def packet_filter(cluster):
+    processes = cluster.get_processes()
+    cluster.stop()
+    return PacketFilter(processes)
+
+
+@pytest.fixture
+def tenant(cluster, packet_filter):
+    packet_filter.heal_partitions()
+    start_processes(cluster, packet_filter)
+    return cluster.create_tenants("db-0", file_count=0)[0]
+
+
+def start_processes(cluster, packet_filter):
+    for process in cluster.get_processes():
+        process.start(packet_filter.get_group_id(process))
+    cluster.start()
+    for server in SERVERS.values():
+        wait_for_standbys(cluster, server)
+
+
+def find_processes(cluster, name):
+    side, _, kind = name.rpartition("-")
+    if not side:
+        prefix = {"all": "", "pgbouncer": POOLER, "sidecars": f"{POOLER}-"}[kind]
+        processes = [p for p in cluster.get_processes() if p.name.startswith(prefix)]
+        return [cluster.get_process(POOLER)] if kind == "pgbouncer" else processes
+    agent = cluster.get_primary(SERVERS[side])
+    primary = get_primary_instance(cluster, SERVERS[side])
+    standbys = [item for item in list_instances(cluster, SERVERS[side]) if item != primary]
+    return {"agent": [agent], "primary": [primary], "standbys": standbys}[kind]
+
+
+@contextlib.contextmanager
+def partition_processes(packet_filter, isolated, others, direction="both"):
+    others = [process for process in others if process not in isolated]
+    try:
+        if direction != "inbound":
+            packet_filter.drop_packets(isolated, others)
+        if direction != "outbound":
+            packet_filter.drop_packets(others, isolated)
+        yield
+    finally:
+        packet_filter.heal_partitions()
+
+
+def wait_for_route(cluster, tenant, instance):
+    (port,) = get_sql_ports(cluster, instance.name).values()
+    wait_until(
+        lambda: list_pooler_routes(cluster)[tenant]["port"] == port, f"PgBouncer uses {instance}"
+    )
+
+
+@pytest.mark.parametrize(("step", "isolated", "others", "direction"), list_cases(PARTITIONS))
+def test_partition_during_cutover(
+    cluster, packet_filter, tenant, step, isolated, others, direction
+):
+    sides = find_processes(cluster, isolated), find_processes(cluster, others)
+
+    with check_writers(cluster, tenant) as writers:
+        with contextlib.ExitStack() as partition:
+            with pause_move_at(cluster, tenant, step) as operation:
+                partition.enter_context(partition_processes(packet_filter, *sides, direction))
+            time.sleep(FAULT_SECONDS)
+        assert_move_ends(cluster, tenant, operation)
+
+    case = f"{isolated} {others} {direction} {step}"
+    print(f"longest write gap: {writers.get_longest_gap_seconds():.2f} s {case}")
+
+
+@pytest.mark.parametrize(
+    ("step", "side", "direction"), list_cases(itertools.product(SERVERS, ["outbound", "both"]))
+)
+def test_promotion_after_a_host_is_partitioned_during_cutover(
+    cluster, packet_filter, tenant, step, side, direction
+):
+    """The old primary is stopped before the promotion, but no peer receives its TCP resets."""
+    host = find_processes(cluster, f"{side}-primary") + find_processes(cluster, f"{side}-agent")
+
+    with check_writers(cluster, tenant) as writers:
+        with contextlib.ExitStack() as partition:
+            with pause_move_at(cluster, tenant, step) as operation:
+                others = cluster.get_processes()
+                partition.enter_context(partition_processes(packet_filter, host, others, direction))
+            time.sleep(1)
+            host[0].kill()
+            promote_standby(cluster, host[0])
+            promotion_time = time.monotonic()
+            writers.write_through_new_connection()
+            recovery_seconds = time.monotonic() - promotion_time
+            cluster.wait_for_operation(operation.id)
+        start_processes(cluster, packet_filter)
+        assert_move_ends(cluster, tenant, operation)
+
+    print(f"first write after the promotion: {recovery_seconds:.2f} s {side} {direction} {step}")
+
+
+@pytest.mark.parametrize("is_agent_isolated", [False, True])
+def test_clients_never_return_to_a_superseded_primary_that_still_runs(
+    cluster, packet_filter, tenant, is_agent_isolated
+):
+    old_primary, agent = get_primary_instance(cluster, "db-0"), cluster.get_primary("db-0")
+    url = cluster.get_tenants()[tenant]["connection_url"]
+    api, row = cluster.get_data_api(), (tenant, "load-0", "marker")
+    cluster.wait_for_write(tenant, "db-0")
+    wait_for_route(cluster, tenant, old_primary)
+    clients = [*cluster.get_processes("app_server"), cluster.get_process(POOLER)]
+    isolated = [old_primary, cluster.get_process(f"{POOLER}-sidecar-0")]
+    if is_agent_isolated:
+        isolated.append(agent)
+    others = [process for process in cluster.get_processes() if process not in clients]
+
+    def assert_reads_are_fresh():
+        with connect_to_url(url, password=get_password(cluster)) as connection:
+            for _ in range(40):
+                time.sleep(0.1)
+                assert fetch_value(connection, 'SELECT value FROM "load-0"') == b"new"
+                response = api.get_row(*row)
+                assert response.status == 503 or response.body == b"new"
+                assert cluster.get_servers()["db-0"]["state"] == "active"
+
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(old_primary.kill)
+        with partition_processes(packet_filter, isolated, others):
+            new_primary = promote_standby(cluster, old_primary)
+            with connect_to_instance(cluster, new_primary, f"{tenant}_e1") as connection:
+                connection.execute("""UPDATE "load-0" SET value = 'new'""")
+            wait_for_route(cluster, tenant, new_primary)
+            assert_reads_are_fresh()
+        assert_reads_are_fresh()
+
+        for process in map(cluster.get_process, ("db-0-0", "db-0-1")):
+            process.kill()
+            process.start(packet_filter.get_group_id(process))
+        assert_reads_are_fresh()
+        cluster.wait_for_write(tenant, "db-0")
+        wait_until(lambda: "superseded" in cluster.run_command("doctor").stdout, "doctor names it")
+    start_processes(cluster, packet_filter)
+    assert_nothing_leaked(cluster)

@@ -1,0 +1,113 @@
+"""Clients and agents while the roles of a server's PostgreSQL instances change."""
+
+import contextlib
+import os
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tenantshift.postgres.programs import find_client_program
+from tenantshift.verification.polling import wait_until
+from tests.postgres.support import (
+    assert_nothing_leaked,
+    connect_to_server,
+    connect_to_tenant,
+    create_postgres_cluster,
+    fetch_value,
+    get_password,
+    get_primary_instance,
+    list_instances,
+    promote_standby,
+    wait_for_standbys,
+)
+
+CANCEL_WAITS_QUERY = """
+SELECT count(pg_cancel_backend(pid)) FROM pg_stat_activity
+WHERE wait_event = 'SyncRep' AND datname = %s
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(create_shared_cluster):
+    servers = [{"name": "db-0", "replica_count": 2}, {"name": "db-1"}]
+    return create_postgres_cluster(create_shared_cluster, app_server_count=1, servers=servers)
+
+
+@pytest.fixture
+def tenant(cluster):
+    cluster.start()
+    return cluster.create_tenants("db-0", file_count=0)[0]
+
+
+def get_standby(cluster):
+    (standby,) = set(list_instances(cluster, "db-0")) - {get_primary_instance(cluster, "db-0")}
+    return standby
+
+
+def test_pgbouncer_with_an_old_route_does_not_read_from_a_demoted_primary(cluster, tenant):
+    old_primary = get_primary_instance(cluster, "db-0")
+    with connect_to_tenant(cluster, tenant) as connection:
+        for process in cluster.get_processes("pgbouncer"):
+            if "sidecar" in process.name:
+                process.kill()
+        old_primary.kill()
+        promote_standby(cluster, old_primary)
+        old_primary.start()
+        wait_for_standbys(cluster, "db-0")
+
+        with ThreadPoolExecutor() as executor:
+            read = executor.submit(fetch_value, connection, "SELECT pg_is_in_recovery()")
+            time.sleep(1)
+            cluster.start()
+            assert read.result() is False
+
+
+def test_handoff_whose_replication_wait_is_cancelled_does_not_activate_the_target(cluster, tenant):
+    standby, failpoint = get_standby(cluster), "server.before_handoff_committed"
+    with cluster.pause_operation_at(failpoint, "move", tenant, "--to=db-1") as operation:
+        standby.kill()
+    query = "SELECT datallowconn FROM pg_database WHERE datname = %s"
+    with connect_to_server(cluster, "db-0") as source, connect_to_server(cluster, "db-1") as target:
+        wait_until(lambda: fetch_value(source, CANCEL_WAITS_QUERY, "postgres"), "a commit waits")
+        for _ in range(50):  # Also cancels the wait of each takeover that follows.
+            time.sleep(0.1)
+            fetch_value(source, CANCEL_WAITS_QUERY, "postgres")
+            assert not fetch_value(target, query, f"{tenant}_e2")
+
+    standby.start()
+    cluster.wait_for_operation(operation.id)
+    assert_nothing_leaked(cluster)
+
+
+def test_write_whose_replication_wait_is_cancelled_is_not_acknowledged(cluster, tenant):
+    api, row = cluster.get_data_api(), (tenant, "load-0", "key", b"value")
+    cluster.wait_for_write(tenant, "db-0")
+    get_standby(cluster).wipe_disk()
+    with connect_to_server(cluster, "db-0") as connection, ThreadPoolExecutor() as executor:
+        write = executor.submit(api.put_row, *row)
+        wait_until(lambda: fetch_value(connection, CANCEL_WAITS_QUERY, f"{tenant}_e1"), "it waits")
+    assert write.result().status == 504
+
+
+def test_move_does_not_wait_for_a_wal_archiver(create_cluster, tmp_path):
+    postgres = {"parameters": {"wal_sender_timeout": "60s"}}  # the default of PostgreSQL
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0, postgres=postgres)
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    with connect_to_server(cluster, "db-0") as connection, contextlib.ExitStack() as cleanup:
+        program = find_client_program("pg_receivewal", connection.info.server_version // 10_000)
+        url = f"postgresql://postgres@127.0.0.1:{connection.info.port}"
+        environment = os.environ | {"PGPASSWORD": get_password(cluster, "postgres")}
+        argv = [program, f"--dbname={url}", f"--directory={tmp_path}", "--slot=archiver"]
+        connection.execute("SELECT pg_create_physical_replication_slot('archiver')")
+        cleanup.callback(cleanup.enter_context(subprocess.Popen(argv, env=environment)).kill)
+
+        def has_flushed_segment():
+            connection.execute("SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()")
+            query = "SELECT count(flush_lsn) FROM pg_stat_replication WHERE application_name = %s"
+            time.sleep(1)
+            return fetch_value(connection, query, "pg_receivewal")
+
+        wait_until(has_flushed_segment, "pg_receivewal reports a position")
+        cluster.run_json("move", tenant, "--to=db-1", "--timeout=120")
