@@ -58,7 +58,7 @@ Confirmation was first a read of the server's version. Two of several thousand r
 import that no reservation covered. A `StartImport` was still on its way to a paused server when the
 catalog came back from an older disk. The server truthfully confirmed the old records, and then
 applied the command. Confirmation now commits a record after which the server refuses the commands
-of every other catalog boot. `tests/simulation/test_delayed_commands.py` is that schedule.
+of every other catalog boot. `tests/simulation/test_undetected_catalog_loss.py` has that schedule.
 
 ## The mirror is not a snapshot
 

@@ -32,6 +32,8 @@ begin at failpoints, and clients send a burst after each operation starts.
 | A server stopped committing while both standbys caught up with a growing import | 1 in 2,000 |
 | A delayed command applied a decision that an old catalog had lost | 2 in several thousand |
 | An orchestrator with a lagging watch ran moves that a recovery had removed | 2 in several thousand |
+| Lost writes after the catalog and a member lost their disks together; see failover.md | 2 in 10,000 |
+| A tenant with writes was reported as not found, after an old catalog lost the end of its creation | 1 in about 10,000 with a lost catalog |
 
 ## Mistakes in the simulation itself
 

@@ -120,7 +120,12 @@ class RouteLookup:
             except UnavailableError as error:
                 return routes, str(error)
             # A recovery may have ended between the first read and the check.
-            routes |= await self._read_placed_routes(missing)
+            placements = await self._catalog.read_records(PLACEMENTS, missing)
+            routes |= _extract_routes(placements)
+            # No server sees the commit that ends a creation, so its loss goes undetected.
+            for name, placement in placements.items():
+                if placement.server is None and placement.workflow_id is not None:
+                    return routes, f"tenant {name} is being created"
         return routes, None
 
     async def _read_placed_routes(self, names: list[str]) -> dict[str, Route]:

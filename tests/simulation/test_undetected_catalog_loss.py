@@ -1,11 +1,11 @@
-"""A command that is still in the network when the catalog forgets the decision behind it."""
+"""An old catalog lacks a decision that no server has seen, so no recovery starts."""
 
 import asyncio
 
 import pytest
 
 from tenantshift.protocol import admin
-from tenantshift.protocol.commands import StartImport
+from tenantshift.protocol.commands import CreateTenants, StartImport
 from tenantshift.protocol.errors import CatalogMismatchError
 from tests.simulation.cutover import TARGET, TENANT
 from tests.simulation.fleet import Fleet
@@ -38,5 +38,34 @@ def test_command_of_a_lost_decision_is_refused_after_the_server_confirmed_the_ol
 
         await fleet.orchestrators[0].process.create_task(deliver_request())
         await check_convergence(fleet)
+
+    Fleet(seed=0, replica_count=1).run_scenario(run_scenario)
+
+
+def test_tenant_is_not_denied_when_the_catalog_forgets_the_end_of_its_creation():
+    async def run_scenario(fleet):
+        snapshots, row_id, send_request = [], ("new", "table", b"a"), fleet.network.call
+
+        def take_snapshot(node, name):
+            if name == "orchestrator.before_finish_creation":
+                snapshots.append(fleet.catalog.snapshot_disk())
+
+        def fail_creations(address, request, timeout_seconds):
+            is_creation = isinstance(request, CreateTenants)
+            return send_request("absent" if is_creation else address, request, timeout_seconds)
+
+        fleet.handle_failpoint = take_snapshot
+        await fleet.call_admin(
+            lambda api: api.tenants.create_tenants([admin.TenantSpec(name="new")])
+        )
+        await fleet.write_row(row_id)
+        fleet.network.call = fail_creations
+        fleet.loop.call_later(2, setattr, fleet.network, "call", send_request)
+        fleet.catalog.replace_disk(snapshots[0])
+        for node in (fleet.catalog, *fleet.orchestrators, *fleet.app_servers):
+            node.kill()
+            node.start()
+        await asyncio.sleep(0.5)
+        await fleet.wait_until_passing(lambda: fleet.read_row(row_id))
 
     Fleet(seed=0, replica_count=1).run_scenario(run_scenario)
