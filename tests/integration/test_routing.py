@@ -40,6 +40,9 @@ def test_library_example_of_the_manual_runs(cluster):
         [sys.executable, "-c", example], cwd=cluster.directory, text=True
     )
     assert output.splitlines()[-1] == "db-0 b'closed'"
+    subscribers = cluster.run_json("status")["regions"][0]["app_servers"]
+    app_server_names = {process.name for process in cluster.get_processes("app_server")}
+    assert {subscriber["name"] for subscriber in subscribers} <= app_server_names
 
 
 def test_lagging_app_server_is_visible_and_converges_without_traffic(cluster):

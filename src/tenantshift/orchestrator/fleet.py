@@ -81,7 +81,9 @@ class Fleet:
 
     def get_member_addresses(self, server: ServerRecord) -> dict[str, str]:
         recent = self.heartbeats.get_recent_heartbeats(server.name)
-        addresses = server.member_addresses | {beat.member: beat.rpc_address for beat in recent}
+        addresses = server.member_addresses | {
+            heartbeat.member: heartbeat.rpc_address for heartbeat in recent
+        }
         return {member: addresses[member] for member in server.members if member in addresses}
 
     def get_endpoint(self, server: ServerRecord) -> ServerEndpoint:

@@ -44,7 +44,7 @@ class HeartbeatTable:
             self._serving_events.pop(heartbeat.server).set()
 
     async def wait_until_serving(self, server: str) -> None:
-        if not any(beat.report.is_serving for beat in self.get_recent_heartbeats(server)):
+        if not any(heartbeat.report.is_serving for heartbeat in self.get_recent_heartbeats(server)):
             await self._serving_events.setdefault(server, asyncio.Event()).wait()
 
     def get_last_heartbeats(self, server: str) -> dict[str, ReceivedHeartbeat]:

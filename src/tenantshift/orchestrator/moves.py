@@ -47,7 +47,9 @@ async def start_move(
 def _restrict_strategy(core: Core, request: MoveRequest) -> MoveRequest:
     """`auto` must not pick a strategy that the source lacks."""
     heartbeats = core.fleet.heartbeats.get_recent_heartbeats(request.source)
-    if request.strategy is Strategy.AUTO and not all(beat.report.can_stream for beat in heartbeats):
+    if request.strategy is Strategy.AUTO and not all(
+        heartbeat.report.can_stream for heartbeat in heartbeats
+    ):
         return replace(request, strategy=Strategy.DUMP)
     return request
 

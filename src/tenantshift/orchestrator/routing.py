@@ -21,6 +21,7 @@ from tenantshift.protocol.routing import (
     PollRoutes,
     RouteChanges,
     SubscriberStatus,
+    Unsubscribe,
 )
 
 MAX_SUBSCRIBERS = 10_000
@@ -48,6 +49,7 @@ class RoutingService:
         dispatcher.register(LookupRoutes, self._look_up_routes)
         dispatcher.register(ListRoutes, self._lookup.list_routes)
         dispatcher.register(PollRoutes, self._poll_routes)
+        dispatcher.register(Unsubscribe, self._remove_subscriber)
         dispatcher.register(ListSubscribers, self._list_subscribers)
 
     async def run(self) -> None:
@@ -87,6 +89,9 @@ class RoutingService:
         if len(self._subscribers) > MAX_SUBSCRIBERS:
             self._subscribers.popitem(last=False)
         return await self._feed.poll_changes(request.cursor, request.wait_seconds)
+
+    async def _remove_subscriber(self, request: Unsubscribe) -> None:
+        self._subscribers.pop(request.subscriber, None)
 
     async def _list_subscribers(self, _: ListSubscribers) -> list[SubscriberStatus]:
         now = asyncio.get_running_loop().time()

@@ -78,6 +78,14 @@ class PollRoutes(Request[RouteChanges], frozen=True):
     refresh_interval_seconds: float = 0.0  # how long the subscriber may take to poll again
 
 
+class Unsubscribe(Request[None], frozen=True):
+    """The subscriber has closed, so the end of its polls is not a failure."""
+
+    allows_data_token = True
+
+    subscriber: str
+
+
 class SubscriberStatus(Struct, frozen=True):
     name: str
     cursor: FeedCursor | None

@@ -8,8 +8,11 @@ import ssl
 from collections.abc import AsyncIterator, Sequence
 
 from tenantshift.protocol.environment import Environment
+from tenantshift.protocol.routing import Unsubscribe
 from tenantshift.router.router import Router
 from tenantshift.runtime.rpc import TcpNetwork
+
+UNSUBSCRIBE_TIMEOUT_SECONDS = 0.5
 
 
 @contextlib.asynccontextmanager
@@ -30,3 +33,8 @@ async def connect_router(
         finally:
             task.cancel()
             await asyncio.wait([task])
+            calls = (
+                network.call(address, Unsubscribe(name), UNSUBSCRIBE_TIMEOUT_SECONDS)
+                for address in orchestrator_addresses
+            )
+            await asyncio.gather(*calls, return_exceptions=True)

@@ -164,7 +164,9 @@ class ServerAdmin:
             return "declared lost"
         recent = self._fleet.heartbeats.get_recent_heartbeats(server.name)
         problems = (
-            f"{beat.member}: {beat.report.problem}" for beat in recent if beat.report.problem
+            f"{heartbeat.member}: {heartbeat.report.problem}"
+            for heartbeat in recent
+            if heartbeat.report.problem
         )
         reason = server.quarantine_reason or next(problems, server.state_reason)
         if reason is None and not self._fleet.is_confirmed(server):

@@ -8,6 +8,7 @@ import structlog
 
 from tenantshift.catalog.store import Store, StoreError, Transaction, open_session
 from tenantshift.protocol.admin import EventView
+from tenantshift.runtime.stored_json import FORMAT_VERSION, decode_stored_json
 
 EVENT_PREFIX = "event/"
 MAX_EVENT_COUNT = 10_000
@@ -17,7 +18,7 @@ _MAX_MICROSECONDS = 10**17
 
 class EventRecord(msgspec.Struct, frozen=True):
     event: EventView
-    format_version: int = 1
+    format_version: int = FORMAT_VERSION
 
 
 async def record_event(store: Store, event: EventView) -> None:
@@ -37,7 +38,7 @@ async def record_event(store: Store, event: EventView) -> None:
 async def read_events(store: Store, limit: int) -> list[EventView]:
     """Return the newest `limit` events, newest first."""
     page = await (await open_session(store)).read_page(EVENT_PREFIX, limit=limit)
-    return [msgspec.json.decode(entry.value, type=EventRecord).event for entry in page.entries]
+    return [decode_stored_json(entry.value, EventRecord, entry.key).event for entry in page.entries]
 
 
 async def prune_events(store: Store, max_event_count: int) -> None:

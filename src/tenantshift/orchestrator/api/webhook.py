@@ -24,6 +24,7 @@ from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.protocol.admin import OperationState, OperationView
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.runtime.credentials import Credentials
+from tenantshift.runtime.stored_json import FORMAT_VERSION, decode_stored_json
 
 DELIVERY_PREFIX = "webhook/"
 POLL_INTERVAL_SECONDS = 2.0
@@ -34,7 +35,7 @@ RETRY_INTERVAL_SECONDS = 30.0
 class DeliveryRecord(msgspec.Struct, frozen=True):
     state: OperationState
     attempted_at: float | None  # None: `state` needs no further delivery
-    format_version: int = 1
+    format_version: int = FORMAT_VERSION
 
 
 class WebhookNotifier:
@@ -83,7 +84,7 @@ class WebhookNotifier:
 
 
 def _is_delivery_due(entry: Entry, state: OperationState) -> bool:
-    record = msgspec.json.decode(entry.value, type=DeliveryRecord)
+    record = decode_stored_json(entry.value, DeliveryRecord, entry.key)
     if record.state != state:
         return not record.state.is_final  # Otherwise this orchestrator's view is the older one.
     if record.attempted_at is None:

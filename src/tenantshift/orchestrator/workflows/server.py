@@ -93,9 +93,10 @@ class ServerWorkflow(Workflow[ServerRecord]):
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
                 while any(
-                    beat.report.assignment and beat.report.assignment.server_count < server_count
+                    heartbeat.report.assignment
+                    and heartbeat.report.assignment.server_count < server_count
                     for peer in peers
-                    for beat in fleet.heartbeats.get_recent_heartbeats(peer)
+                    for heartbeat in fleet.heartbeats.get_recent_heartbeats(peer)
                 ):
                     await asyncio.sleep(timeout_seconds / WITNESS_POLL_COUNT)
 
