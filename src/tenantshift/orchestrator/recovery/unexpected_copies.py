@@ -19,6 +19,8 @@ async def delete_unexpected_copy(core: Core, name: str, copy: CopyId) -> None:
     """
     await core.catalog.synchronize_mirror()
     server = core.fleet.get_server(name)
+    if server.confirmed_boot_id is None:
+        raise RefusedError(f"server {name} has never reported to this catalog; start its members")
     header = core.commands.get_header(name, server.incarnation)
     inventory = await core.commands.send(commands.GetInventory(**get_recipient(server)))
     role = next((entry.role for entry in inventory.copies if entry.copy == copy), None)
