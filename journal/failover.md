@@ -51,7 +51,11 @@ for a removed standby in one, and followed a deposed primary in the other.
 | Option | Result |
 |---|---|
 | After any catalog restart, a restarted member waits for all others | Safe. But a regional power loss in which one machine fails would stop every server with a member there. Not built. |
-| Wait only on evidence: an empty log, or a catalog in recovery (chosen) | Covers every combination except an old catalog together with an old or damaged disk. Two members then cannot tell that state from an ordinary power loss. |
+| Wait only on evidence: an empty log, or a catalog in recovery | Covers every combination except an old catalog together with an old or damaged disk. Two members then cannot tell that state from an ordinary power loss. |
+| That, and 30 s without evidence (chosen) | The other servers get time to expose an old catalog, and the third member to boot. The cost is 30 s after a regional power loss, for servers that lost a member in it. |
+
+New servers were at first exempt, so that two members could start one. Review found that `up`
+registers a server anew with an empty catalog before any recovery starts, which lost a write.
 
 Hearing from all members once is not enough, because the one with the newest log can fail again. The
 restarted member therefore answers comparisons with the newest log end that it has seen. That

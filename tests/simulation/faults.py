@@ -7,14 +7,15 @@ import structlog
 
 from tests.simulation.nodes import NORMAL_SYNC_SECONDS
 
+DISK_LOSSES = ("empty_disk", "old_disk")
+
 logger = structlog.get_logger()
 
 
 class FaultInjector:
     """Any number of faults may overlap, except that disk loss stays within what is promised.
 
-    That is the catalog's disk, and one disk at a time of each server that has standbys. If
-    the catalog's disk is old, a member's is empty, because two consistent rollbacks leave no trace.
+    That is the catalog's disk, and one disk at a time of each server that has standbys.
     """
 
     def __init__(self, fleet):
@@ -46,16 +47,12 @@ class FaultInjector:
         fleet.handle_failpoint = self._handle_failpoint
         fleet.network.duplication_probability = random.choice([0, 0.02, 0.2])
         async with asyncio.TaskGroup() as tasks:
-            member_faults = ["empty_disk", "old_disk", "corrupt_file"]
             if random.random() < 0.35:
-                catalog_faults = self._choose_subset(["empty_disk", "old_disk"])
-                tasks.create_task(self._lose_disks([fleet.catalog], catalog_faults))
-                if "old_disk" in catalog_faults:
-                    member_faults = ["empty_disk"]
+                tasks.create_task(self._lose_disks([fleet.catalog], DISK_LOSSES))
             if random.random() < 0.5 and fleet.replica_count > 1:
                 for server in fleet.servers:
                     members = [node for node in fleet.members if node.server is server]
-                    tasks.create_task(self._lose_disks(members, member_faults))
+                    tasks.create_task(self._lose_disks(members, (*DISK_LOSSES, "corrupt_file")))
             while True:
                 await asyncio.sleep(random.expovariate(1 / self._mean_gap_seconds))
                 if random.random() < 0.6:

@@ -112,7 +112,9 @@ async def _change_configuration(fleet):
     """Limits stay at or below their first values, which the checker enforces."""
     random = fleet.random
     server, draw = random.choice(fleet.servers), random.random()
-    if draw < 0.4:
+    if draw < 0.15:  # As `up` does.
+        await fleet.call_admin(lambda api: api.servers.add_server(server))
+    elif draw < 0.4:
         update = admin.ServerUpdate(
             file_budget=random.choice([35, server.file_budget]),
             max_inbound_moves=random.randint(1, server.max_inbound_moves),

@@ -195,8 +195,7 @@ class Failover:
         region = await self._catalog.read_record(REGION)
         if region is None or region.recovery_reason is not None:
             return RecordStatus.LOST
-        is_new = server.confirmed_boot_id is None
-        return RecordStatus.CURRENT if is_new else RecordStatus.UNCONFIRMED
+        return RecordStatus.UNCONFIRMED
 
     async def propose_in_sync(self, request: ProposeInSync) -> AssignmentReply:
         change = partial(change_in_sync, request=request)

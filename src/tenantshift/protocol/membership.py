@@ -82,7 +82,7 @@ class RecordStatus(StrEnum):
     """Whether the catalog's record of a server may lack changes."""
 
     CURRENT = "current"
-    UNCONFIRMED = "unconfirmed"  # by the server, since the catalog restarted
+    UNCONFIRMED = "unconfirmed"  # by the server, since it was added or the catalog restarted
     LOST = "lost"  # unconfirmed, and the catalog is known to be old or empty
 
 

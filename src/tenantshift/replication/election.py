@@ -52,11 +52,14 @@ class Election:
             return max(contact_time + SILENCE_SECONDS - loop.time(), 0.01)
         generation = self._group.configuration.generation
         replies = await self._probe_peers()
-        has_news = (standby.last_contact_time, self._group.configuration.generation) != (
+        if len(replies) == len(self._group.members) - 1:  # The required log may have been lost.
+            newest_end = max(reply.end for reply in (self._describe_member(), *replies.values()))
+            standby.required_end = min(standby.required_end, newest_end)
+        has_changed = (standby.last_contact_time, self._group.configuration.generation) != (
             contact_time,
             generation,
         )
-        if has_news or any(reply.has_primary for reply in replies.values()):
+        if has_changed or any(reply.has_primary for reply in replies.values()):
             self._deferring_since = None
         elif self._can_lead(replies) and self._is_next_candidate(replies, loop.time()):
             await self._request_promotion()

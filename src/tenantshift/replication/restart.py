@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from typing import NamedTuple
 
 import structlog
@@ -13,7 +14,10 @@ from tenantshift.replication.election import PROBE_TIMEOUT_SECONDS
 from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.messages import ProbeMember
 
-RETRY_SECONDS = 0.25
+FIRST_RETRY_SECONDS = 0.1
+MAX_RETRY_SECONDS = 1.0
+PEER_TIMEOUT_SECONDS = 30.0
+"""Gives an absent member time to start, and the other servers time to expose an old catalog."""
 
 logger = structlog.get_logger()
 
@@ -29,15 +33,18 @@ class Restart:
     def __init__(self, group: ReplicaGroup) -> None:
         self.problem: str | None = None
         self._group = group
+        self._peer_deadline = math.inf
 
     async def read_bounds(self, own_end: LogPosition) -> RestartBounds:
         disk_generation = max(self._group.configuration.generation, own_end.generation)
+        delay_seconds = FIRST_RETRY_SECONDS
         while True:
             with contextlib.suppress(TenantshiftError):  # The heartbeats report the cause.
                 if bounds := await self._try_read_bounds(own_end, disk_generation):
                     self.problem = None
                     return bounds
-            await asyncio.sleep(RETRY_SECONDS)
+            await asyncio.sleep(delay_seconds)
+            delay_seconds = min(delay_seconds * 1.1, MAX_RETRY_SECONDS)
 
     async def _try_read_bounds(
         self, own_end: LogPosition, disk_generation: int
@@ -48,7 +55,9 @@ class Restart:
             return None
         catalog_generation = reply.assignment.configuration.generation
         generation = rules.get_restart_generation(catalog_generation, disk_generation)
-        if not rules.needs_every_peer(reply.record_status, own_end):
+        now = asyncio.get_running_loop().time()
+        self._peer_deadline = min(self._peer_deadline, now + PEER_TIMEOUT_SECONDS)
+        if not rules.needs_every_peer(reply.record_status, own_end, now >= self._peer_deadline):
             return RestartBounds(generation)
         end = max([own_end, *[await self._read_log_end(name) for name in group.get_peer_names()]])
         return RestartBounds(max(generation, group.configuration.generation, end.generation), end)

@@ -48,15 +48,17 @@ def get_restart_generation(catalog_generation: int, disk_generation: int) -> int
     return max(catalog_generation, disk_generation)
 
 
-def needs_every_peer(record_status: RecordStatus, own_end: LogPosition) -> bool:
+def needs_every_peer(
+    record_status: RecordStatus, own_end: LogPosition, has_timed_out: bool
+) -> bool:
     """Return whether a restarted member must read the log end of all others before it votes.
 
     If both the catalog and this member have lost data, any one other member may be the only one
-    that holds a committed entry. Without evidence of either loss, two members are enough, so that
+    that holds a committed entry. Without evidence of either loss, the wait has a timeout, so that
     a server outlives a power loss of the region in which one machine fails.
     """
     if record_status is RecordStatus.UNCONFIRMED:
-        return own_end == EMPTY_LOG_POSITION
+        return own_end == EMPTY_LOG_POSITION or not has_timed_out
     return record_status is RecordStatus.LOST
 
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tenantshift.protocol.membership import RecordStatus
 from tenantshift.replication import rules
+from tenantshift.replication.restart import PEER_TIMEOUT_SECONDS
 from tests.simulation.disk import Volume
 from tests.unit.replication.harness import CATALOG, SafetyViolationError, run_scenario
 from tests.unit.replication.test_rules import exercise_members
@@ -52,7 +53,7 @@ def test_member_that_lost_its_disk_with_the_catalog_waits_for_all(status, has_ru
         server.configuration, server.record_status = old_configuration, status
         remaining.restart(old_volume if status is RecordStatus.LOST else Volume())
         server.network.blocked_links.clear()
-        await exercise_members(server, [removed, remaining], 5)
+        await exercise_members(server, [removed, remaining], PEER_TIMEOUT_SECONDS + 5)
         assert primary.name in remaining.get_report().problem
 
         # The only member with the write shows its log end, and fails again before it is promoted.
@@ -102,3 +103,34 @@ def test_member_outside_in_sync_is_promoted_if_a_lost_catalog_requires_its_log()
         assert server.configuration.primary == primary.name
 
     run_scenario(scenario)
+
+
+def test_two_members_resume_after_a_power_loss_that_the_third_does_not_survive():
+    async def scenario(server):
+        primary, *standbys = server.get_roles()
+        assert await server.write_record(primary)
+        primary.kill()
+        server.record_status = RecordStatus.UNCONFIRMED
+        for member in standbys:
+            member.restart()
+        assert PEER_TIMEOUT_SECONDS < await server.measure_write_outage() < PEER_TIMEOUT_SECONDS + 5
+
+    run_scenario(scenario)
+
+
+def test_log_that_no_member_has_any_longer_is_not_required():
+    async def scenario(server):
+        primary, standby = server.get_roles()
+        standby.kill()
+        assert not await server.write_record(primary)
+        server.record_status = RecordStatus.LOST
+        server.disconnect(primary.name, [CATALOG])
+        primary.restart()
+        standby.start()
+        await asyncio.sleep(2)
+        primary.restart(Volume())
+        server.network.blocked_links.clear()
+        await server.wait_until_healthy()
+        assert server.configuration.primary == standby.name
+
+    run_scenario(scenario, member_count=2)

@@ -1,0 +1,41 @@
+"""`up` registers a server with an empty catalog before any member has exposed the loss."""
+
+import asyncio
+
+from tests.simulation.faults import FaultInjector
+from tests.simulation.fleet import Fleet
+
+
+def test_reimaged_host_with_the_catalog_and_a_member_loses_no_write():
+    async def reimage_host(fleet):
+        row_id = ("t0", "notes", b"key")
+        members = [node for node in fleet.members if node.server is fleet.servers[0]]
+        removed, emptied, primary = sorted(
+            members, key=lambda n: n.member.build_report().is_serving
+        )
+        reconnect = FaultInjector(fleet).isolate_node(removed)
+        await fleet.wait_until_passing(
+            lambda: fleet.call_rows(lambda rows: rows.put_row(*row_id, b"value"))
+        )
+        for node in fleet.nodes:
+            if node is not removed:
+                node.kill()
+        for node in (fleet.catalog, emptied):
+            node.replace_disk(None)
+        for node in (fleet.catalog, *fleet.orchestrators, *fleet.app_servers, emptied):
+            node.start()
+        await fleet.retry_admin_call(lambda api: api.servers.add_server(fleet.servers[0]))  # `up`
+        await asyncio.sleep(3)
+        for node in fleet.members:
+            if node not in members:
+                node.start()
+        reconnect()
+        await asyncio.sleep(20)
+        primary.start()
+        await fleet.wait_until_passing(fleet.check_servers_ready)
+        row = await fleet.wait_until_passing(
+            lambda: fleet.call_rows(lambda rows: rows.get_row(*row_id))
+        )
+        assert row.value == b"value"
+
+    Fleet(0, replica_count=3).run_scenario(reimage_host)
