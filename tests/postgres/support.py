@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 
 import psycopg
 
@@ -9,9 +10,15 @@ from tenantshift.router import connect_router
 from tenantshift.router.postgres import PostgresClient
 from tenantshift.verification.polling import wait_until
 
+MAJOR_VERSION = int(os.environ.get("TEST_POSTGRES_VERSION", "15"))
+
 
 def create_postgres_cluster(create_cluster, server_count=2, server_defaults=(), **fleet_overrides):
-    server_defaults = {"driver": "postgres", **dict(server_defaults)}
+    server_defaults = {
+        "driver": "postgres",
+        "postgres_version": MAJOR_VERSION,
+        **dict(server_defaults),
+    }
     return create_cluster(server_count, server_defaults=server_defaults, **fleet_overrides)
 
 

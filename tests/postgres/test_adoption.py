@@ -170,6 +170,7 @@ def test_doctor_names_the_differences_between_servers(existing, fleet):
     problems = " ".join(finding["problem"] for finding in findings if finding["server"] == "db-1")
     for expected in ("superuser dba", "BYPASSRLS", "collation custom", "TimeZone", "wal_level"):
         assert expected in problems
+    assert any('owner "dba" cannot log in' in finding["problem"] for finding in findings)
 
 
 def test_unusable_connection_strings_are_refused(existing, fleet):
@@ -178,6 +179,8 @@ def test_unusable_connection_strings_are_refused(existing, fleet):
     (other_port,) = get_sql_ports(existing, "db-1").values()
     for connection_string, expected_status, expected_text in (
         ("host=127.0.0.1 password=hunter2 oops", 2, "invalid connection string"),
+        (f"{build_url(existing, 'db-0')}?sslpassword=hunter2", 2, "remove sslpassword"),
+        (f"{build_url(existing, 'db-0')}?options=-cjit%3Don", 2, "remove options"),
         (build_url(existing, "db-0", password="hunter2"), 1, "password authentication failed"),
         (build_url(existing, "db-0", "plain", "hunter2"), 1, "SUPERUSER"),
         (f"{build_url(existing, 'db-0')},127.0.0.1:{other_port}", 1, "are different servers"),

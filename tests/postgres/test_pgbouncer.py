@@ -83,3 +83,13 @@ async def test_pause_does_not_wait_for_the_transaction_of_another_paused_tenant(
 def test_name_of_the_admin_console_is_refused(cluster):
     assert cluster.run_command("tenant", "create", "pgbouncer").returncode == 2
     assert cluster.run_json("doctor") == []
+    with connect_to_server(cluster, "db-0") as connection:
+        connection.execute("CREATE DATABASE pgbouncer")
+    assert cluster.run_command("tenant", "adopt", "--server=db-0", "--dry-run").returncode == 1
+
+
+def test_session_pooling_is_refused(create_cluster):
+    pgbouncer = {"parameters": {"pool_mode": "session"}}
+    cluster = create_postgres_cluster(create_cluster, start=False, pgbouncer=pgbouncer)
+    result = cluster.run_command("up", cluster.fleet_file)
+    assert result.returncode == 2 and "pool_mode" in result.stderr

@@ -19,7 +19,8 @@ def accept_connection_string(
 ) -> str:
     """Check that an agent can use the string. Move its password to the credentials file."""
     connection_string, password = split_password(connection_string)
-    password = password or os.getenv("PGPASSWORD")
+    environment_password = os.environ.pop("PGPASSWORD", None)  # New processes must not inherit it.
+    password = password or environment_password
     if not connection_string:
         raise InvalidRequestError("the connection string is empty: give at least host=HOST")
     if any(s.name == server and s.connection_string != connection_string for s in fleet.servers):

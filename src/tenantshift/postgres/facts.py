@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shlex
 from collections.abc import Container, Iterator, Mapping
 from functools import partial
 from typing import Any
@@ -72,10 +73,9 @@ _ASYNCHRONOUS_REPLICATION_QUERY = """
 SELECT bool_and(sync_state = 'async') FROM pg_stat_replication JOIN pg_stat_activity USING (pid)
 WHERE datid IS NULL AND replay_lsn IS NOT NULL
 """
-_UNREACHABLE_OWNERS_QUERY = """
-SELECT DISTINCT rolname FROM pg_database JOIN pg_authid r ON r.oid = datdba
-WHERE datname = ANY(%s::name[]) AND rolcanlogin AND NOT rolsuper
-    AND NOT starts_with(coalesce(rolpassword, ''), 'SCRAM-')
+_OWNERS_QUERY = """
+SELECT DISTINCT rolname, rolcanlogin AND NOT rolsuper, starts_with(rolpassword, 'SCRAM-')
+FROM pg_database JOIN pg_authid r ON r.oid = datdba WHERE datname = ANY(%s::name[])
 """
 
 
@@ -99,12 +99,8 @@ async def collect_facts(
     )
     await _check_programs(driver, facts)
     await _check_replication(connection_parameters, facts)
-    for role in await server.fetch_column(_UNREACHABLE_OWNERS_QUERY, databases):
-        if role not in roles_with_password:
-            problem = f'role "{role}" has no SCRAM hash, so it cannot log in to PgBouncer'
-            facts.findings.append(
-                Finding("warning", problem, f"run `tenantshift role password {role}`")
-            )
+    owners = await server.fetch_rows(_OWNERS_QUERY, databases)
+    facts.findings.extend(_check_owners(owners, roles_with_password))
     await map_concurrently(
         partial(_inspect_database, driver, facts), databases, MAX_CONCURRENT_INSPECTIONS
     )
@@ -119,10 +115,10 @@ def _check_settings(
     restarting = {name for name, _, context in rows if context == "postmaster"}
 
     def describe_setting(name: str, consequence: str, value: object) -> tuple[str, str]:
-        action = "restart" if name in restarting else "reload"
+        action = "restart them, standbys first" if name in restarting else "reload them"
         return (
             f"{name} = {values[name]}, so {consequence}",
-            f"ALTER SYSTEM SET {name} = '{value}', and {action} PostgreSQL",
+            f"ALTER SYSTEM SET {name} = '{value}' on all instances, and {action}",
         )
 
     for name, (expected, consequence) in _REQUIRED_SETTINGS.items():
@@ -147,6 +143,19 @@ def _check_settings(
         if int(values[name]) < minimum:
             consequence = "moves can exhaust it unless `server set` lowers the move limits"
             yield Finding("warning", *describe_setting(name, consequence, minimum * 3 // 2))
+
+
+def _check_owners(
+    rows: list[tuple[str, bool, bool | None]], roles_with_password: Container[str]
+) -> Iterator[Finding]:
+    for role, is_ordinary, has_scram_hash in rows:
+        problem = f'the database owner "{role}" cannot log in to PgBouncer'
+        if not is_ordinary:
+            fix = "replace it in the connection URL with a login role that is not a superuser"
+            yield Finding("warning", f"{problem}, because it is SUPERUSER or NOLOGIN", fix)
+        elif not has_scram_hash and role not in roles_with_password:
+            fix = f"run `tenantshift role password {shlex.quote(role)}`"
+            yield Finding("warning", f"{problem}, because it has no SCRAM hash", fix)
 
 
 async def _check_programs(driver: PostgresDriver, facts: ServerFacts) -> None:

@@ -16,6 +16,10 @@ Connection = psycopg.AsyncConnection[Any]
 
 NETWORK_TIMEOUTS = {"connect_timeout": "3", "keepalives_idle": "5", "keepalives_interval": "2"}
 """Omits `tcp_user_timeout`, which also ends a connection whose healthy peer is not reading."""
+_UNSUPPORTED_PARAMETERS = {
+    "options": "the agents set their own",
+    "sslpassword": "it would be visible in the agents' arguments",
+}
 
 
 def split_password(connection_string: str) -> tuple[str, str | None]:
@@ -27,6 +31,9 @@ def split_password(connection_string: str) -> tuple[str, str | None]:
             "invalid connection string: expected postgresql://USER@HOST:PORT/postgres, "
             "or host=HOST port=PORT user=USER"
         ) from None
+    for name, reason in _UNSUPPORTED_PARAMETERS.items():
+        if name in parameters:
+            raise InvalidRequestError(f"remove {name} from the connection string: {reason}")
     password = parameters.pop("password", None)
     return make_conninfo(**parameters), password
 

@@ -15,6 +15,7 @@ from tenantshift.orchestrator.core import Core
 from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, RefusedError
 from tenantshift.protocol.names import NAME_PATTERN
 from tenantshift.protocol.postgres import (
+    CONSOLE_DATABASE,
     DatabaseDirectory,
     GetDatabaseDirectory,
     ListUnmanagedDatabases,
@@ -93,7 +94,7 @@ async def _plan_adoption(core: Core, databases: list[UnmanagedDatabase]) -> list
     placements = await core.catalog.read_records(PLACEMENTS, list(filter(None, counts)))
 
     def find_error(name: str, tenant: str) -> str | None:
-        if not tenant or not name.isprintable():
+        if tenant in ("", CONSOLE_DATABASE) or not name.isprintable():
             return "no tenant name can be derived from its name: rename the database"
         if counts[tenant] > 1 and name != tenant:
             return f"another database would also be tenant {tenant}: rename one of them"
