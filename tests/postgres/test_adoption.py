@@ -156,6 +156,14 @@ def test_unmanaged_databases_are_never_dropped_or_erased(existing, fleet):
     assert list_databases(existing, "db-1") == ["acme", "acme_e2", "acme_e3"]
 
 
+def test_database_that_refuses_connections_is_not_adopted(existing, fleet):
+    with connect_to_server(existing, "db-0") as connection:
+        connection.execute("CREATE DATABASE suspended ALLOW_CONNECTIONS false")
+    (view,) = run_failing_command(fleet, "tenant", "adopt", "--server=db-0")
+    assert "ALLOW_CONNECTIONS" in view["error"]
+    assert list_databases(existing, "db-0") == ["suspended"]
+
+
 def test_doctor_names_the_differences_between_servers(existing, fleet):
     with connect_to_server(existing, "db-0") as connection:
         connection.execute("CREATE ROLE dba SUPERUSER; ALTER ROLE app BYPASSRLS")

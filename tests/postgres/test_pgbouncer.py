@@ -80,7 +80,8 @@ async def test_pause_does_not_wait_for_the_transaction_of_another_paused_tenant(
         assert await pooler.pause_tenant(tenants[1], timeout_seconds=30)
 
 
-def test_name_of_the_admin_console_is_refused(cluster):
+def test_reserved_names_are_refused(cluster):
+    assert cluster.run_command("tenant", "create", "tenantshift_template").returncode == 2
     assert cluster.run_command("tenant", "create", "pgbouncer").returncode == 2
     assert cluster.run_json("doctor") == []
     with connect_to_server(cluster, "db-0") as connection:

@@ -12,6 +12,7 @@ from tenantshift.postgres.programs import find_client_program
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support import (
     assert_nothing_leaked,
+    connect_to_instance,
     connect_to_server,
     connect_to_tenant,
     create_postgres_cluster,
@@ -89,6 +90,19 @@ def test_write_whose_replication_wait_is_cancelled_is_not_acknowledged(cluster, 
         write = executor.submit(api.put_row, *row)
         wait_until(lambda: fetch_value(connection, CANCEL_WAITS_QUERY, f"{tenant}_e1"), "it waits")
     assert write.result().status == 504
+
+
+def test_promoted_primary_keeps_its_data_if_it_restarts_beside_the_old_one(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, 1, {"replica_count": 2}, app_server_count=0)
+    new_primary = promote_standby(cluster, get_primary_instance(cluster, "db-0"))
+    with connect_to_instance(cluster, new_primary) as connection:
+        connection.execute("SET synchronous_commit = local; CREATE ROLE marker")
+
+    new_primary.kill()
+    cluster.start()
+
+    with connect_to_instance(cluster, new_primary) as connection:
+        assert fetch_value(connection, "SELECT to_regrole('marker')")
 
 
 def test_move_does_not_wait_for_a_wal_archiver(create_cluster, tmp_path):

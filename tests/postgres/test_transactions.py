@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -9,6 +10,9 @@ import pytest
 
 from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.server import PostgresServer
+from tenantshift.protocol.postgres import LocateDatabase
+from tenantshift.protocol.types import CopyId
+from tenantshift.runtime.rpc import TcpNetwork
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support import (
     assert_nothing_leaked,
@@ -132,6 +136,23 @@ def test_stuck_move_drops_its_slot_before_the_disk_fills(cluster, tenant):
 
     assert "max_retained_wal_bytes" in cluster.list_moves(tenant=tenant)[0]["error"]
     assert_nothing_leaked(cluster)
+
+
+async def test_burst_of_lookups_does_not_exhaust_the_connections(cluster, tenant):
+    cluster_file = json.loads((cluster.state_directory / "cluster.json").read_text())
+    agent = cluster.get_primary("db-0").name
+    (address,) = (
+        item["rpc_address"] for item in cluster_file["processes"] if item["name"] == agent
+    )
+    request = LocateDatabase(CopyId(tenant, 1), server="db-0", incarnation=1)
+    with connect_to_server(cluster, "db-0") as connection:
+        request_count = 2 * int(fetch_value(connection, "SHOW max_connections"))
+
+    with contextlib.closing(TcpNetwork(lambda: cluster_file["data_token"], None)) as network:
+        calls = [network.call(address, request, 120) for _ in range(request_count)]
+        replies = await asyncio.gather(*calls)
+
+    assert {reply.location.database for reply in replies} == {f"{tenant}_e1"}
 
 
 async def test_library_transactions_follow_moves_without_an_error(cluster, tenant):

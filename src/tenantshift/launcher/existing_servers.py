@@ -26,7 +26,7 @@ def accept_connection_string(
     if any(s.name == server and s.connection_string != connection_string for s in fleet.servers):
         raise RefusedError(f"server {server} already exists with another connection string")
     asyncio.run(_check_connection(server, connection_string, password))
-    if password:
+    if password and not fleet.hosts:  # With hosts, `server add` is refused next.
         store_password(state, format_password_key(server), password)
     return connection_string
 

@@ -7,7 +7,8 @@ from msgspec.structs import replace
 from tenantshift.launcher.fleet import Parameters, ServerConfig
 from tenantshift.launcher.layout import Layout, ProcessIdentity, ProcessSpec
 from tenantshift.launcher.state import Role
-from tenantshift.pgbouncer.settings import PoolerSettings, SidecarSettings
+from tenantshift.pgbouncer.instance.settings import PoolerSettings
+from tenantshift.pgbouncer.settings import SidecarSettings
 from tenantshift.postgres.instance.settings import InstanceAddress, InstanceSettings
 from tenantshift.postgres.settings import AgentSettings
 from tenantshift.protocol.postgres import (

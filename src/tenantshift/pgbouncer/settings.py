@@ -1,8 +1,8 @@
-"""Flags of a PgBouncer sidecar, and of the supervisor that runs PgBouncer for `up`."""
+"""Flags of a PgBouncer sidecar."""
 
 from typing import Annotated
 
-from msgspec import Meta, field
+from msgspec import Meta
 
 from tenantshift.protocol.postgres import PoolerShards
 from tenantshift.runtime.settings import ProcessSettings
@@ -24,13 +24,3 @@ class SidecarSettings(ProcessSettings, frozen=True, kw_only=True):
         tuple[str, ...],
         Meta(min_length=1, description="JSON list of the orchestrators' RPC addresses"),
     ]
-
-
-class PoolerSettings(ProcessSettings, frozen=True, kw_only=True):
-    """Runs one PgBouncer."""
-
-    data_directory: str
-    sql_address: Annotated[str, Meta(description="HOST:PORT for PostgreSQL clients")]
-    parameters: Annotated[dict[str, str], Meta(description="JSON object of PgBouncer settings")] = (
-        field(default_factory=dict)
-    )

@@ -273,7 +273,7 @@ class Agent:
         actions = (primary.run_maintenance, lambda: self._follow_assignment(primary))
         tasks = [asyncio.create_task(primary.repeat_action(action)) for action in actions]
         try:
-            await asyncio.gather(primary.confirm_periodically(), *tasks)
+            await asyncio.gather(driver.committer.confirm_periodically(), *tasks)
         finally:
             for task in tasks:
                 task.cancel()

@@ -1,15 +1,13 @@
 """Compares a server's real databases and replication slots with its ledger."""
 
 import contextlib
-import re
 
 from tenantshift.handoff.state import LedgerState
-from tenantshift.postgres.databases import DatabaseNames
+from tenantshift.postgres.databases import DatabaseNames, parse_database_name
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.transfer.change_stream import SLOT_PREFIX
 from tenantshift.protocol.types import CopyId, CopyRole
 
-_COPY_NAME = re.compile(r"(.+)_e(\d+)(?:_retired)?")
 _USER_TABLE_QUERY = """
 SELECT oid::regclass::text FROM pg_class c
 WHERE relkind = 'r' AND relpersistence <> 't' AND oid >= 16384
@@ -33,10 +31,8 @@ async def scan_server(
             copies.append(copy)
             if state.get_role(copy) is CopyRole.ACTIVE and not is_allowed and name not in exporting:
                 problems.append(f'the active database "{name}" does not allow connections')
-        elif match := _COPY_NAME.fullmatch(name):
-            orphan = CopyId(match[1], int(match[2]))
-            if orphan.tenant in state.epoch_floors and state.is_fenced(orphan):
-                copies.append(orphan)
+        elif (orphan := parse_database_name(name)) and orphan.tenant in state.epoch_floors:
+            copies += [orphan] if state.is_fenced(orphan) else []
     query = "SELECT slot_name, database FROM pg_replication_slots WHERE starts_with(slot_name, %s)"
     for slot, database in await server.fetch_rows(query, SLOT_PREFIX):
         if database not in exporting:

@@ -1,9 +1,12 @@
 """The physical name of each copy's database."""
 
+import re
 from typing import NamedTuple
 
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.server import PostgresServer
+from tenantshift.protocol.errors import InvalidRequestError
+from tenantshift.protocol.postgres import CONSOLE_DATABASE
 from tenantshift.protocol.types import CopyId
 
 TEMPLATE_PREFIX = "tenantshift_template_"
@@ -15,7 +18,19 @@ def format_database_name(copy: CopyId) -> str:
 
 
 def format_retired_name(copy: CopyId) -> str:
-    return f"{format_database_name(copy)}_retired"
+    """With the longest tenant name, PostgreSQL's 63 bytes leave 9 digits for the epoch."""
+    return f"{format_database_name(copy)}_old"
+
+
+def parse_database_name(name: str) -> CopyId | None:
+    match = re.fullmatch(r"(.+)_e([0-9]+)(?:_old)?", name)
+    return CopyId(match[1], int(match[2])) if match else None
+
+
+def check_tenant_name(copy: CopyId) -> None:
+    """A database with a template's name would be dropped as one."""
+    if copy.tenant == CONSOLE_DATABASE or format_database_name(copy).startswith(TEMPLATE_PREFIX):
+        raise InvalidRequestError(f"the name {copy.tenant} is reserved on PostgreSQL: use another")
 
 
 class _OriginalName(NamedTuple):

@@ -1,5 +1,7 @@
 """Tells routers and sidecars where the server's copies are, and who may log in."""
 
+import asyncio
+
 import msgspec
 import xxhash
 
@@ -11,6 +13,9 @@ from tenantshift.protocol import postgres
 from tenantshift.protocol.errors import StaleEpochError, UnavailableError
 from tenantshift.protocol.names import validate_name
 from tenantshift.protocol.types import CopyId, CopyRole, Redirect
+
+MAX_CONCURRENT_QUERIES = 2
+"""Each query takes a connection, and every app server asks at once during a cutover."""
 
 _VERIFIERS_QUERY = """
 SELECT rolname, rolpassword FROM pg_authid
@@ -29,6 +34,7 @@ class Directory:
         self._server = driver.server
         self._ledger = driver.ledger
         self._names = driver.names
+        self._query_slots = asyncio.Semaphore(MAX_CONCURRENT_QUERIES)
 
     async def locate_database(
         self, request: postgres.LocateDatabase
@@ -60,7 +66,8 @@ class Directory:
     async def get_directory(
         self, request: postgres.GetDatabaseDirectory
     ) -> postgres.DatabaseDirectory | None:
-        verifiers = dict(await self._server.fetch_rows(_VERIFIERS_QUERY))
+        async with self._query_slots:
+            verifiers = dict(await self._server.fetch_rows(_VERIFIERS_QUERY))
         locations = {
             copy.tenant: self._get_location(copy)
             for copy, entry in self._ledger.state.copies.items()
@@ -97,12 +104,13 @@ class Directory:
 
     async def _read_owners(self, copies: list[CopyId]) -> dict[str, str]:
         """A handoff may rename a database during the query, so both of its names are tried."""
-        tenants = {
-            name: copy.tenant
-            for copy in copies
-            for name in (self._names.get_name(copy), format_retired_name(copy))
-        }
-        rows = await self._server.fetch_rows(_OWNERS_QUERY, list(tenants))
+        async with self._query_slots:
+            tenants = {
+                name: copy.tenant
+                for copy in copies
+                for name in (self._names.get_name(copy), format_retired_name(copy))
+            }
+            rows = await self._server.fetch_rows(_OWNERS_QUERY, list(tenants))
         return {tenants[name]: owner for name, owner in rows}
 
     def _require_active(self, copy: CopyId) -> None:

@@ -7,16 +7,17 @@ from tenantshift.handoff import records
 from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.audit import list_unmanaged_data, scan_server
+from tenantshift.postgres.committer import Committer
 from tenantshift.postgres.databases import (
     TEMPLATE_PREFIX,
     DatabaseNames,
+    check_tenant_name,
     format_database_name,
     format_retired_name,
 )
 from tenantshift.postgres.fence import Fence, build_access_statement
 from tenantshift.postgres.ledger_store import LedgerStore
 from tenantshift.postgres.lifecycle import DatabaseLifecycle, build_rename_statements
-from tenantshift.postgres.session import SessionLostError, SqlError
 from tenantshift.postgres.transfer.export import Export, ExportContext
 from tenantshift.postgres.transfer.imports import Import, ImportContext, build_interruption_error
 from tenantshift.postgres.transfer.messages import ApplyBatch
@@ -24,15 +25,9 @@ from tenantshift.postgres.transfer.templates import TemplateCache
 from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.commands import CopyEntry, DiskScan, FreezePoint
 from tenantshift.protocol.errors import (
-    InvalidRequestError,
-    NotPrimaryError,
-    OutcomeUnknownError,
-    RefusedError,
     StaleEpochError,
     UnavailableError,
 )
-from tenantshift.protocol.membership import ServerAssignment
-from tenantshift.protocol.postgres import CONSOLE_DATABASE
 from tenantshift.protocol.types import (
     CopyId,
     CopyRole,
@@ -81,7 +76,7 @@ class PostgresDriver:
             if entry.role in records.IMPORT_ROLES
         }
         self._cutovers: dict[CopyId, asyncio.Event] = {}  # by the source's copy
-        self._commit_lock = asyncio.Lock()
+        self.committer = Committer(server, store, self._build_effects, self._update_volatile_state)
         self.can_stream = False
 
     async def start(self) -> None:
@@ -100,10 +95,6 @@ class PostgresDriver:
         await self.usage.refresh()
         await self._templates.drop_idle_templates()
 
-    async def store_assignment(self, assignment: ServerAssignment) -> None:
-        async with self._commit_lock:
-            await self.store.store_assignment(assignment)
-
     async def wait_for_cutover(self, copy: CopyId) -> None:
         try:
             async with asyncio.timeout(CUTOVER_WAIT_SECONDS):
@@ -116,29 +107,7 @@ class PostgresDriver:
         if isinstance(record, records.HandoffCommitted):
             await self._stop_export(record.move)
             await self._get_fence(record.move).terminate_sessions()  # Autovacuum ignores the fence.
-        await asyncio.shield(self._commit_in_order(record))
-
-    async def _commit_in_order(self, record: records.Record) -> None:
-        async with self._commit_lock:
-            try:
-                await self._store_record(record)
-            except RefusedError:
-                await self.confirm_primary()  # A stale ledger proves nothing.
-                raise
-            except Exception as error:
-                self.server.close()
-                raise OutcomeUnknownError(f"the agent stepped down: {error}") from error
-            self.ledger.apply_record(record)
-            await self._update_volatile_state(record)
-
-    async def _store_record(self, record: records.Record) -> None:
-        self.ledger.check_record(record)
-        try:
-            await self.store.append_record(record, await self._build_effects(record))
-        except (SessionLostError, SqlError):
-            # A conversion hook may stop or erase the server, which holds nothing by then.
-            if not self.ledger.state.conversion_started:
-                raise
+        await self.committer.commit_record(record)
 
     async def _build_effects(self, record: records.Record) -> list[str]:
         match record:
@@ -184,13 +153,7 @@ class PostgresDriver:
             self.usage.reserved_databases.discard(format_database_name(copy))
 
     async def confirm_primary(self) -> None:
-        try:
-            async with self.server.borrow_session() as session:
-                await self.server.check_generation(session)
-        except (SessionLostError, SqlError) as error:
-            if not self.ledger.state.conversion_started:
-                self.server.close()
-                raise NotPrimaryError(str(error)) from None
+        await self.committer.confirm_primary()
 
     def get_usage(self) -> Footprint:
         return self.usage.get_usage()
@@ -202,7 +165,7 @@ class PostgresDriver:
         return self.usage.get_tenant_usage(copy, self.names.get_name(copy))
 
     async def scan_disks(self) -> list[DiskScan]:
-        async with self._commit_lock:
+        async with self.committer.lock:
             copies, problems = await scan_server(self.server, self.ledger.state, self.names)
         return [DiskScan(self._member, self.usage.get_file_count(), copies, problems)]
 
@@ -213,10 +176,7 @@ class PostgresDriver:
         return await list_unmanaged_data(self.server, self.names)
 
     async def create_copy(self, spec: TenantSpec) -> None:
-        if spec.copy.tenant == CONSOLE_DATABASE:
-            raise InvalidRequestError(
-                f"PgBouncer reserves the name {CONSOLE_DATABASE}: use another"
-            )
+        check_tenant_name(spec.copy)
         if spec.adopted_database is None:
             await self.lifecycle.create_database(spec)
         else:

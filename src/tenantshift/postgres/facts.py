@@ -13,30 +13,13 @@ from tenantshift.postgres.hosts import connect_to_primaries, describe_superseded
 from tenantshift.postgres.programs import find_client_program
 from tenantshift.postgres.schema.roles import list_roles_needing_equal_verifier, read_roles
 from tenantshift.postgres.schema.unsupported import find_unsupported_object
-from tenantshift.postgres.server import APPLICATION_NAME
 from tenantshift.postgres.session import SessionLostError, SqlError
+from tenantshift.postgres.settings_check import check_settings
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.postgres import Finding, ServerFacts
 from tenantshift.protocol.types import ServerLimits
 
 MAX_CONCURRENT_INSPECTIONS = 8
-APPLICATION_CONNECTIONS = 100
-CONNECTIONS_PER_MOVE = 5
-MAX_KEEPALIVE_IDLE_SECONDS = 300
-LOCKS_PER_MOVE = 1000
-"""pg_dump locks every table of a tenant until it has finished."""
-
-_REQUIRED_SETTINGS = {
-    "wal_level": ("logical", "moves use dump, which pauses a large tenant for too long"),
-    "fsync": ("on", "a power loss can undo a move"),
-    "track_activities": ("on", "a cutover cannot wait for open transactions"),
-    "track_counts": ("on", "load and growth are not measured"),
-}
-_SETTINGS_QUERY = "SELECT name, setting, context FROM pg_settings"
-_OTHER_REPLICATION_QUERY = f"""
-SELECT (SELECT count(*) FROM pg_replication_slots WHERE NOT temporary), count(*)
-FROM pg_stat_replication WHERE NOT starts_with(application_name, '{APPLICATION_NAME}')
-"""
 # The agent's sessions override these settings, so they are read from the configuration files.
 _SESSION_DEFAULTS_QUERY = """
 SELECT name, coalesce(
@@ -86,11 +69,8 @@ async def collect_facts(
 ) -> ServerFacts:
     server = driver.server
     databases = await driver.names.list_databases()
-    settings = await server.fetch_rows(_SETTINGS_QUERY)
-    ((slot_count, sender_count),) = await server.fetch_rows(_OTHER_REPLICATION_QUERY)
-    limits = driver.ledger.state.limits or ServerLimits()
     facts = ServerFacts(
-        findings=list(_check_settings(settings, limits, slot_count, sender_count)),
+        findings=await check_settings(server, driver.ledger.state.limits or ServerLimits()),
         roles=await read_roles(server),
         roles_needing_equal_verifier=set(await list_roles_needing_equal_verifier(server)),
         features=await server.fetch_column(_FEATURES_QUERY),
@@ -105,44 +85,6 @@ async def collect_facts(
         partial(_inspect_database, driver, facts), databases, MAX_CONCURRENT_INSPECTIONS
     )
     return facts
-
-
-def _check_settings(
-    rows: list[tuple[str, str, str]], limits: ServerLimits, slot_count: int, sender_count: int
-) -> Iterator[Finding]:
-    """`slot_count` and `sender_count` are in use without any move."""
-    values = {name: value for name, value, _ in rows}
-    restarting = {name for name, _, context in rows if context == "postmaster"}
-
-    def describe_setting(name: str, consequence: str, value: object) -> tuple[str, str]:
-        action = "restart them, standbys first" if name in restarting else "reload them"
-        return (
-            f"{name} = {values[name]}, so {consequence}",
-            f"ALTER SYSTEM SET {name} = '{value}' on all instances, and {action}",
-        )
-
-    for name, (expected, consequence) in _REQUIRED_SETTINGS.items():
-        if values[name] != expected:
-            yield Finding("error", *describe_setting(name, consequence, expected))
-    if values["max_slot_wal_keep_size"] == "-1":
-        consequence = "only the agents limit the WAL that a replication slot retains"
-        yield Finding("warning", *describe_setting("max_slot_wal_keep_size", consequence, "16GB"))
-    if int(values["tcp_keepalives_idle"]) > MAX_KEEPALIVE_IDLE_SECONDS:
-        consequence = "the transaction of a lost client blocks its tenant's moves for that long"
-        yield Finding("warning", *describe_setting("tcp_keepalives_idle", consequence, 5))
-    export_count = limits.max_outbound_moves
-    move_count = export_count + limits.max_inbound_moves
-    for name, minimum in {
-        "max_connections": APPLICATION_CONNECTIONS + CONNECTIONS_PER_MOVE * move_count,
-        "max_replication_slots": slot_count + export_count,
-        "max_wal_senders": sender_count + export_count,
-        "max_locks_per_transaction": LOCKS_PER_MOVE
-        * export_count
-        // int(values["max_connections"]),
-    }.items():
-        if int(values[name]) < minimum:
-            consequence = "moves can exhaust it unless `server set` lowers the move limits"
-            yield Finding("warning", *describe_setting(name, consequence, minimum * 3 // 2))
 
 
 def _check_owners(

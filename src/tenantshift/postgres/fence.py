@@ -57,9 +57,12 @@ class Fence:
         if blocker := await self._find_prepared_transaction(None):
             raise UnavailableError(blocker)
 
-    async def unblock_writes(self) -> None:
+    async def is_blocked(self) -> bool:
         query = "SELECT FROM pg_database WHERE datname = %s AND NOT datallowconn"
-        if await self._server.fetch_rows(query, self._database):
+        return bool(await self._server.fetch_rows(query, self._database))
+
+    async def unblock_writes(self) -> None:
+        if await self.is_blocked():
             await self.set_access(is_allowed=True)
 
     async def set_access(self, is_allowed: bool) -> None:

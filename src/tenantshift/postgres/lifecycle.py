@@ -79,6 +79,8 @@ class DatabaseLifecycle:
                 return
             if name not in await self._names.list_unmanaged_databases():
                 raise NotFoundError(f'database "{name}" does not exist, or is already a tenant')
+            if await Fence(self._server, name).is_blocked():  # A move would remove that setting.
+                raise RefusedError(f'database "{name}" has ALLOW_CONNECTIONS false: set it to true')
             await self._names.store_original_name(copy, name, is_in_use=True)
             await self._usage.measure_database(name)
 

@@ -11,11 +11,9 @@ from tenantshift.postgres.directory import Directory
 from tenantshift.postgres.driver import PostgresDriver
 from tenantshift.postgres.transfer.messages import ApplyBatch
 from tenantshift.protocol import postgres
-from tenantshift.protocol.errors import NotPrimaryError, TenantshiftError
+from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.membership import ServerAssignment
 
-CONFIRMATION_INTERVAL_SECONDS = 0.25
-CONFIRMATION_TIMEOUT_SECONDS = 5.0
 MAINTENANCE_INTERVAL_SECONDS = 1.0
 
 logger = structlog.get_logger()
@@ -28,18 +26,6 @@ class AgentPrimary:
         self.incarnation = incarnation
         self._service = service
         self._stored_assignment: ServerAssignment | None = None
-
-    async def confirm_periodically(self) -> None:
-        """Raise `NotPrimaryError` once the server is unreachable or another agent has it."""
-        while True:
-            # Not `asyncio.timeout`: cancelling a query waits for the server that does not answer.
-            confirmation = asyncio.ensure_future(self.driver.confirm_primary())
-            try:
-                await asyncio.wait_for(asyncio.shield(confirmation), CONFIRMATION_TIMEOUT_SECONDS)
-            except TimeoutError:
-                if not self.driver.ledger.state.conversion_started:
-                    raise NotPrimaryError("PostgreSQL stopped answering") from None
-            await asyncio.sleep(CONFIRMATION_INTERVAL_SECONDS)
 
     async def repeat_action(self, action: Callable[[], Awaitable[None]]) -> None:
         """Run `action` forever. It sets its own pace while it succeeds."""
@@ -59,7 +45,7 @@ class AgentPrimary:
         if assignment.catalog:
             await self._service.apply_assignment(assignment.limits, assignment.catalog)
         if assignment != self._stored_assignment:
-            await self.driver.store_assignment(assignment)
+            await self.driver.committer.store_assignment(assignment)
             self._stored_assignment = assignment
 
 

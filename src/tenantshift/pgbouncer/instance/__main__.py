@@ -16,7 +16,7 @@ from tenantshift.pgbouncer.instance.configuration import (
     build_parameters,
     format_main_file,
 )
-from tenantshift.pgbouncer.settings import PoolerSettings
+from tenantshift.pgbouncer.instance.settings import PoolerSettings
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.runtime.child_process import open_service_directory, write_service_file
 from tenantshift.runtime.http_endpoints import serve_process_http

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 
 from tenantshift.pgbouncer.files import DATABASES_FILE_NAME, USERS_FILE_NAME
-from tenantshift.pgbouncer.settings import PoolerSettings
+from tenantshift.pgbouncer.instance.settings import PoolerSettings
 from tenantshift.protocol.postgres import POOLER_ADMIN_ROLE
 from tenantshift.runtime.tls import CERTIFICATE_FILE_NAME, KEY_FILE_NAME
 

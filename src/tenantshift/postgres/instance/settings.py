@@ -41,6 +41,12 @@ class InstanceStatus(Struct, frozen=True):
     has_data: bool
     is_ready: bool
     is_primary: bool
+    timeline: int
+
+    @property
+    def history_order(self) -> tuple[int, int]:
+        """Rises with each reinstallation and each promotion."""
+        return self.installation.ended_incarnation, self.timeline
 
 
 class ProbeInstance(Request[InstanceStatus], frozen=True):

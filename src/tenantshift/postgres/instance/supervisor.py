@@ -78,9 +78,21 @@ class Supervisor:
         if not self._is_ready:
             raise UnavailableError("PostgreSQL does not accept connections yet")
 
-    async def report_status(self, request: object) -> InstanceStatus:
-        is_primary = self._is_ready and not (self._pgdata / "standby.signal").exists()
-        return InstanceStatus(self._installation, self._pgdata.exists(), self._is_ready, is_primary)
+    async def report_status(self, request: ProbeInstance) -> InstanceStatus:
+        return self._get_status()
+
+    def _get_status(self) -> InstanceStatus:
+        timelines = (int(path.stem, 16) for path in self._pgdata.glob("pg_wal/*.history"))
+        return InstanceStatus(
+            self._installation,
+            has_data=self._pgdata.exists(),
+            is_ready=self._is_ready,
+            is_primary=self._is_ready and self._has_primary_data(),
+            timeline=max(timelines, default=1),
+        )
+
+    def _has_primary_data(self) -> bool:
+        return self._pgdata.exists() and not (self._pgdata / "standby.signal").exists()
 
     async def reinstall(self, request: ReinstallInstance) -> InstanceStatus:
         installation = request.installation
@@ -89,7 +101,7 @@ class Supervisor:
             self._requested_installation = installation
             if self._task:
                 self._task.cancel()
-        return await self.report_status(request)
+        return self._get_status()
 
     async def run(self) -> None:
         """Run until PostgreSQL exits by itself."""
@@ -112,8 +124,7 @@ class Supervisor:
         return self._context.get_credentials().passwords[SUPERUSER_ROLE]
 
     async def _run_instance(self) -> None:
-        was_primary = self._pgdata.exists() and not (self._pgdata / "standby.signal").exists()
-        if was_primary and any(peer.is_primary for peer in (await self._probe_peers()).values()):
+        if self._has_primary_data() and await self._is_superseded():
             # A standby was promoted. This data may have commits that the standby lacks.
             self._pgdata.replace(tempfile.mkdtemp(prefix="diverged-", dir=self._directory.path))
         while not self._pgdata.exists() and not await self._create_data():
@@ -128,6 +139,13 @@ class Supervisor:
             )
         finally:
             readiness.cancel()
+
+    async def _is_superseded(self) -> bool:
+        own_order = self._get_status().history_order
+        return any(
+            peer.history_order > own_order or (peer.history_order == own_order and peer.is_primary)
+            for peer in (await self._probe_peers()).values()
+        )
 
     async def _wait_until_ready(self) -> None:
         url = format_connection_url(SUPERUSER_ROLE, [self._own.sql_address], "postgres")
@@ -183,11 +201,11 @@ class Supervisor:
         statuses = await self._probe_peers()
         staging = self._directory.path / "staging"
         await asyncio.to_thread(shutil.rmtree, staging, ignore_errors=True)
+        latest_order = max(item.history_order for item in (self._get_status(), *statuses.values()))
         primaries = [
             peer
             for peer, status in statuses.items()
-            if status.is_primary
-            and status.installation.ended_incarnation >= self._installation.ended_incarnation
+            if status.is_primary and status.history_order == latest_order
         ]
         empty_peer_count = sum(not status.has_data for status in statuses.values())
         if primaries:

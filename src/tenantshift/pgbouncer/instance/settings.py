@@ -1,0 +1,17 @@
+"""Flags of a PgBouncer supervisor."""
+
+from typing import Annotated
+
+from msgspec import Meta, field
+
+from tenantshift.runtime.settings import ProcessSettings
+
+
+class PoolerSettings(ProcessSettings, frozen=True, kw_only=True):
+    """Runs one PgBouncer."""
+
+    data_directory: str
+    sql_address: Annotated[str, Meta(description="HOST:PORT for PostgreSQL clients")]
+    parameters: Annotated[dict[str, str], Meta(description="JSON object of PgBouncer settings")] = (
+        field(default_factory=dict)
+    )

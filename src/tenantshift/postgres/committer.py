@@ -1,0 +1,87 @@
+"""Orders a generation's ledger commits, and ends the generation when it has lost its server.
+
+A conversion hook may stop or erase the server, which holds nothing by then. So once a conversion
+has started, the ledger continues in memory.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+from tenantshift.handoff.records import Record
+from tenantshift.postgres.ledger_store import LedgerStore
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import SessionLostError, SqlError
+from tenantshift.protocol.errors import NotPrimaryError, OutcomeUnknownError, RefusedError
+from tenantshift.protocol.membership import ServerAssignment
+
+CONFIRMATION_INTERVAL_SECONDS = 0.25
+CONFIRMATION_TIMEOUT_SECONDS = 5.0
+
+
+class Committer:
+    """`build_effects` returns the statements that commit with a record."""
+
+    def __init__(
+        self,
+        server: PostgresServer,
+        store: LedgerStore,
+        build_effects: Callable[[Record], Awaitable[list[str]]],
+        update_volatile_state: Callable[[Record], Awaitable[None]],
+    ) -> None:
+        self._server = server
+        self._store = store
+        self._ledger = store.ledger
+        self._build_effects = build_effects
+        self._update_volatile_state = update_volatile_state
+        self.lock = asyncio.Lock()
+
+    async def commit_record(self, record: Record) -> None:
+        await asyncio.shield(self._commit_in_order(record))
+
+    async def store_assignment(self, assignment: ServerAssignment) -> None:
+        async with self.lock:
+            await self._store.store_assignment(assignment)
+
+    async def _commit_in_order(self, record: Record) -> None:
+        async with self.lock:
+            try:
+                await self._store_record(record)
+            except RefusedError:
+                await self.confirm_primary()  # A stale ledger proves nothing.
+                raise
+            except Exception as error:
+                self._server.close()
+                raise OutcomeUnknownError(f"the agent stepped down: {error}") from error
+            self._ledger.apply_record(record)
+            await self._update_volatile_state(record)
+
+    async def _store_record(self, record: Record) -> None:
+        self._ledger.check_record(record)
+        try:
+            await self._store.append_record(record, await self._build_effects(record))
+        except (SessionLostError, SqlError):
+            if not self._ledger.state.conversion_started:
+                raise
+
+    async def confirm_primary(self) -> None:
+        try:
+            async with self._server.borrow_session() as session:
+                await self._server.check_generation(session)
+        except (SessionLostError, SqlError) as error:
+            self._handle_lost_server(str(error))
+
+    async def confirm_periodically(self) -> None:
+        """Raise `NotPrimaryError` once the server is unreachable or another agent has it."""
+        while True:
+            # Not `asyncio.timeout`: cancelling a query waits for the server that does not answer.
+            confirmation = asyncio.shield(self.confirm_primary())
+            try:
+                await asyncio.wait_for(confirmation, CONFIRMATION_TIMEOUT_SECONDS)
+            except TimeoutError:
+                self._handle_lost_server("PostgreSQL stopped answering")
+            await asyncio.sleep(CONFIRMATION_INTERVAL_SECONDS)
+
+    def _handle_lost_server(self, cause: str) -> None:
+        if not self._ledger.state.conversion_started:
+            self._server.close()
+            raise NotPrimaryError(cause) from None
