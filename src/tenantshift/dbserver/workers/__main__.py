@@ -73,7 +73,7 @@ async def serve(settings: WorkerSettings, context: ProcessContext) -> None:
     dispatcher = Dispatcher()
     worker.register_handlers(dispatcher)
     print(await context.serve_rpc(dispatcher), flush=True)
-    await lower_cpu_priority()  # Only now, because the start has a timeout.
+    await lower_cpu_priority()
     await worker.wait_until_idle()
 
 

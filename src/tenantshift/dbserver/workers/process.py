@@ -8,6 +8,7 @@ import sys
 
 from tenantshift.concurrency.tasks import cancel_tasks
 from tenantshift.dbserver.workers.messages import WorkerSettings
+from tenantshift.dbserver.workers.priority import lower_starting_priority
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.runtime.settings import build_flags
 
@@ -35,6 +36,7 @@ class WorkerProcess:
                 )
                 with process:
                     try:
+                        lower_starting_priority(process.pid)
                         await self._follow_output(output, settings.rpc_address.rpartition(":")[0])
                     finally:
                         process.kill()
