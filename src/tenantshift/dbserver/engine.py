@@ -83,9 +83,9 @@ class StorageEngine:
         self._runner = JobRunner(disk, network, member.rpc_address)
         workers = workers or self._runner
         self._traffic = traffic = workers.traffic
-        self._files = FileManager(store, disk, self._runner, workers)
-        self._applier = RecordApplier(store, self._files, on_unseal)
         cache = TableCache(store, disk)
+        self._files = FileManager(store, disk, cache, self._runner, workers)
+        self._applier = RecordApplier(store, self._files, on_unseal)
         self.scrubber = Scrubber(store, disk, self._files, cache, log, traffic, random)
         self._peer_service = PeerService(member.name, disk, store, self._files, cache, traffic)
         members = InSyncMembers(log, network, self._peer_service, traffic)

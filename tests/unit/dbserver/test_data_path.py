@@ -1,4 +1,5 @@
 import asyncio
+import itertools
 import os
 from random import Random
 
@@ -6,7 +7,7 @@ import pytest
 
 from tenantshift.handoff.seeding import generate_seed_rows, list_seed_tables
 from tenantshift.protocol import commands
-from tenantshift.protocol.data import Precondition, RowOperation, RowResult
+from tenantshift.protocol.data import Precondition, RowOperation, RowRequest, RowResult
 from tenantshift.protocol.errors import (
     BudgetExceededError,
     InvalidRequestError,
@@ -14,7 +15,7 @@ from tenantshift.protocol.errors import (
     RowNotFoundError,
     StaleEpochError,
 )
-from tests.unit.dbserver.storage_harness import FIRST_COPY, TIMEOUT_SECONDS, wait_until
+from tests.unit.dbserver.storage_harness import FIRST_COPY, TENANT, TIMEOUT_SECONDS, wait_until
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -146,3 +147,29 @@ async def test_idle_changes_are_flushed_after_the_interval(create_server):
     path = server.primary.get_path(FIRST_COPY, "a")
     await wait_until(lambda: path.stat().st_size > 0)
     assert path.read_bytes().endswith(b"flushed value")
+
+
+@pytest.mark.parametrize("key_count", [300, 6000], ids=["compacted", "appended"])
+async def test_flush_of_a_hot_table_delays_no_write_and_hides_no_row(create_server, key_count):
+    server = await create_server(flush_threshold_bytes=1_000_000)
+    await server.create_tenant()
+    await server.put_row("a", b"first", b"value")
+    engine, expected, numbers = server.primary.engine, {b"first": b"value"}, itertools.count()
+
+    async def write_without_waiting(key):
+        expected[key] = b"%200d" % next(numbers)
+        request = RowRequest(RowOperation.PUT, TENANT, "a", key, expected[key], epoch=1)
+        reply = engine.execute_row_request(request)
+        assert server.uncommitted, "the write must enter the log without loading the table"
+        await reply
+
+    for index in range(6000):
+        key = b"%d" % (index % key_count)
+        if index % 10 == 0 and key in expected:
+            assert await server.get_value("a", key) == expected[key]
+        await write_without_waiting(key)
+        if index % 20 == 0:
+            await write_without_waiting(b"new-%d" % index)
+        await wait_until(lambda: engine.store.change_bytes < 1_900_000)
+    assert engine.store.get_copy(FIRST_COPY).base_lsn > 3000
+    assert {key: await server.get_value("a", key) for key in expected} == expected

@@ -24,6 +24,7 @@ from tenantshift.dbserver.jobs.messages import (
 from tenantshift.dbserver.jobs.runner import JobExecutor
 from tenantshift.dbserver.store.copy import TenantCopy, estimate_change_bytes
 from tenantshift.dbserver.store.state import Store
+from tenantshift.dbserver.store.table_cache import TableCache
 from tenantshift.dbserver.tables.manifest import (
     MANIFEST_NAME,
     get_copy_directory,
@@ -52,9 +53,12 @@ class FileManager:
     that the ledger has released, so it finishes its deletions before it creates a file.
     """
 
-    def __init__(self, store: Store, disk: Disk, inline: JobExecutor, workers: JobExecutor) -> None:
+    def __init__(
+        self, store: Store, disk: Disk, cache: TableCache, inline: JobExecutor, workers: JobExecutor
+    ) -> None:
         self._store = store
         self._disk = disk
+        self._cache = cache
         self._inline = inline
         self._workers = workers
         self._jobs: dict[CopyId, _RunningJob] = {}
@@ -151,6 +155,8 @@ class FileManager:
             if not isinstance(job, PullJob):  # There the sender is at fault.
                 self._store.mark_corrupt(copy, MANIFEST_NAME)
             raise
+        if isinstance(job, FlushJob):
+            await self._cache.index_flushed_changes(copy, job.changes)
         if job.copy in self._store.copies:
             repaired_files = job.corrupt_tables if isinstance(job, PullJob) else ()
             self._store.record_files(copy, summary, repaired_files)

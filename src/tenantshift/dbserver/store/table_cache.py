@@ -5,8 +5,10 @@ and a file counts as corrupt only if it contradicts the manifest that is on disk
 """
 
 import asyncio
+import contextlib
 import itertools
-from collections import OrderedDict
+from collections import Counter, OrderedDict
+from collections.abc import Sequence
 from typing import Generic, NamedTuple, TypeVar
 
 import structlog
@@ -22,7 +24,7 @@ from tenantshift.dbserver.tables.manifest import (
     get_copy_directory,
     read_table_entry,
 )
-from tenantshift.dbserver.tables.records import extract_value
+from tenantshift.dbserver.tables.records import Change, extract_value
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.types import CopyId
 
@@ -79,7 +81,7 @@ ABSENT_TABLE = LoadedTable("", TableEntry(0, 0, 0, 0, 0, 0), TableIndex(""))
 
 
 class _CachedTable(NamedTuple):
-    lsn: int  # of the copy's files when the manifest last had this table's entry
+    lsn: int  # of the copy; `loaded` has every change up to it
     loaded: LoadedTable
 
 
@@ -118,21 +120,27 @@ class TableCache:
         if table in copy.corrupt_files:
             raise _build_repair_error(copy, table)
         cached = self._tables.get((copy.id, table))
-        return cached.loaded if cached and cached.lsn == copy.file_summary.lsn else None
+        return cached.loaded if cached and cached.lsn >= copy.file_summary.lsn else None
 
     async def load_table(self, copy: TenantCopy, table: str) -> LoadedTable:
         """Return the table as of the moment of return."""
-        key = (copy.id, table)
         while (loaded := self.find_table(copy, table)) is None:
-            if key in self._loads:
-                await self._loads[key].wait()
-                continue
-            self._loads[key] = asyncio.Event()
-            try:
-                await self._scan_table(copy, table)
-            finally:
-                self._loads.pop(key).set()
+            await self._join_scan(copy, table, copy.file_summary.lsn)
         return loaded
+
+    async def index_flushed_changes(self, copy: TenantCopy, changes: Sequence[Change]) -> None:
+        """Update the cached indexes for which a request would otherwise wait long.
+
+        `changes` must be in the files and still in memory. They then hide every row that the scan
+        alters, so an index stays in use meanwhile.
+        """
+        for table, count in Counter(change.table for change in changes).items():
+            cached = self._tables.get((copy.id, table))
+            is_large = cached and cached.loaded.entry.size > _LARGE_TABLE_BYTES
+            if is_large or (cached and count > _LARGE_RECORD_COUNT):
+                with contextlib.suppress(UnavailableError):
+                    await self._join_scan(copy, table, changes[-1].lsn)
+                await asyncio.sleep(0)
 
     async def verify_table(self, copy: TenantCopy, table: str) -> None:
         """Read the whole file again, and have it repaired if it is corrupt."""
@@ -153,10 +161,24 @@ class TableCache:
             self._tables.pop((copy.id, table))
         return value
 
-    async def _scan_table(self, copy: TenantCopy, table: str) -> None:
-        """Cache the table's index, or discard the stale state that prevents it."""
-        lsn, entry = copy.file_summary.lsn, self._read_entry(copy, table)
-        cached = self._tables.pop((copy.id, table))
+    async def _join_scan(self, copy: TenantCopy, table: str, lsn: int) -> None:
+        """Scan the table, whose manifest has reached `lsn`, or wait for the running scan."""
+        key = (copy.id, table)
+        if key in self._loads:
+            await self._loads[key].wait()
+            return
+        self._loads[key] = asyncio.Event()
+        try:
+            loaded = await self._scan_table(copy, table)
+        finally:
+            self._tables.pop(key)  # A scan that did not finish leaves the old index unusable.
+            self._loads.pop(key).set()
+        if loaded:
+            self._tables.put(key, _CachedTable(lsn, loaded), len(loaded.table_index.rows))
+
+    async def _scan_table(self, copy: TenantCopy, table: str) -> LoadedTable | None:
+        """Return None if the cached index or the manifest's entry turned out to be stale."""
+        entry, cached = self._read_entry(copy, table), self._tables.get((copy.id, table))
         loaded = cached.loaded if cached and entry else ABSENT_TABLE
         if entry and entry != loaded.entry:
             # The old index of a table that compaction has shrunk is not a prefix.
@@ -168,8 +190,8 @@ class TableCache:
             except (CorruptDataError, OSError) as error:
                 if not is_extended and self._read_entry(copy, table) == entry:
                     raise self.report_failure(copy, table, error) from error
-                return
-        self._tables.put((copy.id, table), _CachedTable(lsn, loaded), len(loaded.table_index.rows))
+                return None
+        return loaded
 
     def _read_entry(self, copy: TenantCopy, table: str) -> TableEntry | None:
         try:
