@@ -12,6 +12,7 @@ from benchmarks.common import format_range, verify_recording
 from benchmarks.write_pause import measure_cutover_writes
 from tenantshift.protocol.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from tenantshift.verification.cluster import LocalCluster, SeededTenant, create_cluster_directory
+from tenantshift.verification.guards import measure_move_impacts
 from tenantshift.verification.recording import Recording
 from tenantshift.verification.workload import Workload
 
@@ -37,6 +38,8 @@ def measure_pauses_ms(cluster, fault, move_count):
             cluster.start()
         time.sleep(0.5)
     verify_recording(recording)
+    if fault:  # The guard's measure follows a refused write through its retries.
+        return [1000 * item.write_pause_seconds for item in measure_move_impacts(recording.history)]
     return [1000 * seconds for seconds in measure_cutover_writes(recording.history)]
 
 
