@@ -30,6 +30,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--replica-count", type=int, default=3)
     parser.add_argument("--orchestrator-count", type=int, default=2)
     parser.add_argument("--soak-moves", type=int, default=0, help="then drain for this many moves")
+    parser.add_argument(
+        "--partition", action="store_true", help="also isolate the control plane; needs root"
+    )
     return parser.parse_args()
 
 
@@ -62,6 +65,9 @@ def run_measurements(testbed: Testbed, arguments: argparse.Namespace) -> None:
         print_figures("resources", measurements.measure_resources(testbed))
         if arguments.orchestrator_count > 1:
             print_figures("takeover", measurements.measure_takeover(testbed, next(groups)))
+        if arguments.partition:
+            figures = measurements.measure_partition(testbed, subscribers, next(groups))
+            print_figures("partition", figures)
         move_count = 0
         while move_count < arguments.soak_moves:
             figures = measurements.measure_move_rate(testbed, next(groups))
@@ -76,7 +82,12 @@ def main() -> None:
     tenant_count = arguments.tenant_count or TENANTS_PER_SERVER * server_count
     tenants = assign_tenants(server_count, tenant_count, 2 * get_group_size(server_count))
     print_figures("start", vars(arguments))
-    with start_testbed(tenants, arguments.replica_count, arguments.orchestrator_count) as testbed:
+    with start_testbed(
+        tenants,
+        arguments.replica_count,
+        arguments.orchestrator_count,
+        allows_partition=arguments.partition,
+    ) as testbed:
         run_measurements(testbed, arguments)
 
 

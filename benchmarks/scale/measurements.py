@@ -4,14 +4,17 @@ import itertools
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
+from benchmarks.scale.packet_filter import isolate_control_plane
 from benchmarks.scale.subscribers import RunTraffic, TakeRouteUpdates, WarmCaches
-from benchmarks.scale.testbed import Testbed, create_admin_client
+from benchmarks.scale.testbed import Testbed
 from benchmarks.scale.workers import WorkerPool
 from tenantshift.protocol.membership import get_heartbeat_interval
 from tenantshift.verification.polling import wait_until
+from tenantshift.verification.process import ClusterProcess
 
 Figures = dict[str, object]
 
@@ -20,6 +23,8 @@ CACHED_DRAINED_TENANT_COUNT = 50
 WORKING_SET_SIZE = 200
 REQUESTS_PER_SECOND_PER_ROUTER = 10
 TRAFFIC_WINDOW_SECONDS = 5
+PARTITION_SECONDS = 30
+SECONDS_AFTER_PARTITION = 30
 MEBIBYTE = 1 << 20
 
 
@@ -98,9 +103,12 @@ def measure_move_rate(testbed: Testbed, servers: list[str]) -> Figures:
 
 
 def measure_takeover(testbed: Testbed, servers: list[str]) -> Figures:
-    """Kills an orchestrator during a drain. The takeover is the longest stall of any source."""
+    """Kills the orchestrator that runs a drain. The takeover is the longest stall of a source."""
     cluster = testbed.cluster
-    orchestrator = cluster.get_processes("orchestrator")[0]
+    orchestrator = max(
+        cluster.get_processes("orchestrator"),
+        key=lambda process: _count_log_events(process, "move_finished"),
+    )
     operation_id = cluster.run_json("drain", *servers, "--detach")["id"]
     handoffs = wait_until(testbed.take_handoffs, "the drain has started")
     time.sleep(1)
@@ -110,11 +118,10 @@ def measure_takeover(testbed: Testbed, servers: list[str]) -> Figures:
     for handoff in handoffs + testbed.take_handoffs():
         times_by_source[handoff.source].append(handoff.time)
     cluster.run_json("uncordon", *servers)
-    admin = create_admin_client(cluster.get_endpoints(), orchestrator.url)
 
     def start_orchestrator() -> None:
         orchestrator.start()
-        wait_until(lambda: all(server["healthy"] for server in admin.list_servers()), "healthy")
+        testbed.wait_until_healthy(orchestrator.url)
 
     return {
         "takeover_seconds": max(np.diff(times).max() for times in times_by_source.values()),
@@ -132,10 +139,33 @@ def measure_cold_caches(testbed: Testbed, subscribers: WorkerPool) -> Figures:
         "warm_p99_ms": _get_p99_ms(warm[-1]),
         "cold_p99_ms_by_window": list(map(_get_p99_ms, cold)),
         "failed_requests": sum(int(np.isinf(window).sum()) for window in cold),
-        "failovers": sum(
-            server["generation"] - 1 for server in testbed.cluster.get_servers().values()
-        ),
+        "failovers": _count_failovers(testbed),
         "expired_leases": _count_expired_leases(testbed) - expired_lease_count,
+    }
+
+
+def measure_partition(testbed: Testbed, subscribers: WorkerPool, servers: list[str]) -> Figures:
+    """Isolates the control plane during a drain, as routers restart. Times are from the heal."""
+    cluster = testbed.cluster
+    operation_id = cluster.run_json("drain", *servers, "--detach")["id"]
+    wait_until(testbed.take_handoffs, "the drain has started")
+    duration_seconds = PARTITION_SECONDS + SECONDS_AFTER_PARTITION
+    request = RunTraffic(duration_seconds, requests_per_second=1, restart=True)
+    with ThreadPoolExecutor() as pool:
+        with isolate_control_plane():
+            traffic = pool.submit(subscribers.call_all, request)
+            time.sleep(PARTITION_SECONDS)
+        healed_at = time.monotonic()
+        healthy_seconds = time_call(testbed.wait_until_healthy)
+    due_times, latencies = np.concatenate(traffic.result()).T
+    cluster.run_json("wait", operation_id)
+    cluster.run_json("uncordon", *servers)
+    handoff_delays = (handoff.time - healed_at for handoff in testbed.take_handoffs())
+    return {
+        "healthy_seconds": healthy_seconds,
+        "last_failed_read_seconds": due_times[np.isinf(latencies)].max() - PARTITION_SECONDS,
+        "first_handoff_seconds": next(delay for delay in handoff_delays if delay > 0),
+        "failovers": _count_failovers(testbed),
     }
 
 
@@ -168,6 +198,14 @@ def _get_p99_ms(latencies: np.ndarray) -> float:
     return round(1000 * float(np.percentile(latencies, 99, method="higher")), 1)
 
 
+def _count_failovers(testbed: Testbed) -> int:
+    return sum(server["generation"] - 1 for server in testbed.cluster.get_servers().values())
+
+
 def _count_expired_leases(testbed: Testbed) -> int:
     orchestrators = testbed.cluster.get_processes("orchestrator")
-    return sum(process.log_file.read_text().count('"lease_expired"') for process in orchestrators)
+    return sum(_count_log_events(process, "lease_expired") for process in orchestrators)
+
+
+def _count_log_events(process: ClusterProcess, event: str) -> int:
+    return process.log_file.read_text().count(f'"{event}"')

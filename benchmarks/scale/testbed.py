@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from benchmarks.scale.control_plane import ControlPlaneCluster
+from benchmarks.scale.packet_filter import mark_control_plane
 from benchmarks.scale.servers import HandoffEvent, ListActiveTenants, ServerHost, TakeHandoffs
 from benchmarks.scale.workers import Region, WorkerPool, start_workers
 from tenantshift.launcher.state import StateDirectory
@@ -26,15 +27,17 @@ TENANTS_PER_SERVER = 1500
 LARGEST_SERVER_TENANT_COUNT = 4000
 WORKER_PROCESS_COUNT = 8
 CONCURRENT_REQUESTS_PER_ORCHESTRATOR = 12
+HEALTH_POLL_SECONDS = 0.2
 
 
 @dataclass
 class Testbed:
     cluster: ControlPlaneCluster
     region: Region
+    endpoints: Endpoints
     servers: WorkerPool
     tenants_by_server: dict[str, list[str]]  # as created; the first server is the largest
-    start_seconds: float  # from starting all members at once until all are healthy
+    start_seconds: float = 0.0  # from starting all members at once until all are healthy
 
     def list_tenants(self) -> list[str]:
         return list(itertools.chain.from_iterable(self.tenants_by_server.values()))
@@ -52,7 +55,20 @@ class Testbed:
             {"tenants": [{"name": name, "server": server} for name in names]}
             for server, names in self.tenants_by_server.items()
         ]
-        post_concurrently(self.cluster.get_endpoints(), "/v1/tenants", bodies)
+        post_concurrently(self.endpoints, "/v1/tenants", bodies)
+
+    def wait_until_healthy(self, *orchestrator_urls: str) -> None:
+        """Waits until the given orchestrators, or else all, report every server as healthy."""
+
+        def is_healthy(admin: AdminClient) -> bool:
+            if all(server["healthy"] for server in admin.list_servers()):
+                return True
+            time.sleep(HEALTH_POLL_SECONDS)  # Listing 1,000 servers is a load of its own.
+            return False
+
+        for url in orchestrator_urls or self.endpoints.orchestrator_urls:
+            admin = create_admin_client(self.endpoints, url)
+            wait_until(functools.partial(is_healthy, admin), f"{url} reports healthy servers")
 
     def check_consistency(self) -> None:
         """Each tenant has exactly one active copy, and the catalog agrees with every server."""
@@ -92,31 +108,52 @@ def assign_tenants(
 
 @contextlib.contextmanager
 def start_testbed(
-    tenants_by_server: dict[str, list[str]], replica_count: int, orchestrator_count: int
+    tenants_by_server: dict[str, list[str]],
+    replica_count: int,
+    orchestrator_count: int,
+    *,
+    allows_partition: bool = False,
 ) -> Iterator[Testbed]:
     """The cluster's directory is under TMPDIR, and is kept after a failure."""
     directory = create_cluster_directory("scale")
-    names = list(tenants_by_server)
-    host_type = functools.partial(ServerHost, replica_count=replica_count)
-    max_tenants = 2 * max(map(len, tenants_by_server.values()))
-    spec = {"replica_count": replica_count, "max_tenants": max_tenants}
-    with ControlPlaneCluster(directory, orchestrator_count) as cluster:
-        region, start_time = _read_region(cluster), time.monotonic()
-        with start_workers(host_type, region, names, WORKER_PROCESS_COUNT) as servers:
-            bodies = [{"name": name, **spec} for name in names]
-            post_concurrently(cluster.get_endpoints(), "/v1/servers", bodies)
-            cluster.wait_until_in_sync()
-            start_seconds = time.monotonic() - start_time
-            yield Testbed(cluster, region, servers, tenants_by_server, start_seconds)
+    cluster = ControlPlaneCluster(directory, orchestrator_count)
+    with contextlib.ExitStack() as stack:
+        with mark_control_plane() if allows_partition else contextlib.nullcontext():
+            stack.enter_context(cluster)
+        (region,) = cluster.regions
+        yield stack.enter_context(
+            start_servers(cluster, region, tenants_by_server, replica_count, WORKER_PROCESS_COUNT)
+        )
     shutil.rmtree(directory)
 
 
-def _read_region(cluster: ControlPlaneCluster) -> Region:
+@contextlib.contextmanager
+def start_servers(
+    cluster: ControlPlaneCluster,
+    region_name: str,
+    tenants_by_server: dict[str, list[str]],
+    replica_count: int,
+    process_count: int,
+) -> Iterator[Testbed]:
+    region, endpoints = _read_region(cluster, region_name), cluster.get_endpoints(region_name)
+    names, start_time = list(tenants_by_server), time.monotonic()
+    host_type = functools.partial(ServerHost, replica_count=replica_count)
+    max_tenants = 2 * max(LARGEST_SERVER_TENANT_COUNT, *map(len, tenants_by_server.values()))
+    spec = {"replica_count": replica_count, "max_tenants": max_tenants}
+    with start_workers(host_type, region, names, process_count) as servers:
+        testbed = Testbed(cluster, region, endpoints, servers, tenants_by_server)
+        post_concurrently(endpoints, "/v1/servers", [{"name": name, **spec} for name in names])
+        testbed.wait_until_healthy()
+        testbed.start_seconds = time.monotonic() - start_time
+        yield testbed
+
+
+def _read_region(cluster: ControlPlaneCluster, name: str) -> Region:
     state = StateDirectory(cluster.state_directory)
     cluster_file = state.read_cluster_file()
     addresses = [
         process.rpc_address
         for process in (*cluster_file.processes, *cluster_file.remote_processes)
-        if process.role == "orchestrator"
+        if (process.role, process.region) == ("orchestrator", name)
     ]
     return Region(read_credentials(state.credentials_file), state.tls_directory, addresses)
