@@ -1,4 +1,4 @@
-"""Partitions every control-plane process of a real cluster under traffic. Requires root.
+"""Partitions every control-plane process of a real cluster during a campaign. Requires root.
 
 Many tenants are rarely used and the route caches are young, so lookups fail meanwhile.
 """
@@ -21,6 +21,7 @@ CONTROL_PLANE_ROLES = ("catalog", "orchestrator")
 TENANT_COUNT = 2100
 REQUESTS_PER_SECOND = 330
 WARM_UP_SECONDS = 20
+SECONDS_OF_MOVES_BEFORE_PARTITION = 10
 OBSERVATION_SECONDS = 60
 
 
@@ -32,6 +33,8 @@ def measure_partition(cluster: LocalCluster, isolation: Isolation, seconds: floa
     generation_sum = _sum_generations(cluster)
     with Recording(endpoints, workload, cluster.directory / "history") as recording:
         time.sleep(WARM_UP_SECONDS)
+        cluster.run_json("rebuild", *cluster.get_servers(), "--max-unavailable", 2, "--detach")
+        time.sleep(SECONDS_OF_MOVES_BEFORE_PARTITION)
         for process in cluster.get_processes(*CONTROL_PLANE_ROLES):
             isolation.partition_process(process, is_one_way=False)
         time.sleep(seconds)
