@@ -35,6 +35,7 @@ PageT = TypeVar("PageT", bound="_Page")
 
 PROBE_INTERVAL_SECONDS = 1.0
 PROBE_TIMEOUT_SECONDS = 3.0
+PROBE_REUSE_SECONDS = 0.25
 REQUEST_TIMEOUT_SECONDS = 3600.0
 READ_RETRY_SECONDS = 5.0
 DEFAULT_RETRY_SECONDS = 15.0
@@ -124,6 +125,8 @@ class AdminClient:
         self.urls = urls
         self.read_retry_seconds = READ_RETRY_SECONDS
         self.transport = transport
+        self._probes: dict[str, tuple[float, Future[str]]] = {}  # by URL, with the expiry time
+        self._probe_lock = threading.Lock()
 
     def get(self, path: str, reply_type: type[T], **query: object) -> T:
         """Read for at most about `read_retry_seconds`. A None in `query` is omitted."""
@@ -188,15 +191,24 @@ class AdminClient:
 
     def find_live_url(self, urls: Sequence[str]) -> str:
         """Return the first to answer, so that no request waits in a paused process's socket."""
-        probes = [start_thread(self.transport.check_health, url) for url in urls]
+        probes = [self._start_probe(url) for url in urls]
         answered = (probe for probe in as_completed(probes) if probe.exception() is None)
         return next(answered, probes[0]).result()
 
     def list_stopped_urls(self) -> list[str]:
         """Return the orchestrators that do not answer promptly."""
-        probes = {url: start_thread(self.transport.check_health, url) for url in self.urls}
+        probes = {url: self._start_probe(url) for url in self.urls}
         wait(probes.values(), PROBE_INTERVAL_SECONDS)
         return [url for url, probe in probes.items() if not probe.done() or probe.exception()]
+
+    def _start_probe(self, url: str) -> Future[str]:
+        """Requests that start together share a probe, because each costs a TLS handshake."""
+        with self._probe_lock:
+            expiry_time, probe = self._probes.get(url, (0.0, None))
+            if not probe or time.monotonic() > expiry_time or (probe.done() and probe.exception()):
+                probe = start_thread(self.transport.check_health, url)
+                self._probes[url] = time.monotonic() + PROBE_REUSE_SECONDS, probe
+            return probe
 
     def _send_while_live(self, method: str, url: str, path: str, body: bytes | None) -> bytes:
         """An audit can take minutes, so probes detect a failure, not the request's timeout."""
