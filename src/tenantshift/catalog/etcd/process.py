@@ -67,7 +67,7 @@ class EtcdRunner:
             "strict-reconfig-check": "false",
             # Runs every 5 minutes. Each compaction scans all keys, however few have changed.
             "auto-compaction-mode": "revision",
-            "auto-compaction-retention": 20_000,
+            "auto-compaction-retention": 4000,
             "snapshot-count": SNAPSHOT_ENTRY_COUNT,
             "max-txn-ops": MAX_TRANSACTION_KEYS + 1,  # with the boot ID
             "experimental-watch-progress-notify-interval": "2s",
