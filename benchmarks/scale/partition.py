@@ -30,7 +30,6 @@ def measure_partition(cluster: LocalCluster, isolation: Isolation, seconds: floa
     endpoints = cluster.get_endpoints()
     post_concurrently(endpoints, "/v1/tenants", [{"tenants": [{"name": n} for n in tenants]}])
     workload = Workload(tenants=tenants, requests_per_second=REQUESTS_PER_SECOND)
-    generation_sum = _sum_generations(cluster)
     with Recording(endpoints, workload, cluster.directory / "history") as recording:
         time.sleep(WARM_UP_SECONDS)
         cluster.run_json("rebuild", *cluster.get_servers(), "--max-unavailable", 2, "--detach")
@@ -52,16 +51,12 @@ def measure_partition(cluster: LocalCluster, isolation: Isolation, seconds: floa
         "failed_requests": len(failures),
         "seconds_from_heal_to_last_failure": max(f.completed_at for f in failures) - healed_at,
         "seconds_from_heal_to_healthy": healthy_seconds,
-        "failovers": _sum_generations(cluster) - generation_sum,
+        "moves": report.move_count,
         "longest_write_outage_seconds": outage_seconds,
         "failed_writes_of_that_tenant": sum(
             (failure.tenant, failure.method) == (write.tenant, Method.PUT) for failure in failures
         ),
     }
-
-
-def _sum_generations(cluster: LocalCluster) -> int:
-    return sum(server["generation"] for server in cluster.get_servers().values())
 
 
 def main() -> None:

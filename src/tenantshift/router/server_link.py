@@ -36,18 +36,22 @@ class ServerLink:
         self._confirmed_until = -math.inf
         self._confirmed = asyncio.Event()
         self._is_suspected = False
+        # Until a probe has finished, a delay is more likely a TLS handshake than a failure. Probing
+        # the other members then would triple the handshakes of a router that has just started.
+        self._is_connecting = True
         self._next_probe_times: dict[str, float] = {}
         self._probe_failures: dict[str, str] = {}
         self._send_times: dict[asyncio.Future[Any], float] = {}
         self._is_stall_check_scheduled = False
 
     def update_endpoint(self, endpoint: ServerEndpoint) -> None:
-        if endpoint is not self._endpoint:
-            if endpoint.incarnation != self._endpoint.incarnation:
-                self._primary_version = (0, 0)
-            self._endpoint = endpoint
-            if (endpoint.incarnation, endpoint.generation) > self._primary_version:
-                self._suspect_primary()
+        if endpoint is self._endpoint or (self._is_connecting and endpoint == self._endpoint):
+            return
+        if endpoint.incarnation != self._endpoint.incarnation:
+            self._primary_version = (0, 0)
+        self._endpoint = endpoint
+        if (endpoint.incarnation, endpoint.generation) > self._primary_version:
+            self._suspect_primary()
 
     async def call(self, request: Request[ReplyT], timeout_seconds: float) -> ReplyT:
         """Send `request` to the primary at most once."""
@@ -76,7 +80,8 @@ class ServerLink:
                 await self._confirmed.wait()
         except TimeoutError:
             if self._loop.time() > self._confirmed_until:
-                self._suspect_primary()
+                if not self._is_connecting:
+                    self._suspect_primary()
                 raise UnavailableError(self._describe_failure()) from None
 
     def _describe_failure(self) -> str:
@@ -103,6 +108,7 @@ class ServerLink:
                 probe.add_done_callback(functools.partial(self._finish_probe, address))
 
     def _finish_probe(self, address: str, probe: asyncio.Future[tuple[int, int]]) -> None:
+        self._is_connecting = False
         self._next_probe_times[address] = self._loop.time() + PROBE_INTERVAL_SECONDS / 2
         if probe.cancelled():
             return

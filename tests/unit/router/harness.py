@@ -61,6 +61,7 @@ class Server:
         self.endpoint = ServerEndpoint(name, 1, 1, tuple(f"{name}-{index}" for index in range(3)))
         self.generations = {0: 1}
         self.epochs = {}
+        self.contacted_indexes = set()
         self.redirects = {}
         self.delays = {}  # seconds, by tenant
         self.requests = []  # (member index, request)
@@ -77,6 +78,7 @@ class Server:
         ]
 
     async def _probe_member(self, index, _):
+        self.contacted_indexes.add(index)
         if index not in self.generations:
             raise NotPrimaryError("standby")
         return 1, self.generations[index]

@@ -178,6 +178,31 @@ async def test_writes_succeed_when_a_round_trip_exceeds_every_probe_interval():
         assert (await region.put_row()).server == "source"
 
 
+@run_in_virtual_time
+async def test_slow_first_reply_of_a_primary_causes_no_probe_of_its_standbys():
+    region = Region()
+    region.source.members[0].pause()
+    write = asyncio.create_task(region.put_row())
+    await asyncio.sleep(2)
+    region.source.members[0].resume()
+    assert (await write).server == "source"
+    assert region.source.contacted_indexes == {0}
+
+
+@pytest.mark.parametrize("is_catalog_current", [True, False])
+@run_in_virtual_time
+async def test_first_request_finds_the_successor_of_a_paused_primary(is_catalog_current):
+    region = Region()
+    region.source.members[0].pause()
+    start_time, write = get_time(), asyncio.create_task(region.put_row())
+    await asyncio.sleep(1)
+    region.source.generations[2] = 2
+    if is_catalog_current:
+        region.endpoints[0] = ServerEndpoint("source", 1, 2, region.source.endpoint.addresses[::-1])
+    assert (await write).server == "source"
+    assert get_time() - start_time < (2 if is_catalog_current else 3.4)
+
+
 def test_full_cache_evicts_its_oldest_routes():
     cache = RouteCache(max_routes=3)
     for tenant in "abcde":
