@@ -11,6 +11,7 @@ from tenantshift.orchestrator.engine import WorkflowEngine
 from tenantshift.orchestrator.fleet import Fleet
 from tenantshift.orchestrator.heartbeats import HeartbeatTable
 from tenantshift.orchestrator.leases import Leases
+from tenantshift.orchestrator.pending_releases import PendingReleases
 from tenantshift.orchestrator.retention import Retention
 from tenantshift.orchestrator.settings import OrchestratorSettings
 from tenantshift.protocol.environment import Environment
@@ -33,6 +34,7 @@ class Core:
         self.leases = Leases(catalog, self.fleet, settings.name, settings.rpc_address)
         self.engine = WorkflowEngine(environment, catalog.mirror, self.fleet, self.leases)
         self.commands = CommandSender(environment.network, self.fleet)
+        self.pending_releases = PendingReleases()
 
     def generate_id(self, kind: str) -> str:
         return generate_id(kind, self.environment.get_wall_time(), self.environment.random)

@@ -99,6 +99,7 @@ class MoveScheduler:
         tables: list[Table[Any]] = [LEDGERS, SERVERS, OPERATIONS, REGION.table]
         for table in tables:
             core.catalog.mirror.subscribe(table, lambda *_: self._has_changes.notify())
+        core.pending_releases.subscribe(self._has_changes.notify)
 
     @contextlib.contextmanager
     def enqueue_moves(
@@ -164,10 +165,11 @@ class MoveScheduler:
         if server is None or not view.is_available(server):
             return ServerSlots(0, 0, 0)
         ledger, limits = view.get_ledger(name), server.limits
+        outbound_count = len(set(ledger.outbound_move_ids) - self._core.pending_releases.move_ids)
         return ServerSlots(
             limits.max_inbound_moves,
             limits.max_inbound_moves - ledger.inbound_move_count - self._admitting_inbound[name],
-            limits.max_outbound_moves - ledger.outbound_move_count - self._admitting_outbound[name],
+            limits.max_outbound_moves - outbound_count - self._admitting_outbound[name],
         )
 
     async def _start_move(self, queue: OperationQueue, move: PlannedMove) -> None:

@@ -94,7 +94,8 @@ class MoveSteps:
         copy, header = self._move.source_copy, self._get_source_header()
         status = await self._send(DropRetiredCopy(copy, LONG_POLL_SECONDS, **header))
         if status.role is None:
-            await self._advance("finish", lambda change: change.release_source(status.report))
+            with self._core.pending_releases.announce_release(self._move.id):
+                await self._advance("finish", lambda change: change.release_source(status.report))
 
     async def abort_export(self) -> None:
         reason = self._move.abort_reason or "the target was declared lost"
