@@ -73,10 +73,10 @@ async def run_server(tls_directory: Path, port: int, arguments: argparse.Namespa
         await asyncio.sleep(0)
     print(f"{len(connected)} of {client_count} clients in {time.monotonic() - start_time:.1f} s")
     for _ in range(arguments.churn_seconds):
-        for connection in random.sample(list(server.connections), len(server.connections) // 5):
+        for connection in random.sample(list(server.connections), len(server.connections) // 20):
             connection.transport.abort()
         await asyncio.sleep(1)
-    await asyncio.sleep(REQUEST_INTERVAL_SECONDS)
+    await asyncio.sleep(3 * REQUEST_INTERVAL_SECONDS if arguments.churn_seconds else 0)
     rss_mib, cpu_seconds = psutil.Process().memory_info().rss >> 20, time.process_time()
     print(f"{len(server.connections)} connections, {rss_mib=}, {cpu_seconds=:.1f}")
     server.close()

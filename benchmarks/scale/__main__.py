@@ -7,6 +7,7 @@ import argparse
 import itertools
 import json
 import os
+from collections.abc import Callable
 
 from benchmarks.scale import measurements
 from benchmarks.scale.subscribers import SubscriberHost
@@ -21,6 +22,7 @@ from benchmarks.scale.testbed import (
 from benchmarks.scale.workers import start_workers
 
 MAX_DRAINED_SERVER_COUNT = 10
+OPTIONAL_MEASURES = ("convergence", "moves", "commands", "cold_caches", "takeover")
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -32,6 +34,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--soak-moves", type=int, default=0, help="then drain for this many moves")
     parser.add_argument(
         "--partition", action="store_true", help="also isolate the control plane; needs root"
+    )
+    parser.add_argument(
+        "--skip", nargs="+", default=[], choices=OPTIONAL_MEASURES, metavar="MEASURE"
     )
     return parser.parse_args()
 
@@ -53,21 +58,27 @@ def run_measurements(testbed: Testbed, arguments: argparse.Namespace) -> None:
     groups = itertools.cycle(
         [servers[i : i + group_size] for i in range(1, len(servers), group_size)]
     )
+
+    def run_measure(
+        name: str, measure: Callable[..., measurements.Figures], *inputs: object
+    ) -> None:
+        if name not in arguments.skip:
+            print_figures(name, measure(testbed, *inputs))
+
     print_figures("members", {"start_seconds": testbed.start_seconds})
-    print_figures("creation", measurements.measure_creation(testbed))
-    print_figures("heartbeats", measurements.measure_heartbeats(testbed, arguments.replica_count))
+    run_measure("creation", measurements.measure_creation)
+    run_measure("heartbeats", measurements.measure_heartbeats, arguments.replica_count)
     names = [f"router-{index}" for index in range(len(servers))]
     with start_workers(SubscriberHost, testbed.region, names, WORKER_PROCESS_COUNT) as subscribers:
-        print_figures("convergence", measurements.measure_convergence(testbed, subscribers))
-        print_figures("moves", measurements.measure_move_rate(testbed, next(groups)))
-        print_figures("commands", measurements.measure_commands(testbed))
-        print_figures("cold_caches", measurements.measure_cold_caches(testbed, subscribers))
-        print_figures("resources", measurements.measure_resources(testbed))
+        run_measure("convergence", measurements.measure_convergence, subscribers)
+        run_measure("moves", measurements.measure_move_rate, next(groups))
+        run_measure("commands", measurements.measure_commands)
+        run_measure("cold_caches", measurements.measure_cold_caches, subscribers)
+        run_measure("resources", measurements.measure_resources)
         if arguments.orchestrator_count > 1:
-            print_figures("takeover", measurements.measure_takeover(testbed, next(groups)))
+            run_measure("takeover", measurements.measure_takeover, next(groups))
         if arguments.partition:
-            figures = measurements.measure_partition(testbed, subscribers, next(groups))
-            print_figures("partition", figures)
+            run_measure("partition", measurements.measure_partition, subscribers, next(groups))
         move_count = 0
         while move_count < arguments.soak_moves:
             figures = measurements.measure_move_rate(testbed, next(groups))
