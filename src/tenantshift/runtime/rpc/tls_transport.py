@@ -1,14 +1,18 @@
 """TLS for RPC connections, of which an orchestrator or an app server has thousands.
 
-The event loop's own TLS transport allocates a 256 KiB buffer for each connection. This one decrypts
-from the buffer that the loop shares between all sockets. See journal/connections.md.
+The event loop's own TLS transport allocates a 256 KiB buffer for each connection, and blocks the
+loop for milliseconds in each handshake. This one has no such buffer, and runs handshakes in
+threads. See journal/connections.md.
 """
 
 import asyncio
 import ssl
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, cast
 
 MAX_RECORD_BYTES = 16 * 1024
+
+_HANDSHAKE_THREADS = ThreadPoolExecutor(max_workers=4, thread_name_prefix="tls-handshake")
 
 
 class TlsTransport(asyncio.Transport, asyncio.Protocol):
@@ -28,21 +32,21 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
             self._incoming, self._outgoing, server_hostname is None, server_hostname
         )
         self._held_writes: list[bytes] | None = []  # None once the handshake has succeeded
+        self._handshake_input: asyncio.Queue[bytes] = asyncio.Queue()
         self._error: ssl.SSLError | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._protocol.connection_made(self)
-        self.data_received(b"")  # Starts the client's handshake.
+        self._handshake_task = asyncio.create_task(self._run_handshake())
 
     def data_received(self, data: bytes) -> None:
+        if self._held_writes is not None:
+            self._handshake_input.put_nowait(data)
+            return
         self._incoming.write(data)
         records = []
         try:
-            if self._held_writes is not None:
-                self._session.do_handshake()
-                held_writes, self._held_writes = self._held_writes, None
-                self.writelines(held_writes)
             while self._incoming.pending and (record := self._session.read(MAX_RECORD_BYTES)):
                 records.append(record)
             if self._incoming.pending:
@@ -50,14 +54,13 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
         except ssl.SSLWantReadError:
             pass
         except ssl.SSLError as error:
-            self._error = error
-        self._send_records()
+            self._fail_session(error)
+            return
         if records:
             self._protocol.data_received(b"".join(records))
-        if self._error:
-            self.close()
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self._handshake_task.cancel()
         self._protocol.connection_lost(self._error or exc)
         del self._protocol  # Breaks a reference cycle, so that the session is freed at once.
 
@@ -93,6 +96,38 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
 
     def abort(self) -> None:
         self._transport.abort()
+
+    async def _run_handshake(self) -> None:
+        """Nothing else uses the session or its buffers until this has finished."""
+        run_in_executor = asyncio.get_running_loop().run_in_executor
+        if self._session.server_side:
+            self._incoming.write(await self._handshake_input.get())
+        try:
+            while not await run_in_executor(_HANDSHAKE_THREADS, self._advance_handshake):
+                self._send_records()
+                self._incoming.write(await self._handshake_input.get())
+        except ssl.SSLError as error:
+            self._fail_session(error)
+            return
+        held_writes, self._held_writes = self._held_writes or [], None
+        self.writelines(held_writes)
+        self._send_records()
+        while not self._handshake_input.empty():
+            self._incoming.write(self._handshake_input.get_nowait())
+        self.data_received(b"")
+
+    def _advance_handshake(self) -> bool:
+        """Return whether the handshake is complete."""
+        try:
+            self._session.do_handshake()
+        except ssl.SSLWantReadError:
+            return False
+        return True
+
+    def _fail_session(self, error: ssl.SSLError) -> None:
+        self._error = error
+        self._send_records()  # The alert tells the peer the cause.
+        self.close()
 
     def _send_records(self) -> None:
         if (records := self._outgoing.read()) and not self._transport.is_closing():
