@@ -1,30 +1,25 @@
-"""Measures the move rate with 4, 2 and 1 orchestrators, and a catalog recovery.
+"""Measures the move rate of one orchestrator, and a catalog recovery.
 
 See docs/catalog.md. Prints one JSON object for each measurement.
 """
 
 import argparse
-import time
 
 from benchmarks.scale import measurements
 from benchmarks.scale.__main__ import print_figures
 from benchmarks.scale.testbed import Testbed, start_testbed
 from tenantshift.verification.polling import wait_until
 
-ORCHESTRATOR_COUNTS = (4, 2, 1)
+DRAIN_COUNT = 3
 DRAINED_SERVER_COUNT = 10
-TAKEOVER_SECONDS = 5
 RECOVERY_TIMEOUT_SECONDS = 1800
 
 
 def measure_move_rates(testbed: Testbed) -> None:
     servers = list(testbed.tenants_by_server)
-    for index, count in enumerate(ORCHESTRATOR_COUNTS):
-        for process in testbed.cluster.get_processes("orchestrator")[count:]:
-            process.kill()
-        time.sleep(TAKEOVER_SECONDS if index else 0)
+    for index in range(DRAIN_COUNT):
         drained = servers[index * DRAINED_SERVER_COUNT :][:DRAINED_SERVER_COUNT]
-        print_figures(f"moves_with_{count}", measurements.measure_move_rate(testbed, drained))
+        print_figures("moves", measurements.measure_move_rate(testbed, drained))
 
 
 def measure_recovery(testbed: Testbed) -> None:
@@ -57,7 +52,7 @@ def main() -> None:
         f"db-{server}": [f"tenant-{server}-{i}" for i in range(arguments.tenants_per_server)]
         for server in range(arguments.server_count)
     }
-    with start_testbed(tenants, 1, ORCHESTRATOR_COUNTS[0]) as testbed:
+    with start_testbed(tenants, replica_count=1, orchestrator_count=1) as testbed:
         print_figures("creation", measurements.measure_creation(testbed))
         measure_move_rates(testbed)
         measure_recovery(testbed)
