@@ -21,7 +21,14 @@ from tenantshift.protocol.errors import (
 )
 from tenantshift.protocol.network import Dispatcher, Request
 from tenantshift.runtime.credentials import Credentials
-from tenantshift.runtime.rpc import MAX_FRAME_BYTES, RpcServer, TcpNetwork, client, server
+from tenantshift.runtime.rpc import (
+    MAX_FRAME_BYTES,
+    RpcServer,
+    TcpNetwork,
+    client,
+    server,
+    tls_transport,
+)
 from tenantshift.runtime.rpc.framing import FrameProtocol, encode_frame
 from tenantshift.runtime.rpc.listener import ACCEPT_BATCH_SIZE
 from tenantshift.runtime.tls import create_client_context, create_server_context
@@ -193,6 +200,15 @@ async def test_waiting_connections_are_accepted_in_one_loop_iteration(peer):
         while not peer.server.connections:
             await asyncio.sleep(0)
         assert len(peer.server.connections) == ACCEPT_BATCH_SIZE
+
+
+async def test_no_connection_is_accepted_while_the_handshake_queue_is_full(peer, monkeypatch):
+    monkeypatch.setattr(tls_transport, "MAX_QUEUED_HANDSHAKE_STEPS", 0)
+    with pytest.raises(UnreachableError):
+        await peer.call(Echo(b""), timeout=0.1)
+    assert not peer.server.connections
+    monkeypatch.undo()
+    assert await peer.call(Echo(b"row")) == b"row"
 
 
 async def test_server_accepts_again_after_running_out_of_descriptors(peer, monkeypatch):

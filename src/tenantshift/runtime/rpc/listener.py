@@ -12,12 +12,14 @@ from typing import Any
 import structlog
 
 from tenantshift.concurrency.tasks import discard_future
+from tenantshift.runtime.rpc.tls_transport import has_handshake_capacity
 
 LISTEN_BACKLOG = 1024
 """A full queue of TLS handshakes must drain well within the handshake timeout of clients.
 Otherwise all time goes to connections that they have abandoned."""
 ACCEPT_BATCH_SIZE = 32
-"""Bounds the time that handshakes take from established connections in one loop iteration."""
+"""Bounds the time that new connections take from established ones in one loop iteration."""
+BUSY_DELAY_SECONDS = 0.01
 RETRY_DELAY_SECONDS = 0.1
 
 
@@ -43,11 +45,15 @@ class Listener:
             task.cancel()
 
     def _schedule_accepts(self, delay_seconds: float) -> None:
+        self._loop.remove_reader(self._socket)
         self._timer = self._loop.call_later(
             delay_seconds, self._loop.add_reader, self._socket, self._accept_connections
         )
 
     def _accept_connections(self) -> None:
+        if not has_handshake_capacity():
+            self._schedule_accepts(BUSY_DELAY_SECONDS)
+            return
         for _ in range(ACCEPT_BATCH_SIZE):
             try:
                 connection, _ = self._socket.accept()
@@ -55,7 +61,6 @@ class Listener:
                 return
             except OSError as error:  # For example, the process has no free file descriptor.
                 structlog.get_logger().warning("accept_failed", error=str(error))
-                self._loop.remove_reader(self._socket)
                 self._schedule_accepts(RETRY_DELAY_SECONDS)
                 return
             task = self._loop.create_task(

@@ -7,12 +7,19 @@ threads. See journal/connections.md.
 
 import asyncio
 import ssl
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, cast
 
 MAX_RECORD_BYTES = 16 * 1024
+MAX_QUEUED_HANDSHAKE_STEPS = 128
 
 _HANDSHAKE_THREADS = ThreadPoolExecutor(max_workers=4, thread_name_prefix="tls-handshake")
+_handshake_steps: set[Future[bool]] = set()
+
+
+def has_handshake_capacity() -> bool:
+    """Beyond this, a further handshake would only make all of them slower, until they time out."""
+    return len(_handshake_steps) < MAX_QUEUED_HANDSHAKE_STEPS
 
 
 class TlsTransport(asyncio.Transport, asyncio.Protocol):
@@ -99,11 +106,10 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
 
     async def _run_handshake(self) -> None:
         """Nothing else uses the session or its buffers until this has finished."""
-        run_in_executor = asyncio.get_running_loop().run_in_executor
         if self._session.server_side:
             self._incoming.write(await self._handshake_input.get())
         try:
-            while not await run_in_executor(_HANDSHAKE_THREADS, self._advance_handshake):
+            while not await self._start_handshake_step():
                 self._send_records()
                 self._incoming.write(await self._handshake_input.get())
         except ssl.SSLError as error:
@@ -115,6 +121,12 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
         while not self._handshake_input.empty():
             self._incoming.write(self._handshake_input.get_nowait())
         self.data_received(b"")
+
+    def _start_handshake_step(self) -> asyncio.Future[bool]:
+        step = _HANDSHAKE_THREADS.submit(self._advance_handshake)
+        _handshake_steps.add(step)
+        step.add_done_callback(_handshake_steps.discard)
+        return asyncio.wrap_future(step)
 
     def _advance_handshake(self) -> bool:
         """Return whether the handshake is complete."""
