@@ -1,5 +1,7 @@
 """Who can log in through PgBouncer, to what, and how its tenants are paused."""
 
+import signal
+
 import psycopg
 import pytest
 
@@ -87,6 +89,14 @@ def test_reserved_names_are_refused(cluster):
     with connect_to_server(cluster, "db-0") as connection:
         connection.execute("CREATE DATABASE pgbouncer")
     assert cluster.run_command("tenant", "adopt", "--server=db-0", "--dry-run").returncode == 1
+
+
+def test_doctor_names_a_pgbouncer_that_is_down(cluster):
+    cluster.get_process(POOLER).kill(signal.SIGTERM)
+    result = cluster.run_command("doctor")
+    cluster.start()
+    assert result.returncode == 1
+    assert f"127.0.0.1:{get_sql_ports(cluster, POOLER)[POOLER]}" in result.stdout
 
 
 def test_session_pooling_is_refused(create_cluster):

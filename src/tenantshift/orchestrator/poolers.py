@@ -50,6 +50,21 @@ async def add_connection_urls(core: Core, views: list[TenantView]) -> list[Tenan
     return [replace(view, connection_url=urls.get(view.name)) for view in views]
 
 
+async def diagnose_poolers(core: Core) -> list[postgres.Finding]:
+    instances = [instance for shard in await _wait_for_shards(core) for instance in shard]
+    network = core.environment.network
+    sidecars = await gather_all(postgres.find_sidecar(network, item) for item in instances)
+    problems = [
+        f"{instance.address} or both of its sidecars do not answer"
+        for instance, sidecar in zip(instances, sidecars, strict=True)
+        if sidecar is None
+    ]
+    if not instances:
+        problems.append("no sidecar is running, so routes do not follow moves")
+    fix = "run `tenantshift up` on the PgBouncer's host, and read its log if that fails"
+    return [postgres.Finding("error", problem, fix) for problem in problems]
+
+
 async def _wait_for_shards(core: Core) -> postgres.PoolerShards:
     """An orchestrator that has just started has not received an announcement yet."""
     with contextlib.suppress(TimeoutError):

@@ -13,9 +13,8 @@ from tenantshift.protocol.errors import TenantshiftError, UnavailableError
 from tenantshift.protocol.postgres import (
     GetPoolers,
     PauseTenant,
-    PoolerInstance,
     PoolerShards,
-    ProbeSidecar,
+    find_sidecar,
     get_shard_index,
 )
 from tenantshift.protocol.types import MoveSpec
@@ -43,14 +42,8 @@ class PoolerClient:
         if not self._shards:
             return []
         instances = self._shards[get_shard_index(tenant, len(self._shards))]
-        return list(filter(None, await asyncio.gather(*map(self._find_sidecar, instances))))
-
-    async def _find_sidecar(self, instance: PoolerInstance) -> str | None:
-        for address in instance.sidecar_addresses:
-            with contextlib.suppress(TenantshiftError):
-                await self._network.call(address, ProbeSidecar(), REQUEST_TIMEOUT_SECONDS)
-                return address
-        return None
+        addresses = await asyncio.gather(*(find_sidecar(self._network, item) for item in instances))
+        return list(filter(None, addresses))
 
     async def pause_tenant(self, sidecars: list[str], move: MoveSpec, grace_seconds: float) -> None:
         request = PauseTenant(move.source_copy, move.source, grace_seconds)

@@ -1,5 +1,6 @@
 """What PostgreSQL agents share with routers, PgBouncer sidecars and orchestrators."""
 
+import contextlib
 import zlib
 from collections.abc import Iterable
 from typing import Literal, NamedTuple
@@ -8,7 +9,8 @@ from urllib.parse import quote
 from msgspec import Struct
 
 from tenantshift.protocol.commands import ServerRequest
-from tenantshift.protocol.network import Request
+from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.network import Network, Request
 from tenantshift.protocol.types import CopyId, Footprint, Redirect, ServerEndpoint
 
 OWNER_ROLE = "tenant_owner"
@@ -18,6 +20,7 @@ SUPERUSER_ROLE = "postgres"
 POOLER_ADMIN_ROLE = "tenantshift_sidecar"
 CONSOLE_DATABASE = "pgbouncer"
 AGENT_COUNT = SIDECAR_COUNT = 2
+SIDECAR_PROBE_TIMEOUT_SECONDS = 1.0
 CUTOVER_LOCK_KEY = 0x74656E616E747368
 """An advisory lock. A cutover waits for the transactions that hold it in shared mode."""
 LSN_SEQUENCE = 'public."tenantshift.lsn"'
@@ -233,6 +236,15 @@ class GetPoolers(Request[PoolerShards], frozen=True):
 
 class ProbeSidecar(Request[None], frozen=True):
     pass
+
+
+async def find_sidecar(network: Network, instance: PoolerInstance) -> str | None:
+    """Return the address of a sidecar that answers, and that reaches its PgBouncer."""
+    for address in instance.sidecar_addresses:
+        with contextlib.suppress(TenantshiftError):
+            await network.call(address, ProbeSidecar(), SIDECAR_PROBE_TIMEOUT_SECONDS)
+            return address
+    return None
 
 
 class PauseTenant(Request[bool], frozen=True):

@@ -10,6 +10,7 @@ from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.admin.adoption import fetch_directory
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.poolers import diagnose_poolers
 from tenantshift.protocol.errors import NotFoundError, TenantshiftError
 from tenantshift.protocol.postgres import (
     Finding,
@@ -59,6 +60,8 @@ async def diagnose_region(core: Core) -> list[FindingView]:
             findings += [(server.name, finding) for finding in result.findings]
     findings += _compare_servers(facts)
     findings += _compare_session_defaults(facts)
+    if servers:
+        findings += [("PgBouncer", finding) for finding in await diagnose_poolers(core)]
     return [
         FindingView(server=server, **msgspec.structs.asdict(finding))
         for server, finding in sorted(findings, key=lambda item: (item[1].severity, item[0]))
