@@ -31,7 +31,7 @@ Two faults were found here:
 - The fault matrix paused an agent before its handoff. On waking, it saw that the catalog named the
   other agent, and asked to be recorded as primary with its old ledger position. The catalog took that
   for a restored backup and quarantined a healthy server for good. A mirroring request now confirms
-  the generation first, and carries no position to check.
+  the generation first, and its refusal does not quarantine the server.
 - Found by reading: a hook that erases the server restarted generations at 1, which a paused agent of
   the previous incarnation could also hold. Generations now have a floor per incarnation.
 
@@ -47,7 +47,7 @@ paused twice in a row, so one code path covers the normal case, a dead agent and
 
 | Wrong guess | Symptom | Change |
 |---|---|---|
-| `server_tls_sslmode = prefer` is a harmless default | During a rebuild, pgbench clients of a tenant that was not paused failed with "server login has been failing". With any server TLS mode, PgBouncer 1.18 closes all server connections at each `RELOAD`. | `disable`, unless the fleet uses TLS. [pgbouncer#1157](https://github.com/pgbouncer/pgbouncer/pull/1157) fixes the cause. |
+| `server_tls_sslmode = prefer` is a harmless default | During a rebuild, pgbench clients of a tenant that was not paused failed with "server login has been failing". With any server TLS mode, PgBouncer 1.18 closes all server connections at each `RELOAD`. | [pgbouncer#1157](https://github.com/pgbouncer/pgbouncer/pull/1157) fixes the cause. [postgres-assumptions.md](postgres-assumptions.md) has the remedy for older versions. |
 | A plain password in the user list makes differing SCRAM salts harmless | After one login with the hash, PgBouncer kept using that hash's keys, and could not log in to the target after the move. | Equal hashes are always required, and `role sync` copies them. |
 
 ## Connections of the data API

@@ -1,0 +1,88 @@
+# Assumptions about PostgreSQL, libpq and PgBouncer
+
+A model that had written none of the driver read it against the sources of PgBouncer 1.18.0 and
+1.26.2, PostgreSQL 15's `syncrep.c` and psycopg 3.3's connection code, and then partitioned the real
+programs. The copy engine has [its own entry](postgres-copy-engine.md). Test paths are under
+`tests/postgres/`. A fault was reproduced before its fix, unless the row says "read".
+
+## PostgreSQL and libpq
+
+| Assumption | What happens | Fix | Test |
+|---|---|---|---|
+| A successful synchronous commit is on the standbys | Cancelling the wait gives success and a warning, which the agents had silenced. A handoff that no standby had activated the target, so a promotion would have made **two writers**. The data API acknowledged such a write. | That warning is an unknown outcome. It has no error code, so it is recognized by its source function. | `test_promotions.py` |
+| Only a standby is a synchronous standby | With `*` in `synchronous_standby_names`, a move's walsender counts as one (read) | It reports no flush position there | `test_change_stream.py` |
+| Every physical walsender flushes promptly | `pg_receivewal --slot` flushes once per segment, so ledger records waited for the next one | Wait only for receivers that replay | `test_promotions.py` |
+| A connection to an old primary fails | Reads on it succeed, so the Python pool kept it. The data API gave **stale reads** without limit. | The pool asks the agents for the primary twice a second while it is in use | `test_partitions.py` |
+| `target_session_attrs=primary` finds the primary | It takes the first host that is not a standby. With a superseded primary first in the list, an agent would quarantine a healthy server (read). | Try all hosts at once, and compare timelines | the same |
+| An agent that can confirm its generation is the primary | A superseded primary confirms it too, so the agents would take turns in the catalog (read) | The timeline is part of the generation, and the catalog refuses a lower one | the same |
+| A peer that runs as primary was promoted | A promoted instance that restarted beside the old primary cloned it. **Data loss**, apart from the `diverged-*` directory. | Supervisors compare timelines | `test_promotions.py` |
+| A standby finds the new primary | It waited 60 s for the silent old one, then connected to it without a timeout. The new primary could not commit within the test's 200 s. | `wal_receiver_timeout` and `tcp_user_timeout` | `test_partitions.py` |
+| A client that holds a lock is alive | An app server that was paused before its `COMMIT` blocked the row and the cutover | Lock and idle timeouts in each write; TCP keepalives, which `doctor` checks | `test_data_api.py` |
+| Lookups are few | Each took a connection, and a burst of 600 exhausted `max_connections` | Two at a time | `test_transactions.py` |
+| Only templates have the template prefix | A tenant could be called `tenantshift_template`. The next agent would drop its database (read). | The name is refused | `test_pgbouncer.py` |
+| Only a cutover sets `ALLOW_CONNECTIONS false` | A database that its operator had closed could be adopted, and a move would open it | Adoption refuses it | `test_adoption.py` |
+| A connection string holds only an address and a password | `options` collided with the agent's own, and `sslpassword` reached the arguments (read) | Both are refused, as are hosts of different servers | the same |
+| Database names fit 63 bytes | The retired name of a 48-character tenant did not from epoch 100,000 (read) | A shorter suffix | none |
+| Moves are the only users of slots and walsenders | Standbys use them too (read) | `doctor` counts them | none |
+
+## PgBouncer
+
+| Assumption | What happens | Fix | Test |
+|---|---|---|---|
+| A route names a primary | Until the sidecar changed it, PgBouncer used the demoted server: **stale reads** and read-only errors | A `connect_query` that is fatal on a standby | `test_promotions.py` |
+| Routes of one epoch are equal | A sidecar that could not reach the agents would write the old primary back every second (read) | Routes are ordered by epoch, then generation | `test_partitions.py` |
+| `RELOAD` touches only changed entries | With server TLS, before 1.24, it closes every server connection | See below | `test_several_hosts.py` |
+| `PAUSE` only delays clients | It closes a connection that is logging in, which counts as a failed login. After `RESUME`, new queries were refused until the next login. | See below | measured |
+| `PAUSE db` waits for that database | It waits for all paused databases, so one long transaction failed other tenants' cutovers (read) | After 50 ms, poll `SHOW SERVERS` | `test_pgbouncer.py` |
+| A role that leaves the user list cannot log in | Its password becomes empty, which versions before 1.26.2 accept (read; CVE-2026-145680) | The role stays, with a hash that no password has | the same |
+| Any pool mode works | In session mode, `PAUSE` waits for clients to disconnect (read) | The fleet file refuses it | the same |
+
+### Rejecting a standby
+
+PgBouncer logs and ignores an error of `connect_query`, so the query has to end its own session.
+`pg_terminate_backend(pg_backend_pid())` needs a privilege that a hardened database may have revoked.
+`SET LOCAL exit_on_error = on; SET TRANSACTION READ WRITE` needs none. A faster sidecar would only have
+shortened the window.
+
+### TLS and RELOAD
+
+Only the last option was built.
+
+| Option | Drawback |
+|---|---|
+| Require 1.24 | Debian 12 has 1.18, so a fleet with hosts would not work there |
+| A local TLS tunnel for each server | Another process and hop for every query |
+| After start-up, make the TLS settings in the file invalid. A `RELOAD` then keeps the old ones. | Two error lines per `RELOAD`, and new certificates need a restart |
+
+It also made `server_tls_sslmode = prefer` safe as the default, so servers that require TLS need no setting.
+
+### PAUSE during a login
+
+Four tenants with six clients each made 160 moves, with `server_lifetime = 0.1` so that logins were
+frequent. Before, 36 of 5,601 inserts failed. With a wait for logins before `PAUSE`, and
+`server_login_retry` lowered from 0.2 to 0.05 s, 0 of 5,720 did. That is one run each, and the two changes
+were not measured separately. A login can still start in the one round trip between the check and `PAUSE`.
+
+## Wrong guesses and rejected fixes
+
+- The first fix of the Python pool dropped its connections when the server's generation changed in the
+  route cache. The test still read stale data, because the feed carries endpoints only with changed routes.
+- `KILL db` would free the clients that wait for a lost primary. Before 1.26.2 it can leave a client with
+  a freed pool, and clients reconnect most during an outage. `tcp_user_timeout` in PgBouncer would also
+  end a healthy client that reads a large result slowly. A reserve pool lets new queries through instead.
+- The first packet filter selected by the sending socket's group. A killed primary's sockets have none,
+  so its last WAL reached one standby after the other had been promoted.
+
+## Not fixed
+
+- A commit whose backend is terminated while it waits for a standby becomes visible, and a promotion can
+  then undo it. Its client got no acknowledgement, but another client may have read it.
+- A superseded primary that still runs answers reads. Stopping it is the failover manager's job. Leases
+  on routes would bound that without it, but would stop all traffic whenever both agents are down.
+
+## Rollbacks after agent restarts
+
+A move cannot resume, because its snapshot and slot end with the agent's sessions. A drain finished
+through six restarts, but a rebuild stopped at the fifth rollback of one tenant. A rollback that overlaps
+a change of either server's generation now counts only toward a limit of 15. A flag from the agent would
+be more exact, but the agent that died cannot set it.
