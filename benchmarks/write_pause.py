@@ -56,6 +56,9 @@ def main() -> None:
     parser.add_argument("--writes-per-second", type=float, default=0, help="besides the probe's")
     parser.add_argument("--move-count", type=int, default=20)
     parser.add_argument("--idle-window-count", type=int, default=10, help="windows without a move")
+    parser.add_argument(
+        "--sample-interval-seconds", type=float, default=0.1, help="of the checker's file counts"
+    )
     parser.add_argument("--strategy", choices=["dump", "stream"], default="stream")
     arguments = parser.parse_args()
     tenant = SeededTenant(TENANT, "db-0", arguments.file_count, arguments.size_bytes)
@@ -64,6 +67,7 @@ def main() -> None:
         probed_tenants=[TENANT],
         requests_per_second=arguments.writes_per_second,
         write_fraction=1.0,
+        sample_interval_seconds=arguments.sample_interval_seconds,
     )
     with start_cluster(arguments, 2, [tenant]) as cluster:
         with Recording(
