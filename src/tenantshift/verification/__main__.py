@@ -98,6 +98,7 @@ def record_history(
         int, typer.Option(min=MIN_VALUE_BYTES, max=1_000_000)
     ] = MIN_VALUE_BYTES,
     request_timeout_seconds: float = 10,
+    sample_interval_seconds: Annotated[float, typer.Option(min=0)] = 2,
     seed: int = 0,
 ) -> None:
     """Write to the tenants of a running test fleet, record the history and check it."""
@@ -125,7 +126,7 @@ def record_history(
         max_value_bytes=max_value_bytes,
         max_probed_moves=max_probed_moves,
         request_timeout_seconds=request_timeout_seconds,
-        sample_interval_seconds=2.0,
+        sample_interval_seconds=sample_interval_seconds,
         seed=seed,
     )
     is_terminated = threading.Event()
