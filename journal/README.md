@@ -29,6 +29,7 @@ as it is now, read [docs/](../docs).
 
 - [Storage format of the stand-in server](storage-format.md)
 - [The write-ahead log](wal.md)
+- [The background scrub](scrub.md)
 - [Failover](failover.md)
 
 ## Routing and tools
