@@ -194,6 +194,9 @@ class VirtualDisk:
             self._check_space()
         self._open_files[descriptor].change((offset, bytes(data)))
 
+    def allocate_blocks(self, descriptor, size):
+        """This file system has no blocks."""
+
     def get_file_size(self, descriptor):
         return len(self._open_files[descriptor].contents)
 

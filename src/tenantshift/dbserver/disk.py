@@ -33,6 +33,9 @@ class Disk(Protocol):
     def write_at(self, descriptor: int, offset: int, data: bytes | memoryview) -> None:
         """Write all of `data`. A gap before `offset` reads as zeros."""
 
+    def allocate_blocks(self, descriptor: int, size: int) -> None:
+        """Ask for the blocks of the first `size` bytes to be allocated now. This is only a hint."""
+
     def get_file_size(self, descriptor: int) -> int: ...
 
     def truncate_file(self, descriptor: int, size: int) -> None: ...

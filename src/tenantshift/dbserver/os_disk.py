@@ -21,6 +21,7 @@ from tenantshift.dbserver.file_remover import FileRemover
 _MAX_FSYNC_COUNT = 16
 _SYNC_FILE_RANGE_WRITE = 2
 _SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
+_FALLOC_FL_KEEP_SIZE = 1
 _RWF_NOWAIT = 8
 _MAX_CACHED_READ_BYTES = 2 << 20
 _WHOLE_FILE = ctypes.c_int64(0)
@@ -84,6 +85,9 @@ class OsDisk:
         written_size = os.pwrite(descriptor, data, offset)
         while written_size < len(data):
             written_size += os.pwrite(descriptor, data[written_size:], offset + written_size)
+
+    def allocate_blocks(self, descriptor: int, size: int) -> None:
+        _libc.fallocate(descriptor, _FALLOC_FL_KEEP_SIZE, ctypes.c_int64(0), ctypes.c_int64(size))
 
     def get_file_size(self, descriptor: int) -> int:
         return os.fstat(descriptor).st_size

@@ -16,6 +16,7 @@ from tenantshift.protocol.types import CopyId
 
 _BATCH_COST_BYTES = 256 * 1024
 _REQUEST_COST_BYTES = 24 * 1024  # A write request occupies the device as long as these bytes do.
+_MAX_PREALLOCATED_BYTES = 64 * 1024
 
 
 class TableWriter:
@@ -25,7 +26,7 @@ class TableWriter:
         self.disk = context.disk
         self._pacer = context.pacer
         self._directory = get_copy_directory(copy)
-        self._descriptors: list[int] = []
+        self._batch: dict[int, tuple[int, memoryview]] = {}  # offset and data, by descriptor
         self._batch_cost = 0
         self._unsynced_paths: dict[str, None] = {}
 
@@ -45,16 +46,17 @@ class TableWriter:
         self._unsynced_paths[path] = None
         for start in range(0, len(data), _BATCH_COST_BYTES) or [0]:
             chunk = memoryview(data)[start : start + _BATCH_COST_BYTES]
-            self._descriptors.append(self.disk.open_file(path, create=True))
-            self.disk.write_at(self._descriptors[-1], offset + start, chunk)
+            self._batch[self.disk.open_file(path, create=True)] = (offset + start, chunk)
             self._batch_cost += _REQUEST_COST_BYTES + len(chunk)
             if self._batch_cost >= _BATCH_COST_BYTES * self._pacer.get_batch_scale():
-                await self.disk.write_back(self._descriptors)
+                self._write_batch()
+                await self.disk.write_back(list(self._batch))
                 self._close_files()
                 await self._pacer.finish_batch()
 
     async def commit_manifest(self, manifest: Manifest) -> None:
         """Make the writes so far durable, and then `manifest`."""
+        self._write_batch()
         self._close_files()
         reach_failpoint("storage.before_manifest")
         await replace_file(
@@ -66,7 +68,18 @@ class TableWriter:
         reach_failpoint("storage.after_manifest")
         self._unsynced_paths.clear()
 
+    def _write_batch(self) -> None:
+        """Small new files get adjacent blocks first, so that their discards can merge later.
+
+        Otherwise another job's `syncfs` would interleave them with the files of other copies.
+        """
+        for descriptor, (offset, data) in self._batch.items():
+            if offset == 0 and 0 < len(data) <= _MAX_PREALLOCATED_BYTES:
+                self.disk.allocate_blocks(descriptor, len(data))
+        for descriptor, (offset, data) in self._batch.items():
+            self.disk.write_at(descriptor, offset, data)
+
     def _close_files(self) -> None:
-        descriptors, self._descriptors, self._batch_cost = self._descriptors, [], 0
+        descriptors, self._batch, self._batch_cost = self._batch, {}, 0
         for descriptor in descriptors:
             self.disk.close_file(descriptor)
