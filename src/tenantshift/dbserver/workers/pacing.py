@@ -7,10 +7,10 @@ from tenantshift.dbserver.jobs.pacer import MAX_SHARE
 from tenantshift.dbserver.jobs.traffic import BaseLatency
 from tenantshift.protocol.types import CopyId
 
-MIN_WINDOW = 0.5
+MIN_WINDOW = 0.3
 MAX_WINDOW = 32.0
 _INITIAL_WINDOW = 1.0
-_MAX_WINDOW_WITH_TRAFFIC = 8.0
+_MAX_WINDOW_WITH_TRAFFIC = 16.0
 _MAX_DELETION_WINDOW = 4.0  # Above it the kernel throttles discards, which then do not merge.
 _MIN_SHARE = 0.01  # A waiting transfer still advances, so that its move does not time out.
 

@@ -56,7 +56,7 @@ class ProcessPool:
         self._disk = disk
         self._lock_descriptor = lock_descriptor
         self._settings = settings
-        worker_count = min(MAX_WORKER_COUNT, max(1, len(os.sched_getaffinity(0)) // 2))
+        worker_count = min(MAX_WORKER_COUNT, max(2, len(os.sched_getaffinity(0)) // 2))
         self._ports = settings.worker_ports[:worker_count] or (0,) * worker_count
         self._workers: dict[int, WorkerProcess] = {}  # by index in `_ports`
         self._jobs: dict[CopyId, _RunningJob] = {}
