@@ -124,12 +124,12 @@ class PostgresServer:
             "--no-password",
             *arguments,
             env=os.environ | ({"PGPASSWORD": password} if password else {}),
-            stdin=asyncio.subprocess.PIPE,
+            stdin=asyncio.subprocess.PIPE if standard_input else asyncio.subprocess.DEVNULL,
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.PIPE,
         )
         try:
-            output, errors = await process.communicate(standard_input)
+            output, errors = await process.communicate(standard_input or None)
         finally:
             if process.returncode is None:
                 process.kill()
