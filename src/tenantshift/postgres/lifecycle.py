@@ -7,7 +7,7 @@ from collections.abc import Callable, Mapping
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.databases import DatabaseNames, format_database_name
-from tenantshift.postgres.drop_batches import DropBatches
+from tenantshift.postgres.drop_queue import DropQueue
 from tenantshift.postgres.fence import Fence, build_access_statement
 from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.row_tables import create_row_table, create_seeded_database
@@ -20,7 +20,7 @@ from tenantshift.protocol.postgres import OWNER_ROLE, ROW_TABLE, Role, estimate_
 from tenantshift.protocol.types import CopyId, TenantSpec
 
 MAX_CONCURRENT_CHANGES = 8
-"""Bounds the connections that creations take from the tenants."""
+"""Bounds the connections that creations, and separately deletions, take from the tenants."""
 
 
 def build_rename_statements(old_name: str, new_name: str, is_allowed: bool) -> list[str]:
@@ -48,7 +48,8 @@ class DatabaseLifecycle:
         self._usage = usage
         self._get_passwords = get_passwords
         self._creation_slots = asyncio.Semaphore(MAX_CONCURRENT_CHANGES)
-        self._drop_batches = DropBatches()
+        self._deletion_slots = asyncio.Semaphore(MAX_CONCURRENT_CHANGES)
+        self._drop_queue = DropQueue(server, usage, lambda: bool(ledger.state.exports))
         self._adoption_lock = asyncio.Lock()
         self._role_lock = asyncio.Lock()
         self._table_lock = asyncio.Lock()
@@ -99,10 +100,10 @@ class DatabaseLifecycle:
     async def delete_database(self, entry: CopyEntry) -> None:
         """A database whose adoption did not finish is never dropped."""
         copy = entry.copy
-        async with self._drop_batches.join_batch():
+        async with self._deletion_slots:
             is_kept = entry.keep_data or (self._names.is_adopted(copy) and entry.reservation)
             if not is_kept:
-                await self._usage.drop_database(self._names.get_name(copy))
+                await self._drop_queue.drop_database(self._names.get_name(copy))
             elif not self._names.is_adopted(copy):
                 await self._restore_name(copy)
             await self._names.delete_original_name(copy)

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from tenantshift.handoff.load import RateMeter
 from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import Session
 from tenantshift.protocol.types import CopyId, Footprint, TenantUsage
 
 MARGIN_FILE_COUNT = 256
@@ -104,8 +105,9 @@ class UsageTracker:
             self._changed_during_refresh.add(name)
         return self.get_footprint(name)
 
-    async def drop_database(self, name: str) -> None:
-        await self._server.execute(f"DROP DATABASE IF EXISTS {quote_identifier(name)} WITH (FORCE)")
+    async def drop_database(self, name: str, session: Session | None = None) -> None:
+        statement = f"DROP DATABASE IF EXISTS {quote_identifier(name)} WITH (FORCE)"
+        await (session or self._server).execute(statement)
         self._remove_database(name)
         self._changed_during_refresh.add(name)
 

@@ -329,7 +329,7 @@ def build_inventory_query(role_oids: list[int], include_unchanged: bool) -> str:
         WHERE relnamespace NOT IN {_TEMPORARY_SCHEMAS})
     SELECT coalesce(string_agg(line, E'\\n' ORDER BY line) FILTER (WHERE NOT is_built_in), ''),
         coalesce(string_agg(line, E'\\n' ORDER BY line) FILTER (WHERE is_built_in), '')
-    FROM ({_LINES}) inventory(description, is_built_in),
+    FROM ({_LINES} OFFSET 0) inventory(description, is_built_in),
         -- A name that becomes a keyword, such as `json`, changes its quotes or its qualifier.
         LATERAL (SELECT replace(replace(description, 'pg_catalog.', ''), '"', '')) plain(line)
     WHERE description NOT LIKE 'the %pg\\_temp.%'

@@ -1,6 +1,7 @@
 """The target's side of one move: runs the source's steps, in order and exactly once."""
 
 import asyncio
+import contextlib
 import itertools
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
@@ -11,11 +12,14 @@ from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.schema.definition import SchemaDefinition
 from tenantshift.postgres.schema.libraries import check_preloaded_libraries
 from tenantshift.postgres.schema.properties import apply_properties
+from tenantshift.postgres.schema.restore import verify_schema
 from tenantshift.postgres.schema.roles import refuse_additional_members
+from tenantshift.postgres.schema.schema_roles import SchemaRole, resolve_roles
 from tenantshift.postgres.schema.tablespaces import provide_tablespace
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session, SessionLostError, SqlError
 from tenantshift.postgres.transfer import messages
+from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT
 from tenantshift.postgres.transfer.templates import TemplateCache
 from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.commands import FreezePoint
@@ -63,6 +67,7 @@ class Import:
         self._partial_data = b""
         self._schema: asyncio.Future[SchemaDefinition] = asyncio.Future()
         self._creation: asyncio.Task[None] | None = None
+        self._verification: asyncio.Task[None] | None = None
 
     async def apply_batch(self, request: messages.ApplyBatch) -> list[str] | None:
         if request.transfer_id != self._transfer_id:
@@ -89,9 +94,9 @@ class Import:
     async def close(self) -> None:
         if self._batch:
             await cancel_tasks(self._batch)
-        if self._creation:
-            await cancel_tasks(self._creation)
-            discard_future(self._creation)
+        for task in filter(None, (self._creation, self._verification)):
+            await cancel_tasks(task)
+            discard_future(task)
         self._context.loading_copies.discard(self._copy)
         for session in self._sessions:
             session.close()
@@ -151,6 +156,8 @@ class Import:
         return None
 
     async def _finish_first_round(self) -> None:
+        if self._verification:
+            await self._verification
         while len(self._sessions) > 1:
             self._sessions.pop().close()
         self._context.loading_copies.discard(self._copy)
@@ -171,7 +178,8 @@ class Import:
 
     async def _create_database(self, step: messages.BeginImport) -> None:
         context, properties = self._context, step.properties
-        await context.templates.create_database(self._database, step, self._schema)
+        roles = await resolve_roles(context.server, step.schema_role_names)
+        is_copy = await context.templates.create_database(self._database, step, roles, self._schema)
         context.loading_copies.add(self._copy)
         fair_count = max(MIN_SESSION_SHARE, SHARED_SESSION_COUNT // len(context.loading_copies))
         useful_count = 1 + step.footprint.size_bytes // BYTES_PER_SESSION
@@ -181,8 +189,16 @@ class Import:
             self._sessions.append(session)
             await session.execute("SET session_replication_role = replica")
 
-        session_count = min(fair_count, useful_count, MAX_SESSION_COUNT)
+        session_count = min(fair_count, useful_count, MAX_SESSION_COUNT) + is_copy
         await gather_all(open_session() for _ in range(session_count))
         await apply_properties(context.server, self._database, properties)
         own_pids = [session.pid for session in self._sessions]
         await Fence(context.server, self._database, own_pids).terminate_sessions()
+        if is_copy:  # The snapshot hides the catalog changes that surround the writes.
+            await self._sessions[-1].execute(BEGIN_SNAPSHOT, "SELECT")
+            verification = self._verify_schema(self._sessions.pop(), roles)
+            self._verification = asyncio.create_task(verification)
+
+    async def _verify_schema(self, session: Session, roles: list[SchemaRole]) -> None:
+        with contextlib.closing(session):
+            await verify_schema(session, self._schema.result(), roles)

@@ -11,7 +11,7 @@ from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.databases import TEMPLATE_PREFIX
 from tenantshift.postgres.schema.definition import SchemaDefinition
 from tenantshift.postgres.schema.restore import SchemaRestorer, verify_schema
-from tenantshift.postgres.schema.schema_roles import SchemaRole, replace_roles, resolve_roles
+from tenantshift.postgres.schema.schema_roles import SchemaRole, replace_roles
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.transfer.messages import BeginImport
 from tenantshift.postgres.usage import UsageTracker
@@ -58,35 +58,36 @@ class TemplateCache:
         self._inherited_names.update(names)
 
     async def create_database(
-        self, database: str, step: BeginImport, pending_schema: asyncio.Future[SchemaDefinition]
-    ) -> None:
-        """Copy the template that the inventory predicts while the source dumps its schema."""
-        roles = await resolve_roles(self._server, step.schema_role_names)
-        predicted_name, new_oids = self._predict_template(step), None
-        if predicted_name:
-            new_oids = await self._copy_template(database, predicted_name, step, roles)
+        self,
+        database: str,
+        step: BeginImport,
+        roles: list[SchemaRole],
+        pending_schema: asyncio.Future[SchemaDefinition],
+    ) -> bool:
+        """Return whether the database is a copy of a template, which the caller must verify.
+
+        The template that the inventory predicts is copied while the source dumps its schema.
+        """
+        predicted = self._predict_template(step)
+        is_copied = predicted and await self._copy_template(database, predicted, step, roles)
         schema = await pending_schema
         name = f"{TEMPLATE_PREFIX}{self._server.generation}_{schema.fingerprint}"
-        if predicted_name and predicted_name != name:
-            if predicted_name in self._templates:
-                self._templates[predicted_name].inventory_hash = None
+        if is_copied and predicted == name:
+            return True
+        if is_copied:
+            if predicted in self._templates:
+                self._templates[predicted].inventory_hash = None
             await self._usage.drop_database(database)
-            new_oids = None
-        if new_oids is None:
-            with self._retain_template(name):
-                async with self._locks.setdefault(name, asyncio.Lock()):
-                    if name not in self._templates:
-                        await self._restore_database(database, step, schema, roles)
-                        await self._create_template(name, database, step, roles)
-                        return
-                new_oids = await self._copy_template(database, name, step, roles)
-        if new_oids is None:
-            await self._restore_database(database, step, schema, roles)
-        elif new_oids:
-            session = await self._server.open_session(database, step.properties.client_encoding)
-            with contextlib.closing(session):
-                await replace_roles(session, new_oids)
-                await verify_schema(session, schema, roles)
+        with self._retain_template(name):
+            async with self._locks.setdefault(name, asyncio.Lock()):
+                if name not in self._templates:
+                    await self._restore_database(database, step, schema, roles)
+                    await self._create_template(name, database, step, roles)
+                    return False
+            if await self._copy_template(database, name, step, roles):
+                return True
+        await self._restore_database(database, step, schema, roles)
+        return False
 
     def _predict_template(self, step: BeginImport) -> str | None:
         hashes = {template.inventory_hash: name for name, template in self._templates.items()}
@@ -94,13 +95,17 @@ class TemplateCache:
 
     async def _copy_template(
         self, database: str, name: str, step: BeginImport, roles: list[SchemaRole]
-    ) -> dict[int, int] | None:
-        """Return the roles to replace in the copy, or None if there can be no copy."""
+    ) -> bool:
+        """Return False if the template's roles cannot be replaced with `roles`."""
         new_oids = self._templates[name].map_roles(roles)
-        if new_oids is not None:
-            with self._retain_template(name):
-                await self._server.execute(step.properties.build_create_statement(database, name))
-        return new_oids
+        if new_oids is None:
+            return False
+        with self._retain_template(name):
+            await self._server.execute(step.properties.build_create_statement(database, name))
+        if new_oids:
+            with contextlib.closing(await self._server.open_session(database)) as session:
+                await replace_roles(session, new_oids)
+        return True
 
     @contextlib.contextmanager
     def _retain_template(self, name: str) -> Iterator[None]:
