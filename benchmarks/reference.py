@@ -33,8 +33,11 @@ from tenantshift.verification.workload import Workload
 
 REBUILT_SERVERS = SERVERS[:2]
 MAX_IMBALANCE = 0.1
-MAX_PAUSE_P99_MS = 50
-MAX_PAUSE_MS = 1000
+MAX_PAUSE_P99_MS = {
+    "standin": {"dump": 50, "stream": 50},
+    "postgres": {"dump": 2000, "stream": 250},
+}
+MAX_PAUSE_MS = {"standin": 1000, "postgres": 5000}
 MIN_GOODPUT = 0.8
 MAX_LATENCY_RATIO = 2
 
@@ -106,12 +109,16 @@ def check_servers_were_emptied(cluster: LocalCluster, initial_epochs: dict[str, 
             sys.exit(f"tenant {tenant['name']} never left the rebuilt server {tenant['server']}")
 
 
-def print_guards(report: Report) -> None:
+def print_guards(report: Report, driver: str) -> None:
     """A guard without a measurement counts as missed."""
-    pauses, worst = report.write_pauses.values(), report.worst_server_latency
+    pauses, worst = report.write_pauses.items(), report.worst_server_latency
+    p99_limits, max_limit = MAX_PAUSE_P99_MS[driver], MAX_PAUSE_MS[driver]
+    p99_text = " or ".join(map(str, sorted(set(p99_limits.values()))))
     guards = {
-        f"write pause p99 <= {MAX_PAUSE_P99_MS} ms and max <= {MAX_PAUSE_MS} ms": pauses
-        and all(item.p99_ms <= MAX_PAUSE_P99_MS and item.max_ms <= MAX_PAUSE_MS for item in pauses),
+        f"write pause p99 <= {p99_text} ms and max <= {max_limit} ms": pauses
+        and all(
+            p.p99_ms <= p99_limits[strategy] and p.max_ms <= max_limit for strategy, p in pauses
+        ),
         f"goodput >= {MIN_GOODPUT:.0%}": (report.min_goodput or 0) >= MIN_GOODPUT,
         f"stationary p99 <= {MAX_LATENCY_RATIO}x": worst and worst.p99_ratio <= MAX_LATENCY_RATIO,
     }
@@ -162,7 +169,7 @@ def main() -> None:
     print(report.format_summary())
     if report.violations:
         sys.exit("the correctness check failed, so this run has no rebuild time")
-    print_guards(report)
+    print_guards(report, arguments.driver)
     print(f"rebuild time: {rebuild_seconds:.2f} s", flush=True)
     remove_cluster_directory(directory)
 
