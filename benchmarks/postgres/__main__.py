@@ -35,9 +35,17 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def set_fsync(servers: PostgresServers, is_enabled: bool) -> None:
+    """Outside the measurement, a checkpoint would spend minutes syncing one file at a time."""
+    for server in ("source", "target"):
+        statements = f"ALTER SYSTEM SET fsync = {is_enabled}", "SELECT pg_reload_conf()"
+        tenants.execute_statements(servers.get_conninfo(server), *statements)
+
+
 def create_databases(servers: PostgresServers, owners: dict[str, str]) -> dict[str, object]:
     """Returns the contents of each database. Both servers then have no unwritten data."""
     source, target = servers.get_conninfo("source"), servers.get_conninfo("target")
+    set_fsync(servers, False)
     options = f"LOGIN PASSWORD '{servers.owner_login['password']}'"
     for role in {tenants.TEMPLATE, tenants.SHARED_OWNER, *owners.values()}:
         tenants.execute_statements(source, f"CREATE ROLE {role} {options}")
@@ -57,8 +65,9 @@ def create_databases(servers: PostgresServers, owners: dict[str, str]) -> dict[s
 
     with ThreadPoolExecutor(SETUP_THREAD_COUNT) as executor:
         contents = dict(zip(owners, executor.map(create_database, owners), strict=True))
-    os.sync()  # The checkpoint of DROP DATABASE would write one file at a time.
     tenants.execute_statements(source, f"DROP DATABASE {tenants.TEMPLATE}")
+    set_fsync(servers, True)
+    os.sync()
     return contents
 
 
@@ -106,6 +115,8 @@ def measure_drain(servers: PostgresServers, method: str, arguments: argparse.Nam
             "cpu_seconds": round(measure_cpu_seconds(servers) - initial_cpu_seconds, 1),
             "load_average": round(os.getloadavg()[0]),
         }
+
+    set_fsync(servers, False)
 
     def check_and_drop_database(name: str) -> None:
         database, write_count = name, 0
