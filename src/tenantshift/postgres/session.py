@@ -37,8 +37,6 @@ _SETTINGS = {
     "default_tablespace": "",
     "default_table_access_method": "heap",
     "jit": "off",
-    # A copy fills a new WAL segment at once, so writing zeros first would only double its writes.
-    "wal_init_zero": "off",
     "max_parallel_workers_per_gather": "0",
     "client_min_messages": "error",
     "default_transaction_read_only": "off",

@@ -20,7 +20,7 @@ from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session, SessionLostError, SqlError
 from tenantshift.postgres.transfer import messages
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT
-from tenantshift.postgres.transfer.templates import TemplateCache
+from tenantshift.postgres.transfer.templates import SKIP_WAL_ZEROING, TemplateCache
 from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.commands import FreezePoint
 from tenantshift.protocol.errors import RefusedError, UnavailableError
@@ -187,7 +187,7 @@ class Import:
         async def open_session() -> None:
             session = await context.server.open_session(self._database, properties.client_encoding)
             self._sessions.append(session)
-            await session.execute("SET session_replication_role = replica")
+            await session.execute("SET session_replication_role = replica", SKIP_WAL_ZEROING)
 
         session_count = min(fair_count, useful_count, MAX_SESSION_COUNT) + is_copy
         await gather_all(open_session() for _ in range(session_count))

@@ -19,6 +19,8 @@ from tenantshift.protocol.errors import BudgetExceededError
 
 MAX_TEMPLATE_COUNT = 8
 IDLE_TIMEOUT_SECONDS = 15.0
+SKIP_WAL_ZEROING = "SET wal_init_zero = off"
+"""A copy fills a new WAL segment at once, so writing zeros first would only double its writes."""
 
 
 @dataclass
@@ -101,7 +103,10 @@ class TemplateCache:
         if new_oids is None:
             return False
         with self._retain_template(name):
-            await self._server.execute(step.properties.build_create_statement(database, name))
+            async with self._server.borrow_session() as session:
+                await session.execute(SKIP_WAL_ZEROING)
+                await session.execute(step.properties.build_create_statement(database, name))
+                await session.execute("RESET wal_init_zero")
         if new_oids:
             with contextlib.closing(await self._server.open_session(database)) as session:
                 await replace_roles(session, new_oids)
