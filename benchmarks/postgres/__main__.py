@@ -32,6 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--separate-owners", action="store_true", help="give each tenant its own owner role"
     )
+    parser.add_argument("--idle", action="store_true", help="send no writes, as for a peer")
     return parser.parse_args()
 
 
@@ -102,6 +103,7 @@ def measure_drain(servers: PostgresServers, method: str, arguments: argparse.Nam
     expected, conninfos = create_databases(servers, owners), {}
     if method in STRATEGIES:
         servers.cluster.run_json("tenant", "adopt", "--server", "source")
+    if method in STRATEGIES and not arguments.idle:
         for name, owner in owners.items():
             conninfos[name] = make_conninfo(servers.wait_for_pooled_conninfo(name), user=owner)
     with probe_moving_tenants(servers, conninfos) as probes:
@@ -119,9 +121,8 @@ def measure_drain(servers: PostgresServers, method: str, arguments: argparse.Nam
     set_fsync(servers, False)
 
     def check_and_drop_database(name: str) -> None:
-        database, write_count = name, 0
-        if method in STRATEGIES:
-            database, write_count = f"{name}_e2", probes[name].result().write_count
+        database = f"{name}_e2" if method in STRATEGIES else name
+        write_count = probes[name].result().write_count if conninfos else 0
         actual = tenants.read_contents(servers.get_conninfo("target", database))
         assert actual == (expected[name], write_count), f"{name} differs on the target"
         # In parallel, this is much faster than removing the data directory afterwards.
@@ -135,6 +136,7 @@ def measure_drain(servers: PostgresServers, method: str, arguments: argparse.Nam
     if moves := admin.list_items("/v1/moves", include_finished="true"):
         result["strategies"] = sorted({move["strategy"] for move in moves})
         result["freeze_ms"] = summarize_pauses([move["write_pause_ms"] for move in moves])
+    if probes:
         longest_writes = [probe.result().longest_write_ms for probe in probes.values()]
         result["longest_write_ms"] = summarize_pauses(longest_writes)
     return result

@@ -46,7 +46,7 @@ def _probe_tenant(conninfo: str, is_finished: threading.Event) -> ProbeResult:
 def probe_moving_tenants(
     servers: PostgresServers, conninfos: Mapping[str, str]
 ) -> Iterator[dict[str, Future[ProbeResult]]]:
-    """A probe runs from the start of a move until its route is published."""
+    """For each tenant in `conninfos`, a probe runs from the start of a move to its new route."""
     admin = servers.cluster.create_admin_client()
     results: dict[str, Future[ProbeResult]] = {}
     finish_events: dict[str, threading.Event] = {}
@@ -60,7 +60,7 @@ def probe_moving_tenants(
             while not is_stopped.wait(POLL_INTERVAL_SECONDS):
                 moves = admin.list_moves()
                 moving = {move.tenant for move in moves if move.phase in ("copying", "handed_off")}
-                for tenant in moving - results.keys():
+                for tenant in moving.intersection(conninfos) - results.keys():
                     finish_events[tenant] = threading.Event()
                     results[tenant] = executor.submit(run_probe, tenant)
                 for tenant in results.keys() - moving:
