@@ -9,6 +9,8 @@ from dataclasses import dataclass
 
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.databases import TEMPLATE_PREFIX
+from tenantshift.postgres.fence import Fence
+from tenantshift.postgres.lifecycle import build_rename_statements
 from tenantshift.postgres.schema.definition import SchemaDefinition
 from tenantshift.postgres.schema.restore import SchemaRestorer, verify_schema
 from tenantshift.postgres.schema.schema_roles import SchemaRole, replace_roles
@@ -25,7 +27,7 @@ SKIP_WAL_ZEROING = "SET wal_init_zero = off"
 
 @dataclass
 class _Template:
-    role_oids: list[int]  # of the tenant that it was copied from
+    role_oids: list[int]  # of the tenant that it was restored for
     inventory_hash: bytes | None  # None once another schema has had the same inventory
 
     def map_roles(self, roles: list[SchemaRole]) -> dict[int, int] | None:
@@ -39,7 +41,7 @@ class _Template:
 
 
 class TemplateCache:
-    """A template is a file-level copy of a restored and verified schema, before it had any rows.
+    """A template is a restored and verified schema that has never had any rows.
 
     Templates count against the file budget, so they exist only while moves keep using them.
     """
@@ -50,14 +52,14 @@ class TemplateCache:
         self._ledger = ledger
         self._usage = usage
         self._templates: dict[str, _Template] = {}
-        self._inherited_names: set[str] = set()
+        self._discarded_names: set[str] = set()
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._user_counts: Counter[str] = Counter()
         self._last_use_times: dict[str, float] = {}  # also of schemas without a template
 
     def discard_templates(self, names: list[str]) -> None:
         """Have the previous primary's templates dropped. Only it knew their roles."""
-        self._inherited_names.update(names)
+        self._discarded_names.update(names)
 
     async def create_database(
         self,
@@ -84,8 +86,8 @@ class TemplateCache:
             async with self._locks.setdefault(name, asyncio.Lock()):
                 if name not in self._templates:
                     await self._restore_database(database, step, schema, roles)
-                    await self._create_template(name, database, step, roles)
-                    return False
+                    if not await self._convert_to_template(database, name, step, roles):
+                        return False
             if await self._copy_template(database, name, step, roles):
                 return True
         await self._restore_database(database, step, schema, roles)
@@ -122,9 +124,9 @@ class TemplateCache:
             self._last_use_times[name] = asyncio.get_running_loop().time()
 
     async def drop_idle_templates(self, idle_seconds: float = IDLE_TIMEOUT_SECONDS) -> None:
-        for name in list(self._inherited_names):
+        for name in list(self._discarded_names):
             await self._usage.drop_database(name)
-            self._inherited_names.discard(name)
+            self._discarded_names.discard(name)
         now = asyncio.get_running_loop().time()
         for name, used_at in list(self._last_use_times.items()):
             if now - used_at < idle_seconds or self._user_counts[name]:
@@ -143,18 +145,29 @@ class TemplateCache:
         with contextlib.closing(session):
             await verify_schema(session, schema, roles)
 
-    async def _create_template(
-        self, name: str, database: str, step: BeginImport, roles: list[SchemaRole]
-    ) -> None:
+    async def _convert_to_template(
+        self, database: str, name: str, step: BeginImport, roles: list[SchemaRole]
+    ) -> bool:
         is_shared = name in self._last_use_times or self._user_counts[name] > 1
-        if not is_shared or len(self._templates) >= MAX_TEMPLATE_COUNT:
-            return
+        if (
+            not is_shared
+            or name in self._discarded_names
+            or len(self._templates) >= MAX_TEMPLATE_COUNT
+        ):
+            return False
         try:  # A template must not take the capacity that the next import needs.
             self._ledger.check_capacity(self._usage.get_usage() + step.footprint + step.footprint)
         except BudgetExceededError:
-            return
+            return False
         with self._usage.count_pending_files(step.footprint):
-            statement = step.properties.build_create_statement(name, database)
-            await self._server.execute(f"{statement} ALLOW_CONNECTIONS false")
+            await Fence(self._server, database).terminate_sessions()
+            try:
+                await self._server.execute(
+                    *build_rename_statements(database, name, is_allowed=False)
+                )
+            except BaseException:
+                self._discarded_names.add(name)  # A cancelled statement may have committed.
+                raise
             self._templates[name] = _Template([role.oid for role in roles], step.inventory_hash)
             await self._usage.measure_database(name)
+        return True
