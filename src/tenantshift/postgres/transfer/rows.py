@@ -45,6 +45,7 @@ class RowCopier:
         """Copy tables for the first time."""
         digests: list[tuple[Table, str]] = []
         for group in _group_small_tables(filter(_is_small_and_plain, tables)):
+            await self._sender.wait_for_capacity(2)  # The group must not wait with its locks.
             # TRUNCATE ignores snapshots, so a table stays locked from its copy to its digest.
             async with release_locks_afterwards(self._session):
                 with self._sender.allow_parallel_steps(True):

@@ -27,7 +27,7 @@ from tenantshift.protocol.types import MoveSpec
 
 BATCH_BYTES = 4 << 20
 BATCH_STEP_COUNT = 256
-MAX_QUEUED_BATCH_COUNT = 5
+MAX_QUEUED_BATCH_COUNT = 6
 MAX_STEP_BYTES = 16 << 20
 REPLY_TIMEOUT_SECONDS = BATCH_WAIT_SECONDS + 4
 
@@ -102,6 +102,9 @@ class StepSender:
         await self.flush()
         await self._shorten_queue(0)
 
+    async def wait_for_capacity(self, batch_count: int) -> None:
+        await self._shorten_queue(MAX_QUEUED_BATCH_COUNT - batch_count)
+
     async def _shorten_queue(self, max_length: int) -> None:
         """A failed batch stays in the queue, so every later call fails too."""
         while len(self._batches) > max_length or (self._batches and self._batches[0].done()):
@@ -110,7 +113,7 @@ class StepSender:
 
     async def flush(self) -> None:
         """Queue the steps that were added since the last call, as one batch."""
-        await self._shorten_queue(MAX_QUEUED_BATCH_COUNT - 1)
+        await self.wait_for_capacity(1)
         if self._steps:
             self._queue_batch(self._steps, self._size_bytes)
             self._steps, self._size_bytes = [], 0
