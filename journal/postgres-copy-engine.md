@@ -39,6 +39,36 @@ All six silent faults are things that `pg_dump` omits, so comparing two dumps wo
 test found them through `pg_shdepend`, `pg_trigger` and explicit expectations, and by running the
 application's statements again after the move.
 
+## A pass through the system catalogs
+
+Those fixes each covered one object. A second review went through every catalog of PostgreSQL 15 and
+17, and asked which of its rows `pg_dump` omits. Against commit `400d067`, 34 of the resulting cases
+moved with a silent difference, and one never finished.
+
+| Kind | Cases | Examples | Fix |
+|---|---|---|---|
+| Altered built-in objects | 10 | A mapping of the `english` configuration, `LEAKPROOF`, a cast's context, a `REVOKE` in `information_schema` | The inventory has each built-in row whose `xmin` is later than `initdb` |
+| Altered extension members | 8 | A dictionary's options, a function's owner, a domain's default, an added cast | The inventory has every object catalog, and a hash of each definition that is not dumped |
+| Own objects | 3 | A row type's privileges, a pending `DETACH`, the name of a foreign key's child | Two are refused; the names are restored |
+| Access that returns | 7 | A member revoked during the move, or after the tenant left a server that kept its roles | Roles are compared in both directions |
+| Server objects | 6 | A tablespace grant, the target's `default_tablespace`, a missing preloaded library, a role's security label | Carried or refused |
+| `IS_TEMPLATE true` | 1 | The retired database could not be dropped | Refused |
+
+A dropped `public` schema, and a view whose options `pg_dump` reorders, were refused needlessly.
+Extension configuration tables, and the dump strategy from 15 to 17, had no fault. PostGIS and
+pg_partman moved unchanged in a single trial. `postgis_topology` failed, because its script relies on
+the default `search_path` and adds a database setting; it moves now.
+
+- The first plan was to refuse any built-in row with a new `xmin`. But `REINDEX`, a `GRANT` and undoing
+  the change all leave a new `xmin`. So the `xmin` only selects the lines, and the target looks for
+  a missing line among all of its built-in objects.
+- Version 17 made `json` a keyword, and prints it without `pg_catalog.`. Comparing the inventories of
+  all bundled extensions on both versions found that, and no other difference.
+- Requiring each role's tablespace grants to be equal let one unused grant of a shared owner refuse
+  every tenant. Only the tablespaces that the database uses count.
+- With `synchronous_standby_names = 'ANY 1 (*)'`, the change stream counted as a synchronous standby
+  once it had reported a flush position. Under `*` it now reports none, and its slot keeps its WAL.
+
 ## Finding a dump's changes
 
 The first version hashed every table's contents under the freeze, and copied each changed table

@@ -116,7 +116,9 @@ class PostgresServer:
         self, name: str, database: str, *arguments: str, standard_input: bytes = b""
     ) -> bytes:
         """Run `pg_dump` or `psql`, with the password in its environment, and return its output."""
-        parameters = self._parameters | {"dbname": database, "options": SESSION_OPTIONS}
+        # A dump sets its own path, but the script of postgis_topology returns to this one.
+        options = f"{SESSION_OPTIONS} -c search_path=public"
+        parameters = self._parameters | {"dbname": database, "options": options}
         password = parameters.pop("password", None)
         process = await asyncio.create_subprocess_exec(
             await asyncio.to_thread(find_client_program, name, self.major_version),

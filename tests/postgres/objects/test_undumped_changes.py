@@ -5,8 +5,7 @@ import pytest
 from tests.postgres.objects.databases import DatabasePair, parse_case
 
 PARTITIONS = """
-CREATE TABLE site (id int PRIMARY KEY);
-CREATE TABLE reading (site_id int REFERENCES site) PARTITION BY LIST (site_id);
+CREATE TABLE reading (site_id int) PARTITION BY LIST (site_id);
 CREATE TABLE reading_1 PARTITION OF reading FOR VALUES IN (1);
 """
 BUILT_IN_OBJECTS = {
@@ -36,7 +35,6 @@ OWN_OBJECTS = {
     "CREATE TABLE secret (); REVOKE USAGE ON TYPE secret FROM PUBLIC": "secret",
     "CREATE TABLE ticket (id int GENERATED ALWAYS AS IDENTITY); "
     "ALTER SEQUENCE ticket_id_seq AS smallint": "ticket_id_seq",
-    PARTITIONS + "ALTER TABLE reading_1 RENAME CONSTRAINT reading_site_id_fkey TO known": "known",
     # The state that an interrupted DETACH PARTITION CONCURRENTLY leaves.
     PARTITIONS + "UPDATE pg_inherits SET inhdetachpending = true": "reading_1",
     "ALTER DATABASE :database IS_TEMPLATE true": "IS_TEMPLATE",

@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from tenantshift.postgres.quoting import quote_literal
+from tenantshift.postgres.schema.foreign_key_names import build_rename_script
 from tenantshift.postgres.schema.inventory import Inventory
 from tenantshift.postgres.schema.properties import DatabaseProperties
 from tenantshift.postgres.schema.schema_roles import SchemaRole, normalize_script
@@ -53,6 +54,7 @@ async def build_definition(
 ) -> SchemaDefinition:
     """The fingerprint covers the additions to `script` through `inventory`."""
     complete_script = await _pin_extensions(session, script)
+    complete_script += (await build_rename_script(session)).encode(session.info.encoding)
     if not await session.fetch_rows("SELECT FROM pg_namespace WHERE nspname = 'public'"):
         complete_script += b"DROP SCHEMA public;\n"
 

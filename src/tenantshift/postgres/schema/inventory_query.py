@@ -143,15 +143,13 @@ _RELATION_KINDS = (
             rank() OVER (PARTITION BY inhrelid ORDER BY inhseqno),
             CASE WHEN inhdetachpending THEN 'DETACH PENDING' END""",
     ),
-    # A foreign key has a child with a generated name for each partition that it references.
     _describe_relation_part(
         "pg_constraint",
         "conrelid",
         """'constraint', conname, 'on', name, contype, condeferrable, condeferred, convalidated,
-            confupdtype, confdeltype""",
+            nullif(confrelid, 0)::regclass, confupdtype, confdeltype""",
         "pg_get_constraintdef(o.oid)",
-        """contype <> 'n' AND (conparentid = 0 OR confrelid = (
-            SELECT p.confrelid FROM pg_constraint p WHERE p.oid = o.conparentid))""",
+        "contype <> 'n'",
     ),
     _describe_relation_part(
         "pg_trigger",

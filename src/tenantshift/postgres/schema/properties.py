@@ -84,6 +84,7 @@ async def apply_properties(
     target = f"DATABASE {quote_identifier(database)}"
     statements = [
         f"ALTER {target} ALLOW_CONNECTIONS false CONNECTION LIMIT {properties.connection_limit}",
+        f"ALTER {target} RESET ALL",  # An extension's script can add settings.
         f"ALTER {target} OWNER TO {quote_identifier(properties.owner)}",
         *build_annotation_statements(target, properties.comment, properties.security_labels),
         *build_grant_statements(target, properties.owner, properties.grants),

@@ -9,6 +9,7 @@ CREATE TABLE entry_new PARTITION OF entry DEFAULT PARTITION BY HASH (id);
 CREATE TABLE entry_new_a PARTITION OF entry_new FOR VALUES WITH (MODULUS 1, REMAINDER 0);
 CREATE TABLE entry_old (LIKE entry INCLUDING ALL);
 ALTER TABLE entry ATTACH PARTITION entry_old FOR VALUES FROM (0) TO (3);
+ALTER TABLE entry_old RENAME CONSTRAINT entry_account_id_fkey TO "Account's key";
 INSERT INTO account VALUES (1, NULL), (2, 1), (3, 1);
 
 -- during move
