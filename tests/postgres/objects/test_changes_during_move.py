@@ -72,21 +72,21 @@ def move_with_change(servers, strategy, statement):
     operation_id = pair.start_move(strategy)
     with failpoint.keep_paused():
         pair.write_to_tenant(statement)
-    move = pair.finish_move(operation_id)
-    pair.assert_equal()
-    return move
+    return pair, pair.finish_move(operation_id)
 
 
 @pytest.mark.parametrize("strategy", ["dump", "stream"])
 @pytest.mark.parametrize("statement", DATA_CHANGES)
-def test_data_change_arrives(servers, statement, strategy):
-    move = move_with_change(servers, strategy, statement)
+def test_data_change_arrives(servers, versions, statement, strategy):
+    pair, move = move_with_change(servers, strategy, statement)
     assert move["phase"] == "succeeded", move["error"]
+    pair.assert_equal_on_source_version(versions)
 
 
 @pytest.mark.parametrize("strategy", [pytest.param("dump", marks=pytest.mark.extended), "stream"])
 @pytest.mark.parametrize("statement", SCHEMA_CHANGES)
 def test_schema_change_rolls_move_back(servers, statement, strategy):
-    move = move_with_change(servers, strategy, statement)
+    pair, move = move_with_change(servers, strategy, statement)
     assert move["phase"] == "rolled_back"
     assert re.search(SCHEMA_CHANGES[statement], move["error"]), move["error"]
+    pair.assert_equal()
