@@ -16,12 +16,11 @@ def get_heartbeat_timeout(server_count: int, replica_count: int) -> float:
 
 class ReceivedHeartbeat(NamedTuple):
     heartbeat: Heartbeat
-    received_at: float
+    expires_at: float
 
     @property
     def is_recent(self) -> bool:
-        age_seconds = asyncio.get_running_loop().time() - self.received_at
-        return age_seconds < _TIMEOUT_INTERVAL_COUNT * self.heartbeat.interval_seconds
+        return asyncio.get_running_loop().time() < self.expires_at
 
     def is_ready(self, incarnation: int) -> bool:
         report = self.heartbeat.report
@@ -38,7 +37,8 @@ class HeartbeatTable:
         self._serving_events: dict[str, asyncio.Event] = {}
 
     def add_heartbeat(self, heartbeat: Heartbeat) -> None:
-        received = ReceivedHeartbeat(heartbeat, asyncio.get_running_loop().time())
+        timeout_seconds = _TIMEOUT_INTERVAL_COUNT * heartbeat.interval_seconds
+        received = ReceivedHeartbeat(heartbeat, asyncio.get_running_loop().time() + timeout_seconds)
         self._servers.setdefault(heartbeat.server, {})[heartbeat.member] = received
         if heartbeat.report.is_serving and heartbeat.server in self._serving_events:
             self._serving_events.pop(heartbeat.server).set()
