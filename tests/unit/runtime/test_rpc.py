@@ -193,6 +193,13 @@ async def test_plaintext_client_of_tls_server_is_disconnected(peer):
         await network.call(f"127.0.0.1:{peer.port}", Echo(b""), 30)
 
 
+@pytest.mark.parametrize("peer", ["tls"], indirect=True)
+async def test_oversized_handshake_closes_the_connection(peer, monkeypatch):
+    monkeypatch.setattr(tls_transport, "MAX_HANDSHAKE_BYTES", 10)
+    with pytest.raises(UnreachableError, match=r"connection (closed|lost)"):
+        await peer.call(Echo(b""))
+
+
 async def test_waiting_connections_are_accepted_in_one_loop_iteration(peer):
     with contextlib.ExitStack() as sockets:
         for _ in range(ACCEPT_BATCH_SIZE):

@@ -11,6 +11,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, cast
 
 MAX_RECORD_BYTES = 16 * 1024
+MAX_HANDSHAKE_BYTES = 128 * 1024
 MAX_QUEUED_HANDSHAKE_STEPS = 128
 
 _HANDSHAKE_THREADS = ThreadPoolExecutor(max_workers=4, thread_name_prefix="tls-handshake")
@@ -40,6 +41,7 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
         )
         self._held_writes: list[bytes] | None = []  # None once the handshake has succeeded
         self._handshake_input: asyncio.Queue[bytes] = asyncio.Queue()
+        self._handshake_bytes = 0
         self._error: ssl.SSLError | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -50,6 +52,10 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         if self._held_writes is not None:
             self._handshake_input.put_nowait(data)
+            self._handshake_bytes += len(data)
+            if self._handshake_bytes > MAX_HANDSHAKE_BYTES:
+                self._error = ssl.SSLError(f"the handshake exceeds {MAX_HANDSHAKE_BYTES} bytes")
+                self.abort()
             return
         self._incoming.write(data)
         records = []

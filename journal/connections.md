@@ -1,0 +1,89 @@
+# Thousands of TLS connections to one process
+
+## Problem
+
+Every member sends heartbeats to every orchestrator, so in the largest region an orchestrator has
+3,000 connections from members, hundreds from routers, and up to 1,000 to primaries.
+
+On the whole fleet, twelve regions of 500 members became healthy within about a minute. The largest
+stayed at 159 to 175 healthy servers of 1,000. Its orchestrators spent 78% of their time in TLS
+handshakes, and each of their hosts had 11,500 sockets in CLOSE-WAIT. The listen queue held 4,096
+connections, which took longer to serve than the clients' 3 s timeout, so nearly every handshake was
+for a client that had left. With a queue of 128 the orchestrators stayed saturated: 43% handshakes,
+and 20% rescanning the waiting transactions. The region became healthy only when its hosts were
+started over 90 s, and an orchestrator then had an RSS of 820 MiB. The one-machine benchmark had
+shown none of this, because it had no TLS.
+
+## Accepting
+
+`python -m benchmarks.connection_storm --busy-ms N` counts how many of 3,000 clients connect to a
+server whose event loop has N ms of other work per iteration. One run each, on an overloaded machine:
+
+| Change, each on top of the last | 3 ms | 30 ms |
+|---|---|---|
+| Queue of 4,096, timeout 3 s | 298 in 35 s | 77 in 35 s |
+| Queue of 128 | 1,926 in 35 s | 76 in 35 s |
+| Handshake timeout 15 s | 1,923 in 25 s | 583 in 25 s |
+| 32 accepts per iteration, queue of 1,024, own TLS transport | all in 18 s | all in 23 s |
+| Handshakes in four threads | all in 8.1 s | all in 8.1 s |
+
+uvloop's server accepts one connection per iteration, so a busy process accepted 30 a second. After
+that was fixed, the handshakes' CPU was the limit. OpenSSL releases the interpreter lock, so they
+now use other cores, and no longer block a member's data path either. Threads remove the natural
+limit on handshakes in progress, which would bring back the first failure. So the listener stops
+accepting while 128 handshake steps are queued.
+
+## What a handshake costs
+
+The best of 40 samples on a busy machine, in ms of CPU:
+
+| Key exchange | Client | Server |
+|---|---|---|
+| P-384, which these machines' OpenSSL configuration prefers | 2.6 | 2.1 |
+| P-256 | 1.4 | 0.35 |
+| X25519 | 1.1 | 0.21 |
+
+In the last two rows the client still generates a P-384 key first. Fixing the group in the code would
+make a restart several times cheaper here. It was not done: it would override a host's cryptographic
+policy and exclude newer groups, and OpenSSL's own default is already X25519. Sending no session
+tickets, and leaving the authority's certificate out of the chain, gained nothing beyond the noise.
+Session resumption was not built, because it does not help a process that has restarted.
+
+## Memory
+
+uvloop allocates 256 KiB for each TLS connection, but touches little of it. The first guess was that
+reconnections make those pages resident. `--churn-seconds 120` refuted that: 149 MiB for 3,000
+connections. With `MALLOC_PERTURB_=1`, which writes to all allocated memory, the same server had
+872 MiB, close to the figure from the fleet. So the buffers probably reused heap pages that the
+overload had dirtied. `TlsTransport` has no such buffer, and needs 135 MiB in both runs.
+
+## Load that failures added
+
+None of these was measured alone.
+
+- Every member sent its requests to the first orchestrator, and after each 0.25 s to one more. Each
+  promotion thus reached all overloaded orchestrators, and conflicted between them. Servers now start
+  at different orchestrators, and the delay grows with the number of unanswered requests.
+- Standbys sent two thirds of the heartbeats. They now send a third as often: 555 a second instead of
+  1,000 in the largest region. A primary retries within 1 s, so a restarted orchestrator hears from
+  the primaries first.
+- A router took a first reply slower than 50 ms for a failure, and connected to the standbys too.
+  That tripled the handshakes of a router that was already short of CPU.
+
+## The outage of 76 s
+
+On the whole fleet, a 30 s partition of one control plane gave one tenant a write outage of 76 s.
+That run's logs and history were not kept, and the outage has not been reproduced in full.
+
+| Guess | Test | Last failure after the partition ended |
+|---|---|---|
+| An artefact: a rarely used tenant's next write came late | Reading the load generator | Wrong: it retries a failed write |
+| TCP backoff, etcd's quorum, or spurious failovers | `benchmarks.scale.partition`, before it had a campaign | 1.0 and 1.1 s, no failover |
+| Moves in progress on crowded machines | The same with a campaign, the fleet's commit, on 4 shared cores | 3.4 s |
+| Handshakes at the region's size | 167 servers and routers with TLS and empty caches, load average 26 | 2.9 s |
+| | The same at a load average of 69: the fleet's commit, and with batched accepts | 20 s and 20 s |
+
+Only a shortage of CPU delayed the recovery. During the partition no router can look a route up, so
+afterwards all of them connect to all servers at once. Even in the run that recovered quickly, requests
+failed with "no reply" from all three members of a server. That led to the router change above. The
+fleet's machines ran about 12 members on each core, which makes this the likely cause.
