@@ -33,7 +33,8 @@ from tenantshift.runtime.rpc.tls_transport import TlsTransport
 
 MAX_CONNECTIONS = 10_000
 MAX_HELLO_BYTES = 1024
-HELLO_TIMEOUT_SECONDS = 10.0
+HELLO_TIMEOUT_SECONDS = 20.0
+"""Includes the TLS handshake. Above the client's timeout, so that no awaited handshake is lost."""
 
 
 class RpcServer:
