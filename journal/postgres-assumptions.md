@@ -17,6 +17,7 @@ programs. The copy engine has [its own entry](postgres-copy-engine.md). Test pat
 | An agent that can confirm its generation is the primary | A superseded primary confirms it too, so the agents would take turns in the catalog (read) | The timeline is part of the generation, and the catalog refuses a lower one | the same |
 | A peer that runs as primary was promoted | A promoted instance that restarted beside the old primary cloned it. **Data loss**, apart from the `diverged-*` directory. | Supervisors compare timelines | `test_promotions.py` |
 | A standby finds the new primary | It waited 60 s for the silent old one, then connected to it without a timeout. The new primary could not commit within the test's 200 s. | `wal_receiver_timeout` and `tcp_user_timeout` | `test_partitions.py` |
+| The standby with the latest WAL stays the latest | A killed primary's socket delivered more WAL to the other standby when the partition healed, after the promotion. That standby never followed again, so the next promoted one could not commit. One of 341 fault cases failed this way. | The supervisor clones a diverged standby again | `test_promotions.py` |
 | A client that holds a lock is alive | An app server that was paused before its `COMMIT` blocked the row and the cutover | Lock and idle timeouts in each write; TCP keepalives, which `doctor` checks | `test_data_api.py` |
 | Lookups are few | Each took a connection, and a burst of 600 exhausted `max_connections` | Two at a time | `test_transactions.py` |
 | Only templates have the template prefix | A tenant could be called `tenantshift_template`. The next agent would drop its database (read). | The name is refused | `test_pgbouncer.py` |
@@ -82,7 +83,10 @@ were not measured separately. A login can still start in the one round trip betw
 
 ## Rollbacks after agent restarts
 
-A move cannot resume, because its snapshot and slot end with the agent's sessions. A drain finished
-through six restarts, but a rebuild stopped at the fifth rollback of one tenant. A rollback that overlaps
+A move cannot resume, because its snapshot and slot end with the agent's sessions. A drain always
+retries, but a rebuild stopped at the fifth rollback of one tenant. A rollback that overlaps
 a change of either server's generation now counts only toward a limit of 15. A flag from the agent would
 be more exact, but the agent that died cannot set it.
+
+With a random server's primary agent restarted about once a second, a drain of 24 tenants finished
+through 65 restarts and 15 rollbacks, and a rebuild through 29 restarts and 40 rollbacks (one run each).

@@ -126,10 +126,12 @@ def promote_standby(cluster, old_primary):
 
 def wait_for_standbys(cluster, server):
     expected_count = len(list_instances(cluster, server)) - 1
-    query = "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum' AND state = %s"
+    query = "SELECT count(*) FROM pg_stat_replication WHERE replay_lsn >= %s"
     with connect_to_server(cluster, server) as connection:
+        connection.execute("SET synchronous_commit = local")
+        lsn = fetch_value(connection, "SELECT pg_logical_emit_message(true, '', '')")
         wait_until(
-            lambda: fetch_value(connection, query, "streaming") == expected_count,
+            lambda: fetch_value(connection, query, lsn) == expected_count,
             f"the standbys of {server} are streaming",
         )
 

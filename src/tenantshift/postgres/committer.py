@@ -7,6 +7,7 @@ has started, the ledger continues in memory.
 import asyncio
 from collections.abc import Awaitable, Callable
 
+from tenantshift.concurrency.tasks import discard_future
 from tenantshift.handoff.records import Record
 from tenantshift.postgres.ledger_store import LedgerStore
 from tenantshift.postgres.server import PostgresServer
@@ -74,9 +75,10 @@ class Committer:
         """Raise `NotPrimaryError` once the server is unreachable or another agent has it."""
         while True:
             # Not `asyncio.timeout`: cancelling a query waits for the server that does not answer.
-            confirmation = asyncio.shield(self.confirm_primary())
+            confirmation = asyncio.create_task(self.confirm_primary())
+            confirmation.add_done_callback(discard_future)
             try:
-                await asyncio.wait_for(confirmation, CONFIRMATION_TIMEOUT_SECONDS)
+                await asyncio.wait_for(asyncio.shield(confirmation), CONFIRMATION_TIMEOUT_SECONDS)
             except TimeoutError:
                 self._handle_lost_server("PostgreSQL stopped answering")
             await asyncio.sleep(CONFIRMATION_INTERVAL_SECONDS)

@@ -19,6 +19,7 @@ from tenantshift.postgres.instance.settings import (
     ProbeInstance,
     ReinstallInstance,
 )
+from tenantshift.postgres.instance.timelines import read_latest_timeline, wait_for_divergence
 from tenantshift.postgres.programs import find_server_directory
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, UnavailableError
 from tenantshift.protocol.postgres import SUPERUSER_ROLE, format_connection_url
@@ -82,13 +83,12 @@ class Supervisor:
         return self._get_status()
 
     def _get_status(self) -> InstanceStatus:
-        timelines = (int(path.stem, 16) for path in self._pgdata.glob("pg_wal/*.history"))
         return InstanceStatus(
             self._installation,
             has_data=self._pgdata.exists(),
             is_ready=self._is_ready,
             is_primary=self._is_ready and self._has_primary_data(),
-            timeline=max(timelines, default=1),
+            timeline=read_latest_timeline(self._pgdata),
         )
 
     def _has_primary_data(self) -> bool:
@@ -113,8 +113,15 @@ class Supervisor:
                 if (task := asyncio.current_task()) and task.cancelling():
                     raise
             self._is_ready = False
-            await asyncio.to_thread(shutil.rmtree, self._pgdata, ignore_errors=True)
-            self._store_installation(self._requested_installation)
+            if self._requested_installation == self._installation:
+                self._rename_diverged_data()
+            else:
+                await asyncio.to_thread(shutil.rmtree, self._pgdata, ignore_errors=True)
+                self._store_installation(self._requested_installation)
+
+    def _rename_diverged_data(self) -> None:
+        """The data may have commits that the promoted standby lacks."""
+        self._pgdata.replace(tempfile.mkdtemp(prefix="diverged-", dir=self._directory.path))
 
     def _store_installation(self, installation: Installation) -> None:
         write_service_file(self._installation_file, msgspec.json.encode(installation).decode())
@@ -125,20 +132,19 @@ class Supervisor:
 
     async def _run_instance(self) -> None:
         if self._has_primary_data() and await self._is_superseded():
-            # A standby was promoted. This data may have commits that the standby lacks.
-            self._pgdata.replace(tempfile.mkdtemp(prefix="diverged-", dir=self._directory.path))
+            self._rename_diverged_data()
         while not self._pgdata.exists() and not await self._create_data():
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
         programs = find_server_directory(int((self._pgdata / "PG_VERSION").read_text()))
         flags = [f"--{name}={value}" for name, value in self._build_parameters().items()]
         argv = [programs / "postgres", "-D", self._directory.child_path / "pgdata", *flags]
-        readiness = asyncio.create_task(self._wait_until_ready())
+        monitor = asyncio.create_task(self._monitor_instance())
         try:
             await self._directory.run_child(
                 argv, signal.SIGINT, {"PGPASSWORD": self._get_password()}
             )
         finally:
-            readiness.cancel()
+            monitor.cancel()
 
     async def _is_superseded(self) -> bool:
         own_order = self._get_status().history_order
@@ -147,12 +153,15 @@ class Supervisor:
             for peer in (await self._probe_peers()).values()
         )
 
-    async def _wait_until_ready(self) -> None:
+    async def _monitor_instance(self) -> None:
         url = format_connection_url(SUPERUSER_ROLE, [self._own.sql_address], "postgres")
         conninfo = make_conninfo(url, connect_timeout=2).encode()
         while await asyncio.to_thread(pq.PGconn.ping, conninfo) != pq.Ping.OK:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
         self._is_ready = True
+        await wait_for_divergence(self._pgdata, {"conninfo": url, "password": self._get_password()})
+        assert self._task is not None
+        self._task.cancel()
 
     def _build_parameters(self) -> dict[str, object]:
         host, port = self._context.get_listen_address(self._own.sql_address)
