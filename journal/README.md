@@ -42,6 +42,8 @@ as it is now, read [docs/](../docs).
 
 - [Stopping writes on a PostgreSQL source](postgres-fence.md)
 - [How a PostgreSQL database is copied](postgres-copy-engine.md)
+- [The speed of a PostgreSQL drain](postgres-drain-speed.md)
+- [Assumptions about PostgreSQL, libpq and PgBouncer](postgres-assumptions.md)
 
 ## Verification
 
