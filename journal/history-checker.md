@@ -40,6 +40,8 @@ each process would also work, but only with a multi-host fleet file; it was not 
 | A partitioned app server caused an outage of 6.4 s | Half of the retries went to that app server | The client avoids an unresponsive app server for 2 s: 1.1 s |
 | Outages of cold tenants were too long | Only a write that was due later could end an outage, so a successful retry did not | Any write sent since ends it |
 | Goodput of a short move was 34% | Writes due just before the probe stopped had no time to be answered | Only writes due before the cutover count |
+| The harness blamed a 12 s outage on an old etcd disk | It selected each fault's operations before measuring, so a retry from the previous fault lost the writes that had ended its tenant's outage. That retry was real: one row was blocked, which a measurement by tenant cannot see. | Measure over the whole history, attribute by start time, and let a failing retry extend an outage |
+| With TLS, stationary tenants seemed 3 to 6 times faster during moves | Opening the first connections took up to 1.5 s, which set the p99 of the 15 idle seconds | `benchmarks.region_campaign` ignores the first 10 s: 1.88× instead of 0.16× |
 | A full disk had no effect | A rebuild of small tenants took 2 s, so most faults hit an idle fleet, and 200-byte values rarely left the preallocated log | Inject only while the server has an open move; values of up to 1 MB |
 
 A probe of 200 writes/s for a whole move would make the tenant nearly as busy as an average server
@@ -59,6 +61,7 @@ all 72 moves of the baseline run.
 | 60 machines | Pacing took network noise for its own effect, and slowed copies on hosts that were up to 90% idle |
 | Power loss of PostgreSQL hosts | A standby's installation file was not synced, so no standby restarted and no server could commit. This broke the 3-minute bound. |
 | The same run | An interrupted drop left a template invalid. The next agent adopted it, and moves to its server rolled back. |
+| Asserting the 5 s bound, which the harness had only printed | On PostgreSQL, a partitioned app server's open transaction kept a row locked for as long as its session lived: 13 s after a partition of 7 s, and without limit after a silent machine loss |
 
 None of these lost a write or returned a wrong row.
 

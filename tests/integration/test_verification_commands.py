@@ -81,6 +81,16 @@ def test_reference_benchmark_passes_its_checks_at_small_scale(run_module):
     assert re.fullmatch(r"rebuild time: [\d.]+ s", output.splitlines()[-1])
 
 
+def test_region_campaign_counts_the_moves_of_a_running_fleet(create_cluster, run_module):
+    cluster = create_cluster(2)
+    cluster.create_tenants("db-0", count=4)
+    paths = [cluster.directory / "tenants.csv", cluster.directory / "history"]
+    options = ["--duration-seconds=1", "--idle-seconds=0", "--requests-per-second=50"]
+    options += ["--state-dir", cluster.state_directory]
+    output = run_module("benchmarks.region_campaign", "run", *paths, *options)
+    assert f"moves: {len(cluster.list_moves())} succeeded" in output
+
+
 def test_fault_harness_passes_with_faults_of_a_primary(run_module):
     faults = ["--fault=kill", "--fault=pause", "--fault=corrupt_file", "--role=primary"]
     sizes = ["--tenant-count=8", "--file-count=20", "--requests-per-second=20", "--catalog=sqlite"]
