@@ -2,6 +2,7 @@
 
 import pytest
 
+from tenantshift.verification.polling import wait_until
 from tests.postgres.objects.databases import (
     REFERENCE,
     SOURCE,
@@ -63,10 +64,32 @@ def test_tenants_with_their_own_roles_share_a_template(servers, versions, strate
         pair.assert_equal_on_source_version(versions)
 
 
+def test_spare_copy_keeps_nothing_of_its_template_tenant_and_is_dropped_when_idle(
+    servers, versions
+):
+    pairs = [DatabasePair(servers, SEPARATE_ROLES) for _ in range(4)]
+    query = "SELECT oid FROM pg_database WHERE datname LIKE %s"
+    with open_connection(servers.get_conninfo(TARGET)) as connection:
+
+        def list_oids(pattern):
+            return connection.execute(query, [pattern]).fetchall()
+
+        move_together(servers, pairs[:2], "stream")
+        move_together(servers, pairs[2:3], "stream")
+        wait_until(lambda: list_oids("tenantshift%spare%"), "there is a spare copy")
+        move_together(servers, pairs[3:], "stream")
+        wait_until(lambda: not list_oids("tenantshift%"), "the templates are dropped")
+    for pair in pairs:
+        pair.assert_equal_on_source_version(versions)
+
+
 @pytest.mark.parametrize(
     "setup",
     [
-        "CREATE TABLE plan (seats int DEFAULT {})",
+        "CREATE TABLE plan (seats int DEFAULT {}); INSERT INTO plan DEFAULT VALUES",
+        # The last tenant's rows violate the template's index.
+        "CREATE TABLE plan (seats int); CREATE UNIQUE INDEX ON plan (seats) WHERE seats <> {0};"
+        "INSERT INTO plan VALUES ({0}), ({0})",
         "CREATE TABLE plan (seats int); CREATE POLICY visible ON plan USING (seats = {})",
     ],
 )

@@ -88,7 +88,8 @@ SELECT coalesce(json_agg(json_strip_nulls(json_build_object(
     'columns', columns.items,
     'key', keys.items,
     'write_adjustments', adjustments.items,
-    'size_bytes', pg_relation_size(c.oid),
+    'size_bytes', pg_relation_size(c.oid) + CASE WHEN pg_relation_size(c.oid) > 0
+        THEN coalesce(pg_relation_size(reltoastrelid), 0) ELSE 0 END,
     'is_logged', relpersistence = 'p',
     'is_materialized_view', relkind = 'm',
     'is_extension_member', c.oid IN (
@@ -132,7 +133,7 @@ class Table(Struct, frozen=True):
     columns: list[Column] = []
     key: list[KeyColumn] = []  # empty unless the change stream identifies updated rows
     write_adjustments: list[WriteAdjustment] = []
-    size_bytes: int = 0
+    size_bytes: int = 0  # with TOAST
     is_logged: bool = True
     is_materialized_view: bool = False
     is_extension_member: bool = False  # the extension's script may have inserted rows

@@ -14,7 +14,7 @@ from tenantshift.postgres.schema.libraries import check_preloaded_libraries
 from tenantshift.postgres.schema.properties import apply_properties
 from tenantshift.postgres.schema.restore import verify_schema
 from tenantshift.postgres.schema.roles import refuse_additional_members
-from tenantshift.postgres.schema.schema_roles import SchemaRole, resolve_roles
+from tenantshift.postgres.schema.schema_roles import resolve_roles
 from tenantshift.postgres.schema.tablespaces import provide_tablespace
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session, SessionLostError, SqlError
@@ -65,8 +65,8 @@ class Import:
         self._batch: asyncio.Task[list[str] | RefusedError] | None = None
         self._sessions: list[Session] = []
         self._partial_data = b""
-        self._schema: asyncio.Future[SchemaDefinition] = asyncio.Future()
-        self._creation: asyncio.Task[None] | None = None
+        self._early_steps: list[messages.Step] | None = []  # None once the schema is confirmed
+        self._has_early_error = False
         self._verification: asyncio.Task[None] | None = None
 
     async def apply_batch(self, request: messages.ApplyBatch) -> list[str] | None:
@@ -94,12 +94,15 @@ class Import:
     async def close(self) -> None:
         if self._batch:
             await cancel_tasks(self._batch)
-        for task in filter(None, (self._creation, self._verification)):
-            await cancel_tasks(task)
-            discard_future(task)
+        if self._verification:
+            await cancel_tasks(self._verification)
+            discard_future(self._verification)
+        self._close_sessions()
+
+    def _close_sessions(self, kept_count: int = 0) -> None:
         self._context.loading_copies.discard(self._copy)
-        for session in self._sessions:
-            session.close()
+        while len(self._sessions) > kept_count:
+            self._sessions.pop().close()
 
     def _is_complete(self) -> bool:
         batch = self._batch
@@ -109,13 +112,24 @@ class Import:
         results: list[str | None] = []
         try:
             for is_parallel, adjacent in itertools.groupby(steps, _is_parallel):
-                if is_parallel:
+                if is_parallel and self._early_steps is not None:
+                    self._early_steps += await self._try_early_steps(list(adjacent))
+                elif is_parallel:
                     results += await self._run_parallel_steps(list(adjacent))
                 else:
                     results += [await self._run_step(step) for step in adjacent]
         except RefusedError as error:
             return error
         return [result for result in results if result is not None]
+
+    async def _try_early_steps(self, steps: list[messages.Step]) -> list[messages.Step]:
+        """Load rows into the predicted template's copy. An error may mean a wrong prediction."""
+        if self._predicted_template and not self._has_early_error:
+            try:
+                await self._run_parallel_steps(steps)
+            except RefusedError:
+                self._has_early_error = True
+        return steps
 
     async def _run_parallel_steps(self, steps: list[messages.Step]) -> list[str | None]:
         idle_indexes = list(range(len(self._sessions)))
@@ -137,9 +151,8 @@ class Import:
             match step:
                 case messages.BeginImport():
                     await self._begin_import(step)
-                case messages.CreateDatabase() if self._creation:
-                    self._schema.set_result(step.schema)
-                    await self._creation
+                case messages.CreateDatabase():
+                    await self._create_database(step.schema)
                 case messages.Execute():
                     await self._sessions[session_index].execute(*step.statements)
                 case messages.Evaluate():
@@ -158,9 +171,7 @@ class Import:
     async def _finish_first_round(self) -> None:
         if self._verification:
             await self._verification
-        while len(self._sessions) > 1:
-            self._sessions.pop().close()
-        self._context.loading_copies.discard(self._copy)
+        self._close_sessions(kept_count=1)
         footprint = await self._context.usage.measure_database(self._database)
         await self._context.extend_reservation(self._copy, footprint)
 
@@ -174,12 +185,36 @@ class Import:
             await provide_tablespace(context.server, tablespace)
         if step.original_name is not None:
             await context.names.store_original_name(self._copy, step.original_name)
-        self._creation = asyncio.create_task(self._create_database(step))
+        self._first_step = step
+        self._roles = await resolve_roles(context.server, step.schema_role_names)
+        self._predicted_template = await context.templates.copy_predicted_template(
+            self._database, step, self._roles
+        )
+        if self._predicted_template:
+            await self._open_sessions(needs_verification=True)
 
-    async def _create_database(self, step: messages.BeginImport) -> None:
-        context, properties = self._context, step.properties
-        roles = await resolve_roles(context.server, step.schema_role_names)
-        is_copy = await context.templates.create_database(self._database, step, roles, self._schema)
+    async def _create_database(self, schema: SchemaDefinition) -> None:
+        templates, predicted = self._context.templates, self._predicted_template
+        early_steps, self._early_steps = self._early_steps or [], None
+        is_copy = predicted is not None and templates.check_prediction(predicted, schema)
+        if not is_copy or self._has_early_error:
+            if predicted:
+                self._close_sessions()
+                await self._context.usage.drop_database(self._database)
+            is_copy = await templates.create_database(
+                self._database, self._first_step, self._roles, schema
+            )
+            await self._open_sessions(needs_verification=is_copy)
+            await self._run_parallel_steps(early_steps)
+        if is_copy:  # The snapshot hides the catalog changes that surround later writes.
+            await self._sessions[-1].execute(BEGIN_SNAPSHOT, "SELECT")
+            verification = self._verify_schema(self._sessions.pop(), schema)
+            self._verification = asyncio.create_task(verification)
+
+    async def _open_sessions(self, needs_verification: bool) -> None:
+        """Then give the database its properties, which also blocks other sessions."""
+        context, step = self._context, self._first_step
+        properties = step.properties
         context.loading_copies.add(self._copy)
         fair_count = max(MIN_SESSION_SHARE, SHARED_SESSION_COUNT // len(context.loading_copies))
         useful_count = 1 + step.footprint.size_bytes // BYTES_PER_SESSION
@@ -189,16 +224,12 @@ class Import:
             self._sessions.append(session)
             await session.execute("SET session_replication_role = replica", SKIP_WAL_ZEROING)
 
-        session_count = min(fair_count, useful_count, MAX_SESSION_COUNT) + is_copy
+        session_count = min(fair_count, useful_count, MAX_SESSION_COUNT) + needs_verification
         await gather_all(open_session() for _ in range(session_count))
         await apply_properties(context.server, self._database, properties)
         own_pids = [session.pid for session in self._sessions]
         await Fence(context.server, self._database, own_pids).terminate_sessions()
-        if is_copy:  # The snapshot hides the catalog changes that surround the writes.
-            await self._sessions[-1].execute(BEGIN_SNAPSHOT, "SELECT")
-            verification = self._verify_schema(self._sessions.pop(), roles)
-            self._verification = asyncio.create_task(verification)
 
-    async def _verify_schema(self, session: Session, roles: list[SchemaRole]) -> None:
+    async def _verify_schema(self, session: Session, schema: SchemaDefinition) -> None:
         with contextlib.closing(session):
-            await verify_schema(session, self._schema.result(), roles)
+            await verify_schema(session, schema, self._roles)

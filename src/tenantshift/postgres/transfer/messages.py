@@ -22,7 +22,7 @@ class BaseStep(Struct, frozen=True, tag=True):
 
 
 class BeginImport(BaseStep, frozen=True):
-    """The first step. Its work continues while the source is still dumping the schema."""
+    """The first step. It runs while the source is still dumping the schema."""
 
     properties: DatabaseProperties
     roles: DatabaseRoles
@@ -34,7 +34,10 @@ class BeginImport(BaseStep, frozen=True):
 
 
 class CreateDatabase(BaseStep, frozen=True):
-    """The second step."""
+    """Confirms or replaces the predicted database. Only parallel `CopyIn` steps come earlier.
+
+    The target keeps those steps, and runs them now if it had no correct prediction.
+    """
 
     schema: SchemaDefinition
 

@@ -50,7 +50,7 @@ class RoundCopier:
     async def copy_everything(self, footprint: Footprint, original_name: str | None) -> None:
         await self._begin_round()
         snapshot = await self._session.fetch_value("SELECT pg_export_snapshot()")
-        schema_copy = self._schema.start_copy(snapshot, footprint, original_name)
+        self._schema.start_copy(snapshot, footprint, original_name)
         await self._read_catalogs()
         await self._rows.fill_tables(
             [
@@ -59,7 +59,6 @@ class RoundCopier:
                 if table.size_bytes or table.is_extension_member or table.is_materialized_view
             ]
         )
-        await schema_copy
         await self._sender.add_step(FinishFirstRound("the reservation"))
         await self._finish_round()
 

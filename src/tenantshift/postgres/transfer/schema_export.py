@@ -37,14 +37,12 @@ class SchemaExport:
         self._session = session
         self._sender = sender
 
-    def start_copy(
-        self, snapshot: str, footprint: Footprint, original_name: str | None
-    ) -> Awaitable[object]:
-        """Queue the first two steps. `snapshot` must stay open until the result is done."""
+    def start_copy(self, snapshot: str, footprint: Footprint, original_name: str | None) -> None:
+        """`snapshot` must stay open until the sender has taken a step other than a `CopyIn`."""
         beginning = self._sender.queue_pending_step(
             self._describe_database(snapshot, footprint, original_name)
         )
-        return self._sender.queue_pending_step(self._dump_schema(snapshot, beginning))
+        self._sender.defer_step(self._dump_schema(snapshot, beginning))
 
     async def _describe_database(
         self, snapshot: str, footprint: Footprint, original_name: str | None

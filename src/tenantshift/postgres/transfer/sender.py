@@ -28,6 +28,7 @@ from tenantshift.protocol.types import MoveSpec
 BATCH_BYTES = 4 << 20
 BATCH_STEP_COUNT = 256
 MAX_QUEUED_BATCH_COUNT = 6
+MAX_EARLY_BYTES = 24 << 20
 MAX_STEP_BYTES = 16 << 20
 REPLY_TIMEOUT_SECONDS = BATCH_WAIT_SECONDS + 4
 
@@ -48,6 +49,8 @@ class StepSender:
         self._is_parallel = False
         self._batches: deque[asyncio.Task[None]] = deque()  # Each waits for the one before it.
         self._pending_steps: list[asyncio.Task[Step]] = []
+        self._deferred_step: asyncio.Task[Step] | None = None
+        self._early_bytes = 0
         self._expected: list[tuple[str, str]] = []
         self._results: list[str] = []
 
@@ -65,6 +68,13 @@ class StepSender:
         self._is_parallel = False
 
     async def add_step(self, step: Step, size_bytes: int = 0) -> None:
+        if deferred := self._deferred_step:
+            self._early_bytes += size_bytes
+            may_be_early = isinstance(step, CopyIn) and step.is_parallel
+            if deferred.done() or not may_be_early or self._early_bytes > MAX_EARLY_BYTES:
+                await self.flush()
+                self._steps.append(await deferred)
+                self._deferred_step = None
         self._steps.append(step)
         self._size_bytes += size_bytes
         if self._size_bytes >= BATCH_BYTES or len(self._steps) >= BATCH_STEP_COUNT:
@@ -123,6 +133,12 @@ class StepSender:
         self._pending_steps.append(asyncio.create_task(work))
         self._queue_batch(self._pending_steps[-1], 0)
         return self._pending_steps[-1]
+
+    def defer_step(self, work: Coroutine[Any, Any, Step]) -> asyncio.Task[Step]:
+        """Start `work`. Until its step is ready, parallel `CopyIn` steps may overtake it."""
+        self._deferred_step = asyncio.create_task(work)
+        self._pending_steps.append(self._deferred_step)
+        return self._deferred_step
 
     def _queue_batch(self, steps: list[Step] | asyncio.Task[Step], size_bytes: int) -> None:
         self._sequence += 1

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import secrets
 import weakref
 from collections import Counter
 from collections.abc import Iterator
@@ -17,7 +18,7 @@ from tenantshift.postgres.schema.schema_roles import SchemaRole, replace_roles
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.transfer.messages import BeginImport
 from tenantshift.postgres.usage import UsageTracker
-from tenantshift.protocol.errors import BudgetExceededError
+from tenantshift.protocol.errors import BudgetExceededError, TenantshiftError
 
 MAX_TEMPLATE_COUNT = 8
 IDLE_TIMEOUT_SECONDS = 15.0
@@ -29,6 +30,11 @@ SKIP_WAL_ZEROING = "SET wal_init_zero = off"
 class _Template:
     role_oids: list[int]  # of the tenant that it was restored for
     inventory_hash: bytes | None  # None once another schema has had the same inventory
+    spare: asyncio.Task[str | None] | None = None  # creates a copy for the next import
+
+    async def remove_spare(self) -> str | None:
+        spare, self.spare = self.spare, None
+        return await spare if spare else None
 
     def map_roles(self, roles: list[SchemaRole]) -> dict[int, int] | None:
         """Return None if a role would be both replaced and introduced, which could clash.
@@ -61,27 +67,35 @@ class TemplateCache:
         """Have the previous primary's templates dropped. Only it knew their roles."""
         self._discarded_names.update(names)
 
-    async def create_database(
-        self,
-        database: str,
-        step: BeginImport,
-        roles: list[SchemaRole],
-        pending_schema: asyncio.Future[SchemaDefinition],
-    ) -> bool:
-        """Return whether the database is a copy of a template, which the caller must verify.
+    async def copy_predicted_template(
+        self, database: str, step: BeginImport, roles: list[SchemaRole]
+    ) -> str | None:
+        """Return the name of the template that `database` is now a copy of, if any."""
+        names = {template.inventory_hash: name for name, template in self._templates.items()}
+        name = names.get(step.inventory_hash)
+        if name is None:
+            return None
+        with self._retain_template(name):
+            if not await self._copy_template(database, name, step, roles):
+                return None
+            template = self._templates[name]
+            template.spare = template.spare or asyncio.create_task(self._create_spare(name, step))
+        return name
 
-        The template that the inventory predicts is copied while the source dumps its schema.
-        """
-        predicted = self._predict_template(step)
-        is_copied = predicted and await self._copy_template(database, predicted, step, roles)
-        schema = await pending_schema
-        name = f"{TEMPLATE_PREFIX}{self._server.generation}_{schema.fingerprint}"
-        if is_copied and predicted == name:
-            return True
-        if is_copied:
-            if predicted in self._templates:
-                self._templates[predicted].inventory_hash = None
-            await self._usage.drop_database(database)
+    def check_prediction(self, name: str, schema: SchemaDefinition) -> bool:
+        is_correct = name == self._format_name(schema)
+        if not is_correct and name in self._templates:
+            self._templates[name].inventory_hash = None
+        return is_correct
+
+    def _format_name(self, schema: SchemaDefinition) -> str:
+        return f"{TEMPLATE_PREFIX}{self._server.generation}_{schema.fingerprint}"
+
+    async def create_database(
+        self, database: str, step: BeginImport, roles: list[SchemaRole], schema: SchemaDefinition
+    ) -> bool:
+        """Return whether the database is a copy of a template, which the caller must verify."""
+        name = self._format_name(schema)
         with self._retain_template(name):
             async with self._locks.setdefault(name, asyncio.Lock()):
                 if name not in self._templates:
@@ -93,10 +107,6 @@ class TemplateCache:
         await self._restore_database(database, step, schema, roles)
         return False
 
-    def _predict_template(self, step: BeginImport) -> str | None:
-        hashes = {template.inventory_hash: name for name, template in self._templates.items()}
-        return hashes.get(step.inventory_hash)
-
     async def _copy_template(
         self, database: str, name: str, step: BeginImport, roles: list[SchemaRole]
     ) -> bool:
@@ -104,14 +114,56 @@ class TemplateCache:
         new_oids = self._templates[name].map_roles(roles)
         if new_oids is None:
             return False
-        with self._retain_template(name):
-            async with self._server.borrow_session() as session:
-                await session.execute(SKIP_WAL_ZEROING)
-                await session.execute(step.properties.build_create_statement(database, name))
-                await session.execute("RESET wal_init_zero")
+        if not await self._take_spare(self._templates[name], database):
+            await self._copy_database(database, name, step)
         if new_oids:
             with contextlib.closing(await self._server.open_session(database)) as session:
                 await replace_roles(session, new_oids)
+        return True
+
+    async def _copy_database(
+        self, database: str, name: str, step: BeginImport, options: str = ""
+    ) -> None:
+        async with self._server.borrow_session() as session:
+            await session.execute(SKIP_WAL_ZEROING)
+            await session.execute(
+                f"{step.properties.build_create_statement(database, name)} {options}"
+            )
+            await session.execute("RESET wal_init_zero")
+
+    async def _create_spare(self, name: str, step: BeginImport) -> str | None:
+        if not self._has_capacity(step):
+            return None
+        spare = f"{TEMPLATE_PREFIX}spare_{secrets.token_hex(8)}"
+        try:
+            with self._usage.count_pending_files(step.footprint):
+                await self._copy_database(spare, name, step, "ALLOW_CONNECTIONS false")
+                await self._usage.measure_database(spare)
+        except TenantshiftError:  # The next import makes its own copy, and reports a lasting cause.
+            self._discarded_names.add(spare)
+            return None
+        return spare
+
+    async def _take_spare(self, template: _Template, database: str) -> bool:
+        spare = await template.remove_spare() if template.spare and template.spare.done() else None
+        if spare:
+            await self._rename_database(spare, database, template_name=spare)
+        return spare is not None
+
+    async def _rename_database(self, old_name: str, new_name: str, template_name: str) -> None:
+        statements = build_rename_statements(old_name, new_name, new_name != template_name)
+        try:
+            await self._server.execute(*statements)
+        except BaseException:
+            self._discarded_names.add(template_name)  # The outcome may be unknown.
+            raise
+
+    def _has_capacity(self, step: BeginImport) -> bool:
+        """A template or a spare must not take the capacity that the next import needs."""
+        try:
+            self._ledger.check_capacity(self._usage.get_usage() + step.footprint + step.footprint)
+        except BudgetExceededError:
+            return False
         return True
 
     @contextlib.contextmanager
@@ -132,8 +184,10 @@ class TemplateCache:
             if now - used_at < idle_seconds or self._user_counts[name]:
                 continue
             self._last_use_times.pop(name, None)
-            if self._templates.pop(name, None):
+            if template := self._templates.pop(name, None):
                 async with self._locks.setdefault(name, asyncio.Lock()):
+                    if spare := await template.remove_spare():
+                        await self._usage.drop_database(spare)
                     await self._usage.drop_database(name)
 
     async def _restore_database(
@@ -153,21 +207,12 @@ class TemplateCache:
             not is_shared
             or name in self._discarded_names
             or len(self._templates) >= MAX_TEMPLATE_COUNT
+            or not self._has_capacity(step)
         ):
-            return False
-        try:  # A template must not take the capacity that the next import needs.
-            self._ledger.check_capacity(self._usage.get_usage() + step.footprint + step.footprint)
-        except BudgetExceededError:
             return False
         with self._usage.count_pending_files(step.footprint):
             await Fence(self._server, database).terminate_sessions()
-            try:
-                await self._server.execute(
-                    *build_rename_statements(database, name, is_allowed=False)
-                )
-            except BaseException:
-                self._discarded_names.add(name)  # A cancelled statement may have committed.
-                raise
+            await self._rename_database(database, name, template_name=name)
             self._templates[name] = _Template([role.oid for role in roles], step.inventory_hash)
             await self._usage.measure_database(name)
         return True
