@@ -1,5 +1,6 @@
 """The data API and the file budget on PostgreSQL."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -19,7 +20,8 @@ def cluster(create_shared_cluster):
 
 
 def count_files(cluster, server):
-    return sum(1 for _ in cluster.get_process(f"{server}-postgres-0").data_directory.rglob("*"))
+    entries = os.walk(cluster.get_process(f"{server}-postgres-0").data_directory)
+    return sum(len(directories) + len(files) for _, directories, files in entries)
 
 
 def test_rows_keep_their_etags_and_lsns_across_a_move(cluster):
@@ -77,3 +79,20 @@ def test_file_budget_refuses_tables_and_imports(cluster):
     assert count_files(cluster, "db-1") <= file_budget
     cluster.run_json("tenant", "delete", tenant)
     assert_nothing_leaked(cluster)
+
+
+def test_templates_leave_the_file_budget_to_imports(create_cluster):
+    """A template and a spare copy beside all five tenants would exceed this budget."""
+    cluster = create_postgres_cluster(create_cluster, server_defaults={"max_inbound_moves": 1})
+    cluster.create_tenants("db-0", count=5, file_count=600)
+    file_budget = count_files(cluster, "db-0") + 800
+    cluster.run_json("server", "set", "db-1", f"--file-budget={file_budget}")
+    drain = cluster.start_command("drain", "db-0")
+
+    def is_drained():
+        assert count_files(cluster, "db-1") <= file_budget
+        return drain.poll() is not None
+
+    wait_until(is_drained, "db-0 is drained")
+    output = drain.communicate()
+    assert drain.returncode == 0, output
