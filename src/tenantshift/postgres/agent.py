@@ -285,9 +285,9 @@ class Agent:
             log_end = LogPosition(primary.driver.server.generation, _MAX_LOG_INDEX)
             try:
                 await self._request_promotion(assignment, log_end, is_tentative=True)
-            except membership.QuarantinedError:  # A later generation has begun on another host.
+            except membership.QuarantinedError:
                 self._step_down()
-                raise
+                raise NotPrimaryError(f"generation={log_end.generation} was superseded") from None
         await primary.apply_assignment(assignment)
         await self._assignment_wakeup.wait()
 

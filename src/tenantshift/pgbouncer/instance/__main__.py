@@ -29,13 +29,16 @@ TLS_COMPARISON_VERSION = (1, 24)
 """Earlier versions close all server connections whenever a RELOAD loads the TLS settings."""
 
 
-def _find_program() -> tuple[str, tuple[int, ...]]:
+def _find_program() -> tuple[str, tuple[int, int]]:
     """Return the path of PgBouncer, and its major and minor version."""
     program = shutil.which("pgbouncer", path=os.pathsep.join([*os.get_exec_path(), "/usr/sbin"]))
     if program is None:
         raise RefusedError("PgBouncer is not installed: run scripts/install-postgres.sh")
     output = subprocess.check_output([program, "--version"], text=True)
-    return program, tuple(map(int, re.findall(r"\d+", output)[:2]))
+    major, minor = map(int, re.findall(r"\d+", output)[:2])
+    if (major, minor) < (1, 18):
+        raise RefusedError(f"{program} is PgBouncer {major}.{minor}: install 1.18 or newer")
+    return program, (major, minor)
 
 
 async def _serve_when_ready(
