@@ -2,6 +2,9 @@
 
 import asyncio
 
+import pytest
+
+from tenantshift.protocol.errors import UnavailableError
 from tests.simulation.faults import FaultInjector
 from tests.simulation.fleet import Fleet
 
@@ -39,3 +42,19 @@ def test_reimaged_host_with_the_catalog_and_a_member_loses_no_write():
         assert row.value == b"value"
 
     Fleet(0, replica_count=3).run_scenario(reimage_host)
+
+
+def test_tenants_of_a_stopped_server_are_not_denied_after_it_is_added_again():
+    async def run_scenario(fleet):
+        await asyncio.sleep(5)
+        for node in (fleet.members[0], fleet.catalog):
+            node.kill()
+        fleet.catalog.replace_disk(None)
+        fleet.catalog.start()
+        await asyncio.sleep(20)
+        await fleet.call_admin(lambda api: api.servers.add_server(fleet.servers[0]))
+        await asyncio.sleep(1)
+        with pytest.raises(UnavailableError, match="2 of 3 servers"):
+            await fleet.call_admin(lambda api: api.tenants.get_tenant("t0"))
+
+    Fleet(0, replica_count=1).run_scenario(run_scenario)

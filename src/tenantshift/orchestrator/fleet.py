@@ -125,9 +125,11 @@ class Fleet:
         check_not_recovering(self.region)
         for server in self.servers.values():
             check_confirmed(server, self.boot_id)
-        if len(self.servers) < (expected_count := self.region.expected_server_count):
+        # A server that was only added again has not yet shown which tenants it holds.
+        known_count = sum(server.confirmed_boot_id is not None for server in self.servers.values())
+        if known_count < (expected_count := self.region.expected_server_count):
             raise UnavailableError(
-                f"the catalog was rebuilt from {len(self.servers)} of {expected_count} servers; "
+                f"the catalog was rebuilt from {known_count} of {expected_count} servers; "
                 "start the others, or continue without them with `tenantshift region resume`"
             )
         if not any(map(self.is_confirmed, self.servers.values())):
