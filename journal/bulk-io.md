@@ -46,14 +46,79 @@ allocated but never written, and 11,200 written files/s.
   many files. The figures above bound the gain at 2 times. The kernel refused the call with `EPERM`,
   so it was dropped.
 - **Reusing inodes.** Renaming and overwriting runs at 79,200 files/s, against 8,800 for creating and
-  later deleting. But a campaign never imports onto a server that has just retired a copy, except
-  across its conversion, which must erase it. No file of a rebuild could be reused, so only the
+  later deleting. It needs a server that retires one copy and then imports another. In a rebuild, a
+  drained server imports only after its conversion, which must erase it, and the other servers
+  import first and retire last. Spare inodes kept across the conversion would hold deleted tenants'
+  bytes, or cost a write each to clear, and a reimaged host would not have them. So only the
   experiment has this. It would help a rebalancer that swaps tenants.
 - **Fewer moves.** A campaign drains the second server onto the first, so two servers take three
   transfers of a server's files, not four. The first version already did this.
-- **Not built:** splitting one tenant across workers (the device is the limit, not a worker),
-  compression (seeded rows are incompressible), and chaining transfers through the standbys (it adds
-  their times, where fan-out only adds reads on the source).
+
+## Merging discards
+
+The conclusion above, that 10,600 unlinks/s is the hardware's limit, was wrong. The limit is per
+request. Without a journal, ext4 frees an extent with one synchronous discard, and the block layer
+merges discards of adjacent blocks only while they wait in the scheduler. They never wait, because
+the device takes 128 requests at once. But `mq-deadline` holds requests of the idle I/O class while a
+best-effort request is in flight.
+
+`experiments/request_merging.py DIRECTORY CASE` deletes files while it creates as many. One run each:
+
+| Deletion | `CASE` | Files/s | Discards per file | Probe p95, ms |
+|---|---|---|---|---|
+| 4 threads | `1,4,1,0,8,0` | 7,700, 8,300 | 0.94 | 1.7, 1.5 |
+| 16 threads on neighbouring files | `1,16,1,1,8,0` | 10,200 | 1.00 | 4.4 |
+| The same, all idle | `1,16,0,1,8,0` | 9,700 | 0.71 | 3.1 |
+| Every 4th is best-effort | `1,16,4,1,8,0` | 11,200 | 0.45 | 1.5 |
+| 32 threads, every 6th | `1,32,6,1,8,0` | 13,100 | 0.38 | 2.1 |
+| The same, not pinned to one CPU | `1,32,6,0,8,0` | 11,700 | 0.40 | 2.4 |
+| 2 processes of 32 threads, every 4th | `2,32,4,1,8,0` | 20,100 | 0.38 | 2.3 |
+| 2 processes of 16 threads, every 6th | `2,16,6,1,16,0` | 15,400 | 0.40 | 2.8 |
+| The same, with idle writes too | `2,16,6,1,16,1` | 18,400 | 0.33 | 2.1 |
+
+Opening and unlinking a batch first, so that only `close` is left for the threads, merged no more.
+
+In the reference fleet at scale 0.7, seed 1, one run each, on hosts with differing load:
+
+| Version | Files/s | Discards per file | p99 / idle | Longest pause, ms |
+|---|---|---|---|---|
+| Idle unlinks, one best-effort thread | 9,700 | 0.66 | 2.85 | 77 |
+| The same, with idle writes | 9,200 | 0.66 | 8.85 | 177 |
+| Every 5th unlink is best-effort (host short of CPU) | 5,800 | 0.69 | 2.26 | 28 |
+| The same, and each batch is preallocated | 11,600 | 0.35 | 1.63 | 25 |
+| The same, with write batches 40% smaller | 10,000 | 0.36 | 1.74 | 28 |
+| The same, with 32 threads per share instead of 16 | 10,300 | 0.35 | 1.81 | 29 |
+
+**Idle writes failed.** They merged 4 to 1 and won the experiment, but in the product every commit
+stalled for up to 240 ms during some `syncfs` calls. Kernel stacks taken during a stall showed tasks
+in `wbt_wait`. Held writes apparently occupy the writeback throttle's slots, while `syncfs` keeps a
+best-effort request in flight through the remaining one. Discards have slots of their own, about 48.
+Threads beyond those wait where nothing merges, so a member's deletions get a window of at most 4.
+
+**The product first merged half as well as the experiment.** `FIEMAP` showed that 80% of seeded files
+did not follow their predecessor on disk. The likely cause is that each job's `syncfs` writes all
+other jobs' dirty files, interleaved. With `fallocate` for a whole batch before its first write, that
+fell to about 5%, and to 20% for the smaller batches of a paced move.
+`experiments/block_adjacency.py` does not reproduce the 80%: with 12 writers it gave 17% without
+preallocation and 14% with it, and 30% for `fallocate` file by file.
+
+Merging needs adjacent files, so it helps copies that were seeded or moved, not tables that were
+created one at a time. With a journal, or without `discard`, an unlink does not wait for a discard.
+
+## CPU per file
+
+Workers' user and system time to read, send, create and delete one 5 KB file, without TLS or traffic,
+with both servers confined to 2 cores of a busy machine:
+
+| File system | Before, µs | After, µs |
+|---|---|---|
+| No journal, `discard` | 284, 343 | 168, 194 |
+| Journal, on a loop device | 182 (175-207) | 172 (166-175) |
+
+Before, 23% of the first row was `futex`: a thread made two system calls for each file and took the
+GIL after each. Now the event loop starts writeback, a thread waits for the last file only, and the
+unlink threads share one CPU. With a journal, 74% of what remains is kernel time: 22% open, 15%
+unlink, 13% writeback, 8% write.
 
 ## Pacing
 
@@ -79,8 +144,10 @@ an emptied source would delete at full speed on a disk that others share.
 The first controller took the lowest tail latency that it had ever seen as its base. That is biased
 low, so ordinary noise counted as congestion. On 52 separate machines, half of the members stayed near
 the minimum window while their hosts were 55-90% idle. The base is now the lower quartile of recent
-estimates, and the allowed delay is a setting, because a member cannot know how much network time its
-clients' latency includes.
+estimates. The allowed delay then was a setting, which had to be 15 ms on those machines. Now the
+primary times whole writes, replication included, and bulk work may add that much. With default
+settings on 13 two-core VMs, no sampled window was below 3, 60% were at the cap of 8, and the worst
+p99 ratio was 1.65. The cap became 16, and the least number of workers 2.
 
 Stalls of the event loop caused the longest pauses, and not the disk: see
 [write-pause.md](write-pause.md).

@@ -49,3 +49,10 @@ def test_starved_deletion_leaves_the_idle_class():
     disk, loop = Mock(remove_files=remove_files, sync_paths=AsyncMock()), VirtualLoop()
     disk.list_directory.return_value = ["table"] * 50_000
     assert loop.run_until_complete(measure_deletion()) == pytest.approx(15, 0.05)
+
+
+async def test_waiting_deletion_uses_one_thread():
+    disk = Mock(remove_files=AsyncMock(), sync_paths=AsyncMock())
+    disk.list_directory.return_value = ["table"] * 100
+    await delete_directory(disk, Pacer(0.01), "tenants/acme.1")
+    assert {call.kwargs["thread_count"] for call in disk.remove_files.call_args_list} == {1}

@@ -59,7 +59,7 @@ def test_noise_that_exists_without_bulk_work_does_not_shrink_the_window():
     assert controller.window > 4
 
 
-@pytest.mark.parametrize(("base_write_seconds", "expected_window"), [(0.001, 1), (0.012, 6)])
+@pytest.mark.parametrize(("base_write_seconds", "expected_window"), [(0.001, 1), (0.024, 6)])
 def test_allowed_delay_follows_the_replicated_write_latency(base_write_seconds, expected_window):
     controller = PacingController(0.002)
     run_controller(controller, lambda window: 0.001, 100, job_count=0)

@@ -38,7 +38,7 @@ async def _remove_files(disk: Disk, pacer: Pacer, paths: list[str]) -> None:
     remaining, get_time = iter(paths), asyncio.get_running_loop().time
     best_effort_until = -math.inf
     while True:
-        thread_count = min(_MAX_THREAD_COUNT, round(_THREADS_PER_SHARE * pacer.get_batch_scale()))
+        thread_count = min(_MAX_THREAD_COUNT, math.ceil(_THREADS_PER_SHARE * pacer.share))
         if not (batch := list(itertools.islice(remaining, thread_count * _FILES_PER_THREAD))):
             return
         started_at = get_time()

@@ -17,18 +17,18 @@ class Pacer:
     """
 
     def __init__(self, share: float) -> None:
-        self._share = share
+        self.share = share
         self._share_changed = Wakeup()
         self._get_time = asyncio.get_running_loop().time
         self._resumed_at = self._get_time()
 
     def get_batch_scale(self) -> float:
-        return max(1.0, self._share)
+        return max(1.0, self.share)
 
     def set_share(self, share: float) -> None:
-        if self._share >= 1:
+        if self.share >= 1:
             self._resumed_at = self._get_time()
-        self._share = share
+        self.share = share
         self._share_changed.notify()
 
     async def finish_batch(self) -> None:
@@ -36,7 +36,7 @@ class Pacer:
         paused_at = self._get_time()
         busy_seconds = min(paused_at - self._resumed_at, _MAX_CHARGED_SECONDS)
         while True:
-            resume_at = paused_at + busy_seconds * (1 / self._share - 1)
+            resume_at = paused_at + busy_seconds * (1 / self.share - 1)
             if resume_at - self._get_time() < _MIN_SLEEP_SECONDS:
                 return
             await self._share_changed.wait(resume_at - self._get_time())

@@ -22,10 +22,10 @@ _DECREASE_FACTOR = 0.85
 class PacingController:
     """Keeps a `window`, the total of the jobs' shares, as a delay-based congestion controller does.
 
-    Bulk work may double the latency of a write. So a local commit is slow if it exceeds its own
-    base latency by that of a whole write, which includes the network and the standbys. The base
-    is measured while this member does no bulk work, or the minimum, so a machine that is slow
-    anyway does not starve its moves.
+    Bulk work may double the latency of a write, which includes the network and the standbys. A
+    write waits for up to two commits, so a commit is slow if it exceeds its own base latency by
+    half that of a write. The base is measured while this member does no bulk work, or the minimum,
+    so a machine that is slow anyway does not starve its moves.
     """
 
     def __init__(self, min_delay_seconds: float) -> None:
@@ -38,7 +38,9 @@ class PacingController:
     ) -> None:
         if job_count == 0 or self.window * _DECREASE_FACTOR < MIN_WINDOW:
             self._base.add_sample(latency_seconds)
-        allowed_delay_seconds = max(self._min_delay_seconds, self._base.seconds, base_write_seconds)
+        allowed_delay_seconds = max(
+            self._min_delay_seconds, self._base.seconds, base_write_seconds / 2
+        )
         if job_count and latency_seconds > self._base.seconds + allowed_delay_seconds:
             self.window = max(MIN_WINDOW, self.window * _DECREASE_FACTOR)
         elif self.window < min(_MAX_WINDOW_WITH_TRAFFIC, job_count * MAX_SHARE):
