@@ -24,6 +24,9 @@ CONFIRMATION_TTL_SECONDS = 0.5
 STALL_TIMEOUT_SECONDS = 0.1
 PROBE_INTERVAL_SECONDS = 0.05
 PROBE_TIMEOUT_SECONDS = 3.0
+STANDBY_PROBE_DELAY_SECONDS = 0.5
+"""No standby replaces a silent primary sooner. Probing them earlier would triple the connections
+and probes of a router that is merely short of CPU. See journal/connections.md."""
 
 
 class ServerLink:
@@ -36,9 +39,8 @@ class ServerLink:
         self._confirmed_until = -math.inf
         self._confirmed = asyncio.Event()
         self._is_suspected = False
-        # Until a probe has finished, a delay is more likely a TLS handshake than a failure. Probing
-        # the other members then would triple the handshakes of a router that has just started.
-        self._is_connecting = True
+        self._is_connecting = True  # until a probe has finished
+        self._standby_probe_time = math.inf
         self._next_probe_times: dict[str, float] = {}
         self._probe_failures: dict[str, str] = {}
         self._send_times: dict[asyncio.Future[Any], float] = {}
@@ -80,8 +82,7 @@ class ServerLink:
                 await self._confirmed.wait()
         except TimeoutError:
             if self._loop.time() > self._confirmed_until:
-                if not self._is_connecting:
-                    self._suspect_primary()
+                self._suspect_slow_primary()
                 raise UnavailableError(self._describe_failure()) from None
 
     def _describe_failure(self) -> str:
@@ -91,7 +92,14 @@ class ServerLink:
         )
         return f"server {self._endpoint.name} has no reachable primary: {causes or 'no members'}"
 
-    def _suspect_primary(self) -> None:
+    def _suspect_slow_primary(self) -> None:
+        """A slow first reply is more likely a TLS handshake than a failure."""
+        seconds = PROBE_TIMEOUT_SECONDS if self._is_connecting else STANDBY_PROBE_DELAY_SECONDS
+        self._suspect_primary(0.0 if self._primary in self._probe_failures else seconds)
+
+    def _suspect_primary(self, standby_delay_seconds: float = 0.0) -> None:
+        probe_time = self._loop.time() + standby_delay_seconds
+        self._standby_probe_time = min(self._standby_probe_time, probe_time)
         self._is_suspected = True
         self._confirmed_until = -math.inf
         self._send_probes()
@@ -100,7 +108,7 @@ class ServerLink:
         """Probe the last known primary, and the other members too once it is suspected."""
         now = self._loop.time()
         for address in self._endpoint.addresses:
-            is_candidate = self._is_suspected or address == self._primary
+            is_candidate = now >= self._standby_probe_time or address == self._primary
             if is_candidate and now >= self._next_probe_times.get(address, now):
                 self._next_probe_times[address] = math.inf
                 request = ProbePrimary(self._endpoint.name)
@@ -126,7 +134,7 @@ class ServerLink:
                 if not future.done():
                     future.set_exception(OutcomeUnknownError(message))
         self._primary, self._primary_version = address, version
-        self._is_suspected = False
+        self._is_suspected, self._standby_probe_time = False, math.inf
         self._confirmed_until = self._loop.time() + CONFIRMATION_TTL_SECONDS
         self._confirmed.set()
         self._confirmed.clear()
@@ -143,4 +151,4 @@ class ServerLink:
             self._schedule_stall_check()
             oldest_send_time = next(iter(self._send_times.values()))
             if self._loop.time() >= oldest_send_time + STALL_TIMEOUT_SECONDS:
-                self._suspect_primary()
+                self._suspect_slow_primary()

@@ -168,6 +168,7 @@ async def test_frozen_tenant_does_not_delay_other_tenants():
         await region.put_row()
         assert get_time() - start_time < 0.01
     assert frozen_write.result().server == "source"
+    assert region.source.contacted_indexes == {0}
 
 
 @run_in_virtual_time
