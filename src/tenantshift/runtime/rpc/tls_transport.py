@@ -108,6 +108,7 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
         self._transport.close()
 
     def abort(self) -> None:
+        self._handshake_task.cancel()  # A cancelled connection attempt gets no `connection_lost`.
         self._transport.abort()
 
     async def _run_handshake(self) -> None:
