@@ -132,7 +132,7 @@ def measure_takeover(testbed: Testbed, servers: list[str]) -> Figures:
 def measure_cold_caches(testbed: Testbed, subscribers: WorkerPool) -> Figures:
     """Read p99 with warm caches, then in each window after all routers restart at once."""
     subscribers.call_all(WarmCaches(testbed.list_tenants(), WORKING_SET_SIZE))
-    warm = _run_traffic(subscribers, window_count=3, restart=False)
+    warm = _run_traffic(subscribers, window_count=7, restart=False)
     expired_lease_count = _count_expired_leases(testbed)
     cold = _run_traffic(subscribers, window_count=7, restart=True)
     return {
