@@ -20,6 +20,7 @@ from tenantshift.orchestrator.fleet import Fleet
 from tenantshift.protocol.errors import TRANSIENT_ERRORS
 
 RENEWAL_INTERVAL_SECONDS = 1.0
+MIN_RENEWAL_INTERVAL_SECONDS = 0.1
 LEASE_TIMEOUT_SECONDS = 3.0
 MOVE_SHARD = "moves"
 """One orchestrator both admits and runs the region's moves, so that their changes to a ledger share
@@ -62,6 +63,7 @@ class Leases:
 
     async def run(self, list_unreachable_servers: Callable[[], list[str]]) -> None:
         while True:
+            delay_seconds = RENEWAL_INTERVAL_SECONDS
             # While the catalog is down nobody can renew, so no lease expires either.
             with contextlib.suppress(*TRANSIENT_ERRORS):
                 renew = partial(
@@ -69,7 +71,8 @@ class Leases:
                 )
                 await self._catalog.transact([LEASES[self._process_name]], renew)
                 self._expire_leases()
-            await asyncio.sleep(RENEWAL_INTERVAL_SECONDS)
+                delay_seconds = min([delay_seconds, *self._list_remaining_seconds()])
+            await asyncio.sleep(max(delay_seconds, MIN_RENEWAL_INTERVAL_SECONDS))
 
     def _renew_lease(
         self, transaction: RecordTransaction, unreachable_servers: tuple[str, ...]
@@ -100,6 +103,10 @@ class Leases:
             logger.warning("lease_expired", orchestrator=name)
             del self._renewed_at[name], self._unreachable_servers[name]
             self._notify_listeners()
+
+    def _list_remaining_seconds(self) -> list[float]:
+        now = asyncio.get_running_loop().time()
+        return [time + LEASE_TIMEOUT_SECONDS - now for time in self._renewed_at.values()]
 
     def _notify_listeners(self) -> None:
         for listener in self._listeners:
