@@ -54,6 +54,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--cold-cache", action="store_true", help="evict tenant data before the run"
     )
+    parser.add_argument("--keep-data", action="store_true", help="skip the final deletion")
     return parser.parse_args()
 
 
@@ -171,7 +172,8 @@ def main() -> None:
         sys.exit("the correctness check failed, so this run has no rebuild time")
     print_guards(report, arguments.driver)
     print(f"rebuild time: {rebuild_seconds:.2f} s", flush=True)
-    remove_cluster_directory(directory)
+    if not arguments.keep_data:
+        remove_cluster_directory(directory)
 
 
 if __name__ == "__main__":

@@ -101,9 +101,8 @@ class Comparison:
 
     def _measure_roofline(self, sources: list[Path], target: Path) -> None:
         durations = measure_file_phases(sources, target, MOVE_LIMIT)
-        copy_seconds = durations["create"] + durations["sync"]  # `create` reads the files too.
-        for phase in ("unlink", "merged unlink"):
-            durations[f"create + sync + {phase}"] = copy_seconds + durations[phase]
+        # The `create` phase reads the files too.
+        durations["create + sync + unlink"] = sum(durations.values()) - durations["read"]
         for phase, seconds in durations.items():
             self.samples[f"roofline: {phase}"].append(Sample(len(sources) / seconds))
 

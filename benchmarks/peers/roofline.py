@@ -7,7 +7,6 @@ import subprocess
 import time
 from pathlib import Path
 
-from benchmarks.removal import remove_tenant_directories
 from tenantshift.verification.guards import Distribution, summarize_durations
 
 CUTOVER_STEP_COUNT = 3  # prepare, handoff and activation: one message and one commit each
@@ -51,7 +50,7 @@ def unlink_files(directory: Path) -> None:
 
 
 def measure_file_phases(sources: list[Path], target: Path, process_count: int) -> dict[str, float]:
-    """Copies `sources` into `target`, then deletes both. Returns the seconds of each phase."""
+    """Moves `sources` into `target` one phase at a time. Returns the seconds of each phase."""
     pairs = [(source, target / source.name) for source in sources]
     durations = {}
     with multiprocessing.get_context("fork").Pool(process_count) as pool:
@@ -60,7 +59,6 @@ def measure_file_phases(sources: list[Path], target: Path, process_count: int) -
             "create": lambda: pool.map(copy_files, pairs, chunksize=1),
             "sync": lambda: sync_file_system(target),
             "unlink": lambda: pool.map(unlink_files, sources, chunksize=1),
-            "merged unlink": lambda: remove_tenant_directories(target.iterdir()),
         }
         for name, run_phase in phases.items():
             started_at = time.monotonic()
