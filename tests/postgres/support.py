@@ -93,6 +93,12 @@ def assert_nothing_leaked(cluster):
             assert fetch_value(connection, "SELECT count(*) FROM pg_replication_slots") == 0
 
 
+def get_standby_agent(cluster, server):
+    cluster.wait_until_in_sync()
+    (name,) = {f"{server}-0", f"{server}-1"} - {cluster.get_primary(server).name}
+    return cluster.get_process(name)
+
+
 def get_primary_instance(cluster, server):
     with connect_to_server(cluster, server) as connection:
         names = {port: name for name, port in get_sql_ports(cluster, server).items()}

@@ -11,6 +11,7 @@ from tests.postgres.support import (
     assert_nothing_leaked,
     connect_to_server,
     create_postgres_cluster,
+    get_standby_agent,
     list_databases,
 )
 from tests.postgres.writers import check_writers
@@ -104,6 +105,10 @@ def test_operation_finishes_although_agent_restarts_roll_back_its_moves(create_c
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     steps = ["postgres.after_first_round", "server.before_import_prepared"]  # source, then target
     restart_count = MAX_ROLLBACKS_PER_TENANT + 1
+    # They would take over from a paused agent before the next failpoint is armed.
+    standby_agents = [get_standby_agent(cluster, server) for server in cluster.get_servers()]
+    for agent in standby_agents:
+        agent.kill()
 
     with check_writers(cluster, tenant):
         failpoint = cluster.arm_failpoint(steps[0], "stop")
@@ -114,6 +119,8 @@ def test_operation_finishes_although_agent_restarts_roll_back_its_moves(create_c
             if index < restart_count:
                 failpoint = cluster.arm_failpoint(steps[index % 2], "stop")
             agent.restart()
+        for agent in standby_agents:
+            agent.start()
         assert cluster.wait_for_operation(operation_id, "paused")["state"] == "succeeded"
 
     phases = [move["phase"] for move in cluster.list_moves()]

@@ -20,6 +20,7 @@ from tests.postgres.support import (
     connect_to_tenant,
     create_postgres_cluster,
     fetch_value,
+    get_standby_agent,
     open_library_client,
 )
 from tests.postgres.writers import check_writers
@@ -58,10 +59,7 @@ def pause_before_freeze(cluster, tenant, strategy="stream"):
 @pytest.fixture
 def single_agent(cluster):
     """Keeps the other agent from taking over while a test holds the primary at a failpoint."""
-    cluster.wait_until_in_sync()
-    standby = cluster.get_process(
-        "db-0-1" if cluster.get_primary("db-0").name == "db-0-0" else "db-0-0"
-    )
+    standby = get_standby_agent(cluster, "db-0")
     standby.kill()
     yield
     standby.start()
