@@ -103,7 +103,8 @@ fell to about 5%, and to 20% for the smaller batches of a paced move.
 preallocation and 14% with it, and 30% for `fallocate` file by file.
 
 Merging needs adjacent files, so it helps copies that were seeded or moved, not tables that were
-created one at a time. With a journal, or without `discard`, an unlink does not wait for a discard.
+created one at a time. There it costs throughput: on files that 16 processes had written at once,
+64 idle-class threads unlinked 7,400/s and 12 plain processes 13,000/s (3 runs). With a journal, or without `discard`, an unlink does not wait for a discard.
 
 ## CPU per file
 
@@ -119,6 +120,40 @@ Before, 23% of the first row was `futex`: a thread made two system calls for eac
 GIL after each. Now the event loop starts writeback, a thread waits for the last file only, and the
 unlink threads share one CPU. With a journal, 74% of what remains is kernel time: 22% open, 15%
 unlink, 13% writeback, 8% write.
+## Transfer options
+
+`experiments/transfer_options.py` runs the real pull and send jobs, here on a busy machine. A tenant
+has 5,000 files and 25 MB. Seconds, median (range) of 3 runs. Links are simulated, and those rows
+used tmpfs.
+
+| Three tenants, to three servers of three members | 1 Gbit/s | 10 Gbit/s |
+|---|---|---|
+| Fan-out from the source's primary | 2.30 (2.26-2.30) | 2.69 (2.48-3.11) |
+| Chain through the target's members | 1.65 (1.48-1.78) | 1.58 (1.42-1.89) |
+| **Each member from a different source member** | 1.46 (1.09-1.60) | 0.59 (0.50-0.70) |
+
+The guess that a chain only adds its stages' times was wrong for a drain, where one sender is the
+limit. Pairs beat both, and are in the product.
+
+| One tenant | 100 Mbit/s | 1 Gbit/s |
+|---|---|---|
+| **Uncompressed** | 2.08 (2.07-2.08) | 0.31 (0.26-0.34) |
+| zlib level 1, random rows | 2.08 (2.08-2.10) | 0.69 (0.61-1.46) |
+| zlib level 1, hexadecimal text | 1.27 (1.26-1.32) | 0.84 (0.77-0.94) |
+
+Moves stay within a region, whose links are faster than zlib, so compression stayed out.
+
+| Cold cache; files read ahead | 1 | 16 | 64 |
+|---|---|---|---|
+| Random order | 2.86 (2.49-3.66) | 0.83 (0.80-1.03) | 1.51 (1.35-1.81) |
+| Inode order | 2.20 (1.85-2.71) | **0.88 (0.75-1.94)** | 0.76 (0.73-0.80) |
+
+Readahead gains 2.5 times, and order is within the noise. The product already read 16 files at once in
+manifest order, which is inode order for a seeded or moved copy.
+
+A 1 GB tenant took 3.11 s (2.76-3.98) in one worker, 1.92 s (1.72-1.94) in two parts and 1.26 s
+(1.02-1.28) in four. That helps one move without traffic. In a drain, other tenants already use the
+workers and the pacing window, and parts would need a shared manifest, so splitting stayed out.
 
 ## Pacing
 
@@ -145,9 +180,18 @@ The first controller took the lowest tail latency that it had ever seen as its b
 low, so ordinary noise counted as congestion. On 52 separate machines, half of the members stayed near
 the minimum window while their hosts were 55-90% idle. The base is now the lower quartile of recent
 estimates. The allowed delay then was a setting, which had to be 15 ms on those machines. Now the
-primary times whole writes, replication included, and bulk work may add that much. With default
-settings on 13 two-core VMs, no sampled window was below 3, 60% were at the cap of 8, and the worst
-p99 ratio was 1.65. The cap became 16, and the least number of workers 2.
+primary times whole writes, replication included, and the allowed delay follows that time.
+
+| Allowed delay | Result with default settings and `replica_count = 3`, one run each |
+|---|---|
+| A whole write | 13 two-core VMs: no window below 3, 60% at the cap of 8, 0.155 moves/s per VM |
+| The same, with a cap of 16 and two workers | 28 VMs: 0.158 moves/s per VM, so no gain. p99 was 2.2 times idle on the median server. |
+| The same, on one machine at scale 0.2 | 20.4 s, but p99 was 4.9 times idle |
+
+Two changes followed together. The allowed delay is half a write, because a write can wait for two
+commits. And a deletion's threads scale with its share: before, even a waiting job ran its first 512
+files with 16 threads. Pacing still sees only the local sync. Feedback from the latency of whole
+writes would also see a shortage of CPU, and has not been measured.
 
 Stalls of the event loop caused the longest pauses, and not the disk: see
 [write-pause.md](write-pause.md).
