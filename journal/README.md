@@ -18,6 +18,7 @@ as it is now, read [docs/](../docs).
 - [Reaching etcd: JSON gateway or gRPC](etcd-client.md)
 - [Restarting etcd members safely](etcd-membership.md)
 - [Bottlenecks on the way to the whole fleet](fleet-scale.md)
+- [Connections in a large region](connections.md)
 
 ## Planning
 
