@@ -70,7 +70,7 @@ None of these lost a write or returned a wrong row.
 Commit `7b67c30` rebuilt 52 servers with three members each for 30 minutes, through 54 single faults
 and one power loss of all 58 machines of the fleet. None of 2.9 million acknowledged writes was
 lost, but the run does not count as a pass, because of the load generator's failure above.
-[docs/testing.md](../docs/testing.md#on-separate-machines) has its repetition. Its throughput, with
+Its throughput, with
 one run of each size:
 
 | Database machines | `--max-unavailable` | Moves/s in the first 90 s | Over 30 minutes |
@@ -81,3 +81,26 @@ one run of each size:
 
 Besides pacing, two things kept the machines idle. Every drain used every converted server, so each
 wave waited for the slowest target. A campaign's final refill spent 130 s on rounds of a few moves.
+
+## The second run on 60 machines
+
+[docs/scale.md](../docs/scale.md#one-region-on-60-machines) has the result: 6.0 moves/s on half the
+cores. Pacing no longer limited it: on 13 machines, most members had the largest window. Each row is one
+run of about 2 minutes, from a standing start.
+
+| Option | Moves/s per machine | CPU in use |
+|---|---|---|
+| One server per machine | 0.155 | 58% |
+| Two servers per machine, so twice as many targets | 0.135 | 68% |
+| One server, with two workers per member and twice the largest window, on 28 machines | 0.158 | |
+
+The guess that more targets would use the idle CPU was wrong. Three of the 13 machines were then
+saturated, nearly every move involved one of them, and the median move took 34 s instead of 17 s. The
+short run understates that option, because more of its moves were unfinished at the end. A move costs
+about 4.6 core-seconds on these machines, most of it in the kernel. The run on 28 machines missed the
+latency guard by more than the long one (2.2× on the median server, 3.4× on the worst): its p99 with
+moves was the same, and its idle p99 lower.
+
+An earlier run of the whole fleet saw a write outage of 76 s after a control-plane isolation of 30 s.
+Five such isolations with warm route caches, on 15 and 60 machines, caused no outage of even 1 s. The
+earlier run had mostly cold caches and 500 members, and that combination was not repeated on separate machines.
