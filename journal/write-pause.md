@@ -130,7 +130,7 @@ variants are in `experiments/worker_scheduling`. The cost of the priority is a d
 about 30% longer on two cores. I/O priorities were not tried again: they had gained nothing in the
 roofline measurements.
 
-The probes offer 200 writes/s for each moving tenant on the same two cores, and about half of a long
+The probes offer 200 writes/s for each moving tenant on the same two cores, and up to half of a long
 pause passes before the probe has sent the write.
 
 ## Durable writes per second
