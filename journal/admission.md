@@ -20,7 +20,7 @@ random targets. It models round trips and conflicts, not CPU. Moves/s, and confl
 | Concurrent batches, merged by shared keys | 485 (0) | 2,345 (0.07) | 1,882 (0.11) | 3,504 (0.04) |
 | The same, reading placements before locking | 515 (0) | 2,487 (0.07) | 2,096 (0.10) | 3,938 (0.03) |
 | The same, handoff and publish in one transaction | 545 (0) | 2,599 (0.07) | 2,362 (0.11) | 4,324 (0.03) |
-| Both (shipped) | 582 (0) | 2,906 (0.07) | 2,582 (0.10) | 4,567 (0.02) |
+| Both | 582 (0) | 2,906 (0.07) | 2,582 (0.10) | 4,567 (0.02) |
 
 All rows retry a conflict from the mirror when the watch has already delivered the other commit.
 Always reading first gave 582, 2,627, 2,224 and 4,325 in the last row.
@@ -44,7 +44,38 @@ run alternately on two commits, three times each (median and range):
 The later commit has the early read, the merged transaction, one command per creation batch, and
 unrelated changes. Two orchestrators were slower than one, at twice the CPU per move. The likely
 cause is conflicts: that round's tenants go mostly to the ten servers that the previous round
-emptied, so both write the same ledgers. One owner per ledger would remove them; it was not built.
+emptied, so both write the same ledgers. One owner per ledger would remove them.
+
+## One owner, and group commit
+
+The model above has a flaw: it lets a source's owner admit its moves. In reality one orchestrator
+schedules the whole region, so admissions and releases of a source came from two processes. It also
+omits CPU, and a commit costs a gRPC call, a Raft entry, and a watch message in every orchestrator.
+
+Each row adds one change. One drain of 6,000 tenants from 10 of 100 servers, with 4 orchestrators and
+TLS. The load average was 43 to 60, so the counts are reliable and the times are not.
+
+| Change | Commits | Conflicts | Orchestrator ms per move | etcd ms per move | Moves/s |
+|---|---|---|---|---|---|
+| Moves divided by source | 3,765 | 2,159 | 7.7 | 6.5 | 363 |
+| The scheduler runs all moves | 2,337 | 822 | 6.2 | 4.0 | 294 |
+| It reads a plan's uncached placements in bulk | 2,758 | 873 | 9.3 | 5.4 | 213 |
+| Two commits at a time, of any 500 keys; it also writes the usage reports | 704 | 305 | 5.1 | 2.5 | 306 |
+| It reads the cached placements again too | 690 | 4 | 4.1 | 2.0 | 468 |
+
+The first change alone was slower, because one core then did the work of four. The second gained
+nothing, and the last shows why: a placement that was cached while another orchestrator finished its
+creation was stale, and made a whole batch conflict. Batching by key remains in the experiment. A batch
+that conflicts twice is halved, so that one contended key cannot starve the rest.
+
+A drain of one server is limited by its 16 slots and the commits that each move waits for. Queueing
+the next admission behind a release, before that has committed, cut the commits for 4,000 tenants from
+1,799 and 2,004 to 1,471 and 1,887. The times could not be told from noise.
+
+The price is that a region's move rate no longer grows with its orchestrators. The owner's profile is
+flat: socket writes 12%, the committer 10%, the event loop 7%, the planner's table of moved rates 7%
+and gRPC 5%. The next steps would be to serve the route feed only from the other orchestrators, or to
+send one command for several moves. Neither was built.
 
 ## Unknown outcomes
 

@@ -73,7 +73,7 @@ None of these was measured alone.
 ## The outage of 76 s
 
 On the whole fleet, a 30 s partition of one control plane gave one tenant a write outage of 76 s.
-That run's logs and history were not kept, and the outage has not been reproduced in full.
+That run's logs and history were not kept, so its cause can only be inferred.
 
 | Guess | Test | Last failure after the partition ended |
 |---|---|---|
@@ -82,8 +82,15 @@ That run's logs and history were not kept, and the outage has not been reproduce
 | Moves in progress on crowded machines | The same with a campaign, the fleet's commit, on 4 shared cores | 3.4 s |
 | Handshakes at the region's size | 167 servers and routers with TLS and empty caches, load average 26 | 2.9 s |
 | | The same at a load average of 69: the fleet's commit, and with batched accepts | 20 s and 20 s |
+| | The same on 3 cores of an overloaded machine: the fleet's commit, and with handshakes in threads | Over 30 s in both; healthy after 41 s, and after 24 to 43 s |
 
-Only a shortage of CPU delayed the recovery. During the partition no router can look a route up, so
-afterwards all of them connect to all servers at once. Even in the run that recovered quickly, requests
-failed with "no reply" from all three members of a server. That led to the router change above. The
-fleet's machines ran about 12 members on each core, which makes this the likely cause.
+Only a shortage of CPU delayed the recovery, and with enough of it the outage was as long as on the
+fleet. All members reconnect to all orchestrators. No router could look a route up meanwhile, so all
+routers also connect to all servers at once. Recovery then takes those handshakes divided by the spare
+CPU, and threads do not help where no core is free. The fleet's machines ran about 12 members on each
+core, which makes this the likely cause.
+
+Even in a run that recovered quickly, requests failed with "no reply" from all three members of a
+server: any stall of 0.1 s still made a router connect to the standbys. It now waits 0.5 s, before
+which no standby can have been promoted. The starved run was not repeated after that change. On an
+otherwise idle machine, reads at 1,000 servers recovered at once; docs/scale.md has the figures.

@@ -10,34 +10,17 @@ profiles are from one shared 32-core machine that was overloaded, so only their 
 | 1,000 servers | Unrelated allocating lines led the Python profile | Garbage collection, 35% in `perf` | Higher thresholds | `gc_collect_main` from 22% to 4% |
 | 1,000 servers | `status` took 10 s | 3,000 heartbeats a second at every orchestrator | At most 1,000 a second | 0.5 s, but on an idle machine |
 | 2 million keys | etcd compacted for 243 s of 16 minutes | Each compaction scans every key | Every 5 minutes, not every minute | Not measured alone |
-| 1,000 routers | 236 moves a second, against 618 at a tenth | Unknown. The feed and heartbeats are suspects. | Publish routes less often | Not measured |
+| 1,000 routers | 236 moves a second, against 618 at a tenth | Unknown at first | Publish routes less often | Route p99 from 0.21 to 0.6 s; the rate was not measured |
+| 1,000 servers | As slow with 150,000 tenants: 1.2 commits and 0.3 conflicts per move | Servers, not tenants: with many targets, few transactions shared a key | One owner and group commit; see admission.md | With the other changes here, 236 to 415 moves a second, although TLS was added |
+| 3,000 members | No start, and 820 MiB, with TLS | Accepts, handshakes and buffers | See connections.md | Healthy in 22 s; 377 MiB |
+| 3,000 members | A restart took 5.9 s | Handshakes on the event loop | Threads | 3.3 s |
+| 1,000 routers | Read p99 of 18 ms, 30 s after a restart | Each miss read etcd | A route cache in the orchestrator | 5.4 and 7.0 ms |
+| 13 regions | `status` took 1.9 s | 15 handshakes per region, in six sequential steps | 6 in two steps | 0.83 and 0.97 s, but on one machine |
+| 530,000 moves | The database reached 1,193 MiB, against 685 before group commit | Retention counts revisions, which had become larger | 4,000 revisions, not 20,000 | 665 MiB after a million |
+| 1,000 servers | Takeover took 5.3 s | Earlier runs had not always killed the scheduler. A lease was checked up to 1 s late, and ten drains are then planned in turn. | Check it when it expires | Not measured at that size |
 
 A wrong guess: etcd reported 80 s of "index compaction pause", which looked like the cause of the slow
 `status`. But no supervisor's 2 s read had failed, so those pauses did not block requests.
-
-## The first start of 3,000 members with TLS
-
-Twelve regions of 500 members became healthy within about a minute. The largest stayed at 159 to 175
-healthy servers of 1,000. Its orchestrators spent 78% of their time in TLS handshakes, and each of their
-hosts had 11,500 sockets in CLOSE-WAIT. The listen queue held 4,096 connections, which took longer to
-serve than the clients' 3 s timeout, so nearly every handshake was for a client that had left. The
-one-machine benchmark could not show this, because it has no TLS.
-
-With a queue of 128, connections accumulated, but the orchestrators stayed saturated: 43% handshakes,
-and 20% rescanning the waiting transactions, apparently of retried promotions. The region became
-healthy only when its hosts were started over 90 s.
-
-`python -m benchmarks.connection_storm --seconds 35` reproduces the first part on one machine. It counts
-the clients of 3,000 that connect. One run each, at a load average of 30:
-
-| Other work per loop iteration | Queue 4,096, timeout 3 s | Queue 128 | Queue 128, handshake timeout 15 s |
-|---|---|---|---|
-| 3 ms | 298 | 1,926 | 2,781 |
-| 30 ms | 77 | 76 | 856 |
-
-Both changes are in, and the rescan is skipped while no commit can start. The server now makes progress,
-but the counts suggest that it accepts only one connection per loop iteration. Accepting in batches,
-TLS session resumption, and one connection per host instead of per member have not been tried.
 
 ## Campaigns
 
@@ -48,5 +31,5 @@ TLS session resumption, and one connection per host instead of per member have n
   about 2 a second. The run therefore measures the duration of a move on crowded machines, and not the
   capacity of the fleet. No profile was taken during it.
 - The isolated region refused far more requests than the design suggests. Each of its 56 app servers
-  had seen only about 350 requests for 2,100 active tenants, so many routes were not cached. Why
-  one outage lasted 76 s after a partition of 30 s is unknown; reconnection as above is a suspect.
+  had seen only about 350 requests for 2,100 active tenants, so many routes were not cached. One
+  outage lasted 76 s after a partition of 30 s; connections.md has the search for its cause.
