@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import itertools
+import random
 import shutil
 import time
 from collections.abc import Iterator
@@ -15,6 +16,7 @@ from benchmarks.scale.control_plane import ControlPlaneCluster
 from benchmarks.scale.packet_filter import mark_control_plane
 from benchmarks.scale.servers import HandoffEvent, ListActiveTenants, ServerHost, TakeHandoffs
 from benchmarks.scale.workers import Region, WorkerPool, start_workers
+from tenantshift.concurrency.batching import split_batches
 from tenantshift.launcher.state import StateDirectory
 from tenantshift.runtime.credentials import read_credentials
 from tenantshift.verification.admin_client import AdminClient
@@ -52,9 +54,11 @@ class Testbed:
 
     def create_tenants(self) -> None:
         bodies = [
-            {"tenants": [{"name": name, "server": server} for name in names]}
+            {"tenants": [{"name": name, "server": server} for name in batch]}
             for server, names in self.tenants_by_server.items()
+            for batch in split_batches(names, LARGEST_SERVER_TENANT_COUNT)
         ]
+        random.shuffle(bodies)  # Concurrent requests for one server would conflict on its ledger.
         post_concurrently(self.endpoints, "/v1/tenants", bodies)
 
     def wait_until_healthy(self, *orchestrator_urls: str) -> None:
