@@ -2,23 +2,29 @@
 
 import asyncio
 
+import pytest
+
 from tenantshift.protocol import admin
 from tests.simulation.cutover import list_members
 from tests.simulation.fleet import TENANT_NAMES, Fleet
 from tests.simulation.scenario import check_convergence, submit_operation
 
 
-def test_full_disk_at_the_conversion_and_an_old_catalog_cause_no_quarantine():
+@pytest.mark.parametrize("is_power_loss", [False, True])
+def test_interrupted_conversion_and_an_old_catalog_cause_no_quarantine(is_power_loss):
     async def run_scenario(fleet):
         (member,) = list_members(fleet, "db-0")
         snapshot = fleet.catalog.snapshot_disk()
         await submit_operation(fleet, admin.DrainSpec(servers=["db-0"]))
         await check_convergence(fleet)
 
-        def fill_disk(node, name):
-            member.volume.is_full |= name == "member.after_initialize"
+        def interrupt_conversion(node, name):
+            if name == "member.after_initialize":
+                member.volume.is_full = not is_power_loss
+                if is_power_loss:
+                    member.cut_power()
 
-        fleet.handle_failpoint = fill_disk
+        fleet.handle_failpoint = interrupt_conversion
         await submit_operation(fleet, admin.RebuildSpec(servers=["db-0"]))
         await asyncio.sleep(5)
         assert (await fleet.call_admin(lambda api: api.servers.get_server("db-0"))).incarnation == 2

@@ -1,9 +1,11 @@
-"""`up` registers a server with an empty catalog before any member has exposed the loss."""
+"""A host returns with an empty disk, for its member, its catalog or both."""
 
 import asyncio
 
 import pytest
 
+from tenantshift.dbserver.jobs.messages import GetManifest
+from tenantshift.protocol import admin
 from tenantshift.protocol.errors import UnavailableError
 from tests.simulation.faults import FaultInjector
 from tests.simulation.fleet import Fleet
@@ -58,3 +60,29 @@ def test_tenants_of_a_stopped_server_are_not_denied_after_it_is_added_again():
             await fleet.call_admin(lambda api: api.tenants.get_tenant("t0"))
 
     Fleet(0, replica_count=1).run_scenario(run_scenario)
+
+
+def test_primary_that_lacks_files_is_not_healthy():
+    async def run_scenario(fleet):
+        emptied, intact, send_request = *fleet.members[:2], fleet.network.call
+
+        def fail_repairs(address, request, timeout_seconds):
+            is_repair = isinstance(request, GetManifest)
+            return send_request("absent" if is_repair else address, request, timeout_seconds)
+
+        spec = admin.TenantSpec(name="seeded", server="db-0", file_count=2, size_bytes=600)
+        await fleet.call_admin(lambda api: api.tenants.create_tenants([spec]))
+        fleet.network.call = fail_repairs
+        emptied.kill()
+        emptied.replace_disk(None)
+        emptied.start()
+        await asyncio.sleep(5)
+        for node in (intact, emptied):
+            node.kill()
+            node.start()
+        await asyncio.sleep(2)
+        view = await fleet.call_admin(lambda api: api.servers.get_server("db-0"))
+        assert view.primary == emptied.name
+        assert not view.members[0].healthy
+
+    Fleet(0, replica_count=2).run_scenario(run_scenario)

@@ -9,6 +9,7 @@ import structlog
 
 from tenantshift.dbserver.disk import (
     Disk,
+    get_replacement_path,
     open_descriptor,
     read_file,
     replace_file,
@@ -29,6 +30,7 @@ from tenantshift.replication.wal_format import WalHeader
 
 WAL_PATH = "wal"
 ASSIGNMENT_PATH = "assignment"
+_PENDING_ASSIGNMENT_PATH = get_replacement_path(ASSIGNMENT_PATH)
 
 logger = structlog.get_logger()
 
@@ -46,15 +48,28 @@ class DataDirectory:
 
     def read_assignment(self) -> ServerAssignment | None:
         """Return the stored assignment, unless it is damaged or describes other data."""
-        try:
-            contents = read_file(self._disk, ASSIGNMENT_PATH)
-            assignment = decode_envelope(contents, ServerAssignment, ASSIGNMENT_PATH)
-        except (FileNotFoundError, CorruptDataError):
+        if (assignment := self._read_assignment_file(ASSIGNMENT_PATH)) is None:
             return None
         header = self._read_header()
         if header and (header.member, header.incarnation) != (self._member, assignment.incarnation):
             return None
         return assignment
+
+    def read_latest_assignment(self) -> ServerAssignment | None:
+        """Prefer the assignment of a later incarnation whose initialization was interrupted."""
+        stored, header = self.read_assignment(), self._read_header()
+        pending = self._read_assignment_file(_PENDING_ASSIGNMENT_PATH)
+        if pending is None or (stored and stored.incarnation >= pending.incarnation):
+            return stored
+        if header and (header.member != self._member or header.incarnation > pending.incarnation):
+            return stored
+        return pending
+
+    def _read_assignment_file(self, path: str) -> ServerAssignment | None:
+        try:
+            return decode_envelope(read_file(self._disk, path), ServerAssignment, path)
+        except (FileNotFoundError, CorruptDataError):
+            return None
 
     async def write_assignment(self, assignment: ServerAssignment) -> None:
         await replace_file(self._disk, ASSIGNMENT_PATH, encode_envelope(assignment))
@@ -73,10 +88,7 @@ class DataDirectory:
             # After a process crash, the page cache may hold writes that were never synced.
             await self._disk.sync_paths([WAL_PATH, "."])
         elif header.incarnation <= assignment.erasable_incarnation or not self._has_tenants():
-            if not self._has_tenants():
-                # Erasing frees no space. On a full disk, fail while the old identity is intact.
-                write_replacement(self._disk, ASSIGNMENT_PATH, encode_envelope(assignment))
-            await self._erase(assignment.incarnation)
+            await self._erase(assignment)
         else:
             raise ForeignDataError(
                 f"the data directory holds tenants of incarnation={header.incarnation}, but the "
@@ -114,7 +126,7 @@ class DataDirectory:
                 "the data directory holds tenants of an unknown incarnation; move it aside and "
                 "restart the member"
             )
-        await self._erase(assignment.incarnation)
+        await self._erase(assignment)
 
     def _read_header(self) -> WalHeader | None:
         try:
@@ -128,9 +140,15 @@ class DataDirectory:
         has_directory = TENANTS_DIRECTORY in self._disk.list_directory(".")
         return has_directory and bool(self._disk.list_directory(TENANTS_DIRECTORY))
 
-    async def _erase(self, incarnation: int) -> None:
+    async def _erase(self, assignment: ServerAssignment) -> None:
+        incarnation = assignment.incarnation
         logger.info("initializing_data_directory", incarnation=incarnation)
         reach_failpoint("member.before_initialize")
+        # An old catalog forgets this incarnation, so record it first, unless that may need the
+        # space that erasing frees.
+        if not self._has_tenants():
+            write_replacement(self._disk, ASSIGNMENT_PATH, encode_envelope(assignment))
+            await self._disk.sync_paths([_PENDING_ASSIGNMENT_PATH, "."])
         await initialize_store(self._disk)
         await self._disk.remove_files([ASSIGNMENT_PATH])
         await self._create_wal(incarnation)

@@ -43,7 +43,7 @@ from tenantshift.protocol.errors import NotPrimaryError
 from tenantshift.protocol.membership import LogPosition
 from tenantshift.protocol.network import Dispatcher, Network
 from tenantshift.protocol.server_client import ServerClient
-from tenantshift.protocol.types import CopyRole, Redirect
+from tenantshift.protocol.types import Redirect
 from tenantshift.replication.interfaces import Peer, ReplicatedLog
 
 _INSTALLS_PER_CHECKPOINT = 256
@@ -51,11 +51,12 @@ _INSTALLS_PER_CHECKPOINT = 256
 
 
 async def initialize_store(disk: Disk) -> None:
-    """Leave a durable, empty store on `disk`, whatever store it held."""
+    """Leave an empty store on `disk`, whatever store it held. The caller syncs the directory."""
     disk.create_directory(TENANTS_DIRECTORY)
     await disk.remove_files([CHECKPOINT_PATH])
-    await disk.sync_paths(["."])
-    for copy in list_copy_directories(disk):
+    if copies := list_copy_directories(disk):
+        await disk.sync_paths(["."])
+    for copy in copies:
         await delete_directory(disk, Pacer(MAX_SHARE), get_copy_directory(copy))
 
 
@@ -204,8 +205,7 @@ class StorageEngine:
         self._files.resume()
 
     def is_repairing(self) -> bool:
-        roles = map(self.store.ledger.state.get_role, self.store.incomplete_copies)
-        return CopyRole.ACTIVE in roles
+        return bool(self.store.incomplete_copies)
 
     def is_complete(self) -> bool:
         return not (self.store.incomplete_copies or self._files.has_obsolete_copies())

@@ -74,7 +74,7 @@ class Member:
         self._workers = workers
         self._before_reuse = before_reuse
         self._directory = DataDirectory(disk, settings.name, environment.random, wal_bytes)
-        self._assignment = self._stored_assignment = self._directory.read_assignment()
+        self._assignment = self._stored_assignment = self._directory.read_latest_assignment()
         self._control_plane = ControlPlaneClient(
             environment.network,
             settings.orchestrator_addresses,
@@ -112,7 +112,7 @@ class Member:
             report,
             assignment=self._stored_assignment,
             usage=usage,
-            is_repairing=self.incarnation.engine.is_repairing(),
+            is_repairing=report.is_repairing or self.incarnation.engine.is_repairing(),
         )
 
     def _build_heartbeat(self) -> Heartbeat:

@@ -55,7 +55,7 @@ class HeartbeatTable:
         return [r.heartbeat for r in self.get_last_heartbeats(server).values() if r.is_recent]
 
     def get_ready_heartbeats(self, server: ServerRecord) -> dict[str, Heartbeat]:
-        """Return the heartbeats of the members that are ready, and hold every live tenant."""
+        """Return the heartbeats of the members that are ready, and hold every copy."""
         received = self.get_last_heartbeats(server.name).items()
         return {
             member: r.heartbeat

@@ -98,7 +98,7 @@ class MemberReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
     assignment: ServerAssignment | None = None  # as persisted; None on an empty disk
     is_serving: bool = False  # it is the primary, and its generation record has committed
     is_ready: bool = False  # it is serving, or is a standby that has caught up
-    is_repairing: bool = False  # it lacks files of a live tenant
+    is_repairing: bool = False  # it may lack files of a copy
     committed: LogPosition = EMPTY_LOG_POSITION
     usage: UsageReport | None = None  # only while serving
     problem: str | None = None  # a condition that needs an operator

@@ -108,6 +108,7 @@ class Replica:
         return MemberReport(
             is_serving=self._primary is not None and self._primary.is_serving,
             is_ready=self._standby.is_ready,
+            is_repairing=self._standby.has_unapplied_backlog(),
             committed=self._log.applied,
             problem=self._restart.problem
             or self._election.quarantine_reason

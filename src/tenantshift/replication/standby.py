@@ -69,6 +69,11 @@ class Standby:
         is_writable = self._log.checkpoint_problem is None
         return self.is_ready and is_writable and self._state_machine.is_complete()
 
+    def has_unapplied_backlog(self) -> bool:
+        """Return whether an entry from before its catch-up, which may need files, is unapplied."""
+        target = self._catch_up_target
+        return target is not None and self._log.applied < target.end
+
     def restart_catch_up(self) -> None:
         """Stop trusting this member's log, as after a restart."""
         self.is_caught_up = self.is_ready = self._has_applied_target = False
