@@ -47,4 +47,7 @@ begin at failpoints, and clients send a burst after each operation starts.
   server, which would have hidden a failure to return unaided.
 - With two members, it corrupted a file on one and then emptied the other, which destroys both
   copies. A member with undetected damage looks in sync. Those schedules showed that the server then
-  commits nothing, because the returning member can never hold every file.
+  commits nothing, because the returning member can never hold every file. With three members the
+  third copy survived the same two faults, except in 1 of 100,000 schedules: that member was down, and
+  on its return a snapshot replaced the log that held its latest changes. Flushing before a snapshot
+  is installed might cover that, and was not tried. The second fault now waits for the repair.
