@@ -17,7 +17,7 @@ profiles are from one shared 32-core machine that was overloaded, so only their 
 | 1,000 routers | Read p99 of 18 ms, 30 s after a restart | Each miss read etcd | A route cache in the orchestrator | 5.4 and 7.0 ms |
 | 13 regions | `status` took 1.9 s | 15 handshakes per region, in six sequential steps | 6 in two steps | 0.83 and 0.97 s, but on one machine |
 | 530,000 moves | The database reached 1,193 MiB, against 685 before group commit | Retention counts revisions, which had become larger | 4,000 revisions, not 20,000 | 665 MiB after a million |
-| 1,000 servers | Takeover took 5.3 s | Earlier runs had not always killed the scheduler. A lease was checked up to 1 s late, and ten drains are then planned in turn. | Check it when it expires | Not measured at that size |
+| 1,000 servers | Takeover took 5.3 s | Earlier runs had not always killed the scheduler. A lease was checked up to 1 s late, and ten drains are then planned in turn. | Check it when it expires | Still 5.1 s at 100 servers on a busy machine |
 
 A wrong guess: etcd reported 80 s of "index compaction pause", which looked like the cause of the slow
 `status`. But no supervisor's 2 s read had failed, so those pauses did not block requests.
