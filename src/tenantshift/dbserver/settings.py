@@ -9,7 +9,7 @@ from tenantshift.runtime.settings import ProcessSettings
 MAX_WORKER_COUNT = 8
 DEFAULT_SCRUB_INTERVAL_SECONDS = 3600.0
 DEFAULT_SCRUB_READS_PER_SECOND = 50.0
-DEFAULT_PACING_DELAY_MS = 2.0
+DEFAULT_PACING_DELAY_MS = 1.5
 
 
 class DbServerSettings(ProcessSettings, frozen=True, kw_only=True):

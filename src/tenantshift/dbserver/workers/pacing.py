@@ -10,13 +10,13 @@ from tenantshift.protocol.types import CopyId
 MIN_WINDOW = 0.3
 MAX_WINDOW = 32.0
 _INITIAL_WINDOW = 1.0
-_MAX_WINDOW_WITH_TRAFFIC = 16.0
+_MAX_WINDOW_WITH_TRAFFIC = 8.0
 _MAX_DELETION_WINDOW = 4.0  # Above it the kernel throttles discards, which then do not merge.
 _MIN_SHARE = 0.01  # A waiting transfer still advances, so that its move does not time out.
 
-# These two factors balance when 5% of the commits are slow.
+# These two factors balance when 3.7% of the commits are slow.
 _INCREASE_FACTOR = 1.0086
-_DECREASE_FACTOR = 0.85
+_DECREASE_FACTOR = 0.8
 
 
 class PacingController:
