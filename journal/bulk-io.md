@@ -207,6 +207,17 @@ With 7% of commits allowed to be slow, three new seeds took 45.9, 40.7 and 39.8 
 2.00, 1.99 and 1.77. Half scale had promised more margin than that, so the target went back to 5%. The
 first of those seeds then took 46.3 s at a ratio of 1.77.
 
+With merged discards, on seeds 41, 42 and 43. The first two rows alternated.
+
+| Version | Time, s | p99 / idle | Longest pause, ms |
+|---|---|---|---|
+| Baseline | 69.0, 44.9, 47.4 | 14.8, 13.1, 3.3 | 305, 258, 71 |
+| 2 ms of delay, 5% slow, cap 16 | 25.8, 29.9, 32.6 | 1.78, 2.57, 2.03 | 80, 36, 28 |
+| 1.5 ms, 3.7% slow, cap 8: the default | 32.8, 34.9, 37.2 | 1.57, 1.91, 1.50 | 63, 29, 21 |
+
+The long pause of seed 41 is unexplained. In earlier traces, commits stalled for 30 to 60 ms while a
+worker's `rename` or `fsync` took as long.
+
 ## Changes that gained nothing, and were removed
 
 - **One shared `syncfs` for concurrent small imports**, instead of six `fsync`s each: 4,000 small
