@@ -69,6 +69,10 @@ meters start at different times, was also wrong. A server with 250 requests/s is
 
 Busy servers are measured well, so a fixed narrow goal only adds moves there.
 
+The simulation may understate the cost. Three real rebuilds at scale 0.4 made 61, 74 and 78 moves
+against the baseline's 60, 68 and 46, and one still ended 11% from the mean load. The narrower goal
+was not measured alone on a real cluster.
+
 ## Other mistakes
 
 - A fill succeeded with no move while the only server with tenants was down, because shares are
