@@ -5,12 +5,11 @@ import contextlib
 import os
 import pwd
 import signal
-import tempfile
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.runtime.data_directory import lock_data_directory, sync_directory
+from tenantshift.runtime.data_directory import lock_data_directory, replace_file
 from tenantshift.runtime.tls import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME
 
 SERVICE_USER = "postgres"
@@ -19,13 +18,7 @@ SHUTDOWN_TIMEOUT_SECONDS = 10.0
 
 def write_service_file(path: Path, contents: str) -> None:
     """Replace `path` atomically and durably. Only the owner of its directory can read it."""
-    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=".", delete=False) as file:
-        file.write(contents.encode())
-        os.fchown(file.fileno(), path.parent.stat().st_uid, -1)
-        file.flush()
-        os.fsync(file.fileno())
-    os.replace(file.name, path)
-    sync_directory(path.parent)
+    replace_file(path, contents.encode(), owner_id=path.parent.stat().st_uid)
 
 
 class ServiceDirectory:
