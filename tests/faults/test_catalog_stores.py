@@ -5,7 +5,9 @@ import contextlib
 import functools
 import itertools
 import random
+import re
 
+import aiohttp
 import pytest
 from aetcd import rpc
 
@@ -26,6 +28,7 @@ from tenantshift.catalog.store import (
 )
 from tenantshift.protocol.errors import TRANSIENT_ERRORS
 from tenantshift.protocol.failpoints import FAILPOINT_DIRECTORY_VARIABLE
+from tenantshift.runtime.tls import create_client_context
 from tests.support.catalog_processes import (
     TIMEOUT_SECONDS,
     CatalogProcesses,
@@ -248,13 +251,27 @@ async def test_last_voter_of_a_cluster_stops_serving(etcd):
         await assert_new_boot(store, session, ["key/acknowledged"])
 
 
-async def test_etcd_recovers_from_its_space_quota_by_compacting(tmp_path):
-    async with CatalogProcesses(tmp_path, "etcd", quota_bytes=8 << 20).run_store() as store:
+async def test_etcd_has_no_space_quota(etcd):
+    """A quota's alarm blocks writes until a defragmentation, which can corrupt a member."""
+    async with etcd.run_store(), aiohttp.ClientSession() as http:
+        tls_context = create_client_context(etcd.tls_directory)
+        response = await http.get(f"https://{etcd.addresses[0]}/metrics", ssl=tls_context)
+        assert "etcd_server_quota_backend_bytes -1\n" in await response.text()
+        response = await http.get(f"{etcd.processes[0].url}/metrics")
+        assert re.search(r"^tenantshift_catalog_size_bytes [1-9]", await response.text(), re.M)
+
+
+async def test_watch_from_a_compacted_revision_fails(etcd):
+    async with (
+        etcd.run_store() as store,
+        connect_members(etcd.addresses[:1], etcd.tls_directory) as (client,),
+    ):
         session = await connect_session(store)
         revisions = [await write_key(session, "key/large", bytes(500_000)) for _ in range(40)]
+        await client.call("Compact", rpc.CompactionRequest(revision=revisions[-1]), TIMEOUT_SECONDS)
+        assert await list_keys(session) == ["key/large"]
         with pytest.raises(RevisionCompactedError):
             await asyncio.wait_for(Traffic(session).watch_keys(revisions[0]), TIMEOUT_SECONDS)
-        assert await list_keys(session) == ["key/large"]
 
 
 async def test_slow_watch_does_not_skip_compacted_changes(etcd, monkeypatch):

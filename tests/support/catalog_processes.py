@@ -44,7 +44,7 @@ async def is_healthy(process):
 
 
 class CatalogProcesses:
-    def __init__(self, directory, kind, **etcd_options):
+    def __init__(self, directory, kind):
         self._directory = directory
         self._kind = kind
         self._token = generate_token()
@@ -57,7 +57,7 @@ class CatalogProcesses:
         )
         write_json_file(directory / "credentials.json", credentials)
         if kind == "etcd":
-            self._create_etcd_processes(etcd_options)
+            self._create_etcd_processes()
         else:
             self.addresses = [allocate_address()]
             self.processes = [self._create_process(CatalogSettings, "catalog", *self.addresses)]
@@ -93,7 +93,7 @@ class CatalogProcesses:
         for process in processes:
             process.kill()
 
-    def _create_etcd_processes(self, options):
+    def _create_etcd_processes(self):
         CertificateAuthority(self.tls_directory).issue_certificate([], self.tls_directory)
         members = [
             EtcdMember(
@@ -104,7 +104,7 @@ class CatalogProcesses:
             )
             for index in range(MEMBER_COUNT)
         ]
-        options |= {"members": members, "etcd_tls_directory": str(self.tls_directory)}
+        options = {"members": members, "etcd_tls_directory": str(self.tls_directory)}
         self.addresses = [member.client_address for member in members]
         self.processes = [
             self._create_process(EtcdSettings, member.name, member.rpc_address, **options)

@@ -1,13 +1,11 @@
 """The `catalog` process of a fleet that uses etcd."""
 
-import asyncio
 from pathlib import Path
 
 from prometheus_client import Gauge
 
 from tenantshift.catalog.etcd.client import connect_members
 from tenantshift.catalog.etcd.directories import MemberDirectories
-from tenantshift.catalog.etcd.quota import QuotaMonitor
 from tenantshift.catalog.etcd.rules import MemberState
 from tenantshift.catalog.etcd.settings import EtcdSettings
 from tenantshift.catalog.etcd.supervisor import EtcdSupervisor, GetEtcdMemberStatus
@@ -25,23 +23,19 @@ async def serve_member(settings: EtcdSettings, context: ProcessContext) -> None:
         async with connect_members(list(addresses.values()), tls_directory) as client_list:
             clients = dict(zip(addresses, client_list, strict=True))
             network = context.environment.network
-            supervisor = EtcdSupervisor(settings, network, clients, MemberDirectories(root))
-            quota_monitor = QuotaMonitor(clients[settings.name], settings.quota_bytes)
-            _register_metrics(supervisor, quota_monitor)
+            directories = MemberDirectories(root)
+            supervisor = EtcdSupervisor(settings, network, clients, directories)
+            _register_metrics(supervisor, directories)
             dispatcher = Dispatcher()
             dispatcher.register(GetEtcdMemberStatus, supervisor.report_status)
             await context.serve_rpc(dispatcher)
-            async with (
-                serve_process_http(context, check_health=supervisor.check_health),
-                asyncio.TaskGroup() as tasks,
-            ):
-                tasks.create_task(supervisor.run())
-                tasks.create_task(quota_monitor.run())
+            async with serve_process_http(context, check_health=supervisor.check_health):
+                await supervisor.run()
 
 
-def _register_metrics(supervisor: EtcdSupervisor, quota_monitor: QuotaMonitor) -> None:
+def _register_metrics(supervisor: EtcdSupervisor, directories: MemberDirectories) -> None:
     size = Gauge("tenantshift_catalog_size_bytes", "Size of this member's etcd database")
-    size.set_function(lambda: quota_monitor.size_bytes)
+    size.set_function(directories.measure_database_bytes)
     serving = Gauge("tenantshift_catalog_serving", "1 while this member votes and has a quorum")
     serving.set_function(lambda: supervisor.status.state is MemberState.SERVING)
 

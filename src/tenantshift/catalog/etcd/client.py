@@ -40,7 +40,7 @@ _ERRORS_WITHOUT_EFFECT = {
     "etcdserver: rpc not supported for learner": UnavailableError,
     "etcdserver: mvcc: required revision has been compacted": RevisionCompactedError,
 }
-"""Every other error is ambiguous. Even "database space exceeded" can follow an applied write."""
+"""Every other error is ambiguous."""
 
 
 class EtcdClient:

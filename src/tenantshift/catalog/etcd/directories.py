@@ -1,5 +1,6 @@
 """The etcd data directories of one member: a new one for each time that it joins a cluster."""
 
+import contextlib
 import secrets
 import shutil
 from pathlib import Path
@@ -67,6 +68,12 @@ class MemberDirectories:
                 f"etcd cannot open {directory}, whose disk has {free_bytes=}: free some space"
             )
         directory.rename(self._root / f"unreadable-{directory.name}")
+
+    def measure_database_bytes(self) -> int:
+        with contextlib.suppress(FileNotFoundError):
+            if directory := self.find_current():
+                return (directory / "member/snap/db").stat().st_size
+        return 0
 
     def _list_directories(self) -> list[Path]:
         return list(self._root.glob(f"{_PREFIX}*"))

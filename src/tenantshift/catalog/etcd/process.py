@@ -115,7 +115,9 @@ class EtcdRunner:
             "data-dir": directory,
             "initial-advertise-peer-urls": self._member.peer_url,
             "initial-cluster": f"{self._member.name}={self._member.peer_url}",
-            "quota-backend-bytes": self._settings.quota_bytes,
+            # No quota: only a defragmentation ends its alarm, and before etcd 3.4.38 and 3.5.23
+            # that corrupts a member that receives a snapshot meanwhile. Free pages are reused.
+            "quota-backend-bytes": -1,
             "logger": "zap",
             "log-level": "error",
             **extra_flags,

@@ -36,7 +36,6 @@ class EtcdSettings(ProcessSettings, frozen=True, kw_only=True):
         str, Meta(description="certificates for etcd, which always requires mutual TLS")
     ]
     etcd_executable: str = "etcd"
-    quota_bytes: Annotated[int, Meta(gt=0, description="size limit of the database")] = 8 << 30
 
     def __post_init__(self) -> None:
         names = {member.name for member in self.members}
