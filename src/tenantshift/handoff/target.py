@@ -1,5 +1,6 @@
 """The target's commands: reserve, prepare, activate and discard imports."""
 
+import asyncio
 import contextlib
 
 from tenantshift.handoff import records
@@ -20,6 +21,7 @@ class Target:
     def __init__(self, primary: Primary, copies: CopyLifecycle) -> None:
         self._primary = primary
         self._copies = copies
+        self._running_activations: dict[records.ImportActivated, asyncio.Event] = {}
 
     async def start_import(self, command: StartImport) -> CopyStatus:
         record = records.ImportStarted(command.move, catalog=command.catalog)
@@ -44,7 +46,15 @@ class Target:
         return record.lsn
 
     async def activate_copy(self, copy: CopyId, token: bytes) -> None:
-        await self._primary.commit_activation(records.ImportActivated(copy, token), copy)
+        """Concurrent calls share one record. A second one would cost its caller another commit."""
+        record = records.ImportActivated(copy, token)
+        while finished := self._running_activations.get(record):
+            await finished.wait()
+        self._running_activations[record] = asyncio.Event()
+        try:
+            await self._primary.commit_activation(record, copy)
+        finally:
+            self._running_activations.pop(record).set()
 
     async def activate_import(self, request: ActivateImport) -> CopyStatus:
         await self.activate_copy(request.copy, request.token)

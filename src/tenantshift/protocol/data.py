@@ -7,7 +7,7 @@ from msgspec import Struct
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.names import validate_name
 from tenantshift.protocol.network import Request
-from tenantshift.protocol.types import Redirect
+from tenantshift.protocol.types import Redirect, ServerEndpoint
 
 MAX_KEY_BYTES = 1024
 MAX_VALUE_BYTES = 1024 * 1024
@@ -32,12 +32,13 @@ class Precondition(Struct, frozen=True, array_like=True, gc=False):
         return self.exists and (self.row_lsns is None or row_lsn in self.row_lsns)
 
 
-class RowResult(Struct, frozen=True, gc=False, tag=True):
+class RowResult(Struct, frozen=True, gc=False, tag=True, omit_defaults=True):
     server: str
     epoch: int
     lsn: int  # the tenant's LSN at the request's position in the log
     row_lsn: int | None  # the LSN of the row's last write, which is its ETag; None after DELETE
     value: bytes = b""  # GET only
+    move_target: ServerEndpoint | None = None  # of a running move; routers connect to it early
 
 
 class RowRequest(Request[RowResult | Redirect], frozen=True, array_like=True):

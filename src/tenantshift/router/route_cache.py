@@ -1,7 +1,7 @@
 """The routes of the tenants that a router has been asked for."""
 
 import itertools
-from collections.abc import Container, Iterable
+from collections.abc import Container
 
 from msgspec import Struct
 
@@ -47,7 +47,8 @@ class RouteCache:
 
     def apply_routes(self, route_set: RouteSet, requested_tenants: Container[str]) -> None:
         """Apply the catalog's routes of the tenants that are cached or requested."""
-        self._update_endpoints(route_set.endpoints)
+        for endpoint in route_set.endpoints:
+            self.merge_endpoint(endpoint)
         for route in route_set.routes:
             if route.server is None:
                 self.discard_route(route.tenant, route.epoch)
@@ -64,7 +65,7 @@ class RouteCache:
         self.apply_routes(reply, found)
 
     def apply_redirect(self, tenant: str, redirect: Redirect) -> None:
-        self._update_endpoints([redirect.target])
+        self.merge_endpoint(redirect.target)
         self._store_route(
             tenant, _CachedRoute(redirect.target.name, redirect.epoch, redirect.token)
         )
@@ -83,8 +84,9 @@ class RouteCache:
             for evicted in list(itertools.islice(self._routes, 1 + self._max_routes // 100)):
                 del self._routes[evicted]
 
-    def _update_endpoints(self, endpoints: Iterable[ServerEndpoint]) -> None:
-        for new in endpoints:
-            old = self._endpoints.setdefault(new.name, new)
-            if (new.incarnation, new.generation) > (old.incarnation, old.generation):
-                self._endpoints[new.name] = new
+    def merge_endpoint(self, new: ServerEndpoint) -> ServerEndpoint:
+        """Keep and return the newer of `new` and the cached endpoint of its server."""
+        old = self._endpoints.setdefault(new.name, new)
+        if (new.incarnation, new.generation) > (old.incarnation, old.generation):
+            self._endpoints[new.name] = new
+        return self._endpoints[new.name]

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tenantshift.protocol.data import Precondition, RowOperation, RowRequest, RowResult
 from tenantshift.protocol.errors import InvalidRequestError
-from tenantshift.protocol.types import DriverName, Redirect
+from tenantshift.protocol.types import DriverName, Redirect, ServerEndpoint
 from tenantshift.router.route_cache import Destination
 from tenantshift.router.router import Router
 from tenantshift.router.server_link import ServerLink
@@ -57,7 +57,10 @@ class RowClient:
         request.validate()
         attempt = functools.partial(self._call_backend, request)
         is_read = request.operation is RowOperation.GET
-        return await self._router.call(request.tenant, attempt, is_idempotent=is_read)
+        result = await self._router.call(request.tenant, attempt, is_idempotent=is_read)
+        if result.move_target:
+            self._get_link(self._router.cache.merge_endpoint(result.move_target)).prepare_calls()
+        return result
 
     def _call_backend(
         self, request: RowRequest, destination: Destination, timeout_seconds: float
@@ -72,9 +75,11 @@ class RowClient:
     def _call_standin_server(
         self, request: RowRequest, destination: Destination, timeout_seconds: float
     ) -> Awaitable[RowResult | Redirect]:
-        endpoint = destination.endpoint
+        return self._get_link(destination.endpoint).call(request, timeout_seconds)
+
+    def _get_link(self, endpoint: ServerEndpoint) -> ServerLink:
         link = self._links.get(endpoint.name)
         if link is None:
             link = self._links[endpoint.name] = ServerLink(self._router.network, endpoint)
         link.update_endpoint(endpoint)
-        return link.call(request, timeout_seconds)
+        return link

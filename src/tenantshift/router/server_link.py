@@ -41,6 +41,7 @@ class ServerLink:
         self._is_suspected = False
         self._is_connecting = True  # until a probe has finished
         self._standby_probe_time = math.inf
+        self._next_preparation_time = -math.inf
         self._next_probe_times: dict[str, float] = {}
         self._probe_failures: dict[str, str] = {}
         self._send_times: dict[asyncio.Future[Any], float] = {}
@@ -54,6 +55,12 @@ class ServerLink:
         self._endpoint = endpoint
         if (endpoint.incarnation, endpoint.generation) > self._primary_version:
             self._suspect_primary()
+
+    def prepare_calls(self) -> None:
+        """Connect and confirm the primary in the background, so that a call need not wait."""
+        if (now := self._loop.time()) >= self._next_preparation_time:
+            self._next_preparation_time = now + CONFIRMATION_TTL_SECONDS / 2
+            self._send_probes()
 
     async def call(self, request: Request[ReplyT], timeout_seconds: float) -> ReplyT:
         """Send `request` to the primary at most once."""

@@ -296,3 +296,37 @@ async def test_revived_copy_takes_over_the_retired_directory(create_server):
         assert os.listdir(member.directory / "tenants") == ["acme.3"]
         assert await source.get_value("a", b"1", epoch=3) == b"value"
         assert len(await source.get_value("seed-2", b"0", epoch=3)) == 100
+
+
+async def test_replies_name_the_target_only_during_a_move(create_server, network):
+    source, target = await create_server(), await create_server()
+    await source.create_tenant()
+    replies = [await source.put_row("a", b"key", b"")]
+
+    async def send_requests(request):
+        if isinstance(request, ImportFiles):
+            replies.append(await source.put_row("a", b"key", b""))
+            replies.append(await source.execute(RowOperation.GET, "a", b"key"))
+
+    network.intercept = send_requests
+    await move_tenant(source, target)
+    assert [reply.move_target for reply in replies] == [None, target.endpoint, target.endpoint]
+
+
+async def test_redirected_writes_share_the_activation_record(create_server, network):
+    source, target = await create_server(), await create_server()
+    await source.create_tenant()
+
+    async def hold_activation(request):
+        target.holds_commits |= isinstance(request, commands.ActivateImport)
+
+    network.intercept = hold_activation
+    move = asyncio.create_task(move_tenant(source, target))
+    await wait_until(lambda: target.holds_commits and target.uncommitted)
+    token = (await source.put_row("a", b"key", b"")).token
+    writes = [target.put_row("a", key, b"", epoch=2, token=token) for key in (b"1", b"2")]
+    await asyncio.sleep(0.01)
+    assert len(target.uncommitted) == 1
+    target.release_commits()
+    assert [reply.lsn for reply in await asyncio.gather(*writes)] == [1, 2]
+    await move

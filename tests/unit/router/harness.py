@@ -63,6 +63,7 @@ class Server:
         self.epochs = {}
         self.contacted_indexes = set()
         self.redirects = {}
+        self.move_target = None
         self.delays = {}  # seconds, by tenant
         self.requests = []  # (member index, request)
         self.members = [
@@ -88,7 +89,9 @@ class Server:
         self.requests.append((index, request))
         await asyncio.sleep(self.delays.get(request.tenant, 0))
         if self.epochs.get(request.tenant) == request.epoch:
-            return RowResult(self.endpoint.name, request.epoch, len(self.requests), 1)
+            return RowResult(
+                self.endpoint.name, request.epoch, len(self.requests), 1, b"", self.move_target
+            )
         if request.tenant in self.redirects:
             return self.redirects[request.tenant]
         raise StaleEpochError("no such copy")

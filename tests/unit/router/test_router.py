@@ -28,6 +28,27 @@ async def test_redirect_delivers_the_token_while_the_control_plane_is_down():
 
 
 @run_in_virtual_time
+async def test_target_is_probed_before_the_redirect():
+    region = await create_warm_region()
+    region.source.move_target = region.target.endpoint
+    await region.put_row()
+    await asyncio.sleep(0.1)
+    assert region.target.contacted_indexes == {0}
+    assert region.target.requests == []
+    assert region.get_cached_epoch() == 1
+
+
+@run_in_virtual_time
+async def test_paused_target_does_not_delay_requests_to_the_source():
+    region = await create_warm_region()
+    region.source.move_target = region.target.endpoint
+    region.target.members[0].pause()
+    start_time = get_time()
+    assert (await region.put_row()).server == "source"
+    assert get_time() - start_time < 0.05
+
+
+@run_in_virtual_time
 async def test_cached_epoch_never_decreases():
     region = await create_warm_region()
     region.hand_off_tenant()

@@ -25,7 +25,7 @@ from tenantshift.protocol.errors import (
     StaleEpochError,
     UnavailableError,
 )
-from tenantshift.protocol.types import CopyId, CopyRole, Footprint, Redirect
+from tenantshift.protocol.types import CopyId, CopyRole, Footprint, Redirect, ServerEndpoint
 from tenantshift.replication.interfaces import ReplicatedLog
 
 _MAX_HOLD_SECONDS = 2.0
@@ -135,7 +135,8 @@ class DataPath:
             value = await self._cache.read_value(copy, loaded, row)
         if value is None:
             return None
-        return RowResult(self._server, copy.id.epoch, lsn, row.lsn, value)
+        move_target = self._find_move_target(request.tenant)
+        return RowResult(self._server, copy.id.epoch, lsn, row.lsn, value, move_target)
 
     async def _try_write(
         self, copy: TenantCopy, gate: CopyGate, request: RowRequest
@@ -154,6 +155,10 @@ class DataPath:
         if not self.find_active_copy(copy.id):
             return None
         return await self._write_row(copy, gate, loaded, request)
+
+    def _find_move_target(self, tenant: str) -> ServerEndpoint | None:
+        export = self._store.ledger.state.exports.get(tenant)
+        return export.move.target if export else None
 
     def _find_table(self, copy: TenantCopy, request: RowRequest) -> LoadedTable | None:
         """The file is not needed for a row that has a change in memory."""
@@ -191,7 +196,10 @@ class DataPath:
         change = Change(lsn, table, key, value, creates_table, hash_delta, size_delta)
         growth = self._check_growth(change) if size_delta > 0 else None
         committed = self._log.append_record(encode_log_record(RowWritten(copy.id, change)))
-        result = RowResult(self._server, copy.id.epoch, lsn, lsn if size else None)
+        move_target = self._find_move_target(request.tenant)
+        result = RowResult(
+            self._server, request.epoch, lsn, lsn if size else None, b"", move_target
+        )
         reply: asyncio.Future[RowResult] = self._create_future()
         gate.add_write(change, UncommittedWrite(lsn, size, checksum, committed))
         if growth:

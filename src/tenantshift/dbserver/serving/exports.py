@@ -72,6 +72,8 @@ class Export:
                 gate.write_interval_seconds = 0.0  # A failed target must not slow the tenant.
                 raise
             if self._is_nearly_caught_up():
+                # Right after a group commit, a freeze waits for only one more instead of two.
+                await gate.wait_for_writes()
                 return
             lag_ratio, lag_bytes = gate.written_bytes / max(1, lag_bytes), gate.written_bytes
             is_urgent = lag_bytes > _MAX_STREAMED_BACKLOG_BYTES
@@ -92,8 +94,7 @@ class Export:
     async def freeze(self) -> FreezePoint:
         copy, gate = self._copy, self._gate
         gate.freeze(holds_reads=False)
-        if gate.last_write:
-            await asyncio.shield(gate.last_write.committed)
+        await gate.wait_for_writes()
         if self._target_lsn < copy.base_lsn:
             raise UnavailableError(f"the changes after lsn={self._target_lsn} have been flushed")
         return build_freeze_point(copy.summary, list(copy.iterate_changes(self._target_lsn)))

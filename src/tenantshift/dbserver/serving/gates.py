@@ -51,6 +51,11 @@ class CopyGate:
         if not self.uncommitted_writes:
             self.last_write = None
 
+    async def wait_for_writes(self) -> None:
+        """Return once the writes that are in the log now have committed."""
+        if self.last_write:
+            await asyncio.shield(self.last_write.committed)
+
     def freeze(self, *, holds_reads: bool) -> None:
         self.unfrozen = self.unfrozen or asyncio.Event()
         self.holds_reads = holds_reads
@@ -76,20 +81,23 @@ class Gates:
         self._get_time = asyncio.get_running_loop().time
         self._started_at = self._get_time()
         self._gates: dict[CopyId, CopyGate] = {}
+        self._activation_times: dict[CopyId, float] = {}  # of the copies that have no gate yet
         self._total_rate = 0.0
         self._total_rate_at = self._started_at
 
     def get_gate(self, copy: CopyId) -> CopyGate:
         gate = self._gates.get(copy)
         if gate is None:
-            gate = self._gates[copy] = CopyGate(self._started_at)
+            observed_since = self._activation_times.pop(copy, self._started_at)
+            gate = self._gates[copy] = CopyGate(observed_since)
         return gate
 
     def start_observing(self, copy: CopyId) -> None:
         """Measure the load of a copy from now on, because it could not serve earlier."""
-        self._gates.setdefault(copy, CopyGate(self._get_time()))
+        self._activation_times[copy] = self._get_time()
 
     def remove_gate(self, copy: CopyId) -> None:
+        self._activation_times.pop(copy, None)
         if gate := self._gates.pop(copy, None):
             gate.unfreeze()
 
