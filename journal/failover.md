@@ -50,9 +50,9 @@ for a removed standby in one, and followed a deposed primary in the other.
 
 | Option | Result |
 |---|---|
-| After any catalog restart, a restarted member waits for all others | Safe. But a regional power loss in which one machine fails would stop every server with a member there. Not built. |
+| After any catalog restart, a restarted member waits for all others | Safe. But a regional power loss in which one machine fails stops every server with a member there. Chosen in the end, with `server force-start` for that case. |
 | Wait only on evidence: an empty log, or a catalog in recovery | Covers every combination except an old catalog together with an old or damaged disk. Two members then cannot tell that state from an ordinary power loss. |
-| That, and 30 s without evidence (chosen) | The other servers get time to expose an old catalog, and the third member to boot. The cost is 30 s after a regional power loss, for servers that lost a member in it. |
+| That, and 30 s without evidence | The other servers get time to expose an old catalog, and the third member to boot. Built and then removed: it made a safety rule depend on a clock, and lost writes under default settings when both disks were old and the third member stayed away. |
 
 New servers were at first exempt, so that two members could start one. Review found that `up`
 registers a server anew with an empty catalog before any recovery starts, which lost a write.
@@ -65,6 +65,19 @@ may now promote such a member, and members report only durable log ends.
 
 The same schedules showed that a primary which still lacked files was reported as healthy, which
 invited the operator to take down the only member that had them.
+
+## A snapshot that replaced the last intact copy
+
+One of 100,000 schedules lost a table. The primary had an undetected corrupt file, one standby lost its
+disk, and the other was down. On its return that standby still had every write, in its checkpoint and its
+log. It then installed a snapshot, which omits the changes that the sender has flushed, here into the
+corrupt file. `tests/simulation/test_last_intact_disk.py` reproduced it in 1 of 20 seeds.
+
+| Option | Result |
+|---|---|
+| Flush before the installation | Misses the last log entry, which a standby has not applied yet. Not built. |
+| Keep the local changes if they add up to the snapshot's digest | An uncommitted put and delete of one row cancel in the digest, so it does not prove that the entry was committed. |
+| Keep them, and let the snapshot list the last committed entry of each generation (chosen) | 0 of 1,000 seeds fail. A member that missed no flushed change of a tenant also fetches no file for it. |
 
 ## Detection
 

@@ -49,5 +49,5 @@ begin at failpoints, and clients send a burst after each operation starts.
   copies. A member with undetected damage looks in sync. Those schedules showed that the server then
   commits nothing, because the returning member can never hold every file. With three members the
   third copy survived the same two faults, except in 1 of 100,000 schedules: that member was down, and
-  on its return a snapshot replaced the log that held its latest changes. Flushing before a snapshot
-  is installed might cover that, and was not tried. The second fault now waits for the repair.
+  on its return a snapshot replaced the log that held its latest changes. For a while the second fault waited for the
+  repair, which hid the bug. failover.md has the fix, and the schedules again include the case.

@@ -164,3 +164,23 @@ def test_drained_server_may_be_erased_by_the_operator(create_cluster, replica_co
     cluster.run_json("move", tenant, "--to", "db-0")
     cluster.assert_seeded_rows([tenant])
     cluster.assert_converged()
+
+
+def test_forced_start_after_a_restart_of_the_catalog_without_one_member(cluster):
+    (tenant,) = cluster.create_tenants("db-0", count=1)
+    data_api = cluster.get_data_api()
+    assert data_api.put_row(tenant, "notes", "1", b"value").status == 204
+    assert cluster.run_command("server", "force-start", "db-0").returncode == 1
+
+    absent, *restarted = [*cluster.get_processes(server="db-0"), *cluster.get_processes("catalog")]
+    for process in (absent, *restarted):
+        process.kill()
+    for process in restarted:
+        process.start()
+    wait_until(
+        lambda: "force-start" in cluster.run_command("server", "show", "db-0").stdout,
+        "the server reports the absent member",
+    )
+    assert data_api.get_row(tenant, "notes", "1").status == 503
+    assert cluster.run_command("server", "force-start", "db-0").returncode == 0
+    wait_until(lambda: data_api.get_row(tenant, "notes", "1").body == b"value", "the row is read")

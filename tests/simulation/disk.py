@@ -48,7 +48,6 @@ class _File(_Inode):
 
     def __init__(self):
         super().__init__(bytearray())
-        self.corrupt_prefix = None  # the contents up to and including an inverted byte
 
     @staticmethod
     def apply_change(contents, change):
@@ -116,19 +115,15 @@ class Volume:
         for inode in self.iterate_inodes():
             inode.lose_power(random, survival_probability)
 
-    def corrupt_file(self, random):
+    def corrupt_file(self, random, directory="."):
         """Invert one byte of one file, outside its trailing zeros."""
-        files = [i for i in self.iterate_inodes() if isinstance(i, _File) and any(i.contents)]
+        inodes = self.iterate_inodes(self.find_inode(directory))
+        files = [i for i in inodes if isinstance(i, _File) and any(i.contents)]
         if files:
             file = random.choice(files)
             offset = random.randrange(len(file.contents.rstrip(b"\0")))
             file.change((offset, bytes([file.contents[offset] ^ 0xFF])))
             file.sync(file.get_change_count())
-            file.corrupt_prefix = bytes(file.contents[: offset + 1])
-
-    def has_corrupt_file(self):
-        files = [inode for inode in self.iterate_inodes() if isinstance(inode, _File)]
-        return any(f.corrupt_prefix and f.contents.startswith(f.corrupt_prefix) for f in files)
 
     def take_snapshot(self, random):
         snapshot = copy.deepcopy(self)

@@ -146,7 +146,7 @@ class FaultInjector:
         return lambda: [repair() for repair in repairs]
 
     async def _lose_disks(self, replicas, faults):
-        """Lose the disk of one of `replicas`, and of another once the first is repaired."""
+        """Lose the disk of one of `replicas`, and of another once the first is in sync again."""
         random = self._random
         await asyncio.sleep(random.uniform(0, 5))
         nodes = random.choices(replicas, k=random.randint(1, 2))
@@ -155,8 +155,10 @@ class FaultInjector:
         for node, snapshot in zip(nodes, snapshots, strict=True):
             fault = random.choice(faults)
             self._lose_disk(node, fault, snapshot)
+            if fault == "corrupt_file" and len(replicas) == 2:
+                return  # Until the damage is detected, the other disk has the only intact copy.
             await asyncio.sleep(random.uniform(0, 3))
-            while len(replicas) > 1 and not all(member.is_intact() for member in replicas):
+            while len(replicas) > 1 and not all(member.is_in_sync() for member in replicas):
                 await asyncio.sleep(0.1)
 
     def _lose_disk(self, node, fault, snapshot):

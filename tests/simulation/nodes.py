@@ -155,10 +155,8 @@ class MemberNode(Node):
         self.listen(self.member.dispatcher)
         await self.member.run()
 
-    def is_intact(self):
-        """Return whether this member is undamaged and caught up, and knows all to be in sync."""
-        if self.volume.has_corrupt_file():
-            return False
+    def is_in_sync(self):
+        """Return whether this member has caught up, and knows all members to be in sync."""
         if not self.is_running() or self.member_process is not self.process:
             return False
         report = self.member.build_report()

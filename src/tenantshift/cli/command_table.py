@@ -81,6 +81,7 @@ COMMAND_SECTIONS = {
     "Recover": [
         Command("catalog backup", "recovery:back_up_catalog", "Write the catalog to a file."),
         Command("catalog restore", "recovery:restore_catalog", "Merge a backup into the catalog."),
+        Command("server force-start", "recovery:force_start", "Start without an absent member."),
         Command("server declare-lost", "recovery:declare_server_lost", "Remove a lost server."),
         Command("server delete-copy", "recovery:delete_copy", "Delete a copy that has no route."),
     ],

@@ -5,8 +5,6 @@ import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from random import Random
 
-from msgspec.structs import replace
-
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.dbserver.disk import Disk
 from tenantshift.dbserver.envelope import decode_envelope, encode_envelope
@@ -29,11 +27,11 @@ from tenantshift.dbserver.store.log_records import (
 from tenantshift.dbserver.store.maintenance import Flusher, Repairer
 from tenantshift.dbserver.store.peer_service import PeerService
 from tenantshift.dbserver.store.scrub import Scrubber
+from tenantshift.dbserver.store.snapshot_merge import merge_snapshot
 from tenantshift.dbserver.store.state import Snapshot, StorageLimits, Store
 from tenantshift.dbserver.store.table_cache import TableCache
 from tenantshift.dbserver.tables.manifest import (
     TENANTS_DIRECTORY,
-    CopySummary,
     get_copy_directory,
     list_copy_directories,
 )
@@ -45,6 +43,7 @@ from tenantshift.protocol.network import Dispatcher, Network
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import Redirect
 from tenantshift.replication.interfaces import Peer, ReplicatedLog
+from tenantshift.replication.wal_format import LogEntry
 
 _INSTALLS_PER_CHECKPOINT = 256
 """A restart reads the manifest of each copy that was installed after the last checkpoint."""
@@ -159,6 +158,8 @@ class StorageEngine:
                     self._checkpoint_needed.notify()
         if has_writes:
             self._traffic.observe_request()
+        if records:
+            self.store.committed_indexes[position.generation] = position.index
         self._applied = position
 
     async def write_checkpoint(self) -> None:
@@ -187,15 +188,12 @@ class StorageEngine:
     def encode_snapshot(self) -> bytes:
         return encode_envelope(self.store.build_snapshot())
 
-    async def install_snapshot(self, position: LogPosition, snapshot: bytes) -> None:
+    async def install_snapshot(
+        self, position: LogPosition, snapshot: bytes, unapplied: Sequence[LogEntry]
+    ) -> None:
         remote = decode_envelope(snapshot, Snapshot, f"the snapshot at position {position}")
         await self._files.suspend()
-        own_files = {copy.id: copy.file_summary for copy in self.store.copies.values()}
-        copies = [
-            replace(copy, file_summary=own_files.get(copy.id, CopySummary()))
-            for copy in remote.copies
-        ]
-        local = replace(remote, copies=copies)
+        local = merge_snapshot(remote, self.store, unapplied)
         async with self._checkpoint.lock:
             await self._checkpoint.write_snapshot(position, local)
             self.store.restore_snapshot(local)

@@ -11,7 +11,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from tenantshift.catalog.keys import LEDGERS, REGION, REMOVED_SERVERS, SERVERS
+from tenantshift.catalog.keys import LEDGERS, REMOVED_SERVERS, SERVERS
 from tenantshift.catalog.records import Ledger, ServerRecord
 from tenantshift.catalog.servers import (
     build_unknown_server_error,
@@ -31,7 +31,6 @@ from tenantshift.protocol.membership import (
     ProposeInSync,
     QuarantinedError,
     ReadAssignment,
-    RecordStatus,
     ReplicaConfiguration,
     RequestPromotion,
 )
@@ -186,16 +185,8 @@ class Failover:
         server = await self._catalog.read_record(SERVERS[request.server])
         if server is None:
             raise build_unknown_server_error(request.server)
-        status = await self._read_record_status(server)
-        return replace(self._fleet.get_assignment_reply(server), record_status=status)
-
-    async def _read_record_status(self, server: ServerRecord) -> RecordStatus:
-        if server.confirmed_boot_id == self._fleet.boot_id:
-            return RecordStatus.CURRENT
-        region = await self._catalog.read_record(REGION)
-        if region is None or region.recovery_reason is not None:
-            return RecordStatus.LOST
-        return RecordStatus.UNCONFIRMED
+        may_be_stale = server.confirmed_boot_id != self._fleet.boot_id
+        return replace(self._fleet.get_assignment_reply(server), may_be_stale=may_be_stale)
 
     async def propose_in_sync(self, request: ProposeInSync) -> AssignmentReply:
         change = partial(change_in_sync, request=request)

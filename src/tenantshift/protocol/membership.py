@@ -1,7 +1,5 @@
 """Requests between the members of a server and the orchestrators of its region."""
 
-from enum import StrEnum
-
 from msgspec import Struct
 
 from tenantshift.protocol.errors import RefusedError
@@ -78,18 +76,11 @@ class ServerAssignment(Struct, frozen=True, kw_only=True):
     server_count: int = 0  # of the region; tells an emptied catalog that it lacks a server
 
 
-class RecordStatus(StrEnum):
-    """Whether the catalog's record of a server may lack changes."""
-
-    CURRENT = "current"
-    UNCONFIRMED = "unconfirmed"  # by the server, since it was added or the catalog restarted
-    LOST = "lost"  # unconfirmed, and the catalog is known to be old or empty
-
-
 class AssignmentReply(Struct, frozen=True):
     assignment: ServerAssignment
     member_addresses: dict[str, str]  # RPC addresses of the members that have registered
-    record_status: RecordStatus = RecordStatus.CURRENT  # set only for `ReadAssignment`
+    may_be_stale: bool = False
+    """For `ReadAssignment`: the server is new, or has not confirmed a restarted catalog."""
 
 
 class MemberReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -129,6 +120,12 @@ class Heartbeat(Request[AssignmentReply], frozen=True, kw_only=True):
 
 class RefreshAssignment(Request[None], frozen=True):
     """From an orchestrator to a member: send a heartbeat now. It only saves time."""
+
+
+class ForceStart(Request[bool], frozen=True):
+    """From an operator to a member: skip the absent members. The reply says if it was waiting."""
+
+    server: str
 
 
 class ReadAssignment(Request[AssignmentReply], frozen=True):

@@ -25,6 +25,24 @@ DEFERENCE_SECONDS = 1.5
 logger = structlog.get_logger()
 
 
+async def probe_members(
+    group: ReplicaGroup, names: Sequence[str], *, is_restarting: bool = False
+) -> dict[str, ProbeReply]:
+    """Return the replies of those members that answer, and adopt any newer configuration."""
+
+    async def probe_member(name: str) -> ProbeReply | None:
+        request = ProbeMember(group.build_envelope(name), is_restarting)
+        try:
+            reply = await group.call_member(name, request, PROBE_TIMEOUT_SECONDS)
+        except TenantshiftError:
+            return None
+        group.observe_configuration(reply.configuration)
+        return reply
+
+    replies = await asyncio.gather(*map(probe_member, names))
+    return {name: reply for name, reply in zip(names, replies, strict=True) if reply}
+
+
 class Election:
     """A member runs for primary only if a second member also finds no working primary.
 
@@ -69,24 +87,11 @@ class Election:
     async def _probe_peers(self) -> dict[str, ProbeReply]:
         """Probe the primary first, so that the others' replies are fresh if it times out."""
         names, primary = self._group.get_peer_names(), self._group.configuration.primary
-        replies = await self._probe_members([name for name in names if name == primary])
+        replies = await probe_members(self._group, [name for name in names if name == primary])
         if not any(reply.has_primary for reply in replies.values()):
-            replies |= await self._probe_members([name for name in names if name != primary])
+            replies |= await probe_members(self._group, [name for name in names if name != primary])
             self.suspects = [n for n in names if n not in replies or replies[n].is_stalled]
         return replies
-
-    async def _probe_members(self, names: Sequence[str]) -> dict[str, ProbeReply]:
-        replies = await asyncio.gather(*map(self._probe_member, names))
-        return {name: reply for name, reply in zip(names, replies, strict=True) if reply}
-
-    async def _probe_member(self, name: str) -> ProbeReply | None:
-        request = ProbeMember(self._group.build_envelope(name))
-        try:
-            reply = await self._group.call_member(name, request, PROBE_TIMEOUT_SECONDS)
-        except TenantshiftError:
-            return None
-        self._group.observe_configuration(reply.configuration)
-        return reply
 
     def _can_lead(self, replies: dict[str, ProbeReply]) -> bool:
         group = self._group

@@ -11,6 +11,7 @@ from typing import Protocol
 import msgspec
 
 from tenantshift.protocol.membership import LogPosition
+from tenantshift.replication.wal_format import LogEntry
 
 
 class Peer(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -85,12 +86,15 @@ class StateMachine(Protocol):
     def encode_snapshot(self) -> bytes:
         """Return the applied state without table contents: copies, their LSNs, the ledger."""
 
-    async def install_snapshot(self, position: LogPosition, snapshot: bytes) -> None:
+    async def install_snapshot(
+        self, position: LogPosition, snapshot: bytes, unapplied: Sequence[LogEntry]
+    ) -> None:
         """Durably replace the state with another member's snapshot, taken at `position`.
 
         No entry is applied during the call. Afterwards the checkpoint position is `position`,
         and each copy whose local files do not match the snapshot is incomplete, also after a
         restart. Entries after `position` are applied while incomplete copies are repaired.
+        `unapplied` is the end of the replaced log, and may be uncommitted.
         """
 
     def notify_caught_up(self) -> None:

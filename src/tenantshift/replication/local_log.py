@@ -39,6 +39,7 @@ class LocalLog:
         self._entries: dict[int, LogEntry] = {}
         self._commit_index = 0
         self._failure: asyncio.Future[NoReturn] = asyncio.get_running_loop().create_future()
+        self._write_finished = asyncio.Event()
         self._writer_wakeup = Wakeup()
         self._checkpoint_wakeup = Wakeup()
         self._checkpoint_lock = asyncio.Lock()
@@ -74,6 +75,12 @@ class LocalLog:
                 break
             entries.append(self._entries[index])
         return Frame(previous, entries)
+
+    async def wait_until_durable(self, position: LogPosition) -> None:
+        """Return once the entry at `position` is on disk, or has been replaced."""
+        while self.durable < position and self.contains(position):
+            self._write_finished.clear()
+            await self._write_finished.wait()
 
     def require_space(self) -> None:
         """While checkpoints fail, keep half of the WAL for the records that free disk space."""
@@ -125,9 +132,11 @@ class LocalLog:
     async def install_snapshot(self, position: LogPosition, snapshot: bytes) -> None:
         """Replace the state and the log. The caller appends and commits nothing meanwhile."""
         self._commit_index = self.applied.index
+        indexes = range(self.applied.index + 1, self.end.index + 1)
+        unapplied = [self._entries[index] for index in indexes]
         async with self._checkpoint_lock:
             reach_failpoint("replication.before_install_snapshot")
-            await self._state_machine.install_snapshot(position, snapshot)
+            await self._state_machine.install_snapshot(position, snapshot, unapplied)
             reach_failpoint("replication.after_install_snapshot")
         self.base = self.applied = self.durable = self.end = position
         self._entries.clear()
@@ -153,6 +162,7 @@ class LocalLog:
                 if not await self._wal.write_frame(frame):
                     break
                 reach_failpoint("wal.after_write")
+                self._write_finished.set()
                 written = frame.entries[-1].position
                 if written.index > self.durable.index and self.contains(written):
                     self.durable = written

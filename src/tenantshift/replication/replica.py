@@ -10,6 +10,7 @@ from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import NotPrimaryError, TenantshiftError, UnavailableError
 from tenantshift.protocol.membership import (
     AssignmentReply,
+    ForceStart,
     MemberReport,
     ReplicaConfiguration,
     ServerAssignment,
@@ -25,7 +26,6 @@ from tenantshift.replication.primary import Primary
 from tenantshift.replication.restart import Restart
 from tenantshift.replication.standby import Standby
 
-SYNC_POLL_SECONDS = 0.01
 RECENT_CONTACT_SECONDS = 0.8 * SILENCE_SECONDS
 """Shorter than the silence that starts a probe, so two standbys of a dead primary agree at once."""
 
@@ -71,6 +71,7 @@ class Replica:
         dispatcher.register(messages.InstallSnapshot, self._standby.install_snapshot)
         dispatcher.register(messages.FenceMember, self._standby.fence_member)
         dispatcher.register(messages.ProbeMember, self._answer_probe)
+        dispatcher.register(ForceStart, self._restart.force_start)
         dispatcher.register(ProbePrimary, self._identify_primary)
 
     async def run(self) -> None:
@@ -165,19 +166,21 @@ class Replica:
         """
         generation, member_count = configuration.generation, len(self.group.members)
         peers = sorted(self.group.get_peer_names(), key=self._election.suspects.__contains__)
-        if rules.needs_log_comparison(self._standby.is_caught_up, member_count):
-            is_current = None if self._log.end >= self._standby.required_end else False
-            for name in peers:
-                if name in configuration.in_sync and is_current is None:
-                    is_current = await self._compare_log(name, generation)
-            if not is_current:
-                return False
-        # A member with a newer log is no witness, but its extra entries may be uncommitted.
-        missing_count = rules.count_witnesses(configuration, member_count)
+        needs_comparison = rules.needs_log_comparison(self._standby.is_caught_up, member_count)
+        if needs_comparison and self._log.end < self._standby.required_end:
+            return False
+        missing_witness_count = rules.count_witnesses(configuration, member_count)
         for name in peers:
-            if missing_count and await self._compare_log(name, generation):
-                missing_count -= 1
-        return missing_count == 0
+            is_decisive = needs_comparison and name in configuration.in_sync
+            if not is_decisive and missing_witness_count <= 0:
+                continue
+            is_current = await self._compare_log(name, generation)
+            if is_current:  # A newer log is no witness, but its extra entries may be uncommitted.
+                missing_witness_count -= 1
+                needs_comparison &= not is_decisive
+            elif is_decisive and is_current is not None:
+                return False
+        return not needs_comparison and missing_witness_count <= 0
 
     async def _compare_log(self, name: str, generation: int) -> bool | None:
         """Fence a member, and return whether this log is at least as new. None without a reply."""
@@ -214,8 +217,7 @@ class Replica:
         self.group.accept_envelope(request.envelope)
         if request.is_restarting:
             reply = self._describe_member()
-            while self._log.durable < reply.end and self._log.contains(reply.end):
-                await asyncio.sleep(SYNC_POLL_SECONDS)
+            await self._log.wait_until_durable(reply.end)
             return reply
         if self._standby.generation is None:
             raise UnavailableError("this member has not read its generation from the catalog")

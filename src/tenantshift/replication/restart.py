@@ -2,22 +2,23 @@
 
 import asyncio
 import contextlib
-import math
 from typing import NamedTuple
 
 import structlog
 
 from tenantshift.protocol.errors import TenantshiftError
-from tenantshift.protocol.membership import EMPTY_LOG_POSITION, LogPosition, ReadAssignment
+from tenantshift.protocol.membership import (
+    EMPTY_LOG_POSITION,
+    ForceStart,
+    LogPosition,
+    ReadAssignment,
+)
 from tenantshift.replication import rules
-from tenantshift.replication.election import PROBE_TIMEOUT_SECONDS
+from tenantshift.replication.election import probe_members
 from tenantshift.replication.group import ReplicaGroup
-from tenantshift.replication.messages import ProbeMember
 
 FIRST_RETRY_SECONDS = 0.1
 MAX_RETRY_SECONDS = 1.0
-PEER_TIMEOUT_SECONDS = 30.0
-"""Gives an absent member time to start, and the other servers time to expose an old catalog."""
 
 logger = structlog.get_logger()
 
@@ -33,7 +34,14 @@ class Restart:
     def __init__(self, group: ReplicaGroup) -> None:
         self.problem: str | None = None
         self._group = group
-        self._peer_deadline = math.inf
+        self._is_forced = False
+
+    async def force_start(self, request: ForceStart) -> bool:
+        if request.server != self._group.server or self.problem is None:
+            return False
+        logger.warning("start_forced")
+        self._is_forced = True
+        return True
 
     async def read_bounds(self, own_end: LogPosition) -> RestartBounds:
         disk_generation = max(self._group.configuration.generation, own_end.generation)
@@ -55,27 +63,21 @@ class Restart:
             return None
         catalog_generation = reply.assignment.configuration.generation
         generation = rules.get_restart_generation(catalog_generation, disk_generation)
-        now = asyncio.get_running_loop().time()
-        self._peer_deadline = min(self._peer_deadline, now + PEER_TIMEOUT_SECONDS)
-        if not rules.needs_every_peer(reply.record_status, own_end, now >= self._peer_deadline):
+        if not rules.needs_every_peer(reply.may_be_stale):
             return RestartBounds(generation)
-        end = max([own_end, *[await self._read_log_end(name) for name in group.get_peer_names()]])
+        replies = await probe_members(group, group.get_peer_names(), is_restarting=True)
+        absent_names = [name for name in group.get_peer_names() if name not in replies]
+        if absent_names and not self._is_forced:
+            self._report_absence(absent_names[0])
+            return None
+        end = max([own_end, *(probe.end for probe in replies.values())])
         return RestartBounds(max(generation, group.configuration.generation, end.generation), end)
-
-    async def _read_log_end(self, name: str) -> LogPosition:
-        request = ProbeMember(self._group.build_envelope(name), is_restarting=True)
-        try:
-            reply = await self._group.call_member(name, request, PROBE_TIMEOUT_SECONDS)
-        except TenantshiftError:
-            self._report_absence(name)
-            raise
-        self._group.observe_configuration(reply.configuration)
-        return reply.end
 
     def _report_absence(self, name: str) -> None:
         problem = (
             f"waiting for member {name}, which may hold writes that the catalog has no record of. "
-            "Start it, with an empty data directory only if its disk is lost"
+            "Start it, with an empty data directory only if its disk is lost, "
+            f"or run `tenantshift server force-start {self._group.server}`"
         )
         if problem != self.problem:
             logger.warning("waiting_for_member", member=name)

@@ -8,10 +8,8 @@ from collections.abc import Collection, Iterable, Sequence
 from msgspec.structs import replace
 
 from tenantshift.protocol.membership import (
-    EMPTY_LOG_POSITION,
     MIN_IN_SYNC_COUNT,
     LogPosition,
-    RecordStatus,
     ReplicaConfiguration,
 )
 
@@ -48,18 +46,13 @@ def get_restart_generation(catalog_generation: int, disk_generation: int) -> int
     return max(catalog_generation, disk_generation)
 
 
-def needs_every_peer(
-    record_status: RecordStatus, own_end: LogPosition, has_timed_out: bool
-) -> bool:
+def needs_every_peer(may_be_stale: bool) -> bool:
     """Return whether a restarted member must read the log end of all others before it votes.
 
     If both the catalog and this member have lost data, any one other member may be the only one
-    that holds a committed entry. Without evidence of either loss, the wait has a timeout, so that
-    a server outlives a power loss of the region in which one machine fails.
+    that holds a committed entry. Two members cannot distinguish that from a power loss.
     """
-    if record_status is RecordStatus.UNCONFIRMED:
-        return own_end == EMPTY_LOG_POSITION or not has_timed_out
-    return record_status is RecordStatus.LOST
+    return may_be_stale
 
 
 def needs_log_comparison(is_caught_up: bool, member_count: int) -> bool:

@@ -2,11 +2,15 @@ import asyncio
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from tenantshift.dbserver.envelope import CorruptDataError
+from tenantshift.dbserver.jobs.messages import GetManifest
+from tenantshift.dbserver.store.log_records import decode_log_record, encode_log_record
 from tenantshift.protocol import commands
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.types import CopyId
+from tenantshift.replication.wal_format import LogEntry
 from tests.unit.dbserver.storage_harness import CORRUPTIONS, FIRST_COPY, Member
 
 
@@ -56,7 +60,7 @@ async def test_member_catches_up_from_a_snapshot_and_deletes_obsolete_copies(
     obsolete_path = member.get_path(CopyId("obsolete", 1))
     obsolete_path.mkdir()
     position = server.entries[-1][0]
-    await member.engine.install_snapshot(position, server.primary.engine.encode_snapshot())
+    await member.engine.install_snapshot(position, server.primary.engine.encode_snapshot(), [])
     server.members.append(member)
     await server.put_row("a", b"2", b"after the snapshot")
     assert not member.engine.is_complete()
@@ -66,6 +70,50 @@ async def test_member_catches_up_from_a_snapshot_and_deletes_obsolete_copies(
     assert await server.get_value("a", b"1") == b"in the snapshot"
     assert await server.get_value("a", b"2") == b"after the snapshot"
     assert len(await server.get_value("seed-49", b"0")) == 100
+
+
+async def create_server_with_absent_standby(create_server):
+    """The standby holds the row `b"applied"` only in memory, and receives no further records."""
+    server = await create_server(member_count=2)
+    await server.create_tenant()
+    await server.put_row("a", b"applied", b"value")
+    return server, server.members.pop()
+
+
+async def install_flushed_snapshot(server, standby, unapplied):
+    lsn = server.primary.engine.store.get_copy(FIRST_COPY).summary.lsn
+    await server.network.call(server.primary.peer.name, GetManifest(FIRST_COPY, lsn, ()), 10)
+    snapshot = server.primary.engine.encode_snapshot()
+    await standby.engine.install_snapshot(server.entries[-1][0], snapshot, unapplied)
+
+
+async def test_snapshot_keeps_the_only_intact_copy_of_flushed_changes(create_server):
+    server, standby = await create_server_with_absent_standby(create_server)
+    await server.put_row("a", b"unapplied", b"value")
+    position, record = server.entries[-1]
+    await install_flushed_snapshot(server, standby, [LogEntry(position, [record])])
+    assert standby.engine.is_complete()
+    CORRUPTIONS["missing"](server.primary.get_path(FIRST_COPY, "a"))
+    server.members.append(standby)
+    await server.restart()
+    server.promote(standby)
+    assert [await server.get_value("a", key) for key in (b"applied", b"unapplied")] == [
+        b"value"
+    ] * 2
+
+
+async def test_snapshot_discards_an_uncommitted_change_with_the_same_lsn(create_server):
+    server, standby = await create_server_with_absent_standby(create_server)
+    await server.put_row("a", b"key", b"committed")
+    position, encoded = server.entries[-1]
+    record = decode_log_record(encoded)
+    uncommitted = replace(record, change=replace(record.change, value=b"discarded"))
+    entry = LogEntry(replace(position, generation=0), [encode_log_record(uncommitted)])
+    await install_flushed_snapshot(server, standby, [entry])
+    server.members.append(standby)
+    await server.restart()
+    server.promote(standby)
+    assert await server.get_value("a", b"key") == b"committed"
 
 
 async def test_unsynced_files_are_recreated_after_obsolete_copies_are_deleted(create_server):

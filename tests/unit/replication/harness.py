@@ -72,7 +72,7 @@ class RecordList:
     def encode_snapshot(self):
         return msgspec.msgpack.encode((self.position, self.records))
 
-    async def install_snapshot(self, position, snapshot):
+    async def install_snapshot(self, position, snapshot, unapplied):
         await replace_file(self.disk, "checkpoint", snapshot)
         self._load(snapshot)
         self.checkpoint_position = position
@@ -167,7 +167,7 @@ class Server:
         self.network = VirtualNetwork(loop, self.random)
         self.names = tuple(f"db-{index}" for index in range(member_count))
         self.configuration = ReplicaConfiguration(self.names)
-        self.record_status = membership.RecordStatus.CURRENT
+        self.may_be_stale = False
         self.members = [Member(self, name) for name in self.names]
         self.applied_records = []
         self.acknowledged_count = 0  # the prefix of `applied_records` that a client has seen
@@ -200,10 +200,9 @@ class Server:
 
     def promote(self, name, log_end=EMPTY_LOG_POSITION):
         """Safety must hold whichever in-sync member is promoted, at any time."""
-        may_be_stale = self.record_status is not membership.RecordStatus.CURRENT
-        assert may_be_stale or name in self.configuration.in_sync
+        assert self.may_be_stale or name in self.configuration.in_sync
         self.configuration = rules.apply_promotion(self.configuration, self.names, name, log_end)
-        self.configuration = replace(self.configuration, may_be_stale=may_be_stale)
+        self.configuration = replace(self.configuration, may_be_stale=self.may_be_stale)
 
     def build_reply(self):
         assignment = membership.ServerAssignment(
@@ -216,7 +215,7 @@ class Server:
             configuration=self.configuration,
         )
         addresses = {name: name for name in self.names}
-        return membership.AssignmentReply(assignment, addresses, self.record_status)
+        return membership.AssignmentReply(assignment, addresses, self.may_be_stale)
 
     def check_applied(self, index, record):
         if index == len(self.applied_records):

@@ -6,9 +6,8 @@ import contextlib
 import pytest
 from msgspec.structs import replace
 
-from tenantshift.protocol.membership import RecordStatus
+from tenantshift.protocol.membership import ForceStart
 from tenantshift.replication import rules
-from tenantshift.replication.restart import PEER_TIMEOUT_SECONDS
 from tests.simulation.disk import Volume
 from tests.unit.replication.harness import CATALOG, SafetyViolationError, run_scenario
 from tests.unit.replication.test_rules import exercise_members
@@ -40,8 +39,8 @@ def test_removed_member_declines_its_promotion(has_witnesses, monkeypatch):
 
 
 @pytest.mark.parametrize("has_rule", [True, False])
-@pytest.mark.parametrize("status", [RecordStatus.UNCONFIRMED, RecordStatus.LOST])
-def test_member_that_lost_its_disk_with_the_catalog_waits_for_all(status, has_rule, monkeypatch):
+@pytest.mark.parametrize("is_empty", [True, False])
+def test_member_that_lost_its_disk_with_the_catalog_waits_for_all(is_empty, has_rule, monkeypatch):
     async def scenario(server):
         primary, removed, remaining = server.get_roles()
         old_configuration = server.configuration
@@ -50,10 +49,10 @@ def test_member_that_lost_its_disk_with_the_catalog_waits_for_all(status, has_ru
         assert await server.write_record(primary, timeout_seconds=5.0)
         primary.kill()
 
-        server.configuration, server.record_status = old_configuration, status
-        remaining.restart(old_volume if status is RecordStatus.LOST else Volume())
+        server.configuration, server.may_be_stale = old_configuration, True
+        remaining.restart(Volume() if is_empty else old_volume)
         server.network.blocked_links.clear()
-        await exercise_members(server, [removed, remaining], PEER_TIMEOUT_SECONDS + 5)
+        await exercise_members(server, [removed, remaining], 600)
         assert primary.name in remaining.get_report().problem
 
         # The only member with the write shows its log end, and fails again before it is promoted.
@@ -95,7 +94,7 @@ def test_member_outside_in_sync_is_promoted_if_a_lost_catalog_requires_its_log()
         assert not await server.write_record(primary)
         server.promote(first.name)
         server.configuration = replace(server.configuration, in_sync=(first.name, second.name))
-        server.record_status = RecordStatus.LOST
+        server.may_be_stale = True
         for member in server.members:
             member.restart()
         server.network.blocked_links.clear()
@@ -105,15 +104,22 @@ def test_member_outside_in_sync_is_promoted_if_a_lost_catalog_requires_its_log()
     run_scenario(scenario)
 
 
-def test_two_members_resume_after_a_power_loss_that_the_third_does_not_survive():
+def test_forced_start_resumes_two_members_after_a_power_loss():
     async def scenario(server):
         primary, *standbys = server.get_roles()
         assert await server.write_record(primary)
         primary.kill()
-        server.record_status = RecordStatus.UNCONFIRMED
+        server.may_be_stale = True
         for member in standbys:
             member.restart()
-        assert PEER_TIMEOUT_SECONDS < await server.measure_write_outage() < PEER_TIMEOUT_SECONDS + 5
+        await asyncio.sleep(5)
+        for member in standbys:
+            request = ForceStart(member.replica.group.server)
+            assert not await member.process.context.run(
+                server.network.call, member.name, ForceStart("other"), 1
+            )
+            assert await member.process.context.run(server.network.call, member.name, request, 1)
+        assert await server.measure_write_outage() < 5
 
     run_scenario(scenario)
 
@@ -123,7 +129,7 @@ def test_log_that_no_member_has_any_longer_is_not_required():
         primary, standby = server.get_roles()
         standby.kill()
         assert not await server.write_record(primary)
-        server.record_status = RecordStatus.LOST
+        server.may_be_stale = True
         server.disconnect(primary.name, [CATALOG])
         primary.restart()
         standby.start()

@@ -66,6 +66,22 @@ def restore_catalog(session: Session, path: FileArgument, yes: YesOption = False
     )
 
 
+def force_start(session: Session, name: ServerArgument, yes: YesOption = False) -> None:
+    """Start a server that waits for an absent member after it restarted with the catalog.
+
+    This is safe after crashes and power loss. It can lose acknowledged writes if both the catalog
+    and a member of the server came back with an old or empty disk.
+    """
+    client, _ = session.fleet.find_server(name)
+    session.confirm_action(
+        f"Start {name} without its absent member? That can lose writes if the catalog and another "
+        "member both have an old or empty disk.",
+        assume_yes=yes,
+    )
+    client.call("POST", f"/v1/servers/{name}/force-start", NoneType)
+    session.print_result({"name": name}, f"{name} no longer waits for its absent member.")
+
+
 def declare_server_lost(
     session: Session,
     name: ServerArgument,

@@ -19,6 +19,8 @@ from tenantshift.protocol.types import CopyId, Footprint
 SERVER_FOOTPRINT = Footprint(file_count=8)
 """The WAL, the checkpoint, the identity, their replacements and the tenants' directory."""
 
+_SNAPSHOT_GENERATION_COUNT = 64
+
 
 class StorageLimits(Struct, frozen=True):
     """The bounds and intervals of a member. A simulation lowers them to reach every path."""
@@ -36,6 +38,7 @@ class Snapshot(Struct, frozen=True):
     ledger: LedgerState
     copies: list[StoredCopy]
     usage: dict[CopyId, Footprint]
+    committed_indexes: dict[int, int] = {}  # of the latest generations; see `Store`
 
 
 class Store:
@@ -46,6 +49,7 @@ class Store:
         self.ledger = LocalLedger()
         self.copies: dict[CopyId, TenantCopy] = {}  # all that are not being deleted
         self.incomplete_copies: dict[CopyId, TenantCopy] = {}
+        self.committed_indexes: dict[int, int] = {}  # by generation: its last entry with records
         self.change_bytes = 0
         self.total_usage = SERVER_FOOTPRINT
         self.repair_needed = asyncio.Event()
@@ -57,12 +61,14 @@ class Store:
     def build_snapshot(self) -> Snapshot:
         """The snapshot shares mutable state with the store, so encode it at once."""
         copies = [copy.build_stored_copy() for copy in self.copies.values()]
-        return Snapshot(self.ledger.state, copies, self._usage)
+        indexes = dict(sorted(self.committed_indexes.items())[-_SNAPSHOT_GENERATION_COUNT:])
+        return Snapshot(self.ledger.state, copies, self._usage, indexes)
 
     def restore_snapshot(self, snapshot: Snapshot) -> None:
         for copy_id in list(self.copies):
             self.remove_copy(copy_id)
         self.ledger.state = snapshot.ledger
+        self.committed_indexes = snapshot.committed_indexes
         self._usage = snapshot.usage
         self.total_usage = sum(snapshot.usage.values(), SERVER_FOOTPRINT)
         for stored in snapshot.copies:

@@ -2,7 +2,7 @@
 
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.routes import RouteTable
-from tenantshift.orchestrator.recovery import backup, lost_server, unexpected_copies
+from tenantshift.orchestrator.recovery import backup, forced_start, lost_server, unexpected_copies
 from tenantshift.protocol.admin import Name
 from tenantshift.protocol.recovery import (
     BackupPage,
@@ -38,6 +38,12 @@ async def get_loss_report(context: AdminContext, name: Name) -> LossReport:
 async def declare_server_lost(context: AdminContext, name: Name, body: LossDeclaration) -> None:
     """Remove a lost server, and delete the tenants that only it has."""
     await lost_server.declare_server_lost(context.get_services().core, name, body)
+
+
+@routes.add_route("POST", "/v1/servers/{name}/force-start")
+async def force_server_start(context: AdminContext, name: Name) -> None:
+    """Start a server without the absent member that it is waiting for."""
+    await forced_start.force_server_start(context.get_services().core, name)
 
 
 @routes.add_route("DELETE", "/v1/servers/{name}/copies/{tenant}")

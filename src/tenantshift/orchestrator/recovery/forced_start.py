@@ -1,0 +1,22 @@
+"""`server force-start`: ends the wait of a server's members for an absent one."""
+
+import asyncio
+
+from tenantshift.orchestrator.core import Core
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.membership import ForceStart
+
+_TIMEOUT_SECONDS = 2.0
+
+
+async def force_server_start(core: Core, name: str) -> None:
+    await core.catalog.synchronize_mirror()
+    requests = [
+        core.environment.network.call(address, ForceStart(name), _TIMEOUT_SECONDS)
+        for address in core.fleet.get_member_addresses(core.fleet.get_server(name)).values()
+    ]
+    if True not in await asyncio.gather(*requests, return_exceptions=True):
+        raise RefusedError(
+            f"no reachable member of server {name} is waiting for another; "
+            f"see `tenantshift server show {name}`"
+        )

@@ -1,0 +1,43 @@
+"""One member has undetected corrupt files, a second loses its disk, and the third is down."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from tests.simulation.faults import FaultInjector
+from tests.simulation.fleet import TENANT_NAMES, Fleet
+from tests.simulation.scenario import check_convergence, send_requests
+
+
+async def damage_two_disks(fleet):
+    random, injector = fleet.random, FaultInjector(fleet)
+    members = [node for node in fleet.members if node.server is fleet.servers[0]]
+    corrupted, emptied, intact = random.sample(members, 3)
+    traffic = asyncio.create_task(send_requests(fleet, TENANT_NAMES, 200))
+    await asyncio.sleep(random.uniform(2, 4))
+    for path in corrupted.list_copy_directories():
+        corrupted.volume.corrupt_file(random, f"tenants/{path}")
+    await asyncio.sleep(random.uniform(0, 0.2))
+    intact.cut_power()
+    emptied.cut_power()
+    traffic.cancel()
+    emptied.replace_disk(None)
+    emptied.start()
+    for node in random.choices([corrupted, corrupted, emptied, intact], k=4):
+        await asyncio.sleep(random.uniform(0, 3))
+        start_node = injector.cut_power(node)
+        await asyncio.sleep(random.uniform(0, 1))
+        start_node()
+    intact.start()
+    await check_convergence(fleet)
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [*range(20), *(pytest.param(seed, marks=pytest.mark.extended) for seed in range(20, 1000))],
+)
+def test_server_recovers_from_its_last_intact_disk(seed):
+    fleet = Fleet(seed, replica_count=3)
+    fleet.storage_limits = replace(fleet.storage_limits, flush_interval_seconds=2)
+    fleet.run_scenario(damage_two_disks)
