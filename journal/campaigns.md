@@ -39,3 +39,9 @@ underfilled targets as its tenants and its outbound slots need.
 | No empty server, N = 8, 1,040 tenants | 365 s | 365 s |
 
 The last row gains nothing, because its conversions end at different times.
+
+## Servers that share hosts
+
+Equal servers were rebuilt in name order, and neighbors in that order share two of their three hosts. With
+53 hosts, the 16 servers of a wave ran on 18 hosts while the others idled. Ordering by the least used hosts
+puts them on 46 to 48. Servers that an operator names keep the given order.

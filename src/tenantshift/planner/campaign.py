@@ -4,6 +4,7 @@ A converted server is not refilled by itself. It is the emptiest server that wil
 again, so the next drain fills it. Only the servers converted last need moves of their own.
 """
 
+from collections import defaultdict
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from enum import StrEnum
@@ -44,9 +45,27 @@ def count_unavailable(stages: Stages) -> int:
 
 
 def order_servers(fleet: Fleet, names: Collection[str]) -> list[str]:
-    """Order a campaign smallest first, because the tenants of its first servers move twice."""
+    """Order a campaign smallest first, because the tenants of its first servers move twice.
+
+    Servers on the least used hosts take precedence, so that concurrent drains and refills do not
+    compete for one host's disk and cores.
+    """
     costs = fleet.usage @ MOVE_COST_WEIGHTS
-    return sorted(names, key=lambda name: (costs[fleet.indexes[name]], name))
+    by_cost = sorted(names, key=lambda name: (costs[fleet.indexes[name]], name))
+    hosts = [fleet.servers[fleet.indexes[name]].hosts for name in by_cost]
+    ranks_by_host: defaultdict[str, list[int]] = defaultdict(list)
+    for rank, server_hosts in enumerate(hosts):
+        for host in server_hosts:
+            ranks_by_host[host].append(rank)
+    use_counts = np.zeros(len(by_cost))
+    ordered = []
+    for _ in by_cost:
+        rank = int(use_counts.argmin())
+        ordered.append(by_cost[rank])
+        use_counts[rank] = np.inf
+        for host in hosts[rank]:
+            use_counts[ranks_by_host[host]] += 1
+    return ordered
 
 
 def select_drains(fleet: Fleet, stages: Stages, max_count: int) -> DrainSelection:

@@ -4,7 +4,7 @@ Every quantity is a vector over four resources, indexed by LOAD, FILES, BYTES an
 """
 
 import copy
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
@@ -49,6 +49,7 @@ class Server:
     max_inbound_moves: int = 8
     max_outbound_moves: int = 16
     labels: Labels = field(default_factory=dict)
+    hosts: Collection[str] = ()  # of its members
     is_active: bool = True
     is_draining: bool = False
     request_rate: float = 0.0

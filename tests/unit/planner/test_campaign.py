@@ -1,7 +1,7 @@
 import pytest
 
 from tenantshift.planner.campaign import Stage, order_servers, select_drains
-from tenantshift.planner.fleet import FILES, Fleet
+from tenantshift.planner.fleet import FILES, Fleet, Server
 from tenantshift.planner.synthetic import generate_region
 from tests.unit.planner.fleets import create_fleet, create_server, simulate_operation
 
@@ -35,3 +35,12 @@ def test_campaign_without_capacity_reports_the_missing_files():
     selection = select_drains(create_equal_fleet(80), dict.fromkeys("abcd", Stage.PENDING), 1)
     assert selection.servers == []
     assert "20 files" in selection.blocked_reason
+
+
+def test_consecutive_servers_of_a_campaign_are_on_different_hosts():
+    fleet = Fleet(
+        Server(f"db-{index}", 100, 100, hosts=[f"host-{(index + step) % 9}" for step in range(3)])
+        for index in range(9)
+    )
+    expected = [f"db-{index}" for index in (0, 3, 6, 1, 4, 7, 2, 5, 8)]
+    assert order_servers(fleet, fleet.names) == expected

@@ -49,6 +49,7 @@ def describe_server(view: FleetView, server: ServerRecord) -> Server:
         max_inbound_moves=limits.max_inbound_moves,
         max_outbound_moves=limits.max_outbound_moves,
         labels=server.labels,
+        hosts={address.rpartition(":")[0] for address in server.member_addresses.values()},
         is_active=view.accepts_tenants(server),
         is_draining=server.state is ServerState.DRAINING,
         request_rate=view.get_load(server),
