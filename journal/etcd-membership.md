@@ -39,5 +39,28 @@ the candidates. Two other tests made an extra write first, which hid the same ga
 
 - Each restart of a member copies the whole database.
 - `down` and `up` count as a catalog restart, so every server confirms its records again.
-- In one log, a learner that joined a new cluster served clients only 7 s after it started, although
-  it had voted for 5 of them. The cause was not confirmed. It delays `/healthz`, not writes.
+- A learner that receives a snapshot often serves clients only 7 s after it starts. etcd first
+  publishes the member's addresses through the log. Its logs show a snapshot being applied, and that
+  request timing out 7 s later; the snapshot probably contains the entry. This delays `/healthz`,
+  not writes. The supervisor used to repeat the promotion ten times a second meanwhile, which etcd
+  3.5 logs as errors on every member.
+- Until a promoted member answers, its previous directory stays current. If the quorum is lost in
+  that interval and the leader does not return, the new boot can lack recent writes. Switching at the
+  promotion is no better: etcd promotes a learner that has 90% of the log.
+
+## The quota
+
+The first version kept etcd's space quota, and answered its alarm by compacting and defragmenting
+each member. Before 3.4.38, 3.5.23 and 3.6.5, a defragmentation can corrupt a member that receives
+a snapshot meanwhile (etcd PR 20553). That includes the releases of Debian 12 and 13. It was read
+in the source, not reproduced.
+
+| Option | Outcome |
+|---|---|
+| Defragment only the leader, in turn | Not built: a paused leader is deposed, and then receives a snapshot. |
+| Detect a snapshot afterwards, and defragment again | Not built: it needs a durable marker for a crash in between, and the member can pass the file on meanwhile. |
+| Defragment only in isolation | Not built: it costs a new boot. |
+| No quota, and so no defragmentation | Chosen. It deleted a module and a flag, and the alarm can no longer block failovers. |
+
+The disk is now the only limit, as with SQLite. In one run, 2,400 writes of 1 MB grew the file to
+2.8 GB, past the default quota. After a compaction, 1,000 more did not grow it.

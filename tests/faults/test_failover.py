@@ -159,7 +159,7 @@ def test_drained_server_may_be_erased_by_the_operator(create_cluster, replica_co
     for member in cluster.get_processes("db_server", server="db-0"):
         member.wipe_disk()
     cluster.start()
-    wait_for_server(cluster, lambda server: server["incarnation"] == 2, "db-0 starts afresh")
+    wait_for_server(cluster, lambda server: server["incarnation"] == 2, "db-0 is reset")
     cluster.run_json("uncordon", "db-0")
     cluster.run_json("move", tenant, "--to", "db-0")
     cluster.assert_seeded_rows([tenant])

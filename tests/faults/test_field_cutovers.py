@@ -69,8 +69,8 @@ def test_writes_resume_unaided_when_a_cutover_times_out_without_its_caller(clust
 
 
 def test_rollback_causes_no_error_for_other_tenants_of_the_target(cluster, tenant):
-    neighbours = cluster.create_tenants("db-1", count=5)
-    with cluster.check_traffic([*neighbours, tenant], requests_per_second=300) as recording:
+    other_tenants = cluster.create_tenants("db-1", count=5)
+    with cluster.check_traffic([*other_tenants, tenant], requests_per_second=300) as recording:
         with cluster.pause_operation_at(COPY_FAILPOINT, "move", tenant, "--to", "db-1") as move:
             abort = cluster.arm_failpoint("server.after_export_aborted", "sleep 0")
             cluster.run_json("cancel", move.id)

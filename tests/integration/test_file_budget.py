@@ -23,7 +23,7 @@ def count_inodes_with_find(member):
 
 
 def limit_capacity(cluster, server, file_count):
-    """Leaves room for `file_count` more files, and returns the budget."""
+    """Leaves capacity for `file_count` more files, and returns the budget."""
     file_budget = cluster.get_servers()[server]["file_count"] + file_count
     cluster.run_json("server", "set", server, "--file-budget", file_budget)
     return file_budget

@@ -82,6 +82,7 @@ def test_directory_on_a_full_disk_is_not_quarantined(tmp_path, monkeypatch):
     assert directories.find_current() == directory
 
 
-def test_missing_executable_is_reported(tmp_path):
+def test_missing_executable_is_reported(tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", str(tmp_path))
     with pytest.raises(InvalidRequestError, match="Install etcd"):
-        check_etcd_executable(str(tmp_path / "etcd"))
+        check_etcd_executable()

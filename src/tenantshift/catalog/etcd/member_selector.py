@@ -1,4 +1,4 @@
-"""Chooses the etcd member that a client talks to."""
+"""Chooses the etcd member that receives a client's requests."""
 
 import asyncio
 import contextlib

@@ -16,8 +16,9 @@ async def add_learner(client: EtcdClient, peer_url: str) -> list[rpc.Member]:
 
 
 async def promote_learner(client: EtcdClient, member_id: int) -> None:
-    """etcd refuses until the learner has caught up."""
-    await client.call("MemberPromote", rpc.MemberPromoteRequest(ID=member_id))
+    """etcd refuses until the learner has caught up. Does nothing if `member_id` is a voter."""
+    if any(member.isLearner and member_id == member.ID for member in await list_members(client)):
+        await client.call("MemberPromote", rpc.MemberPromoteRequest(ID=member_id))
 
 
 async def remove_member(client: EtcdClient, member_id: int) -> None:

@@ -50,7 +50,7 @@ class EtcdRunner:
     def __init__(self, settings: EtcdSettings) -> None:
         self._settings = settings
         self._member = settings.get_own_member()
-        check_etcd_executable(settings.etcd_executable)
+        check_etcd_executable()
 
     def run_member(
         self, directory: Path, cluster_flags: Flags
@@ -124,7 +124,7 @@ class EtcdRunner:
         }
         prctl = ctypes.CDLL(None).prctl
         process = await asyncio.create_subprocess_exec(
-            self._settings.etcd_executable,
+            "etcd",
             *(f"--{name}={value}" for name, value in flags.items()),
             cwd=self._settings.data_directory,
             # etcd also takes its flags, and an HTTP proxy for its peers, from the environment.
@@ -143,12 +143,12 @@ class EtcdRunner:
         return f"https://[{address}]:{port}" if ":" in address else f"https://{address}:{port}"
 
 
-def check_etcd_executable(executable: str) -> None:
+def check_etcd_executable() -> None:
     try:
-        output = subprocess.run([executable, "--version"], capture_output=True, text=True).stdout
+        output = subprocess.run(["etcd", "--version"], capture_output=True, text=True).stdout
     except OSError as error:
         raise InvalidRequestError(
-            f"cannot run {executable!r}: {error.strerror}. Install etcd (apt-get install "
+            f"cannot run etcd: {error.strerror}. Install etcd (apt-get install "
             'etcd-server), or use catalog = "sqlite".'
         ) from None
     check_etcd_version(output)

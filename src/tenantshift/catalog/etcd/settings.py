@@ -35,7 +35,6 @@ class EtcdSettings(ProcessSettings, frozen=True, kw_only=True):
     etcd_tls_directory: Annotated[
         str, Meta(description="certificates for etcd, which always requires mutual TLS")
     ]
-    etcd_executable: str = "etcd"
 
     def __post_init__(self) -> None:
         names = {member.name for member in self.members}

@@ -6,7 +6,7 @@ cluster lose committed writes. Two rules prevent that from going unnoticed:
 1. An etcd process never restarts under its old identity. It joins a cluster that has a quorum
    as an empty learner. If no quorum is left, the newest data starts a new cluster.
 2. A new cluster gets a new boot ID, and only once it has two voters. Each supervisor runs one etcd
-   process, so at most one cluster can serve, whatever the supervisors believe about each other.
+   process, so at most one cluster can serve, even if the supervisors' statuses are stale.
 
 See journal/etcd-membership.md.
 """

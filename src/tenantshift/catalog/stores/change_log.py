@@ -35,7 +35,9 @@ def evaluate_transaction(
 class ChangeLog:
     """Keeps between one and two times `retained_change_count` changes."""
 
-    def __init__(self, revision: int, retained_change_count: int) -> None:
+    def __init__(
+        self, revision: int, retained_change_count: int = DEFAULT_RETAINED_CHANGE_COUNT
+    ) -> None:
         self.revision = revision
         self._compacted_revision = revision
         self._retained_change_count = retained_change_count

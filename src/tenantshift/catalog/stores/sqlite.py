@@ -15,11 +15,7 @@ from tenantshift.catalog.store import (
     Transaction,
     check_boot_id,
 )
-from tenantshift.catalog.stores.change_log import (
-    DEFAULT_RETAINED_CHANGE_COUNT,
-    ChangeLog,
-    evaluate_transaction,
-)
+from tenantshift.catalog.stores.change_log import ChangeLog, evaluate_transaction
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.errors import UnsupportedVersionError
 from tenantshift.protocol.failpoints import reach_failpoint
@@ -44,13 +40,11 @@ class SqliteStore:
     connection, so they see durable data only and do not wait for a slow fsync.
     """
 
-    def __init__(
-        self, path: Path, boot_id: str, retained_change_count: int = DEFAULT_RETAINED_CHANGE_COUNT
-    ) -> None:
+    def __init__(self, path: Path, boot_id: str) -> None:
         self.boot_id = boot_id
         self._writer = _open_writer(path)
         self._reader = sqlite3.connect(path, isolation_level=None)
-        self.change_log = ChangeLog(self._read_revision(), retained_change_count)
+        self.change_log = ChangeLog(self._read_revision())
         self._pending: list[tuple[Transaction, asyncio.Future[int | ConflictError]]] = []
         self._has_pending = Wakeup()
 
