@@ -63,7 +63,7 @@ def test_isolated_member_keeps_running_until_a_peer_can_replace_its_cluster():
 
 @pytest.mark.parametrize(
     ("refused", "accepted"),
-    [("3.4.21", "3.4.22"), ("3.5.5", "3.5.6"), ("", "3.5.10"), ("3.7.0", "3.6.18")],
+    [("3.4.21", "3.4.22"), ("3.5.5", "3.5.6"), ("", "3.5.10"), ("3.6.0", "3.5.30")],
 )
 def test_unsupported_versions_are_refused(refused, accepted):
     check_etcd_version(f"etcd Version: {accepted}")
