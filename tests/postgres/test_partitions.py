@@ -3,14 +3,20 @@
 The default run covers each partition at one step of a cutover. `-m extended` runs every step.
 """
 
+import asyncio
 import contextlib
 import ctypes
 import itertools
 import subprocess
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 
+from tenantshift.protocol.errors import UnavailableError
+from tenantshift.runtime.libpq import abort_connection
 from tenantshift.verification.faults.partitions import PacketFilter
 from tenantshift.verification.polling import wait_until
 from tests.postgres.cutover_steps import (
@@ -23,6 +29,7 @@ from tests.postgres.cutover_steps import (
 from tests.postgres.support import (
     assert_nothing_leaked,
     connect_to_instance,
+    connect_to_tenant,
     connect_to_url,
     create_postgres_cluster,
     fetch_value,
@@ -31,6 +38,7 @@ from tests.postgres.support import (
     get_sql_ports,
     list_instances,
     list_pooler_routes,
+    open_library_client,
     promote_standby,
     wait_for_standbys,
 )
@@ -38,6 +46,7 @@ from tests.postgres.writers import check_writers
 
 CLONE_NEWNET = 0x4000_0000
 POOLER = "pgbouncer-default-0-0"
+MARKER_QUERY = """SELECT value FROM "load-0" WHERE key = 'marker'"""
 PARTITIONS = [
     ("source-primary", "all", "both"),
     ("source-primary", "source-standbys", "both"),
@@ -213,3 +222,78 @@ def test_clients_never_return_to_a_superseded_primary_that_still_runs(
         wait_until(lambda: "superseded" in cluster.run_command("doctor").stdout, "doctor names it")
     start_processes(cluster, packet_filter)
     assert_nothing_leaked(cluster)
+
+
+def execute_with_timeout(connection, query, timeout_seconds):
+    """Returns the first value, or None if the connection fails or the timeout expires."""
+    timer = threading.Timer(timeout_seconds, abort_connection, [connection])
+    timer.start()
+    try:
+        return fetch_value(connection, query)
+    except psycopg.OperationalError:
+        return None
+    finally:
+        timer.cancel()
+
+
+async def read_through_library(client, tenant):
+    """Returns None if the transaction does not begin."""
+    with contextlib.suppress(UnavailableError):
+        async with client.begin_transaction(tenant, timeout_seconds=5) as connection:
+            return (await (await connection.execute(MARKER_QUERY)).fetchone())[0]
+
+
+async def test_superseded_primary_answers_no_client_that_has_not_heard_of_the_promotion(
+    cluster, packet_filter, tenant
+):
+    """Only the standbys are partitioned, so every agent and route still names the old primary."""
+    old_primary = get_primary_instance(cluster, "db-0")
+    standbys = find_processes(cluster, "source-standbys")
+    api, table = cluster.get_data_api(), (tenant, "load-0")
+    await asyncio.to_thread(cluster.wait_for_write, tenant, "db-0")
+    assert (await asyncio.to_thread(api.put_row, *table, "marker", b"old")).status == 204
+    requests = {
+        "updated row": lambda: api.get_row(*table, "marker"),
+        "new row": lambda: api.get_row(*table, "added"),
+        "new table": lambda: api.get_row(tenant, "added", "marker"),
+        "deletion of a new row": lambda: api.delete_row(*table, "added"),
+        "new ETag": lambda: api.put_row(*table, "marker", b"", headers={"If-Match": '"1000"'}),
+    }
+
+    async with contextlib.AsyncExitStack() as cleanup:
+        client = await cleanup.enter_async_context(open_library_client(cluster))
+        pooled = cleanup.enter_context(connect_to_tenant(cluster, tenant))
+        assert fetch_value(pooled, MARKER_QUERY) == b"old"
+        assert await read_through_library(client, tenant) == b"old"
+        cleanup.enter_context(partition_processes(packet_filter, [old_primary], standbys))
+        cleanup.callback(old_primary.kill)
+        new_primary = promote_standby(cluster, old_primary)
+        with connect_to_instance(cluster, new_primary, f"{tenant}_e1", "tenant_owner") as writer:
+            writer.execute(
+                """UPDATE "load-0" SET value = 'new', lsn = 1000;
+                CREATE TABLE added AS TABLE "load-0";
+                INSERT INTO "load-0" VALUES ('added', '', 1001)"""
+            )
+
+        with ThreadPoolExecutor(len(requests)) as executor:
+            responses = {name: executor.submit(request) for name, request in requests.items()}
+            results = {
+                "PgBouncer": execute_with_timeout(pooled, MARKER_QUERY, timeout_seconds=3),
+                "library": await read_through_library(client, tenant),
+                **{name: response.result().status for name, response in responses.items()},
+            }
+
+    assert results == {"PgBouncer": None, "library": None, **dict.fromkeys(requests, 503)}
+    await asyncio.to_thread(
+        wait_until, lambda: requests["updated row"]().body == b"new", "the new primary is used"
+    )
+
+
+def test_query_that_pgbouncer_sends_to_an_unreachable_primary_fails(cluster, packet_filter, tenant):
+    """Keepalives do not apply to unacknowledged data, which Linux retransmits for 15 minutes."""
+    sides = find_processes(cluster, "pgbouncer"), find_processes(cluster, "source-primary")
+    with connect_to_tenant(cluster, tenant) as connection, ThreadPoolExecutor() as executor:
+        connection.execute("BEGIN")
+        with partition_processes(packet_filter, *sides):
+            error = executor.submit(connection.execute, "SELECT").exception(timeout=90)
+    assert isinstance(error, psycopg.OperationalError)

@@ -150,3 +150,19 @@ def test_move_does_not_wait_for_a_wal_archiver(create_cluster, tmp_path):
 
         wait_until(has_flushed_segment, "pg_receivewal reports a position")
         cluster.run_json("move", tenant, "--to=db-1", "--timeout=120")
+
+
+def test_half_of_four_instances_cannot_commit(create_cluster):
+    """Otherwise the other half could commit too, after a promotion."""
+    cluster = create_postgres_cluster(create_cluster, 1, {"replica_count": 4}, app_server_count=0)
+    for standby in list_instances(cluster, "db-0")[2:]:
+        standby.kill(signal.SIGTERM)
+    with (
+        connect_to_server(cluster, "db-0") as monitor,
+        connect_to_server(cluster, "db-0", "template1") as writer,
+        ThreadPoolExecutor() as executor,
+    ):
+        commit = executor.submit(writer.execute, "CREATE ROLE marker")
+        with pytest.raises(TimeoutError):
+            commit.result(timeout=3)
+        wait_until(lambda: fetch_value(monitor, CANCEL_WAITS_QUERY, "template1"), "it waits")

@@ -10,6 +10,7 @@ import msgspec
 
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.postgres import (
+    CONFIRM_PRIMARY,
     OWNER_ROLE,
     SUPERUSER_ROLE,
     DatabaseLocation,
@@ -23,8 +24,8 @@ USERS_FILE_NAME = "users.txt"
 LOCK_TIMEOUT_SECONDS = 1.0
 LOCK_POLL_SECONDS = 0.001
 
-_STANDBY_CHECK = "SET LOCAL exit_on_error = on; SET TRANSACTION READ WRITE"
-"""Ends a new connection to a standby. PgBouncer ignores a mere error of its `connect_query`."""
+PRIMARY_CHECK = f"SET LOCAL exit_on_error = on; SET TRANSACTION READ WRITE; {CONFIRM_PRIMARY}"
+"""Waits on a superseded primary, and ends the session on a standby: PgBouncer ignores an error."""
 _UNUSABLE_VERIFIER = f"SCRAM-SHA-256$4096:{'A' * 22}==${'A' * 43}=:{'A' * 43}="
 """No password has these zero keys. PgBouncer would give an omitted role an empty password."""
 
@@ -53,11 +54,11 @@ def _quote_text(text: str, quote: str) -> str:
 
 def _format_databases(configuration: Configuration) -> str:
     lines = [f"; {msgspec.json.encode(configuration, order='sorted').decode()}", "[databases]"]
+    check = _quote_text(PRIMARY_CHECK, "'")
     for tenant, location in sorted(configuration.locations.items()):  # Sorted entries load faster.
         host, database = (_quote_text(text, "'") for text in (location.host, location.database))
         lines.append(
-            f"{tenant} = host={host} port={location.port} dbname={database} "
-            f"connect_query='{_STANDBY_CHECK}'"
+            f"{tenant} = host={host} port={location.port} dbname={database} connect_query={check}"
         )
     return "\n".join(lines) + "\n"
 

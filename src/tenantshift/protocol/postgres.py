@@ -23,6 +23,16 @@ AGENT_COUNT = SIDECAR_COUNT = 2
 SIDECAR_PROBE_TIMEOUT_SECONDS = 1.0
 CUTOVER_LOCK_KEY = 0x74656E616E747368
 """An advisory lock. A cutover waits for the transactions that hold it in shared mode."""
+CONFIRM_PRIMARY = (
+    "SELECT pg_catalog.set_config('synchronous_commit', 'on', true), "
+    "pg_catalog.set_config('client_min_messages', 'warning', true), "
+    "pg_catalog.pg_logical_emit_message(true, 'tenantshift', '') "
+    "WHERE pg_catalog.current_setting('synchronous_standby_names') <> ''"
+)
+"""Makes its transaction's commit wait for the synchronous standbys, even if it writes no row.
+
+A promoted standby commits only once they follow it, and then the old primary waits forever.
+"""
 LSN_SEQUENCE = 'public."tenantshift.lsn"'
 """Numbers the data API's writes. No table name of that API contains a dot."""
 

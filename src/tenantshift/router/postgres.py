@@ -11,6 +11,7 @@ from tenantshift.protocol.errors import InvalidRequestError, UnavailableError
 from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY
 from tenantshift.protocol.types import DriverName, Redirect
 from tenantshift.router.postgres_pool import ConnectionPool
+from tenantshift.router.postgres_primary import confirm_primary
 from tenantshift.router.route_cache import Destination
 from tenantshift.router.router import Router
 from tenantshift.runtime.libpq import Connection, abort_after_timeout, describe_error
@@ -65,6 +66,7 @@ class PostgresClient:
                 connection = attempt.enter_context(lease)
                 await connection.set_isolation_level(isolation_level)
                 with abort_after_timeout(connection, timeout_seconds):
+                    await confirm_primary(connection)
                     await attempt.enter_async_context(connection.transaction())
                     await connection.execute(
                         f"SELECT pg_advisory_xact_lock_shared({CUTOVER_LOCK_KEY})"

@@ -149,11 +149,11 @@ class ConnectionPool:
         self, tenant: str, destination: Destination, timeout_seconds: float
     ) -> Lease | Redirect:
         copy, pool = CopyId(tenant, destination.epoch), self._pools[destination.endpoint.name]
+        self._trackers[destination.endpoint.name].schedule_check(destination.endpoint)
         queue = self._queues.setdefault(copy, _Queue())
         growth_time = asyncio.get_running_loop().time() + GROWTH_DELAY_SECONDS
         try:
             async with asyncio.timeout(timeout_seconds), contextlib.AsyncExitStack() as cleanup:
-                await self._trackers[destination.endpoint.name].check_primary(destination.endpoint)
                 async with queue.lock:
                     idle = await pool.acquire_slot(copy, growth_time)
                 cleanup.callback(pool.release_slot, copy, None)

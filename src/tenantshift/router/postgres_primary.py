@@ -1,6 +1,6 @@
-"""Ends a client's connections to a PostgreSQL primary that a promoted standby has superseded.
+"""Keeps a client from using a PostgreSQL primary that a promoted standby has superseded.
 
-On such a connection a read returns old data without an error, or waits for minutes.
+`confirm_primary` prevents a stale read, by waiting. `PrimaryTracker` only ends that wait early.
 """
 
 import asyncio
@@ -10,13 +10,18 @@ import weakref
 
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.network import Network
-from tenantshift.protocol.postgres import GetPrimaryAddress, PrimaryAddress
+from tenantshift.protocol.postgres import CONFIRM_PRIMARY, GetPrimaryAddress, PrimaryAddress
 from tenantshift.protocol.types import ServerEndpoint
-from tenantshift.runtime.libpq import Connection, abort_connection
+from tenantshift.runtime.libpq import Connection, abort_connection, require_replication
 
 CHECK_INTERVAL_SECONDS = 0.5
 CHECK_TIMEOUT_SECONDS = 0.5
-MAX_CHECK_AGE_SECONDS = 2.0
+
+
+async def confirm_primary(connection: Connection) -> None:
+    """Return only if no other primary had committed when the call began. Needs autocommit."""
+    with require_replication(connection):
+        await connection.execute(CONFIRM_PRIMARY)
 
 
 class PrimaryTracker:
@@ -36,13 +41,9 @@ class PrimaryTracker:
         else:
             abort_connection(connection)
 
-    async def check_primary(self, endpoint: ServerEndpoint) -> None:
-        """Call this before using a connection. It waits only if the server has been idle."""
-        age_seconds = self._get_time() - self._checked_at
-        if age_seconds > CHECK_INTERVAL_SECONDS:
+    def schedule_check(self, endpoint: ServerEndpoint) -> None:
+        if self._get_time() - self._checked_at > CHECK_INTERVAL_SECONDS:
             self._check = self._check or asyncio.create_task(self._ask_agents(endpoint))
-            if age_seconds > MAX_CHECK_AGE_SECONDS:
-                await asyncio.shield(self._check)
 
     async def _ask_agents(self, endpoint: ServerEndpoint) -> None:
         """During a partition, each agent may be serving a different primary."""

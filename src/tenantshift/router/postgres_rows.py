@@ -18,9 +18,15 @@ from tenantshift.protocol.errors import (
     UnavailableError,
 )
 from tenantshift.protocol.network import Network
-from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY, LSN_SEQUENCE, CreateRowTable
+from tenantshift.protocol.postgres import (
+    CONFIRM_PRIMARY,
+    CUTOVER_LOCK_KEY,
+    LSN_SEQUENCE,
+    CreateRowTable,
+)
 from tenantshift.protocol.types import CopyId, Redirect
 from tenantshift.router.postgres_pool import ConnectionPool
+from tenantshift.router.postgres_primary import confirm_primary
 from tenantshift.router.route_cache import Destination
 from tenantshift.runtime.libpq import (
     Connection,
@@ -42,7 +48,9 @@ SELECT pg_advisory_xact_lock_shared({CUTOVER_LOCK_KEY}),
 """
 _PREVIOUS_LSN = "(SELECT lsn FROM {table} WHERE key = {key})"
 _STATEMENTS = {
-    RowOperation.GET: sql.SQL("SELECT lsn, value FROM {table} WHERE key = {key}"),
+    RowOperation.GET: sql.SQL(
+        f"{CONFIRM_PRIMARY}; SELECT lsn, value FROM {{table}} WHERE key = {{key}}"
+    ),
     RowOperation.PUT: sql.SQL(
         f"""{_BEGIN_WRITE} INSERT INTO {{table}} (key, value, lsn)
         VALUES ({{key}}, {{value}}, {_NEXT_LSN})
@@ -106,12 +114,12 @@ async def _execute_request(connection: Connection, request: RowRequest, server: 
         return RowResult(server, request.epoch, row[0], row[0], row[1])
     lsn, previous_lsn = row or (None, None)
     if request.precondition and not request.precondition.is_satisfied(previous_lsn):
-        await connection.rollback()
+        await _roll_back_request(connection)
         raise PreconditionFailedError(
             f"the row does not meet the precondition: row_lsn={previous_lsn}"
         )
     if lsn is None:
-        await connection.rollback()
+        await _roll_back_request(connection)
         raise _build_missing_row_error(request)
     try:
         with require_replication(connection):
@@ -132,15 +140,22 @@ async def _run_statement(connection: Connection, request: RowRequest) -> Any:
         value=request.value,
     )
     try:
-        cursor = await connection.execute(statement)
+        with require_replication(connection):
+            cursor = await connection.execute(statement)
     except psycopg.errors.UndefinedTable:
-        await connection.rollback()
+        await _roll_back_request(connection)
         if request.operation is RowOperation.PUT:
             raise
         return None
     while cursor.nextset():
         pass
     return await cursor.fetchone()
+
+
+async def _roll_back_request(connection: Connection) -> None:
+    """A refusal also tells the client the state of the row."""
+    await connection.rollback()
+    await confirm_primary(connection)
 
 
 def _build_missing_row_error(request: RowRequest) -> RowNotFoundError:

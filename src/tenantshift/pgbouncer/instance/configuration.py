@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from tenantshift.pgbouncer.files import DATABASES_FILE_NAME, USERS_FILE_NAME
+from tenantshift.pgbouncer.files import DATABASES_FILE_NAME, PRIMARY_CHECK, USERS_FILE_NAME
 from tenantshift.pgbouncer.instance.settings import PoolerSettings
 from tenantshift.protocol.postgres import POOLER_ADMIN_ROLE
 from tenantshift.runtime.tls import CERTIFICATE_FILE_NAME, KEY_FILE_NAME
@@ -17,10 +17,14 @@ _PARAMETERS = {
     # After a failed or interrupted login, a pool disconnects clients until it has tried again.
     "server_login_retry": "0.05",
     "server_tls_sslmode": "prefer",
-    # Queries that were sent to a lost primary would otherwise occupy the whole pool for hours.
+    "server_check_query": PRIMARY_CHECK,
+    "server_check_delay": "0",  # before each transaction
+    # Queries that wait for a lost primary can occupy the whole pool.
     "reserve_pool_size": "5",
     "tcp_keepidle": "5",
     "tcp_keepintvl": "2",
+    # Keepalives do not cover unacknowledged data. This also ends a peer that stops reading.
+    "tcp_user_timeout": "30000",
     "ignore_startup_parameters": "extra_float_digits",
     "unix_socket_dir": "",
     "log_connections": "0",

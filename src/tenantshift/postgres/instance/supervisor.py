@@ -177,7 +177,8 @@ class Supervisor:
             )
             # Not `*`, which would also accept the acknowledgements of a logical subscriber.
             names = ", ".join(f'"{peer.name}"' for peer in self._peers)
-            parameters["synchronous_standby_names"] = f"ANY 1 ({names})"
+            quorum_size = len(self._settings.instances) // 2  # with the primary, a majority
+            parameters["synchronous_standby_names"] = f"ANY {quorum_size} ({names})"
             parameters["primary_conninfo"] = make_conninfo(
                 url,
                 target_session_attrs="primary",
