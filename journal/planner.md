@@ -70,8 +70,8 @@ meters start at different times, was also wrong. A server with 250 requests/s is
 Busy servers are measured well, so a fixed narrow goal only adds moves there.
 
 The simulation may understate the cost. Three real rebuilds at scale 0.4 made 61, 74 and 78 moves
-against the baseline's 60, 68 and 46, and one still ended 11% from the mean load. The narrower goal
-was not measured alone on a real cluster.
+against the baseline's 60, 68 and 46, and one still ended 11% from the mean load. The last item below
+was one cause.
 
 ## Other mistakes
 
@@ -85,3 +85,7 @@ was not measured alone on a real cluster.
 - `plan` was first timed only with 3 servers out at once, and took 167 s. With 30 it took over 8
   minutes. Comparing all of a drain's targets for each move was a third of the profile, so the
   scheduler now compares 8. Regions also run in parallel.
+- A server near its file budget started a full balance round at once. In a campaign that round corrected
+  the temporary load imbalance, and the refill then undid it: 77 moves instead of 48 in one reference
+  rebuild. The extra moves had been blamed on the narrower refill goal. A relief now only moves tenants
+  off the full servers.

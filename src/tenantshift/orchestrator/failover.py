@@ -105,7 +105,7 @@ def _refuse_old_log(
     reported: LogPosition,
     has_tenants: bool,
 ) -> tuple[ServerRecord, str | None]:
-    """Start a server without tenants afresh. Otherwise wait for a disk that has the data."""
+    """Give a server without tenants a new incarnation. Otherwise wait for its latest disk."""
     is_empty = request.log_end == EMPTY_LOG_POSITION
     # The agents of a PostgreSQL server all report on that server's disk.
     is_only_disk = len(server.members) == 1 or server.driver is DriverName.POSTGRES

@@ -4,10 +4,12 @@ import copy
 from dataclasses import replace
 from math import inf
 
+import numpy as np
+
 from tenantshift.planner.balance import REBALANCE_POLICY, BalancePolicy, plan_balance
 from tenantshift.planner.bands import DEFAULT_OVERLOAD_WEIGHT, Bands, Tolerance
 from tenantshift.planner.campaign import Stage, Stages, list_servers
-from tenantshift.planner.fleet import FILES, Constraints, Fleet, Plan
+from tenantshift.planner.fleet import FILES, Constraints, Fleet, Mask, Plan
 from tenantshift.planner.steps import Planning
 
 # Above this fraction of its file budget, a server that is fuller than the others is urgent.
@@ -29,6 +31,17 @@ def _build_policy(dead_band: float) -> BalancePolicy:
     return BalancePolicy(trigger, goal, _MIN_GAIN, overload_weights=(DEFAULT_OVERLOAD_WEIGHT,))
 
 
+def _build_relief_policy(policy: BalancePolicy) -> BalancePolicy:
+    """Only an excess of files triggers moves. Load only influences the choice of targets."""
+    unbounded = (inf, inf, inf, inf)
+    above = (inf, policy.trigger.above[FILES], inf, inf)
+    return BalancePolicy(
+        trigger=replace(policy.trigger, above=above, below=unbounded),
+        goal=replace(policy.goal, below=unbounded),
+        overload_weights=(_URGENT_OVERLOAD_WEIGHT,),
+    )
+
+
 def list_imbalanced_servers(fleet: Fleet, dead_band: float) -> list[str]:
     bands = Bands(fleet, fleet.is_active, _build_policy(dead_band).trigger)
     is_outside = (fleet.usage > bands.upper) | (fleet.usage < bands.lower)
@@ -36,11 +49,15 @@ def list_imbalanced_servers(fleet: Fleet, dead_band: float) -> list[str]:
 
 
 def has_file_pressure(fleet: Fleet, dead_band: float) -> bool:
-    """Whether an active server approaches its file budget while others have more capacity."""
+    return bool(_select_pressured_servers(fleet, dead_band).any())
+
+
+def _select_pressured_servers(fleet: Fleet, dead_band: float) -> Mask:
+    """Select the active servers that approach their file budgets while others have capacity."""
     bands = Bands(fleet, fleet.is_active, _build_policy(dead_band).trigger)
     file_counts = fleet.usage[:, FILES]
     is_nearly_full = file_counts > FILE_PRESSURE_THRESHOLD * fleet.capacity[:, FILES]
-    return bool((is_nearly_full & (file_counts > bands.upper[:, FILES]) & fleet.is_active).any())
+    return np.asarray(is_nearly_full & (file_counts > bands.upper[:, FILES]) & fleet.is_active)
 
 
 def plan_continuous_round(
@@ -51,19 +68,26 @@ def plan_continuous_round(
     dead_band: float,
     daily_move_allowance: int,
     used_move_count: int,
+    is_sustained: bool,
 ) -> Planning[Plan]:
-    """Plan within the remaining allowance, and add no work to the campaigns in `stages`."""
+    """Relieve file pressure, or else correct an imbalance that `is_sustained`.
+
+    The plan stays within the remaining allowance. Only a relief may add work to the campaigns in
+    `stages`.
+    """
     policy, max_move_count = _build_policy(dead_band), daily_move_allowance - used_move_count
-    if has_file_pressure(fleet, dead_band):
-        policy = replace(policy, min_gain=0.0, overload_weights=(_URGENT_OVERLOAD_WEIGHT,))
-    else:
-        max_move_count -= int(_RESERVED_ALLOWANCE * daily_move_allowance)
-        is_filling = fleet.build_mask(list_servers(stages, Stage.FILLING))
-        is_pending = fleet.build_mask(list_servers(stages, Stage.PENDING))
-        fleet = copy.copy(fleet)
-        fleet.is_active = fleet.is_active & ~is_filling
-        fleet.has_inbound_slots = fleet.has_inbound_slots & ~is_pending
-    if max_move_count <= 0:
+    if max_move_count > 0 and has_file_pressure(fleet, dead_band):
+        relief = yield from plan_balance(fleet, _build_relief_policy(policy), constraints)
+        sources = set(fleet.list_names(_select_pressured_servers(fleet, dead_band)))
+        if moves := [move for move in relief.moves if move.source in sources]:
+            return Plan(moves[:max_move_count])
+    max_move_count -= int(_RESERVED_ALLOWANCE * daily_move_allowance)
+    if max_move_count <= 0 or not is_sustained:
         return Plan([])
+    is_filling = fleet.build_mask(list_servers(stages, Stage.FILLING))
+    is_pending = fleet.build_mask(list_servers(stages, Stage.PENDING))
+    fleet = copy.copy(fleet)
+    fleet.is_active = fleet.is_active & ~is_filling
+    fleet.has_inbound_slots = fleet.has_inbound_slots & ~is_pending
     plan = yield from plan_balance(fleet, policy, constraints)
     return Plan(plan.moves[:max_move_count])

@@ -150,7 +150,7 @@ class BalanceSearch:
     def _try_exchanges(self, server: int) -> Planning[bool]:
         """Force a move that does not help by itself, and keep it if the following descent does.
 
-        This finds swaps, and frees capacity for a hot tenant by moving cooler ones off its target.
+        This finds swaps, and frees capacity for a hot tenant by moving other ones off its target.
         """
         if self._remaining_step_count <= 0:
             return False

@@ -16,7 +16,7 @@ def rebalance_fleet(fleet, inventories, constraints=None, policy=REBALANCE_POLIC
     return moves
 
 
-def plan_automatic_moves(fleet, inventories, used_move_count=0):
+def plan_automatic_moves(fleet, inventories, used_move_count=0, is_sustained=True):
     planning = plan_continuous_round(
         fleet,
         Constraints(),
@@ -24,6 +24,7 @@ def plan_automatic_moves(fleet, inventories, used_move_count=0):
         dead_band=0.2,
         daily_move_allowance=1000,
         used_move_count=used_move_count,
+        is_sustained=is_sustained,
     )
     return run_planning(planning, inventories).moves
 
@@ -137,3 +138,15 @@ def test_end_of_the_allowance_is_reserved_for_file_pressure():
     assert len(plan_automatic_moves(*create_imbalanced_fleet(100_000), used_move_count=897)) == 3
     assert plan_automatic_moves(*create_imbalanced_fleet(100_000), used_move_count=995) == []
     assert len(plan_automatic_moves(*create_imbalanced_fleet(10_000), used_move_count=995)) == 5
+
+
+def test_relief_of_file_pressure_ignores_a_brief_imbalance_of_load():
+    fleet, inventories = create_fleet(
+        create_server("full", [(1, 500)] * 18, 10_000),
+        create_server("hot", [(100, 500)] * 10, 10_000),
+        create_server("idle", [(1, 500)] * 10, 10_000),
+    )
+    moves = plan_automatic_moves(fleet, inventories, is_sustained=False)
+    assert {move.source for move in moves} == {"full"}
+    fleet.apply_moves(moves)
+    assert plan_automatic_moves(fleet, inventories, is_sustained=False) == []

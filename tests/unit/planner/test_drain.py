@@ -50,7 +50,7 @@ def test_blocked_drain_moves_what_fits_and_reports_the_missing_files():
     assert "170 files" in outcome.blocked_reason
 
 
-def test_drain_evicts_small_tenants_to_make_room_for_a_large_one():
+def test_drain_evicts_small_tenants_to_free_capacity_for_a_large_one():
     moves, outcome = drain_first_server(
         create_server("a", [(0, 70)]),
         *(create_server(name, [(0, 10)] * 6, file_budget=100) for name in "bc"),
@@ -102,7 +102,7 @@ def test_campaign_drain_leaves_some_converted_servers_to_other_drains():
     assert count_targets(plan.moves) == {"e": 4, "f": 4}
 
 
-def test_drain_leaves_room_for_growth_before_it_balances_load():
+def test_drain_leaves_capacity_for_growth_before_it_balances_load():
     moves, _ = drain_first_server(
         create_server("a", [(100, 10)] * 10, file_budget=200),
         create_server("idle", [(0, 110)], file_budget=200),

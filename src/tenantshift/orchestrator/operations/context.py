@@ -106,7 +106,6 @@ class OperationContext:
         record: OperationRecord,
         state: OperationState,
         reason: str | None = None,
-        attempt: RequestAttempt | None = None,
     ) -> None:
         """Set a state that a workflow derived from `record`, unless `record` is out of date."""
 

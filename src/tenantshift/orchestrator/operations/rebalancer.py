@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import math
+from functools import partial
 
 from tenantshift.catalog.keys import CREATIONS
 from tenantshift.catalog.records import CreationRecord
@@ -54,6 +56,7 @@ class Rebalancer(OperationWorkflow):
         super().__init__(context)
         self._settings = context.core.settings
         self._imbalanced_since: dict[DriverName, dict[str, float]] = {}
+        self._is_sustained: dict[DriverName, bool] = {}  # as of the last detection
         self._catalog.mirror.subscribe(CREATIONS, self._observe_creation)
 
     def is_open(self, record: OperationRecord) -> bool:
@@ -76,7 +79,8 @@ class Rebalancer(OperationWorkflow):
         )
         for driver in context.list_drivers():
             cooldown_seconds = self._settings.rebalancer_cooldown_seconds
-            await context.run_round(driver, self._plan_moves, options, cooldown_seconds)
+            plan_moves = partial(self._plan_moves, driver)
+            await context.run_round(driver, plan_moves, options, cooldown_seconds)
         await context.wait_for_running_moves(record.id)
         await context.conclude_state(record, OperationState.SUCCEEDED)
 
@@ -101,17 +105,19 @@ class Rebalancer(OperationWorkflow):
         names = list_imbalanced_servers(fleet, settings.rebalancer_dead_band)
         since = self._imbalanced_since[driver] = {name: previous.get(name, now) for name in names}
         sustain_seconds = settings.rebalancer_sustain_seconds
-        if has_file_pressure(fleet, settings.rebalancer_dead_band):
-            sustain_seconds = min(sustain_seconds, CHECK_INTERVAL_SECONDS)
-        elif any(record.state is OperationState.RUNNING for record in context.operations.values()):
+        if any(record.state is OperationState.RUNNING for record in context.operations.values()):
             sustain_seconds *= BUSY_SUSTAIN_FACTOR
-        if not since or now - min(since.values()) < sustain_seconds:
+        imbalance_seconds = now - min(since.values(), default=math.inf)
+        self._is_sustained[driver] = imbalance_seconds >= sustain_seconds
+        if self._is_sustained[driver]:
+            since.clear()
+        elif imbalance_seconds <= 0 or not has_file_pressure(fleet, settings.rebalancer_dead_band):
             return False
-        since.clear()
         snapshot = await context.reader.take_snapshot(driver, settings.rebalancer_cooldown_seconds)
-        return bool((await context.reader.run_planning(snapshot, self._plan_moves(snapshot))).moves)
+        plan = await context.reader.run_planning(snapshot, self._plan_moves(driver, snapshot))
+        return bool(plan.moves)
 
-    def _plan_moves(self, snapshot: Snapshot) -> Planning[Plan]:
+    def _plan_moves(self, driver: DriverName, snapshot: Snapshot) -> Planning[Plan]:
         context = self._context
         wall_time = context.core.environment.get_wall_time()
         counts = _list_recent_counts(self._catalog.mirror.get_record(ALLOWANCE), wall_time)
@@ -123,6 +129,7 @@ class Rebalancer(OperationWorkflow):
             dead_band=self._settings.rebalancer_dead_band,
             daily_move_allowance=self._settings.daily_move_allowance,
             used_move_count=sum(counts.values()),
+            is_sustained=self._is_sustained.get(driver, False),
         )
 
     async def _start_operation(self) -> None:
