@@ -37,6 +37,7 @@ begin at failpoints, and clients send a burst after each operation starts.
 | The same, after a stopped server was added again to a catalog that had been rebuilt without it | 1 in several thousand |
 | A member lost power between erasing its directory and storing its new incarnation, and an old catalog then waited for the previous one | 1 in 100,000 |
 | A standby was reported as healthy before it had applied the entry that named an import's files | 1 in 100,000 |
+| A corrupt manifest stayed marked after the move had rewritten it. Its repair then asked the only other member for an LSN that it lacked, and the server stopped committing | 1 in about 3,000 with disk faults |
 
 ## Mistakes in the simulation itself
 

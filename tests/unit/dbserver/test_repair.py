@@ -5,13 +5,20 @@ import pytest
 from msgspec.structs import replace
 
 from tenantshift.dbserver.envelope import CorruptDataError
-from tenantshift.dbserver.jobs.messages import GetManifest
+from tenantshift.dbserver.jobs.messages import GetManifest, PullJob
 from tenantshift.dbserver.store.log_records import decode_log_record, encode_log_record
+from tenantshift.dbserver.store.peer_service import StoreFiles
 from tenantshift.protocol import commands
 from tenantshift.protocol.errors import UnavailableError
-from tenantshift.protocol.types import CopyId
+from tenantshift.protocol.types import CopyId, Footprint
 from tenantshift.replication.wal_format import LogEntry
-from tests.unit.dbserver.storage_harness import CORRUPTIONS, FIRST_COPY, Member
+from tests.unit.dbserver.storage_harness import (
+    CORRUPTIONS,
+    FIRST_COPY,
+    Member,
+    build_move,
+    wait_until,
+)
 
 
 @pytest.mark.parametrize("file_name", ["a", "MANIFEST"])
@@ -159,3 +166,22 @@ async def test_checkpoint_of_several_chunks_excludes_concurrent_writes(create_se
     del server.entries[server.primary.engine.get_checkpoint_position().index :]
     await server.restart()
     assert {key: await server.get_value("a", key) for key in expected} == expected
+
+
+async def test_pull_from_the_source_repairs_the_manifest_of_an_import(create_server):
+    source, target = await create_server(), await create_server()
+    await source.create_tenant(table_count=2, size_bytes=200)
+    move = build_move(source, target)
+    await target.send(commands.StartImport, move)
+    store = target.primary.engine.store
+    store.mark_corrupt(store.get_copy(move.target_copy), "MANIFEST")
+    job = PullJob(
+        move.target_copy,
+        sender_address=source.primary.peer.name,
+        sender_copy=FIRST_COPY,
+        min_lsn=1,
+        footprint=Footprint(10),
+    )
+    await target.network.call(target.primary.peer.name, StoreFiles(job), 10)
+    await wait_until(lambda: store.get_copy(move.target_copy).file_summary.lsn == 1)
+    assert target.primary.engine.is_complete()

@@ -158,7 +158,9 @@ class FileManager:
         if isinstance(job, FlushJob):
             await self._cache.index_flushed_changes(copy, job.changes)
         if job.copy in self._store.copies:
-            repaired_files = job.corrupt_tables if isinstance(job, PullJob) else ()
+            repaired_files = (
+                (MANIFEST_NAME, *job.corrupt_tables) if isinstance(job, PullJob) else ()
+            )
             self._store.record_files(copy, summary, repaired_files)
 
     def _finish_job(self, job: Job, task: asyncio.Task[None]) -> None:
