@@ -247,6 +247,9 @@ class VirtualDisk:
     async def sync_paths(self, paths):
         await self._sync_inodes([self._volume.find_inode(path) for path in paths])
 
+    def start_writeback(self, descriptors):
+        """Writeback makes nothing durable."""
+
     async def write_back(self, descriptors):
         await asyncio.sleep(self._get_sync_seconds())
 

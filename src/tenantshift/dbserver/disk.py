@@ -66,8 +66,14 @@ class Disk(Protocol):
     async def sync_paths(self, paths: Sequence[str]) -> None:
         """Make any number of files and directories durable."""
 
+    def start_writeback(self, descriptors: Sequence[int]) -> None:
+        """Start sending the files' dirty pages to the device."""
+
     async def write_back(self, descriptors: Sequence[int]) -> None:
-        """Send the files' dirty pages to the device. This bounds writeback and is not a sync."""
+        """Wait until the device has the files' dirty pages. This is not a sync.
+
+        Call `start_writeback` first for several files, or they are written one at a time.
+        """
 
 
 @contextmanager

@@ -5,10 +5,10 @@ unlink neighbouring files in the idle I/O class, so that their discards queue up
 """
 
 import asyncio
-import contextlib
 import ctypes
 import functools
 import os
+import resource
 from collections import deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -18,6 +18,8 @@ from tenantshift.dbserver.io_priority import set_io_class
 _MAX_THREAD_COUNT = 64
 _BEST_EFFORT_PERIOD = 5
 _SHRINK_STEP_BYTES = 512 * 1024
+_SAMPLE_FILE_COUNT = 8
+_FILES_PER_YIELD = 32
 
 _libc = ctypes.CDLL(None)
 
@@ -28,6 +30,25 @@ class FileRemover:
     def __init__(self, root_descriptor: int) -> None:
         self._root = root_descriptor
         self._threads = ThreadPoolExecutor(_MAX_THREAD_COUNT)
+
+    async def remove_until_blocked(self, paths: Sequence[str]) -> int:
+        """Unlink a prefix of `paths` on the event loop, and return its length.
+
+        Threads only add CPU time unless unlinks wait for the device, so the prefix ends after a
+        sample in which most did, or before a large file.
+        """
+        wait_count = _get_wait_count()
+        for count, path in enumerate(paths, 1):
+            if self._list_shrink_sizes(path):
+                return count - 1
+            self._unlink_file(path)
+            if count % _SAMPLE_FILE_COUNT == 0:
+                previous_count, wait_count = wait_count, _get_wait_count()
+                if wait_count - previous_count > _SAMPLE_FILE_COUNT // 2:
+                    return count
+            if count % _FILES_PER_YIELD == 0:
+                await asyncio.sleep(0)
+        return len(paths)
 
     async def remove_files(self, paths: Sequence[str], thread_count: int, is_idle: bool) -> None:
         if thread_count == 1:
@@ -54,18 +75,31 @@ class FileRemover:
             self._unlink_file(path)
 
     def _unlink_file(self, path: str) -> None:
-        with contextlib.suppress(FileNotFoundError):
+        try:
             os.unlink(path, dir_fd=self._root)
+        except FileNotFoundError:
+            return
 
     def _shrink_large_files(self, paths: Sequence[str]) -> None:
         """Free a large file's blocks in steps, because commits wait behind one large discard."""
         for path in paths:
-            with contextlib.suppress(FileNotFoundError):
-                status = os.lstat(path, dir_fd=self._root)
-                if status.st_size > _SHRINK_STEP_BYTES and status.st_nlink == 1:
-                    with open(os.open(path, os.O_WRONLY, dir_fd=self._root), "wb") as file:
-                        for size in reversed(range(0, status.st_size, _SHRINK_STEP_BYTES)):
-                            file.truncate(size)
+            if sizes := self._list_shrink_sizes(path):
+                with open(os.open(path, os.O_WRONLY, dir_fd=self._root), "wb") as file:
+                    for size in sizes:
+                        file.truncate(size)
+
+    def _list_shrink_sizes(self, path: str) -> Sequence[int]:
+        try:
+            status = os.lstat(path, dir_fd=self._root)
+        except FileNotFoundError:
+            return ()
+        is_large = status.st_size > _SHRINK_STEP_BYTES and status.st_nlink == 1
+        return range(0, status.st_size, _SHRINK_STEP_BYTES)[::-1] if is_large else ()
+
+
+def _get_wait_count() -> int:
+    """Return the number of voluntary context switches of the calling thread."""
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
 
 
 def assign_io_classes(paths: Sequence[str]) -> list[tuple[str, bool]]:

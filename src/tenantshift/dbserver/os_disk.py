@@ -10,7 +10,7 @@ import os
 import sys
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any, NoReturn, cast
 
@@ -36,7 +36,9 @@ class OsDisk:
     a second sync could succeed without writing them.
     """
 
-    def __init__(self, data_directory: Path) -> None:
+    def __init__(self, data_directory: Path, *, may_block: bool = False) -> None:
+        """With `may_block`, short waits block the event loop, which costs less than a thread."""
+        self._may_block = may_block
         self._root = os.open(data_directory, os.O_RDONLY | os.O_DIRECTORY)
         self._read_cached = _CacheReader().read_cached
         self._remover = FileRemover(self._root)
@@ -101,7 +103,10 @@ class OsDisk:
     async def remove_files(
         self, paths: Sequence[str], *, thread_count: int = 1, is_idle: bool = False
     ) -> None:
-        await self._remover.remove_files(paths, thread_count, is_idle)
+        if self._may_block:
+            paths = paths[await self._remover.remove_until_blocked(paths) :]
+        if paths:
+            await self._remover.remove_files(paths, thread_count, is_idle)
 
     def create_directory(self, path: str) -> None:
         if not os.access(path, os.F_OK, dir_fd=self._root):
@@ -143,24 +148,13 @@ class OsDisk:
     async def sync_paths(self, paths: Sequence[str]) -> None:
         await asyncio.to_thread(self._sync_paths, paths)
 
-    async def write_back(self, descriptors: Sequence[int]) -> None:
-        """A thread only waits for the last file: one call for each would contend for the GIL.
+    def start_writeback(self, descriptors: Sequence[int]) -> None:
+        _sync_file_ranges(descriptors, _SYNC_FILE_RANGE_WRITE)
 
-        A wait consumes an I/O error, which a later fsync on a new descriptor would not report.
-        """
-        for descriptor in descriptors:
-            _sync_file_range(descriptor, _SYNC_FILE_RANGE_WRITE)
-        work = asyncio.get_running_loop().run_in_executor(
-            None, _sync_file_range, descriptors[-1], _SYNC_FILE_RANGE_WRITE_AND_WAIT
-        )
-        try:
-            await asyncio.shield(work)
-        finally:
-            while not work.done():  # A cancelled caller would close the descriptor under it.
-                with contextlib.suppress(asyncio.CancelledError):
-                    await asyncio.shield(work)
-        for descriptor in descriptors[:-1]:
-            _sync_file_range(descriptor, _SYNC_FILE_RANGE_WRITE_AND_WAIT)
+    async def write_back(self, descriptors: Sequence[int]) -> None:
+        """A wait consumes an I/O error, which a later fsync on a new descriptor would miss."""
+        await (asyncio.sleep(0) if self._may_block else _write_back_in_thread(descriptors[-1]))
+        _sync_file_ranges(reversed(descriptors), _SYNC_FILE_RANGE_WRITE_AND_WAIT)
 
     def _sync_paths(self, paths: Sequence[str]) -> None:
         if len(paths) > _MAX_FSYNC_COUNT:
@@ -207,8 +201,21 @@ def _sync_file_system(descriptor: int) -> None:
     os.fsync(descriptor)  # Before Linux 5.17, syncfs ignores a failed journal commit or flush.
 
 
-def _sync_file_range(descriptor: int, flags: int) -> None:
-    _check_sync_result(_libc.sync_file_range(descriptor, _WHOLE_FILE, _WHOLE_FILE, flags))
+async def _write_back_in_thread(descriptor: int) -> None:
+    work = asyncio.get_running_loop().run_in_executor(
+        None, _sync_file_ranges, [descriptor], _SYNC_FILE_RANGE_WRITE_AND_WAIT
+    )
+    try:
+        await asyncio.shield(work)
+    finally:
+        while not work.done():  # A cancelled caller would close the descriptor under it.
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.shield(work)
+
+
+def _sync_file_ranges(descriptors: Iterable[int], flags: int) -> None:
+    for descriptor in descriptors:
+        _check_sync_result(_libc.sync_file_range(descriptor, _WHOLE_FILE, _WHOLE_FILE, flags))
 
 
 def _check_sync_result(return_value: int) -> None:

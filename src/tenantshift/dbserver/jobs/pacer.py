@@ -22,9 +22,6 @@ class Pacer:
         self._get_time = asyncio.get_running_loop().time
         self._resumed_at = self._get_time()
 
-    def get_batch_scale(self) -> float:
-        return max(1.0, self.share)
-
     def set_share(self, share: float) -> None:
         if self.share >= 1:
             self._resumed_at = self._get_time()

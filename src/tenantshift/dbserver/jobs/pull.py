@@ -43,8 +43,9 @@ from tenantshift.protocol.names import validate_name
 RESUME_POINT_INTERVAL_SECONDS = 10.0
 _CALL_TIMEOUT_SECONDS = 30.0
 _STANDBY_TIMEOUT_SECONDS = 3.0
-_MAX_READS_IN_FLIGHT = 3
-_MIN_RANGE_COST_BYTES = 4096  # Bounds the number of files in one read.
+_MAX_READS_IN_FLIGHT = 4
+_READ_BATCH_BYTES = 256 * 1024  # Tenants' requests queue on the network behind each reply.
+_MIN_RANGE_COST_BYTES = 2048  # Bounds the number of files in one read.
 
 
 class _TableTransfer(Struct, gc=False):
@@ -192,7 +193,7 @@ class _Pull:
         """Fetch the missing tables. The sender reads ahead while this process writes."""
         batches = split_batches(
             self._plan_ranges(remote, reuse_prefixes),
-            MAX_READ_BYTES,
+            _READ_BATCH_BYTES,
             lambda item: max(item[1].size, _MIN_RANGE_COST_BYTES),
         )
         reads: deque[tuple[_Batch, asyncio.Future[list[bytes]]]] = deque()

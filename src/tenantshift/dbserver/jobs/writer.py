@@ -26,8 +26,9 @@ class TableWriter:
         self.disk = context.disk
         self._pacer = context.pacer
         self._directory = get_copy_directory(copy)
-        self._batch: dict[int, tuple[int, memoryview]] = {}  # offset and data, by descriptor
+        self._batch: dict[int, tuple[int, bytes | memoryview]] = {}  # descriptor: (offset, data)
         self._batch_cost = 0
+        self._descriptors_in_flight: list[int] = []  # of the previous batch
         self._unsynced_paths: dict[str, None] = {}
 
     def __enter__(self) -> Self:
@@ -44,15 +45,39 @@ class TableWriter:
         """Write to a range that the durable manifest does not cover. Creates a missing file."""
         path = self.get_path(table)
         self._unsynced_paths[path] = None
-        for start in range(0, len(data), _BATCH_COST_BYTES) or [0]:
+        if len(data) <= _BATCH_COST_BYTES:
+            if self._add_write(path, offset, data):
+                await self._submit_batch()
+            return
+        for start in range(0, len(data), _BATCH_COST_BYTES):
             chunk = memoryview(data)[start : start + _BATCH_COST_BYTES]
-            self._batch[self.disk.open_file(path, create=True)] = (offset + start, chunk)
-            self._batch_cost += _REQUEST_COST_BYTES + len(chunk)
-            if self._batch_cost >= _BATCH_COST_BYTES * self._pacer.get_batch_scale():
-                self._write_batch()
-                await self.disk.write_back(list(self._batch))
-                self._close_files()
-                await self._pacer.finish_batch()
+            if self._add_write(path, offset + start, chunk):
+                await self._submit_batch()
+
+    def _add_write(self, path: str, offset: int, data: bytes | memoryview) -> bool:
+        """Return whether the batch is full."""
+        self._batch[self.disk.open_file(path, create=True)] = (offset, data)
+        self._batch_cost += _REQUEST_COST_BYTES + len(data)
+        return (
+            self._batch_cost >= _BATCH_COST_BYTES
+            and self._batch_cost >= _BATCH_COST_BYTES * self._pacer.share
+        )
+
+    async def _submit_batch(self) -> None:
+        """The device writes a batch while the job prepares the next, unless the job must sleep."""
+        self._write_batch()
+        await self._wait_for_writeback()
+        self._descriptors_in_flight, self._batch, self._batch_cost = list(self._batch), {}, 0
+        self.disk.start_writeback(self._descriptors_in_flight)
+        if self._pacer.share < 1:
+            await self._wait_for_writeback()
+            await self._pacer.finish_batch()
+
+    async def _wait_for_writeback(self) -> None:
+        if self._descriptors_in_flight:
+            await self.disk.write_back(self._descriptors_in_flight)
+        while self._descriptors_in_flight:
+            self.disk.close_file(self._descriptors_in_flight.pop())
 
     async def commit_manifest(self, manifest: Manifest) -> None:
         """Make the writes so far durable, and then `manifest`."""
@@ -80,6 +105,7 @@ class TableWriter:
             self.disk.write_at(descriptor, offset, data)
 
     def _close_files(self) -> None:
-        descriptors, self._batch, self._batch_cost = self._batch, {}, 0
+        descriptors = [*self._descriptors_in_flight, *self._batch]
+        self._descriptors_in_flight, self._batch, self._batch_cost = [], {}, 0
         for descriptor in descriptors:
             self.disk.close_file(descriptor)

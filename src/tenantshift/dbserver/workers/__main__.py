@@ -68,7 +68,7 @@ class Worker:
 async def serve(settings: WorkerSettings, context: ProcessContext) -> None:
     # Standard input becomes readable when the member dies, however it dies.
     asyncio.get_running_loop().add_reader(sys.stdin.fileno(), os._exit, 0)
-    disk = OsDisk(Path(settings.data_directory))
+    disk = OsDisk(Path(settings.data_directory), may_block=True)
     worker = Worker(JobRunner(disk, context.environment.network, settings.rpc_address))
     dispatcher = Dispatcher()
     worker.register_handlers(dispatcher)

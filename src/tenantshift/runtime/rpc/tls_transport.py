@@ -87,10 +87,12 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
         if self._held_writes is not None:
             self._held_writes.append(bytes(data))
             return
-        # A `MemoryBIO` never shrinks, so it holds only one record at a time.
+        records = []  # A `MemoryBIO` never shrinks, so it holds only one record at a time.
         for offset in range(0, len(data), MAX_RECORD_BYTES):
             self._session.write(data[offset : offset + MAX_RECORD_BYTES])
-            self._send_records()
+            records.append(self._outgoing.read())
+        if records and not self._transport.is_closing():
+            self._transport.write(b"".join(records))
 
     def pause_reading(self) -> None:
         self._transport.pause_reading()
