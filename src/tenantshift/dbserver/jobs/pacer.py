@@ -13,11 +13,13 @@ class Pacer:
     """A `share` of 1 is one small batch in flight at all times.
 
     Above 1 a job's batches grow. Below 1 it works for that fraction of the time, so the limit
-    scales with the speed of the disk.
+    scales with the speed of the disk. With `uses_large_batches`, a batch of writes delays commits
+    for longer, and costs about half the CPU time per file.
     """
 
-    def __init__(self, share: float) -> None:
+    def __init__(self, share: float, uses_large_batches: bool = False) -> None:
         self.share = share
+        self.uses_large_batches = uses_large_batches
         self._share_changed = Wakeup()
         self._get_time = asyncio.get_running_loop().time
         self._resumed_at = self._get_time()

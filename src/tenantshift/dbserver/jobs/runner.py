@@ -57,8 +57,9 @@ class JobRunner:
         self._contexts: dict[CopyId, JobContext] = {}
         self._read_lock = asyncio.Lock()  # Bounds the reads in flight with a cold page cache.
 
-    async def run_job(self, job: Job, share: float = MAX_SHARE) -> CopySummary:
-        context = self._contexts[job.copy] = JobContext(self._disk, self._network, Pacer(share))
+    async def run_job(self, job: Job, pacer: Pacer | None = None) -> CopySummary:
+        context = JobContext(self._disk, self._network, pacer or Pacer(MAX_SHARE))
+        self._contexts[job.copy] = context
         try:
             return await _dispatch_job(context, job)
         except OSError as error:

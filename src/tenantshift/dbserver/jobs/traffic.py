@@ -49,7 +49,8 @@ class TrafficMonitor:
 
     def time_write(self, reply: asyncio.Future[Any]) -> None:
         """Sample the time to a replicated commit. One sample at a time bounds the cost."""
-        if self._is_timing_write or self.has_bulk_work:
+        has_estimate = self._write_latency.seconds > 0
+        if self._is_timing_write or (self.has_bulk_work and has_estimate):
             return
         self._is_timing_write, started_at = True, self._get_time()
 

@@ -1,6 +1,6 @@
 """Writes table files with bounded writeback, and commits them with a manifest."""
 
-from typing import Self
+from typing import NamedTuple, Self
 
 from tenantshift.dbserver.disk import replace_file
 from tenantshift.dbserver.jobs.context import JobContext
@@ -14,9 +14,18 @@ from tenantshift.dbserver.tables.manifest import (
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.types import CopyId
 
-_BATCH_COST_BYTES = 256 * 1024
-_REQUEST_COST_BYTES = 24 * 1024  # A write request occupies the device as long as these bytes do.
+_MAX_CHUNK_BYTES = 256 * 1024
 _MAX_PREALLOCATED_BYTES = 64 * 1024
+_MAX_OPEN_FILE_COUNT = 64
+
+
+class _BatchLimit(NamedTuple):
+    cost_bytes: int  # of a batch at a share of 1
+    file_cost_bytes: int  # Each file occupies the device as long as this many further bytes do.
+
+
+_SMALL_BATCH = _BatchLimit(256 * 1024, 24 * 1024)  # one request for each file
+_LARGE_BATCH = _BatchLimit(2048 * 1024, 3 * 1024)  # one `syncfs`, which merges adjacent files
 
 
 class TableWriter:
@@ -26,9 +35,10 @@ class TableWriter:
         self.disk = context.disk
         self._pacer = context.pacer
         self._directory = get_copy_directory(copy)
-        self._batch: dict[int, tuple[int, bytes | memoryview]] = {}  # descriptor: (offset, data)
+        self._limit = _LARGE_BATCH if context.pacer.uses_large_batches else _SMALL_BATCH
+        self._pending_writes: dict[int, tuple[int, bytes]] = {}  # offset and data, by descriptor
         self._batch_cost = 0
-        self._descriptors_in_flight: list[int] = []  # of the previous batch
+        self._descriptors_in_flight: list[int] = []  # of the previous small batch
         self._unsynced_paths: dict[str, None] = {}
 
     def __enter__(self) -> Self:
@@ -44,34 +54,32 @@ class TableWriter:
     async def write_table(self, table: str, offset: int, data: bytes) -> None:
         """Write to a range that the durable manifest does not cover. Creates a missing file."""
         path = self.get_path(table)
-        self._unsynced_paths[path] = None
-        if len(data) <= _BATCH_COST_BYTES:
-            if self._add_write(path, offset, data):
-                await self._submit_batch()
-            return
-        for start in range(0, len(data), _BATCH_COST_BYTES):
-            chunk = memoryview(data)[start : start + _BATCH_COST_BYTES]
-            if self._add_write(path, offset + start, chunk):
-                await self._submit_batch()
+        for start in range(0, len(data) or 1, _MAX_CHUNK_BYTES):
+            chunk = data[start : start + _MAX_CHUNK_BYTES]
+            self._unsynced_paths[path] = None
+            self._pending_writes[self.disk.open_file(path, create=True)] = (offset + start, chunk)
+            self._batch_cost += self._limit.file_cost_bytes + len(chunk)
+            if self._batch_cost >= self._limit.cost_bytes * max(1.0, self._pacer.share):
+                await self._finish_batch()
+            elif len(self._pending_writes) == _MAX_OPEN_FILE_COUNT:
+                self._write_pending_data()
+                self._close_files()
 
-    def _add_write(self, path: str, offset: int, data: bytes | memoryview) -> bool:
-        """Return whether the batch is full."""
-        self._batch[self.disk.open_file(path, create=True)] = (offset, data)
-        self._batch_cost += _REQUEST_COST_BYTES + len(data)
-        return (
-            self._batch_cost >= _BATCH_COST_BYTES
-            and self._batch_cost >= _BATCH_COST_BYTES * self._pacer.share
-        )
-
-    async def _submit_batch(self) -> None:
-        """The device writes a batch while the job prepares the next, unless the job must sleep."""
-        self._write_batch()
-        await self._wait_for_writeback()
-        self._descriptors_in_flight, self._batch, self._batch_cost = list(self._batch), {}, 0
-        self.disk.start_writeback(self._descriptors_in_flight)
-        if self._pacer.share < 1:
+    async def _finish_batch(self) -> None:
+        """The device writes a small batch while the job prepares the next, unless it must sleep."""
+        self._write_pending_data()
+        self._batch_cost = 0
+        if self._pacer.uses_large_batches:
+            self._close_files()
+            await self.disk.sync_paths(list(self._unsynced_paths))
+            self._unsynced_paths.clear()
+        else:
             await self._wait_for_writeback()
-            await self._pacer.finish_batch()
+            self._descriptors_in_flight, self._pending_writes = list(self._pending_writes), {}
+            self.disk.start_writeback(self._descriptors_in_flight)
+            if self._pacer.share < 1:
+                await self._wait_for_writeback()
+        await self._pacer.finish_batch()
 
     async def _wait_for_writeback(self) -> None:
         if self._descriptors_in_flight:
@@ -81,7 +89,7 @@ class TableWriter:
 
     async def commit_manifest(self, manifest: Manifest) -> None:
         """Make the writes so far durable, and then `manifest`."""
-        self._write_batch()
+        self._write_pending_data()
         self._close_files()
         reach_failpoint("storage.before_manifest")
         await replace_file(
@@ -93,19 +101,19 @@ class TableWriter:
         reach_failpoint("storage.after_manifest")
         self._unsynced_paths.clear()
 
-    def _write_batch(self) -> None:
+    def _write_pending_data(self) -> None:
         """Small new files get adjacent blocks first, so that their discards can merge later.
 
         Otherwise another job's `syncfs` would interleave them with the files of other copies.
         """
-        for descriptor, (offset, data) in self._batch.items():
+        for descriptor, (offset, data) in self._pending_writes.items():
             if offset == 0 and 0 < len(data) <= _MAX_PREALLOCATED_BYTES:
                 self.disk.allocate_blocks(descriptor, len(data))
-        for descriptor, (offset, data) in self._batch.items():
+        for descriptor, (offset, data) in self._pending_writes.items():
             self.disk.write_at(descriptor, offset, data)
 
     def _close_files(self) -> None:
-        descriptors = [*self._descriptors_in_flight, *self._batch]
-        self._descriptors_in_flight, self._batch, self._batch_cost = [], {}, 0
+        descriptors = [*self._descriptors_in_flight, *self._pending_writes]
+        self._descriptors_in_flight, self._pending_writes = [], {}
         for descriptor in descriptors:
             self.disk.close_file(descriptor)

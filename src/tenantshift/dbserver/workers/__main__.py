@@ -7,6 +7,7 @@ from pathlib import Path
 
 from tenantshift.concurrency.tasks import cancel_tasks
 from tenantshift.dbserver.jobs.messages import ReadTables
+from tenantshift.dbserver.jobs.pacer import Pacer
 from tenantshift.dbserver.jobs.runner import JobRunner
 from tenantshift.dbserver.os_disk import OsDisk
 from tenantshift.dbserver.tables.manifest import CopySummary
@@ -43,7 +44,7 @@ class Worker:
     def _start_job(self, request: RunJob) -> asyncio.Task[CopySummary]:
         copy = request.job.copy
         task = self._jobs[copy] = asyncio.create_task(
-            self._runner.run_job(request.job, request.share)
+            self._runner.run_job(request.job, Pacer(request.share, request.uses_large_batches))
         )
         task.add_done_callback(lambda _: self._finish_job(copy))
         return task

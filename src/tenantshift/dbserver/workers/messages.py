@@ -19,6 +19,7 @@ class WorkerSettings(ProcessSettings, frozen=True, kw_only=True):
 class RunJob(Request[CopySummary], frozen=True):
     job: Job
     share: float
+    uses_large_batches: bool
 
 
 class CancelJob(Request[None], frozen=True):

@@ -33,14 +33,15 @@ class PacingController:
         self._min_delay_seconds = min_delay_seconds
         self._base = BaseLatency()
 
+    def compute_allowed_delay(self, base_write_seconds: float) -> float:
+        return max(self._min_delay_seconds, self._base.seconds, base_write_seconds / 2)
+
     def observe_commit(
         self, latency_seconds: float, job_count: int, base_write_seconds: float
     ) -> None:
         if job_count == 0 or self.window * _DECREASE_FACTOR < MIN_WINDOW:
             self._base.add_sample(latency_seconds)
-        allowed_delay_seconds = max(
-            self._min_delay_seconds, self._base.seconds, base_write_seconds / 2
-        )
+        allowed_delay_seconds = self.compute_allowed_delay(base_write_seconds)
         if job_count and latency_seconds > self._base.seconds + allowed_delay_seconds:
             self.window = max(MIN_WINDOW, self.window * _DECREASE_FACTOR)
         elif self.window < min(_MAX_WINDOW_WITH_TRAFFIC, job_count * MAX_SHARE):

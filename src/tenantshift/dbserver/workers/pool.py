@@ -31,9 +31,11 @@ _FLUSH_LOAD = 4
 _ASSUMED_READ_SECONDS = 1.0  # A member does not learn when another has finished reading.
 _POLL_INTERVAL_SECONDS = 0.5
 _SHARE_TOLERANCE = 0.1
+_WINDOW_TOLERANCE = 0.05
 _RESPONSE_TIMEOUT_SECONDS = 30.0
 _JOB_TIMEOUT_SECONDS = 86_400.0  # Polling detects a worker that hangs.
-_PROBE_INTERVAL_SECONDS = 0.01
+_PROBE_INTERVAL_FACTOR = 6  # times the allowed delay, so that probes cost little on a slow machine
+_LARGE_BATCH_DELAY_SECONDS = 0.005  # about what a large batch adds to a commit
 
 
 @dataclass
@@ -61,6 +63,7 @@ class ProcessPool:
         self._workers: dict[int, WorkerProcess] = {}  # by index in `_ports`
         self._jobs: dict[CopyId, _RunningJob] = {}
         self._controller = PacingController(settings.pacing_delay_ms / 1000)
+        self._assigned_window = 0.0
         self._probe: asyncio.Task[None] | None = None
         self._committed_at = -math.inf
         disk.observe_commit = self._observe_commit
@@ -96,10 +99,20 @@ class ProcessPool:
             return math.inf
         return self._controller.window if self.traffic.has_traffic() else MAX_WINDOW
 
+    def _compute_allowed_delay(self) -> float:
+        return self._controller.compute_allowed_delay(self.traffic.base_write_seconds)
+
+    def _is_paced(self) -> bool:
+        return self._settings.pacing and self.traffic.has_traffic()
+
+    def _allows_large_batches(self) -> bool:
+        return not self._is_paced() or self._compute_allowed_delay() >= _LARGE_BATCH_DELAY_SECONDS
+
     def _assign_shares(self) -> None:
+        self._assigned_window = self.get_window()
         self.traffic.has_bulk_work = bool(self._jobs)
         jobs = [running.job for running in self._jobs.values()]
-        for copy, share in assign_shares(self.get_window(), jobs).items():
+        for copy, share in assign_shares(self._assigned_window, jobs).items():
             running = self._jobs[copy]
             if not math.isclose(share, running.share, rel_tol=_SHARE_TOLERANCE):
                 running.share = share
@@ -107,7 +120,8 @@ class ProcessPool:
 
     async def _supervise_job(self, worker: WorkerProcess, running: _RunningJob) -> CopySummary:
         address, call, job = await worker.get_address(), self._network.call, running.job
-        result = call(address, RunJob(job, running.share), _JOB_TIMEOUT_SECONDS)
+        run_request = RunJob(job, running.share, self._allows_large_batches())
+        result = call(address, run_request, _JOB_TIMEOUT_SECONDS)
         result.add_done_callback(lambda _: running.wakeup.notify())
         try:
             while True:
@@ -152,14 +166,18 @@ class ProcessPool:
             self._controller.observe_commit(
                 latency_seconds, len(self._jobs), self.traffic.base_write_seconds
             )
-            self._assign_shares()
+            if not math.isclose(
+                self.get_window(), self._assigned_window, rel_tol=_WINDOW_TOLERANCE
+            ):
+                self._assign_shares()
 
     async def _probe_disk(self) -> None:
         """While jobs run, imitate commits whenever the WAL has too few to measure."""
         directory = self._settings.data_directory
         with contextlib.suppress(OSError), tempfile.TemporaryFile(dir=directory) as file:
             while self._jobs:
-                await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
-                is_quiet = time.monotonic() - self._committed_at > _PROBE_INTERVAL_SECONDS / 2
-                if is_quiet and self._settings.pacing and self.traffic.has_traffic():
+                interval_seconds = _PROBE_INTERVAL_FACTOR * self._compute_allowed_delay()
+                await asyncio.sleep(interval_seconds)
+                is_quiet = time.monotonic() - self._committed_at > interval_seconds / 2
+                if is_quiet and self._is_paced():
                     await self._disk.write_durably(file.fileno(), 0, b"\0")
