@@ -117,7 +117,7 @@ async def measure_transfers(directory, label, routes, file_count, size_bytes, **
     network, durations = TcpNetwork(lambda: "cluster"), []
 
     def run_job(name, job):
-        return network.call(addresses[name], RunJob(job, 0), TIMEOUT_SECONDS)
+        return network.call(addresses[name], RunJob(job, 0, False), TIMEOUT_SECONDS)
 
     async def transfer_tenant(copy):
         footprint = Footprint(file_count + 3)

@@ -6,8 +6,7 @@ Select one for any benchmark:
         taskset -c 0,1 python -m benchmarks.drain_pause --tenant-count 4
 
 `idle` and `batch` set the policy of the workers. `short_slice` lets members and app servers preempt
-other tasks when they wake up, and needs Linux 6.12 on x86-64. So does `long_slice`, which
-instead lengthens the time slice of the workers.
+other tasks when they wake up, and needs Linux 6.12 on x86-64.
 """
 
 import ctypes
@@ -15,10 +14,9 @@ import os
 import struct
 import sys
 
-WORKER_POLICIES = {"idle": os.SCHED_IDLE, "batch": os.SCHED_BATCH}
+WORKER_POLICIES = {"idle": os.SCHED_IDLE, "batch": os.SCHED_BATCH, "short_slice": os.SCHED_OTHER}
 SCHED_SETATTR_SYSCALL = 314
 SHORT_SLICE_NANOSECONDS = 300_000
-LONG_SLICE_NANOSECONDS = 20_000_000
 
 
 def set_scheduling(policy, slice_nanoseconds=0):
@@ -30,7 +28,6 @@ def set_scheduling(policy, slice_nanoseconds=0):
 variant = os.environ["SCHEDULING"]
 is_serving = {"tenantshift.dbserver", "tenantshift.appserver"} & set(sys.orig_argv)
 if "tenantshift.dbserver.workers" in sys.orig_argv:
-    policy = WORKER_POLICIES.get(variant, os.SCHED_OTHER)
-    set_scheduling(policy, LONG_SLICE_NANOSECONDS if variant == "long_slice" else 0)
+    set_scheduling(WORKER_POLICIES[variant])
 elif is_serving and variant == "short_slice":
     set_scheduling(os.SCHED_OTHER, SHORT_SLICE_NANOSECONDS)

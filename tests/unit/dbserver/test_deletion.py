@@ -1,5 +1,7 @@
 import asyncio
 import os
+import threading
+import time
 from unittest.mock import AsyncMock, Mock
 
 import psutil
@@ -13,13 +15,18 @@ from tests.simulation.loop import VirtualLoop
 
 
 @pytest.mark.parametrize("file_count", [0, 32, 33, 1025])
-async def test_deletion_removes_every_file_and_keeps_the_caller_priority(tmp_path, file_count):
+@pytest.mark.parametrize("may_block", [False, True])
+async def test_deletion_removes_every_file_and_keeps_the_caller_priority(
+    tmp_path, file_count, may_block
+):
     directory = tmp_path / "tenants/acme.1"
     directory.mkdir(parents=True)
     for index in range(file_count):
         (directory / str(index)).touch()
     expected = psutil.Process().ionice(), os.sched_getaffinity(0)
-    await delete_directory(OsDisk(tmp_path), Pacer(MAX_SHARE), "tenants/acme.1")
+    await delete_directory(
+        OsDisk(tmp_path, may_block=may_block), Pacer(MAX_SHARE), "tenants/acme.1"
+    )
     assert not directory.exists()
     assert (psutil.Process().ionice(), os.sched_getaffinity(0)) == expected
 
@@ -28,6 +35,20 @@ async def test_failed_unlink_reaches_the_caller(tmp_path):
     (tmp_path / "directory").mkdir()
     with pytest.raises(IsADirectoryError):
         await OsDisk(tmp_path).remove_files(["missing", "directory"], thread_count=2, is_idle=True)
+
+
+async def test_unlinks_that_wait_for_the_device_move_to_threads(tmp_path, monkeypatch):
+    threads_by_path = {}
+
+    def unlink_slowly(path, dir_fd):
+        threads_by_path[path] = threading.current_thread()
+        time.sleep(0.005)
+
+    monkeypatch.setattr(os, "unlink", unlink_slowly)
+    paths = [str(index) for index in range(64)]
+    await OsDisk(tmp_path, may_block=True).remove_files(paths, thread_count=4)
+    assert set(threads_by_path) == set(paths)
+    assert 0 < list(threads_by_path.values()).count(threading.current_thread()) <= 16
 
 
 def test_idle_unlinks_are_consecutive():

@@ -17,16 +17,24 @@ asyncio.run(disk.{call})
 """
 
 
-@pytest.mark.parametrize("call", ["write_back([descriptor])", "write_durably(descriptor, 0, b'')"])
+@pytest.mark.parametrize(
+    "call",
+    [
+        "start_writeback([descriptor])",
+        "write_back([descriptor])",
+        "write_durably(descriptor, 0, b'')",
+    ],
+)
 def test_failed_sync_ends_the_process(tmp_path, call):
     process = subprocess.run([sys.executable, "-c", PROGRAM.format(call=call)], cwd=tmp_path)
     assert process.returncode == os.EX_IOERR
 
 
-async def test_removing_a_large_file_spares_its_hard_link(tmp_path):
+@pytest.mark.parametrize("may_block", [False, True])
+async def test_removing_a_large_file_spares_its_hard_link(tmp_path, may_block):
     contents = bytes(3 << 20)
     for name in ("linked", "unlinked"):
         (tmp_path / name).write_bytes(contents)
     (tmp_path / "backup").hardlink_to(tmp_path / "linked")
-    await OsDisk(tmp_path).remove_files(["linked", "unlinked", "missing"])
+    await OsDisk(tmp_path, may_block=may_block).remove_files(["linked", "unlinked", "missing"])
     assert [path.read_bytes() for path in tmp_path.iterdir()] == [contents]

@@ -82,6 +82,15 @@ def test_base_write_latency_excludes_writes_during_bulk_work():
     assert loop.run_until_complete(measure_base()) == pytest.approx(0.01, 0.05)
 
 
+async def test_first_write_is_timed_even_during_bulk_work():
+    traffic = TrafficMonitor()
+    traffic.has_bulk_work = True
+    reply = asyncio.ensure_future(asyncio.sleep(0.01))
+    traffic.time_write(reply)
+    await reply
+    assert traffic.base_write_seconds > 0.005
+
+
 def test_oldest_jobs_get_the_window_and_no_job_stops():
     assert divide_window(2.5, 5) == [1, 1, 0.5, 0.01, 0.01]
     assert divide_window(3, 2) == [1.5, 1.5]

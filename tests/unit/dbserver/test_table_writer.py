@@ -1,0 +1,50 @@
+import asyncio
+from random import Random
+from unittest.mock import Mock
+
+import psutil
+import pytest
+
+from tenantshift.dbserver.disk import read_file
+from tenantshift.dbserver.jobs.context import JobContext
+from tenantshift.dbserver.jobs.pacer import Pacer
+from tenantshift.dbserver.jobs.writer import TableWriter
+from tenantshift.dbserver.os_disk import OsDisk
+from tenantshift.dbserver.tables.manifest import TENANTS_DIRECTORY, Manifest
+from tenantshift.protocol.types import CopyId
+from tests.simulation.disk import VirtualDisk, Volume
+
+TABLE_SIZES = [0, *[100] * 900, 3_000_000, *[100] * 70]
+TABLES = {f"table-{index}": Random(index).randbytes(size) for index, size in enumerate(TABLE_SIZES)}
+
+pytestmark = [
+    pytest.mark.parametrize("uses_large_batches", [False, True]),
+    pytest.mark.parametrize("share", [0.9, 4]),
+]
+
+
+async def create_writer(disk, share, uses_large_batches):
+    disk.create_directory(TENANTS_DIRECTORY)
+    await disk.sync_paths(["."])
+    context = JobContext(disk, Mock(), Pacer(share, uses_large_batches))
+    return TableWriter(context, CopyId("acme", 1))
+
+
+async def test_committed_tables_survive_a_power_loss(share, uses_large_batches):
+    volume = Volume()
+    disk = VirtualDisk(volume, Mock(), lambda: 0, lambda: None)
+    with await create_writer(disk, share, uses_large_batches) as writer:
+        for table, data in TABLES.items():
+            await writer.write_table(table, 0, data)
+        await writer.commit_manifest(Manifest())
+    volume.lose_power(Mock(choice=min, random=lambda: 1))  # drops every unsynced change
+    assert {table: read_file(disk, writer.get_path(table)) for table in TABLES} == TABLES
+
+
+async def test_cancelled_job_leaves_no_open_file(tmp_path, share, uses_large_batches):
+    writer = await create_writer(OsDisk(tmp_path, may_block=True), share, uses_large_batches)
+    with pytest.raises(asyncio.CancelledError), writer:
+        for table, data in TABLES.items():
+            await writer.write_table(table, 0, data)
+        raise asyncio.CancelledError
+    assert [item for item in psutil.Process().open_files() if str(tmp_path) in item.path] == []
