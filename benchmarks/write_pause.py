@@ -17,7 +17,7 @@ from tenantshift.verification.workload import Workload
 
 TENANT = "moving"
 SETTLE_SECONDS = 0.3
-NEIGHBOUR_COUNT = 2
+ADJACENT_PROBE_COUNT = 2
 WINDOW_SECONDS = SECONDS_BEFORE_CUTOVER + SECONDS_AFTER_CUTOVER
 
 
@@ -37,7 +37,7 @@ def measure_cutover_writes(history: History) -> list[float]:
     epochs = [item.epoch for item in probes]
     indexes = [epochs.index(move.epoch) for move in history.moves]
     return [
-        max(map(get_latency, probes[index - NEIGHBOUR_COUNT : index + NEIGHBOUR_COUNT]))
+        max(map(get_latency, probes[index - ADJACENT_PROBE_COUNT : index + ADJACENT_PROBE_COUNT]))
         for index in indexes
     ]
 

@@ -1,4 +1,4 @@
-"""The copies that a usage report includes while the catalog may still reserve room for them."""
+"""The copies that a usage report includes while the catalog may still reserve their capacity."""
 
 import asyncio
 from typing import NamedTuple

@@ -8,6 +8,9 @@ from tenantshift.protocol.network import Request
 from tenantshift.replication.interfaces import Peer
 from tenantshift.replication.wal_format import Frame
 
+IDLE_DELAY_SECONDS = 0.75
+"""An idle primary waits this much longer between confirmations, which saves CPU and packets."""
+
 
 class LogMismatchError(RefusedError):
     """The standby's log lacks the entry that precedes the ones sent."""
@@ -30,6 +33,7 @@ class PrimaryState(Struct, frozen=True, array_like=True, gc=False):
     end: LogPosition
     committed: LogPosition
     is_stalled: bool  # the primary cannot commit, and a standby should replace it
+    is_idle: bool = False  # the next request may come `IDLE_DELAY_SECONDS` later than usual
 
 
 class StandbyState(Struct, frozen=True, array_like=True, gc=False):

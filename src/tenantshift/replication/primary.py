@@ -20,7 +20,7 @@ from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.in_sync import InSyncTracker
 from tenantshift.replication.interfaces import StateMachine
 from tenantshift.replication.local_log import LocalLog
-from tenantshift.replication.messages import StandbyState
+from tenantshift.replication.messages import IDLE_DELAY_SECONDS, StandbyState
 from tenantshift.replication.standby_link import TICK_SECONDS, StandbyLink
 from tenantshift.replication.wal_format import RECORD_OVERHEAD_BYTES, LogEntry
 
@@ -34,6 +34,9 @@ REFUSAL_TICKS = 3
 
 STALL_TICKS = 8
 """A primary that could not commit for this long asks its standbys to replace it."""
+
+IDLE_TICKS = 4
+"""After this many without a commit, read or symptom, ticks are `IDLE_DELAY_SECONDS` longer."""
 
 logger = structlog.get_logger()
 
@@ -69,6 +72,7 @@ class Primary:
     ) -> None:
         self.generation_record = LogPosition(group.configuration.generation, log.end.index + 1)
         self.is_serving = False
+        self.is_idle = False
         self.read_count = 0
         self._name = group.own.name
         self._log = log
@@ -85,6 +89,7 @@ class Primary:
         self._reads: deque[asyncio.Future[None]] = deque()  # the last of `read_count` reads
         self._blocked_ticks = 0
         self._slow_disk_ticks = 0
+        self._inactive_ticks = 0
         self._tasks: list[asyncio.Task[None]] = []
 
     async def run(self, suspects: Collection[str]) -> None:
@@ -205,9 +210,7 @@ class Primary:
         log, due_index = self._log, 0
         while True:
             self.in_sync.review_links(log.end.index + len(self._queued))
-            await asyncio.sleep(TICK_SECONDS)
-            for link in self._links:
-                link.count_tick()
+            await self._wait_for_tick()
             self._blocked_ticks = self._blocked_ticks + 1 if self.in_sync.is_blocked() else 0
             self._slow_disk_ticks = (
                 self._slow_disk_ticks + 1 if log.durable.index < due_index else 0
@@ -218,6 +221,16 @@ class Primary:
             is_catching_up = any(link.is_catching_up() for link in self._links)
             batch_count = CATCH_UP_RETAINED_BATCHES if is_catching_up else RETAINED_BATCHES
             log.discard_through(log.end.index, batch_count * log.max_batch_bytes)
+
+    async def _wait_for_tick(self) -> None:
+        applied, read_count = self._log.applied, self.read_count
+        await asyncio.sleep(TICK_SECONDS + (IDLE_DELAY_SECONDS if self.is_idle else 0.0))
+        for link in self._links:
+            link.count_tick()
+        has_requests = (self._log.end, self.read_count) != (applied, read_count)
+        is_healthy = not self.is_stalled() and all(link.is_healthy() for link in self._links)
+        self._inactive_ticks = self._inactive_ticks + 1 if is_healthy and not has_requests else 0
+        self.is_idle = self._inactive_ticks >= IDLE_TICKS
 
     def _fail_reads(self) -> None:
         _fail_futures(self._reads, self._build_refusal())

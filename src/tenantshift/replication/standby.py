@@ -13,6 +13,7 @@ from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.interfaces import Peer, StateMachine
 from tenantshift.replication.local_log import LocalLog
 from tenantshift.replication.messages import (
+    IDLE_DELAY_SECONDS,
     AppendEntries,
     ConfirmGeneration,
     Envelope,
@@ -43,7 +44,7 @@ class Standby:
         self.is_caught_up = False
         self.required_end = EMPTY_LOG_POSITION  # of a primary's log, until this member catches up
         self.is_ready = False
-        self.last_contact_time = -math.inf
+        self.last_contact_time = -math.inf  # plus `IDLE_DELAY_SECONDS` if the primary is idle
         self.installation: asyncio.Task[None] | None = None
         self._group = group
         self._log = log
@@ -183,7 +184,8 @@ class Standby:
         self.raise_generation(primary.generation)
         self.primary = primary.envelope.sender
         if not (primary.is_stalled and self.is_complete()):
-            self.last_contact_time = asyncio.get_running_loop().time()
+            delay_seconds = IDLE_DELAY_SECONDS if primary.is_idle else 0.0
+            self.last_contact_time = asyncio.get_running_loop().time() + delay_seconds
         if primary.recipient_boot_id != self._boot_id:
             return False
         if self.installation is None:

@@ -1,4 +1,4 @@
-"""The primary's connection to one standby: sends it the log, and judges its health."""
+"""The primary's connection to one standby: sends it the log, and monitors its health."""
 
 import asyncio
 from collections import Counter
@@ -59,6 +59,7 @@ class LinkOwner(Protocol):
     generation_record: LogPosition
     read_count: int
     is_serving: bool
+    is_idle: bool
 
     def is_stalled(self) -> bool: ...
 
@@ -205,6 +206,7 @@ class StandbyLink:
             self._log.end,
             self._log.applied,
             self._owner.is_stalled(),
+            self._owner.is_idle,
         )
 
     async def _call(

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tenantshift.protocol.errors import InvalidRequestError, NotPrimaryError, UnavailableError
+from tenantshift.replication.messages import ConfirmGeneration, ProbeMember
 from tests.simulation.disk import Volume
 from tests.unit.replication.harness import CATALOG, WAL_BYTES, run_scenario
 
@@ -23,9 +24,9 @@ async def write_records(server, count):
         assert await server.write_record(server.get_roles()[0], 1.0, padding_bytes=200)
 
 
-async def measure_outage(server, inject_fault):
+async def measure_outage(server, inject_fault, idle_seconds=0):
     await write_records(server, 5)
-    await asyncio.sleep(server.random.random())
+    await asyncio.sleep(idle_seconds + server.random.random())
     inject_fault()
     return await server.measure_write_outage()
 
@@ -38,6 +39,30 @@ def test_writes_resume_within_two_seconds(fault, role_index):
         return await measure_outage(server, lambda: FAULTS[fault](server, member))
 
     assert max(run_scenario(scenario, seed) for seed in range(10)) < 2.0
+
+
+@pytest.mark.parametrize("role_index", range(3))
+@pytest.mark.parametrize("fault", FAULTS)
+def test_idle_server_accepts_a_write_within_three_seconds_of_a_fault(fault, role_index):
+    async def scenario(server):
+        member = server.get_roles()[role_index]
+        return await measure_outage(server, lambda: FAULTS[fault](server, member), idle_seconds=5)
+
+    assert max(run_scenario(scenario, seed) for seed in range(10)) < 3.0
+
+
+def test_idle_primary_confirms_once_a_second_and_is_not_probed():
+    async def scenario(server):
+        await asyncio.sleep(5)
+        request_types = []
+        server.observe_request = lambda request: request_types.append(type(request))
+        await asyncio.sleep(10)
+        assert request_types.count(ConfirmGeneration) == 20
+        await write_records(server, 1)
+        await asyncio.sleep(5)
+        assert ProbeMember not in request_types
+
+    run_scenario(scenario)
 
 
 @pytest.mark.parametrize("role_index", range(3))
