@@ -146,6 +146,7 @@ def admit_creations(
     creation_id: str,
     server_name: str,
     requests: Sequence[CreationRequest],
+    orchestrator: str | None = None,
 ) -> dict[str, AdmissionError]:
     """Open one creation for the `requests` that fit. Return the refusals of the others."""
     server, ledger = read_server(transaction, server_name)
@@ -174,7 +175,11 @@ def admit_creations(
     if specs:
         write_ledger(transaction, server_name, ledger)
         creation = CreationRecord(
-            id=creation_id, server=server_name, incarnation=server.incarnation, specs=tuple(specs)
+            id=creation_id,
+            server=server_name,
+            incarnation=server.incarnation,
+            specs=tuple(specs),
+            orchestrator=orchestrator,
         )
         transaction.put(CREATIONS[creation_id], creation)
     return refusals

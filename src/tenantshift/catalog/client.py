@@ -61,6 +61,17 @@ class Catalog:
             for batch in split_batches(keys[:MAX_UNMIRRORED_RECORDS], MAX_READ_KEYS):
                 await self._cache.read_records(batch)
 
+    async def load_records(self, table: Table[RecordT], names: Sequence[str]) -> dict[str, RecordT]:
+        """Like `read_records`, for records that transactions will use next."""
+        records = {}
+        for batch in split_batches(names, MAX_READ_KEYS):
+            with translate_read_errors():
+                loaded = await self._cache.read_records([table[name] for name in batch])
+            for key, (record, _) in loaded.items():
+                if record is not None:
+                    records[table.get_name(key.path)] = record
+        return records
+
     async def synchronize_mirror(self) -> None:
         """Wait until the mirror has every commit that finished before this call, by any process.
 

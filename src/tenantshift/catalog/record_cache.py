@@ -8,7 +8,7 @@ from tenantshift.catalog.mirror import Mirror
 from tenantshift.catalog.store import ABSENT_VERSION, Change, StoreSession
 from tenantshift.catalog.tables import AnyKey, VersionedRecord
 
-MAX_UNMIRRORED_RECORDS = 20_000
+MAX_UNMIRRORED_RECORDS = 50_000
 
 Records = dict[AnyKey, VersionedRecord[Any]]
 

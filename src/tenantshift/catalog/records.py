@@ -81,7 +81,11 @@ class Ledger(Record, frozen=True, kw_only=True):
 
     @property
     def reserved(self) -> Footprint:
-        return sum((r.footprint for r in self.reservations.values() if r.footprint), Footprint())
+        footprints = [r.footprint for r in self.reservations.values() if r.footprint]
+        return Footprint(
+            sum([footprint.file_count for footprint in footprints]),
+            sum([footprint.size_bytes for footprint in footprints]),
+        )
 
     @property
     def reserved_tenant_count(self) -> int:
@@ -197,6 +201,7 @@ class CreationRecord(Record, frozen=True, kw_only=True):
     incarnation: int
     specs: tuple[TenantSpec, ...]
     is_compensating: bool = False  # the server refused `specs`, and their remains are deleted
+    orchestrator: str | None = None  # admitted it, so it has the placements cached
 
 
 class DeletionRecord(Record, frozen=True, kw_only=True):

@@ -36,7 +36,6 @@ class Workflow(ABC, Generic[RecordT]):
 
     kind: str
     table: Table[RecordT]
-    shard: str | None = None  # None: the first of `get_servers`, or else the name of the record
 
     @abstractmethod
     async def run_step(self, record: RecordT) -> None:
@@ -49,6 +48,10 @@ class Workflow(ABC, Generic[RecordT]):
 
     async def handle_failure(self, record: RecordT, error: Exception, seconds: float) -> None:
         """Called before each retry. Every step has failed for the last `seconds`."""
+
+    def get_shard(self, record: RecordT) -> str | None:
+        """`None` stands for the first of `get_servers`, or else the name of the record."""
+        return None
 
     def get_servers(self, record: RecordT) -> Sequence[str]:
         """Return the servers that the steps call."""
@@ -143,7 +146,8 @@ class WorkflowEngine:
         if self._fleet.region.recovery_reason and workflow.table is not REGION.table:
             return False
         servers = workflow.get_servers(record)
-        return self._leases.is_owner(workflow.shard or next(iter(servers), name), servers)
+        shard = workflow.get_shard(record) or next(iter(servers), name)
+        return self._leases.is_owner(shard, servers)
 
     async def _run_steps(self, key: _WorkflowKey) -> None:
         workflow, name = key

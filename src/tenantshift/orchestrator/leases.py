@@ -50,14 +50,15 @@ class Leases:
     def is_owner(self, shard: str, servers: Sequence[str] = ()) -> bool:
         """Whether this process should do the work of `shard`, which needs to reach `servers`.
 
-        Rendezvous hashing among the orchestrators that reach those servers.
+        Rendezvous hashing among the orchestrators that reach those servers. A shard that has the
+        name of one of them belongs to it.
         """
 
-        def get_rank(name: str) -> tuple[int, bool, int]:
+        def get_rank(name: str) -> tuple[int, bool, bool, int]:
             unreachable = self._unreachable_servers[name]
             is_isolated = 2 * len(unreachable) > len(self._fleet.servers)
             weight = xxhash.xxh3_64_intdigest(f"{name}/{shard}".encode())
-            return len(unreachable.intersection(servers)), is_isolated, weight
+            return len(unreachable.intersection(servers)), is_isolated, name != shard, weight
 
         return min(self._unreachable_servers, key=get_rank) == self._process_name
 

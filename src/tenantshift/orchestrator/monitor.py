@@ -31,6 +31,7 @@ class ServerMonitor:
         self._core = core
         self._fleet = core.fleet
         self._observe_heartbeat = observe_heartbeat
+        self._ledger_report_orders: dict[str, tuple[int, int, int]] = {}  # at the last heartbeat
         self._outdated_servers: dict[str, None] = {}
         self._has_outdated_servers = Wakeup()
 
@@ -41,8 +42,9 @@ class ServerMonitor:
         server = self._fleet.get_server(heartbeat.server)
         reply = self._fleet.get_assignment_reply(server)
         self._observe_heartbeat(heartbeat)
-        is_outdated = _is_outdated(server, self._fleet.get_ledger(server.name), heartbeat)
-        if is_outdated and self._core.leases.is_owner(MOVE_SHARD, [server.name]):
+        if self._is_outdated(server, heartbeat) and self._core.leases.is_owner(
+            MOVE_SHARD, [server.name]
+        ):
             self._outdated_servers[server.name] = None
             self._has_outdated_servers.notify()
         return reply
@@ -53,6 +55,19 @@ class ServerMonitor:
             while names := list(self._outdated_servers)[:MAX_SERVERS_PER_FLUSH]:
                 await gather_all(map(self._flush_server, names))
                 await asyncio.sleep(FLUSH_INTERVAL_SECONDS)
+
+    def _is_outdated(self, server: ServerRecord, heartbeat: Heartbeat) -> bool:
+        if server.member_addresses.get(heartbeat.member) != heartbeat.rpc_address:
+            return heartbeat.member in server.members
+        if heartbeat.report.usage is None:
+            return False
+        ledger = self._fleet.get_ledger(server.name)
+        previous_order = self._ledger_report_orders.get(server.name)
+        self._ledger_report_orders[server.name] = ledger.report_order
+        # Workflows that keep recording reports make a write needless, and would conflict with it.
+        if ledger.reservations and ledger.report_order != previous_order:
+            return False
+        return _has_usage_changed(ledger, heartbeat.report.usage)
 
     async def _check_assignment(self, assignment: ServerAssignment) -> None:
         """The mirror may only be lagging, so a transaction decides whether commits were lost."""
@@ -78,12 +93,6 @@ class ServerMonitor:
         heartbeat = self._fleet.heartbeats.get_primary_heartbeat(server)
         if heartbeat and (updated := apply_report(records, heartbeat.report.usage)) is not ledger:
             transaction.put(LEDGERS[name], updated)
-
-
-def _is_outdated(server: ServerRecord, ledger: Ledger, heartbeat: Heartbeat) -> bool:
-    if server.member_addresses.get(heartbeat.member) != heartbeat.rpc_address:
-        return heartbeat.member in server.members
-    return heartbeat.report.usage is not None and _has_usage_changed(ledger, heartbeat.report.usage)
 
 
 def _has_usage_changed(ledger: Ledger, report: UsageReport) -> bool:

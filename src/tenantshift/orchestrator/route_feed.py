@@ -40,7 +40,7 @@ class RouteFeed:
         self._recent_routes = recent_routes
         self._log: list[_LoggedRoute] = []  # each change in (_start_revision, _watched_revision]
         self._start_revision = self._watched_revision = self._published_revision = 0
-        self._replies: dict[FeedCursor, RouteChanges] = {}  # for the current publication
+        self._replies: dict[tuple[FeedCursor, bool], RouteChanges] = {}  # of this publication
         self._has_unpublished = Wakeup()
         self._published = asyncio.Event()
         self._waiting_count = 0
@@ -54,16 +54,19 @@ class RouteFeed:
                     await self._watch_placements()
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
 
-    async def poll_changes(self, cursor: FeedCursor | None, wait_seconds: float) -> RouteChanges:
-        reply = self._get_reply(cursor)
-        if reply.routes or reply.is_reset or reply.has_more or not wait_seconds:
+    async def poll_changes(
+        self, cursor: FeedCursor | None, wait_seconds: float, omits_new_tenants: bool = False
+    ) -> RouteChanges:
+        reply = self._get_reply(cursor, omits_new_tenants)
+        is_behind = cursor is not None and self._has_changes(cursor.revision, reply.cursor.revision)
+        if is_behind or reply.is_reset or not wait_seconds:
             return reply
         self._waiting_count += 1
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(wait_seconds):
                 await self._published.wait()
         self._waiting_count -= 1
-        return self._get_reply(cursor)
+        return self._get_reply(cursor, omits_new_tenants)
 
     def find_cached_reply(self, request: LookupRoutes) -> LookupReply | None:
         """Answer from memory, if the feed will give the router each change that the reply lacks."""
@@ -116,7 +119,7 @@ class RouteFeed:
     async def _publish_changes(self) -> None:
         while True:
             await self._has_unpublished.wait()
-            has_routes = self._find_index_after(self._published_revision) < len(self._log)
+            has_routes = self._has_changes(self._published_revision, self._watched_revision)
             self._published_revision = self._watched_revision
             self._replies.clear()
             if has_routes:
@@ -125,7 +128,7 @@ class RouteFeed:
                 interval_seconds = self._waiting_count * PUBLISH_SECONDS_PER_SUBSCRIBER
                 await asyncio.sleep(min(interval_seconds, MAX_PUBLISH_INTERVAL_SECONDS))
 
-    def _get_reply(self, cursor: FeedCursor | None) -> RouteChanges:
+    def _get_reply(self, cursor: FeedCursor | None, omits_new_tenants: bool) -> RouteChanges:
         if not self._is_watching:
             raise UnavailableError("the route feed is not connected to the catalog")
         boot_id = self._session.boot_id
@@ -133,11 +136,12 @@ class RouteFeed:
             return RouteChanges([], [], FeedCursor(boot_id, self._watched_revision), is_reset=True)
         if cursor.revision >= self._published_revision:
             return RouteChanges([], [], cursor)
-        if cursor not in self._replies:
-            self._replies[cursor] = self._build_reply(cursor)
-        return self._replies[cursor]
+        key = (cursor, omits_new_tenants)
+        if key not in self._replies:
+            self._replies[key] = self._build_reply(*key)
+        return self._replies[key]
 
-    def _build_reply(self, cursor: FeedCursor) -> RouteChanges:
+    def _build_reply(self, cursor: FeedCursor, omits_new_tenants: bool) -> RouteChanges:
         start_index, end_revision = (
             self._find_index_after(cursor.revision),
             self._published_revision,
@@ -145,13 +149,19 @@ class RouteFeed:
         if start_index + MAX_REPLY_ROUTES < len(self._log):
             end_revision = min(end_revision, self._log[start_index + MAX_REPLY_ROUTES].revision)
         logged_routes = self._log[start_index : self._find_index_after(end_revision)]
-        route_set = build_route_set(self._fleet, [logged.route for logged in logged_routes])
+        routes = [logged.route for logged in logged_routes]
+        if omits_new_tenants:
+            routes = [route for route in routes if route.epoch > 1 or route.server is None]
+        route_set = build_route_set(self._fleet, routes)
         return RouteChanges(
             route_set.routes,
             route_set.endpoints,
             FeedCursor(cursor.boot_id, end_revision),
             has_more=end_revision < self._published_revision,
         )
+
+    def _has_changes(self, after_revision: int, last_revision: int) -> bool:
+        return self._find_index_after(after_revision) < self._find_index_after(last_revision)
 
     def _find_index_after(self, revision: int) -> int:
         return bisect.bisect_right(self._log, revision, key=lambda logged: logged.revision)

@@ -88,7 +88,9 @@ class RoutingService:
         self._subscribers.move_to_end(request.subscriber)
         if len(self._subscribers) > MAX_SUBSCRIBERS:
             self._subscribers.popitem(last=False)
-        return await self._feed.poll_changes(request.cursor, request.wait_seconds)
+        return await self._feed.poll_changes(
+            request.cursor, request.wait_seconds, request.omits_new_tenants
+        )
 
     async def _remove_subscriber(self, request: Unsubscribe) -> None:
         self._subscribers.pop(request.subscriber, None)

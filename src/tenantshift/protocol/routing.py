@@ -76,6 +76,7 @@ class PollRoutes(Request[RouteChanges], frozen=True):
     cursor: FeedCursor | None  # None: reply at once, with a reset to the current position
     wait_seconds: Annotated[float, Meta(ge=0, le=MAX_POLL_WAIT_SECONDS)]
     refresh_interval_seconds: float = 0.0  # how long the subscriber may take to poll again
+    omits_new_tenants: bool = False  # for a cache, in which a first epoch can replace no route
 
 
 class Unsubscribe(Request[None], frozen=True):

@@ -21,6 +21,8 @@ async def follow_feed(
     orchestrators: OrchestratorClient,
     subscriber: str,
     refresh_interval_seconds: float | None = None,
+    *,
+    omits_new_tenants: bool = False,
 ) -> AsyncIterator[RouteChanges]:
     """Yield route changes forever, as they happen or once per `refresh_interval_seconds`.
 
@@ -29,7 +31,9 @@ async def follow_feed(
     wait_seconds = POLL_WAIT_SECONDS if refresh_interval_seconds is None else 0.0
     cursor: FeedCursor | None = None
     while True:
-        request = PollRoutes(subscriber, cursor, wait_seconds, refresh_interval_seconds or 0.0)
+        request = PollRoutes(
+            subscriber, cursor, wait_seconds, refresh_interval_seconds or 0.0, omits_new_tenants
+        )
         changes = await _poll_until_answered(orchestrators, request)
         if changes.cursor != cursor:
             cursor = changes.cursor

@@ -58,7 +58,12 @@ class Router:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.lookups.run())
-            feed = follow_feed(self._orchestrators, self._name, self._refresh_interval_seconds)
+            feed = follow_feed(
+                self._orchestrators,
+                self._name,
+                self._refresh_interval_seconds,
+                omits_new_tenants=True,
+            )
             revalidation: asyncio.Task[None] | None = None
             async for changes in feed:
                 if changes.is_reset:

@@ -39,27 +39,31 @@ class TenantCreation:
         self.errors: dict[str, TenantshiftError] = {}
 
     async def run(self) -> None:
-        placements = await self._read_settled_placements()
+        names = list(self._requests)
+        placements = await self._settle_placements(
+            await self._catalog.load_records(PLACEMENTS, names)
+        )
         if missing := [self._requests[name] for name, p in placements.items() if not p.server]:
             await self._catalog.synchronize_mirror()
             self._core.fleet.check_catalog_complete()
             groups = self._group_by_server(missing).items()
             await map_concurrently(self._create_on_server, groups, MAX_CONCURRENT_SERVERS)
-            placements = await self._read_settled_placements()
+            found = await self._catalog.read_records(PLACEMENTS, names)
+            placements = await self._settle_placements(found)
         for name, placement in placements.items():
             if name not in self.errors:
                 self._record_outcome(self._requests[name], placement)
 
-    async def _read_settled_placements(self) -> dict[str, Placement]:
+    async def _settle_placements(self, found: dict[str, Placement]) -> dict[str, Placement]:
         """Wait for the creations of an earlier or concurrent request."""
         while True:
-            found = await self._catalog.read_records(PLACEMENTS, list(self._requests))
             open_ids = {p.workflow_id for p in found.values() if p.workflow_id and not p.server}
             if not open_ids:
                 return dict.fromkeys(self._requests, Placement()) | found
             await self._catalog.synchronize_mirror()
             for creation_id in sorted(open_ids):
                 await self._catalog.mirror.wait_until_absent(CREATIONS[creation_id])
+            found = await self._catalog.read_records(PLACEMENTS, list(self._requests))
 
     def _group_by_server(self, requests: list[CreationRequest]) -> dict[str, list[CreationRequest]]:
         groups = defaultdict(list)
@@ -85,7 +89,11 @@ class TenantCreation:
         creation_id = self._core.generate_id("creation")
         keys = [*get_server_keys(server), *(PLACEMENTS[request.tenant] for request in requests)]
         admit = partial(
-            admit_creations, creation_id=creation_id, server_name=server, requests=requests
+            admit_creations,
+            creation_id=creation_id,
+            server_name=server,
+            requests=requests,
+            orchestrator=self._core.settings.name,
         )
         try:
             self._check_reachable(server)

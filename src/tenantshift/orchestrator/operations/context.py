@@ -250,12 +250,13 @@ class OperationContext:
 class SchedulingWorkflow(Workflow[RecordT]):
     """Runs on the one orchestrator that schedules the region's moves."""
 
-    shard = MOVE_SHARD
-
     def __init__(self, context: OperationContext) -> None:
         self._context = context
         self._catalog = context.core.catalog
         self._fleet = context.core.fleet
+
+    def get_shard(self, record: RecordT) -> str:
+        return MOVE_SHARD
 
     def get_servers(self, record: RecordT) -> Sequence[str]:
         """Every such workflow names all servers, so all of them have the same owner."""

@@ -19,10 +19,12 @@ from tenantshift.protocol.types import MovePhase
 class MoveWorkflow(Workflow[MoveRecord]):
     kind = "move"
     table = OPEN_MOVES
-    shard = MOVE_SHARD
 
     def __init__(self, core: Core) -> None:
         self._core = core
+
+    def get_shard(self, record: MoveRecord) -> str:
+        return MOVE_SHARD
 
     def get_servers(self, record: MoveRecord) -> Sequence[str]:
         return record.source, record.target

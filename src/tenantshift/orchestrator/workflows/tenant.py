@@ -22,6 +22,10 @@ class CreationWorkflow(Workflow[CreationRecord]):
     def __init__(self, core: Core) -> None:
         self._core = core
 
+    def get_shard(self, record: CreationRecord) -> str | None:
+        """Another orchestrator's commits would conflict with the admission of the next batches."""
+        return record.orchestrator
+
     def get_servers(self, record: CreationRecord) -> Sequence[str]:
         return (record.server,)
 
