@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from benchmarks.scale.packet_filter import isolate_control_plane
+from benchmarks.scale.packet_filter import count_accepted_connections, isolate_control_plane
 from benchmarks.scale.subscribers import RunTraffic, TakeRouteUpdates, WarmCaches
 from benchmarks.scale.testbed import Testbed
 from benchmarks.scale.workers import WorkerPool
@@ -147,6 +147,7 @@ def measure_cold_caches(testbed: Testbed, subscribers: WorkerPool) -> Figures:
 def measure_partition(testbed: Testbed, subscribers: WorkerPool, servers: list[str]) -> Figures:
     """Isolates the control plane during a drain, as routers restart. Times are from the heal."""
     cluster = testbed.cluster
+    subscribers.call_all(WarmCaches(testbed.list_tenants(), WORKING_SET_SIZE))
     operation_id = cluster.run_json("drain", *servers, "--detach")["id"]
     wait_until(testbed.take_handoffs, "the drain has started")
     duration_seconds = PARTITION_SECONDS + SECONDS_AFTER_PARTITION
@@ -155,15 +156,20 @@ def measure_partition(testbed: Testbed, subscribers: WorkerPool, servers: list[s
         with isolate_control_plane():
             traffic = pool.submit(subscribers.call_all, request)
             time.sleep(PARTITION_SECONDS)
+            connection_count = count_accepted_connections()
         healed_at = time.monotonic()
         healthy_seconds = time_call(testbed.wait_until_healthy)
+    connection_count = count_accepted_connections() - connection_count
     due_times, latencies = np.concatenate(traffic.result()).T
+    failure_times = due_times[np.isinf(latencies)] - PARTITION_SECONDS
     cluster.run_json("wait", operation_id)
     cluster.run_json("uncordon", *servers)
     handoff_delays = (handoff.time - healed_at for handoff in testbed.take_handoffs())
     return {
         "healthy_seconds": healthy_seconds,
-        "last_failed_read_seconds": due_times[np.isinf(latencies)].max() - PARTITION_SECONDS,
+        "last_failed_read_seconds": failure_times.max(),
+        "failed_reads": int((failure_times > 0).sum()),
+        "new_connections": connection_count,
         "first_handoff_seconds": next(delay for delay in handoff_delays if delay > 0),
         "failovers": _count_failovers(testbed),
     }

@@ -4,6 +4,7 @@ import contextlib
 import os
 import subprocess
 from collections.abc import Iterator
+from pathlib import Path
 
 from tenantshift.verification.faults.isolation import enter_private_namespaces
 
@@ -35,6 +36,13 @@ def isolate_control_plane() -> Iterator[None]:
         yield
     finally:
         _run_filter_command("flush chain ip partition drops")
+
+
+def count_accepted_connections() -> int:
+    """Count the TCP connections that were established in the private network namespace."""
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    names, values = (line.split() for line in lines if line.startswith("Tcp:"))
+    return int(values[names.index("PassiveOpens")])
 
 
 def _run_filter_command(command: str) -> None:

@@ -9,7 +9,8 @@ from tenantshift.protocol.types import CatalogVersion, DriverName, ServerLimits,
 HEARTBEAT_INTERVAL_SECONDS = 1.0
 MIN_IN_SYNC_COUNT = 2
 _INTERVAL_SECONDS_PER_MEMBER = 0.001
-_STANDBY_INTERVAL_SECONDS_PER_MEMBER = 0.003
+_STANDBY_INTERVAL_SECONDS_PER_MEMBER = 0.018
+_MAX_STANDBY_INTERVAL_SECONDS = 9.0
 
 
 def get_heartbeat_interval(
@@ -19,8 +20,12 @@ def get_heartbeat_interval(
 
     A standby that has caught up can wait longest, because its primary reports its failure.
     """
-    seconds = _STANDBY_INTERVAL_SECONDS_PER_MEMBER if is_standby else _INTERVAL_SECONDS_PER_MEMBER
-    return max(HEARTBEAT_INTERVAL_SECONDS, server_count * replica_count * seconds)
+    member_count = server_count * replica_count
+    seconds = max(HEARTBEAT_INTERVAL_SECONDS, member_count * _INTERVAL_SECONDS_PER_MEMBER)
+    if is_standby:
+        standby_seconds = member_count * _STANDBY_INTERVAL_SECONDS_PER_MEMBER
+        return max(seconds, min(standby_seconds, _MAX_STANDBY_INTERVAL_SECONDS))
+    return seconds
 
 
 class QuarantinedError(RefusedError):

@@ -47,6 +47,17 @@ def merge_assignment(
     return replace(received, configuration=configuration)
 
 
+def _get_max_retry_delay(heartbeat: Heartbeat, random: Random) -> float:
+    """After an outage, an orchestrator must reconnect with routers and primaries first.
+
+    The standbys of a large region therefore spread their handshakes over three intervals.
+    """
+    extra_seconds = heartbeat.interval_seconds - HEARTBEAT_INTERVAL_SECONDS
+    is_standby = heartbeat.report.is_ready and not heartbeat.report.is_serving
+    factor = random.uniform(2.0, 3.0) if is_standby else 0.0
+    return HEARTBEAT_INTERVAL_SECONDS + factor * extra_seconds
+
+
 class ControlPlaneClient:
     """Passes every reply of an orchestrator to `receive_assignment`, in no particular order."""
 
@@ -110,6 +121,7 @@ class ControlPlaneClient:
         name_hash = zlib.crc32(self._build_heartbeat().member.encode())
         interval_fraction = 1 - 0.1 * name_hash / 2**32
         delay_seconds, last_error_code = FIRST_RETRY_SECONDS, None
+        random, has_reply = Random(f"{name_hash}/{address}"), False
         while True:
             heartbeat = self._build_heartbeat()
             interval_seconds = heartbeat.interval_seconds * interval_fraction
@@ -120,10 +132,12 @@ class ControlPlaneClient:
                     logger.warning("heartbeat_failed", orchestrator=address, error=str(error))
                 last_error_code = error.code
                 self._addresses.sort(key=address.__eq__)  # `call` tries this address last.
-                if heartbeat.report.is_serving:  # A restarted orchestrator needs these first.
-                    interval_seconds = HEARTBEAT_INTERVAL_SECONDS * interval_fraction
-                delay_seconds = min(delay_seconds * 1.25, interval_seconds)
+                max_delay_seconds = _get_max_retry_delay(heartbeat, random) * interval_fraction
+                delay_seconds = (
+                    max_delay_seconds if has_reply else min(delay_seconds * 1.25, max_delay_seconds)
+                )
             else:
                 delay_seconds, last_error_code = interval_seconds, None
+                has_reply = True
                 self._receive_assignment(reply)
             await self._wakeups[address].wait(delay_seconds)

@@ -10,7 +10,7 @@ from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.types import DriverName, Redirect, ServerEndpoint
 from tenantshift.router.route_cache import Destination
 from tenantshift.router.router import Router
-from tenantshift.router.server_link import ServerLink
+from tenantshift.router.server_link import ServerLink, StandbyProbePermit
 
 RowBackend = Callable[[RowRequest, Destination, float], Awaitable[RowResult | Redirect]]
 """Tries a row request once on one kind of server, within the given number of seconds."""
@@ -28,6 +28,7 @@ class RowClient:
     ) -> None:
         self._router = router
         self._links: dict[str, ServerLink] = {}
+        self._permit = StandbyProbePermit()
         self._backends = {DriverName.STANDIN: self._call_standin_server, **(backends or {})}
 
     async def get_row(self, tenant: str, table: str, key: bytes) -> RowResult:
@@ -80,6 +81,8 @@ class RowClient:
     def _get_link(self, endpoint: ServerEndpoint) -> ServerLink:
         link = self._links.get(endpoint.name)
         if link is None:
-            link = self._links[endpoint.name] = ServerLink(self._router.network, endpoint)
+            link = self._links[endpoint.name] = ServerLink(
+                self._router.network, endpoint, self._permit
+            )
         link.update_endpoint(endpoint)
         return link

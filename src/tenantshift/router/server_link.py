@@ -24,13 +24,34 @@ CONFIRMATION_TTL_SECONDS = 0.5
 STALL_TIMEOUT_SECONDS = 0.1
 PROBE_INTERVAL_SECONDS = 0.05
 PROBE_TIMEOUT_SECONDS = 3.0
+FIRST_REPLY_WAIT_SECONDS = 0.25
+"""Covers a TLS handshake. After each wait, a request is retried and its route is looked up."""
 STANDBY_PROBE_DELAY_SECONDS = 0.5
 """No standby replaces a silent primary sooner. Probing them earlier would triple the connections
 and probes of a router that is merely short of CPU. See journal/connections.md."""
 
 
+class StandbyProbePermit:
+    """Lets one link of a router at a time connect to standbys against the catalog's answer.
+
+    If many first connections are slow, the cause is a shortage of CPU, and more would add to it.
+    """
+
+    def __init__(self) -> None:
+        self._server = ""
+        self._expiry_time = -math.inf
+
+    def acquire(self, server: str) -> bool:
+        if (now := asyncio.get_running_loop().time()) >= self._expiry_time:
+            self._server, self._expiry_time = server, now + 2 * PROBE_TIMEOUT_SECONDS
+        return server == self._server
+
+
 class ServerLink:
-    def __init__(self, network: Network, endpoint: ServerEndpoint) -> None:
+    def __init__(
+        self, network: Network, endpoint: ServerEndpoint, permit: StandbyProbePermit
+    ) -> None:
+        self._permit = permit
         self._network = network
         self._loop = asyncio.get_running_loop()
         self._endpoint = endpoint
@@ -39,7 +60,7 @@ class ServerLink:
         self._confirmed_until = -math.inf
         self._confirmed = asyncio.Event()
         self._is_suspected = False
-        self._is_connecting = True  # until a probe has finished
+        self._is_connecting = True  # until a probe is answered or refused
         self._standby_probe_time = math.inf
         self._next_preparation_time = -math.inf
         self._next_probe_times: dict[str, float] = {}
@@ -48,13 +69,19 @@ class ServerLink:
         self._is_stall_check_scheduled = False
 
     def update_endpoint(self, endpoint: ServerEndpoint) -> None:
-        if endpoint is self._endpoint or (self._is_connecting and endpoint == self._endpoint):
+        if endpoint is self._endpoint:
+            return
+        is_same_member = self._primary in endpoint.addresses[:1]
+        if self._is_connecting and is_same_member and endpoint == self._endpoint:
+            self._endpoint = endpoint  # A lookup has confirmed the primary.
+            if self._is_suspected and not self._permit.acquire(endpoint.name):
+                self._standby_probe_time = math.inf
             return
         if endpoint.incarnation != self._endpoint.incarnation:
             self._primary_version = (0, 0)
         self._endpoint = endpoint
         if (endpoint.incarnation, endpoint.generation) > self._primary_version:
-            self._suspect_primary()
+            self._suspect_primary(STANDBY_PROBE_DELAY_SECONDS if is_same_member else 0.0)
 
     def prepare_calls(self) -> None:
         """Connect and confirm the primary in the background, so that a call need not wait."""
@@ -84,8 +111,9 @@ class ServerLink:
 
     async def _confirm_primary(self) -> None:
         self._send_probes()
+        seconds = FIRST_REPLY_WAIT_SECONDS if self._is_connecting else PROBE_INTERVAL_SECONDS
         try:
-            async with asyncio.timeout(PROBE_INTERVAL_SECONDS):
+            async with asyncio.timeout(seconds):
                 await self._confirmed.wait()
         except TimeoutError:
             if self._loop.time() > self._confirmed_until:
@@ -101,8 +129,12 @@ class ServerLink:
 
     def _suspect_slow_primary(self) -> None:
         """A slow first reply is more likely a TLS handshake than a failure."""
-        seconds = PROBE_TIMEOUT_SECONDS if self._is_connecting else STANDBY_PROBE_DELAY_SECONDS
-        self._suspect_primary(0.0 if self._primary in self._probe_failures else seconds)
+        if self._is_connecting:
+            self._suspect_primary(PROBE_TIMEOUT_SECONDS - 2 * FIRST_REPLY_WAIT_SECONDS)
+        elif self._primary in self._probe_failures:
+            self._suspect_primary()
+        else:
+            self._suspect_primary(STANDBY_PROBE_DELAY_SECONDS)
 
     def _suspect_primary(self, standby_delay_seconds: float = 0.0) -> None:
         probe_time = self._loop.time() + standby_delay_seconds
@@ -120,15 +152,20 @@ class ServerLink:
                 self._next_probe_times[address] = math.inf
                 request = ProbePrimary(self._endpoint.name)
                 probe = self._network.call(address, request, PROBE_TIMEOUT_SECONDS)
-                probe.add_done_callback(functools.partial(self._finish_probe, address))
+                probe.add_done_callback(functools.partial(self._finish_probe, address, now))
 
-    def _finish_probe(self, address: str, probe: asyncio.Future[tuple[int, int]]) -> None:
-        self._is_connecting = False
+    def _finish_probe(
+        self, address: str, send_time: float, probe: asyncio.Future[tuple[int, int]]
+    ) -> None:
         self._next_probe_times[address] = self._loop.time() + PROBE_INTERVAL_SECONDS / 2
         if probe.cancelled():
             return
         if error := probe.exception():
             self._probe_failures[address] = str(error)
+            is_refusal = self._loop.time() < send_time + PROBE_TIMEOUT_SECONDS / 2
+            if self._is_connecting and is_refusal and address == self._primary:
+                self._is_connecting = False
+                self._suspect_primary()
         elif probe.result() >= self._primary_version:
             del self._next_probe_times[address]
             self._probe_failures.clear()
@@ -141,7 +178,8 @@ class ServerLink:
                 if not future.done():
                     future.set_exception(OutcomeUnknownError(message))
         self._primary, self._primary_version = address, version
-        self._is_suspected, self._standby_probe_time = False, math.inf
+        self._is_connecting = self._is_suspected = False
+        self._standby_probe_time = math.inf
         self._confirmed_until = self._loop.time() + CONFIRMATION_TTL_SECONDS
         self._confirmed.set()
         self._confirmed.clear()

@@ -81,6 +81,23 @@ async def test_poll_waits_for_a_change_of_route():
 
 
 @run_in_virtual_time
+async def test_new_tenants_are_omitted_only_on_request_and_still_advance_the_cursor():
+    services, cursor = await start_services()
+    await services.place_tenants(["new"])
+    await asyncio.sleep(1)
+    start_time = get_time()
+    omitting = await services.feed.poll_changes(cursor, 30, omits_new_tenants=True)
+    complete = await services.feed.poll_changes(cursor, 30)
+    assert (omitting.routes, complete.routes) == ([], [Route("new", "db-0", 1)])
+    assert (omitting.cursor, get_time()) == (complete.cursor, start_time)
+    await services.place_tenants(["new"], None, 1)
+    await services.place_tenants(["new"], "db-1", 2)
+    await asyncio.sleep(1)
+    changes = await services.feed.poll_changes(cursor, 30, omits_new_tenants=True)
+    assert changes.routes == [Route("new", None, 1), Route("new", "db-1", 2)]
+
+
+@run_in_virtual_time
 async def test_cursor_is_valid_at_another_orchestrator_of_the_same_boot():
     first, _ = await start_services()
     second, cursor = await start_services(first.store)

@@ -211,6 +211,17 @@ async def test_slow_first_reply_of_a_primary_causes_no_probe_of_its_standbys():
     assert region.source.contacted_indexes == {0}
 
 
+@run_in_virtual_time
+async def test_only_one_of_several_slow_first_connections_causes_probes_of_standbys():
+    region = Region()
+    region.place_tenant("other", region.target, epoch=1)
+    servers = (region.source, region.target)
+    for server in servers:
+        server.members[0].pause()
+    await asyncio.gather(region.put_row(), region.put_row("other"), return_exceptions=True)
+    assert sorted(len(server.contacted_indexes) for server in servers) == [0, 2]
+
+
 @pytest.mark.parametrize("is_catalog_current", [True, False])
 @run_in_virtual_time
 async def test_first_request_finds_the_successor_of_a_paused_primary(is_catalog_current):

@@ -57,7 +57,7 @@ class _Connection(FrameProtocol):
         self._calls: dict[int, _Call] = {}
         self._unsent: dict[int, tuple[bytes, bytes]] = {}
         self._accepted = asyncio.Event()
-        self._closed = False
+        self._has_transport = self._closed = False
         self._connect_task = asyncio.create_task(self._connect(token, tls))
 
     def is_closed(self) -> bool:
@@ -141,6 +141,10 @@ class _Connection(FrameProtocol):
     def reject_stream(self, error: InvalidRequestError) -> None:
         self.close(str(error))
 
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._has_transport = True
+
     def connection_lost(self, exc: Exception | None) -> None:
         self.close(f"connection lost: {exc}" if exc else "connection closed")
 
@@ -152,7 +156,7 @@ class _Connection(FrameProtocol):
     def close(self, cause: str) -> None:
         self._closed = True
         self._connect_task.cancel()
-        if hasattr(self, "transport"):
+        if self._has_transport:
             self.transport.abort()
         for request_id in list(self._calls):
             self._fail_call(request_id, cause)

@@ -116,7 +116,7 @@ class _Connection(FrameProtocol):
             hello = msgspec.msgpack.decode(body, type=Hello)
             if hello.version != PROTOCOL_VERSION:
                 raise UnsupportedVersionError(
-                    f"RPC version {hello.version} is not supported; this process speaks version "
+                    f"RPC version {hello.version} is not supported; this process uses version "
                     f"{PROTOCOL_VERSION}. Upgrade the older process."
                 )
             self._authenticate(hello.token)

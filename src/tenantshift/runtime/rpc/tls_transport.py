@@ -15,6 +15,9 @@ MAX_HANDSHAKE_BYTES = 128 * 1024
 MAX_QUEUED_HANDSHAKE_STEPS = 128
 
 _HANDSHAKE_THREADS = ThreadPoolExecutor(max_workers=4, thread_name_prefix="tls-handshake")
+_CLIENT_HELLO_THREAD = ThreadPoolExecutor(max_workers=1, thread_name_prefix="tls-client-hello")
+"""In one queue, a burst of new connections would keep each handshake from finishing until all
+had begun."""
 _handshake_steps: set[Future[bool]] = set()
 
 
@@ -115,12 +118,14 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
 
     async def _run_handshake(self) -> None:
         """Nothing else uses the session or its buffers until this has finished."""
-        if self._session.server_side:
-            self._incoming.write(await self._handshake_input.get())
         try:
-            while not await self._start_handshake_step():
+            if not self._session.server_side:
+                await asyncio.wrap_future(_CLIENT_HELLO_THREAD.submit(self._advance_handshake))
+            is_complete = False
+            while not is_complete:
                 self._send_records()
                 self._incoming.write(await self._handshake_input.get())
+                is_complete = await self._start_handshake_step()
         except ssl.SSLError as error:
             self._fail_session(error)
             return
