@@ -45,3 +45,9 @@ The last row gains nothing, because its conversions end at different times.
 Equal servers were rebuilt in name order, and neighbors in that order share two of their three hosts. With
 53 hosts, the 16 servers of a wave ran on 18 hosts while the others idled. Ordering by the least used hosts
 puts them on 46 to 48. Servers that an operator names keep the given order.
+
+## Pools
+
+In a modelled region with two pools, the plan of a drain of 10 tenants read 5,000 to 12,000 tenants of the
+other pool's overloaded servers, under the planning lock. It now considers only the servers that its
+tenants' selectors allow.

@@ -135,6 +135,8 @@ def _refine_targets(
     fleet: Fleet, moves: list[PlannedMove], targets: Mask, constraints: Constraints, stages: Stages
 ) -> Planning[list[PlannedMove]]:
     """Exchange targets between `moves`, which costs nothing, so that less balancing follows."""
+    matches = [fleet.match_selector(constraints.selectors.get(move.tenant, {})) for move in moves]
+    targets = targets & np.any(matches, axis=0)
     returning = fleet.build_mask(list_servers(stages, Stage.DRAINING, Stage.CONVERTING))
     members = fleet.is_active | returning
     projected = fleet.copy_with_usage(fleet.usage.copy())

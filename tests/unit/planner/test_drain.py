@@ -1,5 +1,6 @@
 from collections import Counter
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -141,3 +142,18 @@ def test_campaign_finishes_or_explains_itself_and_never_exceeds_a_budget(servers
         locations[move.tenant] = move.target
     assert fleet.usage[:, TENANTS].sum() == len(locations)
     assert outcome.blocked_reason or {move.tenant for move in moves} == set(locations)
+
+
+def test_drain_reads_no_inventory_outside_the_selectors_of_its_tenants():
+    fleet, inventories = create_fleet(
+        create_server("source", [(1, 10)]),
+        create_server("target", labels={"pool": "a"}),
+        create_server("overloaded", [(500, 10)] * 4),
+    )
+    constraints = Constraints(selectors={"source/0": {"pool": "a"}})
+    planning = plan_drain(fleet, "source", constraints, {})
+    requested = list(next(planning))
+    with pytest.raises(StopIteration):
+        while True:
+            requested += planning.send({"source": inventories["source"]})
+    assert requested == ["source"]

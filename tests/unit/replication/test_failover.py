@@ -262,3 +262,18 @@ def test_member_replaces_a_dead_in_sync_member_only_with_its_files():
         assert await server.measure_write_outage() < 5.0
 
     run_scenario(scenario)
+
+
+def test_restarted_standby_is_repairing_until_it_has_applied_its_backlog():
+    async def scenario(server):
+        primary, restarted, isolated = server.get_roles()
+        server.disconnect(CATALOG, [primary.name])
+        server.isolate(isolated)
+        assert not await server.write_record(primary)
+        restarted.restart()
+        await server.wait_until(lambda: restarted.get_report().is_ready)
+        assert restarted.get_report().is_repairing
+        server.network.blocked_links.clear()
+        await server.wait_until(lambda: not restarted.get_report().is_repairing)
+
+    run_scenario(scenario)
