@@ -3,6 +3,7 @@
 Run it on a host of the fleet that gets no faults. docs/testing.md has the steps.
 """
 
+import contextlib
 import random
 import signal
 import threading
@@ -14,17 +15,20 @@ import typer
 
 from benchmarks.region_campaign.timeline import Timeline, print_timeline
 from tenantshift.verification.admin_client import AdminClient
+from tenantshift.verification.checks.limits import check_limits
 from tenantshift.verification.cluster import read_seed_file
 from tenantshift.verification.contents import check_seeded_rows
 from tenantshift.verification.endpoints import read_endpoints
 from tenantshift.verification.faults.rolling_rebuild import RollingRebuild
-from tenantshift.verification.history import History, read_records
+from tenantshift.verification.history import History, HistoryWriter, read_records
 from tenantshift.verification.polling import retry_while_unavailable
 from tenantshift.verification.recording import Recording
 from tenantshift.verification.routes import check_cached_routes
+from tenantshift.verification.sampling import LimitSampler
 from tenantshift.verification.workload import Workload
 
 ZIPF_EXPONENT = 0.8
+POLL_INTERVAL_SECONDS = 0.25
 
 app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
 
@@ -36,6 +40,10 @@ def run_campaigns(
     state_dir: Path = Path(".tenantshift"),
     duration_seconds: Annotated[float, typer.Option(help="SIGTERM ends it earlier.")] = 1800,
     idle_seconds: Annotated[float, typer.Option(help="Traffic before the first move.")] = 20,
+    pool: Annotated[
+        str | None,
+        typer.Option(help="Select by the label `pool`. Default: all, by name."),
+    ] = None,
     max_unavailable: int = 1,
     requests_per_second: float = 1000,
     request_timeout_seconds: float = 2,
@@ -58,12 +66,13 @@ def run_campaigns(
         max_probed_moves=max_probed_moves,
         request_timeout_seconds=request_timeout_seconds,
         sample_interval_seconds=1,
+        move_poll_interval_seconds=POLL_INTERVAL_SECONDS,
         seed=seed,
     )
     servers = [server["name"] for server in retry_while_unavailable(admin.list_servers)]
-    rebuild = RollingRebuild(admin, servers, max_unavailable)
-    is_terminated = threading.Event()
-    signal.signal(signal.SIGTERM, lambda *_: is_terminated.set())
+    selection = {"pool": pool} if pool else servers
+    rebuild = RollingRebuild(admin, selection, max_unavailable, POLL_INTERVAL_SECONDS)
+    is_terminated = _handle_termination()
     with Recording(endpoints, workload, history_directory) as recording:
         time.sleep(idle_seconds)
         started_at = time.time()
@@ -82,6 +91,38 @@ def run_campaigns(
     print(f"pauses for an operator after a catalog recovery: {rebuild.catalog_recovery_count}")
     print_timeline(timeline, recording.history, [])
     raise typer.Exit(1 if report.violations else 0)
+
+
+@app.command("sample-disks")
+def sample_disks(
+    history_directory: Path, state_dir: Path = Path(".tenantshift"), interval_seconds: float = 10
+) -> None:
+    """Compare this host's data directories with their file budgets, until SIGTERM.
+
+    Unlike `verification record`, this reads the budgets once, so many hosts can run it together.
+    """
+    is_terminated = _handle_termination()
+    sampler = LimitSampler(read_endpoints(state_dir))
+    records = retry_while_unavailable(lambda: list(sampler.sample_reports()))
+    with contextlib.closing(HistoryWriter(history_directory, f"disks-{time.time_ns()}")) as writer:
+        while not is_terminated.is_set():
+            for record in records + sampler.sample_disks():
+                writer.append(record)
+            writer.flush()
+            records = []
+            is_terminated.wait(interval_seconds)
+    history = History(read_records(history_directory))
+    budgets = {item.report.name: item.report.file_budget for item in history.server_samples}
+    peak = max(history.disk_samples, key=lambda item: item.inode_count / budgets[item.server])
+    violations = list(check_limits(history))
+    print(f"fullest member: {peak.inode_count} of {budgets[peak.server]} inodes", *violations)
+    raise typer.Exit(1 if violations else 0)
+
+
+def _handle_termination() -> threading.Event:
+    is_terminated = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: is_terminated.set())
+    return is_terminated
 
 
 @app.command("report")

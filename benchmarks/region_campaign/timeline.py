@@ -27,10 +27,15 @@ Interval = tuple[float, float]
 
 
 class FinishedMove(msgspec.Struct):
+    tenant: str
+    source: str
+    target: str
+    epoch: int
     phase: str
     started_at: datetime
     finished_at: datetime
     file_count: int
+    write_pause_ms: float | None
     error: str | None
 
 
@@ -61,7 +66,7 @@ class Timeline(msgspec.Struct):
 
 def print_timeline(timeline: Timeline, history: History, faults: list[Interval]) -> None:
     """`faults` must be disjoint."""
-    _print_move_rates(timeline, faults)
+    print_move_rates(timeline, faults)
     offset = timeline.clock_offset
     _print_guards(history, [(start - offset, end - offset) for start, end in faults])
     _print_outages(history, offset)
@@ -71,18 +76,22 @@ def _is_outside(intervals: list[Interval], start: float, end: float) -> bool:
     return all(end < other_start or other_end < start for other_start, other_end in intervals)
 
 
-def _print_move_rates(timeline: Timeline, faults: list[Interval]) -> None:
+def print_move_rates(timeline: Timeline, faults: list[Interval]) -> None:
     moves = [move for move in timeline.moves if move.phase == "succeeded"]
     finish_times = [move.finished_at.timestamp() for move in moves]
     seconds = timeline.stopped_at - timeline.started_at - sum(end - start for start, end in faults)
-    move_count = sum(_is_outside(faults, item, item) for item in finish_times)
-    print(f"{move_count} moves in {seconds:.0f} s: {move_count / seconds:.2f} moves/s")
+    unaffected = [
+        move for move, at in zip(moves, finish_times, strict=True) if _is_outside(faults, at, at)
+    ]
+    print(f"{len(unaffected)} moves in {seconds:.0f} s: {len(unaffected) / seconds:.2f} moves/s")
     minute_counts = Counter(int(item - timeline.started_at) // 60 for item in finish_times)
     counts = [minute_counts[minute] for minute in range(max(minute_counts, default=0) + 1)]
     print(f"moves in each minute from {timeline.started_at:.0f}: {counts}")
     if moves:
         durations = ((move.finished_at - move.started_at).total_seconds() for move in moves)
         print(f"duration of a move: {summarize_durations(durations)}")
+    if freezes := [move.write_pause_ms / 1000 for move in unaffected if move.write_pause_ms]:
+        print(f"freeze, as the source measures it: {summarize_durations(freezes)}")
 
 
 def _print_guards(history: History, faults: list[Interval]) -> None:

@@ -51,7 +51,7 @@ async def _check_shard(
 
     async def check_row(row: _SeededRow) -> None:
         tenant, table, key, length = row
-        status, body = await _read_row(app_servers, format_row_path(tenant, table, key))
+        status, body = await read_row(app_servers, format_row_path(tenant, table, key))
         if body != hashlib.shake_128(f"{tenant}/{table}/{key}".encode()).digest(length):
             message = f"seeded row {tenant}/{table}/{key} differs: {status=}, body={body[:80]!r}"
             violations.append(Violation(Promise.DURABILITY, message))
@@ -61,7 +61,7 @@ async def _check_shard(
     return violations
 
 
-async def _read_row(app_servers: AppServerPool, path: str) -> tuple[int, bytes]:
+async def read_row(app_servers: AppServerPool, path: str) -> tuple[int, bytes]:
     async with asyncio.timeout(DEFAULT_TIMEOUT_SECONDS):
         while True:
             with contextlib.suppress(RequestNotSentError, NoResponseError):

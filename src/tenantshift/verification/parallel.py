@@ -19,7 +19,7 @@ _MAX_PROCESS_COUNT = 8
 
 
 async def apply_concurrently(
-    function: Callable[[Item], Awaitable[None]], items: Iterable[Item]
+    function: Callable[[Item], Awaitable[object]], items: Iterable[Item]
 ) -> None:
     iterator = iter(items)
 

@@ -15,7 +15,6 @@ from tenantshift.verification.session import Session, sleep_until
 
 PROBE_INTERVAL_SECONDS = 0.005
 SECONDS_AFTER_CUTOVER = 0.25
-_POLL_INTERVAL_SECONDS = 0.05
 _POLL_TIMEOUT_SECONDS = 2.0
 _PROGRESS_INTERVAL_SECONDS = 0.02
 _SAMPLED_FILE_COUNT = 40
@@ -69,7 +68,7 @@ class PauseProbe:
                 self._update_open_moves(await asyncio.to_thread(admin.list_moves))
             except ControlPlaneUnavailableError:
                 self._update_open_moves([item.move for item in self._open_intervals.values()])
-            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+            await asyncio.sleep(self._workload.move_poll_interval_seconds)
         self._update_open_moves([])
 
     def _update_open_moves(self, moves: list[Move]) -> None:

@@ -28,12 +28,21 @@ def check_cached_routes(
     """Reports the cached routes that are still older than the catalog's after the timeout."""
     tenants = retry_while_unavailable(lambda: AdminClient(endpoints).list_items("/v1/tenants"))
     epochs = {tenant["name"]: tenant["epoch"] for tenant in tenants}
+    return check_cached_epochs(endpoints, epochs, timeout_seconds)
+
+
+def check_cached_epochs(
+    endpoints: Endpoints, epochs: dict[str, int], timeout_seconds: float = MAX_ROUTE_DELAY_SECONDS
+) -> list[Violation]:
+    """Checks only the tenants in `epochs`, which maps each to its published epoch."""
     deadline = time.monotonic() + timeout_seconds
-    return [
-        violation
-        for url in endpoints.app_server_urls
-        for violation in uvloop.run(_check_app_server(endpoints, url, epochs, deadline))
-    ]
+    violations: list[Violation] = []
+
+    async def check_url(url: str) -> None:
+        violations.extend(await _check_app_server(endpoints, url, epochs, deadline))
+
+    uvloop.run(apply_concurrently(check_url, endpoints.app_server_urls))
+    return violations
 
 
 async def _check_app_server(

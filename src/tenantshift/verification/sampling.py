@@ -67,7 +67,12 @@ class LimitSampler:
     def take_samples(self) -> list[Record]:
         records: list[Record] = []
         with contextlib.suppress(ControlPlaneUnavailableError):
-            records += self._sample_reports()
+            records += self.sample_reports()
+        return records + self.sample_disks()
+
+    def sample_disks(self) -> list[Record]:
+        """Covers the local members of the servers that `sample_reports` has seen."""
+        records: list[Record] = []
         for member in self._members:
             report = self._reports.get(member.server or "")
             if report and report.driver == "standin":
@@ -75,7 +80,7 @@ class LimitSampler:
                 records += self._sample_inodes(report.name, member.name, member.data_dir)
         return records
 
-    def _sample_reports(self) -> Iterable[ServerSample]:
+    def sample_reports(self) -> Iterable[ServerSample]:
         for report in msgspec.convert(self._admin.list_servers(), list[ServerReport]):
             if self._reports.get(report.name) != report:
                 self._reports[report.name] = report

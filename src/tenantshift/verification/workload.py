@@ -27,6 +27,7 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     max_probed_moves: int = 16
     request_timeout_seconds: float = 60.0
     sample_interval_seconds: float = 0.1
+    move_poll_interval_seconds: float = 0.05
     seed: int = 0
 
     def list_all_tenants(self) -> list[str]:

@@ -12,7 +12,6 @@ from tenantshift.verification.admin_client import AdminClient, ControlPlaneUnava
 from tenantshift.verification.checks.violation import Promise, Violation
 from tenantshift.verification.polling import retry_while_unavailable, wait_until
 
-_POLL_INTERVAL_SECONDS = 0.1
 _COMPLETION_TIMEOUT_SECONDS = 600
 
 
@@ -24,17 +23,27 @@ def _report_operations(operations: list[dict[str, Any]]) -> list[Violation]:
 
 
 class RollingRebuild:
-    """Rebuilds `servers`, `max_unavailable` at a time, and starts again after each success."""
+    """Rebuilds `servers`, `max_unavailable` at a time, and starts again after each success.
+
+    `servers` is a list of names, or a label selector.
+    """
 
     def __init__(
-        self, admin: AdminClient, servers: Sequence[str], max_unavailable: int = 1
+        self,
+        admin: AdminClient,
+        servers: Sequence[str] | dict[str, str],
+        max_unavailable: int = 1,
+        poll_interval_seconds: float = 0.1,
     ) -> None:
         self._admin = admin
         self._specification = {
             "kind": "rebuild",
-            "servers": servers,
+            "selector" if isinstance(servers, dict) else "servers": servers,
             "max_unavailable": max_unavailable,
         }
+        self._poll_interval_seconds = poll_interval_seconds
+        operations = retry_while_unavailable(lambda: admin.list_items("/v1/operations"))
+        self._earlier_operation_ids = {item["id"] for item in operations if item["finished_at"]}
         self.catalog_recovery_count = 0
 
     @contextlib.contextmanager
@@ -42,7 +51,7 @@ class RollingRebuild:
         is_stopped = threading.Event()
 
         def restart_until_stopped() -> None:
-            while not is_stopped.wait(_POLL_INTERVAL_SECONDS):
+            while not is_stopped.wait(self._poll_interval_seconds):
                 # An empty catalog refuses the rebuild until a heartbeat reveals the loss.
                 with contextlib.suppress(ControlPlaneUnavailableError, HTTPError):
                     self._start_unless_running()
@@ -107,5 +116,7 @@ class RollingRebuild:
         return [
             operation
             for operation in operations
-            if operation["kind"] == "rebuild" and operation["state"] not in end_states
+            if operation["kind"] == "rebuild"
+            and operation["state"] not in end_states
+            and operation["id"] not in self._earlier_operation_ids
         ]

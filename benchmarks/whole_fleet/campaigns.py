@@ -1,0 +1,57 @@
+"""Rebuilds one region's large pool repeatedly under checked traffic."""
+
+import time
+from pathlib import Path
+
+from benchmarks.region_campaign.timeline import Timeline, print_timeline
+from benchmarks.whole_fleet.tenants import RegionTenants
+from tenantshift.verification.admin_client import AdminClient
+from tenantshift.verification.endpoints import Endpoints
+from tenantshift.verification.faults.rolling_rebuild import RollingRebuild
+from tenantshift.verification.recording import Recording
+from tenantshift.verification.report import Report
+from tenantshift.verification.routes import check_cached_epochs
+from tenantshift.verification.workload import Workload
+
+REQUESTS_PER_SECOND_PER_SERVER = 2
+POLL_INTERVAL_SECONDS = 1
+IDLE_SECONDS = 5
+CHECKED_ROUTE_COUNT = 20
+"""Every app server is asked for the routes of this many of the last moves."""
+
+
+def run_campaigns(
+    endpoints: Endpoints,
+    tenants: RegionTenants,
+    unavailable_fraction: float,
+    duration_seconds: float,
+    history_directory: Path,
+) -> Report:
+    workload = Workload(
+        tenants=tenants.list_active_tenants(),
+        requests_per_second=REQUESTS_PER_SECOND_PER_SERVER * tenants.server_count,
+        max_probed_moves=1,
+        request_timeout_seconds=10,
+        sample_interval_seconds=2,
+        move_poll_interval_seconds=POLL_INTERVAL_SECONDS,
+    )
+    admin = AdminClient(endpoints, timeout_seconds=10)
+    max_unavailable = max(1, round(unavailable_fraction * len(tenants.servers["large"])))
+    rebuild = RollingRebuild(admin, {"pool": "large"}, max_unavailable, POLL_INTERVAL_SECONDS)
+    with Recording(endpoints, workload, history_directory) as recording:
+        time.sleep(IDLE_SECONDS)
+        started_at = time.time()
+        with rebuild.keep_running():
+            time.sleep(duration_seconds)
+        stopped_at = time.time()
+        violations = rebuild.cancel_operations()
+    timeline = Timeline.fetch(admin, started_at, stopped_at)
+    timeline.save(history_directory)
+    moves = sorted(timeline.moves, key=lambda move: move.finished_at)
+    last_moves = [move for move in moves if move.phase == "succeeded"][-CHECKED_ROUTE_COUNT:]
+    violations += check_cached_epochs(endpoints, {move.tenant: move.epoch for move in last_moves})
+    report = recording.verify()
+    report.violations.extend(violations)
+    print(report.format_summary())
+    print_timeline(timeline, recording.history, [])
+    return report
