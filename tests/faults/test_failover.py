@@ -170,7 +170,7 @@ def test_forced_start_after_a_restart_of_the_catalog_without_one_member(cluster)
     (tenant,) = cluster.create_tenants("db-0", count=1)
     data_api = cluster.get_data_api()
     assert data_api.put_row(tenant, "notes", "1", b"value").status == 204
-    assert cluster.run_command("server", "force-start", "db-0").returncode == 1
+    assert cluster.run_command("server", "force-start", "db-0", "--yes").returncode == 1
 
     absent, *restarted = [*cluster.get_processes(server="db-0"), *cluster.get_processes("catalog")]
     for process in (absent, *restarted):
@@ -182,5 +182,6 @@ def test_forced_start_after_a_restart_of_the_catalog_without_one_member(cluster)
         "the server reports the absent member",
     )
     assert data_api.get_row(tenant, "notes", "1").status == 503
-    assert cluster.run_command("server", "force-start", "db-0").returncode == 0
+    assert cluster.run_command("server", "force-start", "db-0").returncode == 2
+    assert cluster.run_command("server", "force-start", "db-0", "--yes").returncode == 0
     wait_until(lambda: data_api.get_row(tenant, "notes", "1").body == b"value", "the row is read")

@@ -84,8 +84,10 @@ def test_bad_value_is_named_in_the_error(cluster, command_line):
 
 def test_live_copy_is_not_deleted(cluster):
     (tenant,) = cluster.create_tenants("db-0")
-    assert cluster.run_command("server", "delete-copy", "db-0", f"{tenant}.1").returncode == 1
-    assert cluster.run_command("server", "delete-copy", "db-1", f"{tenant}.1").returncode == 0
+    copy = f"{tenant}.1"
+    assert cluster.run_command("server", "delete-copy", "db-1", copy).returncode == 2
+    assert cluster.run_command("server", "delete-copy", "db-0", copy, "--yes").returncode == 1
+    assert cluster.run_command("server", "delete-copy", "db-1", copy, "--yes").returncode == 0
     cluster.assert_seeded_rows([tenant])
 
 

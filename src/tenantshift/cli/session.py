@@ -32,6 +32,10 @@ EXIT_BAD_INPUT = 2
 _CLEAR_SCREEN = "\x1b[H\x1b[2J"
 
 
+def _is_interactive() -> bool:
+    return sys.stdin.isatty() and sys.stderr.isatty()
+
+
 class Session:
     def __init__(self, options: CommonOptions) -> None:
         self.options = options
@@ -96,8 +100,14 @@ class Session:
 
     def confirm_action(self, question: str, *, assume_yes: bool) -> None:
         """On a terminal, abort unless the user agrees. A script is never asked."""
-        if not assume_yes and sys.stdin.isatty() and sys.stderr.isatty():
+        if not assume_yes and _is_interactive():
             typer.confirm(question, abort=True, err=True)
+
+    def confirm_data_loss(self, question: str, *, assume_yes: bool) -> None:
+        """Like `confirm_action`, but a script must pass --yes."""
+        if not (assume_yes or _is_interactive()):
+            raise InvalidRequestError(f"this can lose data, so pass --yes to confirm: {question}")
+        self.confirm_action(question, assume_yes=assume_yes)
 
     def run_view(self, print_view: Callable[[], None], *, watch: bool) -> None:
         """Call `print_view` once, or with `watch` repeatedly until interrupted."""

@@ -1,6 +1,5 @@
 """Commands for a lost catalog or a lost server, and for the copies that they leave."""
 
-import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -12,10 +11,16 @@ import typer
 from tenantshift.cli.backup_file import read_backup, write_backup
 from tenantshift.cli.commands.membership import stop_local_server
 from tenantshift.cli.formatting import format_count
-from tenantshift.cli.parameters import ServerArgument, YesOption, parse_copy_name
+from tenantshift.cli.parameters import ServerArgument, ServersArgument, YesOption, parse_copy_name
 from tenantshift.cli.session import Session
 from tenantshift.protocol.admin import ServerView, TenantView
-from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, UnavailableError
+from tenantshift.protocol.errors import (
+    InvalidRequestError,
+    NotFoundError,
+    RefusedError,
+    TenantshiftError,
+    UnavailableError,
+)
 from tenantshift.protocol.recovery import BackupPage, LossDeclaration, LossReport
 from tenantshift.protocol.types import CopyId
 from tenantshift.runtime.admin_client import AdminClient
@@ -66,20 +71,29 @@ def restore_catalog(session: Session, path: FileArgument, yes: YesOption = False
     )
 
 
-def force_start(session: Session, name: ServerArgument, yes: YesOption = False) -> None:
-    """Start a server that waits for an absent member after it restarted with the catalog.
+def force_start(session: Session, names: ServersArgument, yes: YesOption = False) -> None:
+    """Start servers that wait for an absent member after they restarted with the catalog.
 
     This is safe after crashes and power loss. It can lose acknowledged writes if both the catalog
-    and a member of the server came back with an old or empty disk.
+    and a member of the server came back with an old or empty disk. A script must pass --yes.
     """
-    client, _ = session.fleet.find_server(name)
-    session.confirm_action(
-        f"Start {name} without its absent member? That can lose writes if the catalog and another "
-        "member both have an old or empty disk.",
+    groups = session.fleet.group_servers(names)
+    session.confirm_data_loss(
+        f"Start {', '.join(names)} without the absent members? That can lose writes if the catalog "
+        "and another member both have an old or empty disk.",
         assume_yes=yes,
     )
-    client.call("POST", f"/v1/servers/{name}/force-start", NoneType)
-    session.print_result({"name": name}, f"{name} no longer waits for its absent member.")
+    failures = []
+    for client, group in groups.items():
+        for name in group:
+            try:
+                client.call("POST", f"/v1/servers/{name}/force-start", NoneType)
+            except TenantshiftError as error:
+                failures.append(f"{name}: {error}")
+    if failures:
+        summary = f"{len(failures)} of {len(names)} servers did not confirm the start"
+        raise RefusedError("\n".join([summary, *failures]))
+    session.print_result({"servers": names}, f"Started {', '.join(names)}.")
 
 
 def declare_server_lost(
@@ -99,11 +113,7 @@ def declare_server_lost(
         session.print_result(report, _format_report(report))
         return
     session.print_note(_format_report(report))
-    if not (yes or (sys.stdin.isatty() and sys.stderr.isatty())):
-        raise InvalidRequestError(
-            f"pass --yes to remove server {name} and delete the data listed above"
-        )
-    session.confirm_action(f"Declare server {name} lost?", assume_yes=yes)
+    session.confirm_data_loss(f"Declare server {name} lost?", assume_yes=yes)
     names = [tenant.name for tenant in report.tenants]
     declaration = LossDeclaration(incarnation=report.incarnation, tenants=names)
     client.call("POST", f"/v1/servers/{name}/loss", NoneType, declaration)
@@ -131,9 +141,10 @@ def delete_copy(
     """Permanently delete a copy that `audit` reports as an unexpected_copy.
 
     It may hold the tenant's only data, so save it first. A copy that is in use is refused.
+    A script must pass --yes.
     """
     client, _ = session.fleet.find_server(name)
-    session.confirm_action(f"Permanently delete copy {copy} on {name}?", assume_yes=yes)
+    session.confirm_data_loss(f"Permanently delete copy {copy} on {name}?", assume_yes=yes)
     client.delete(f"/v1/servers/{name}/copies/{copy.tenant}?epoch={copy.epoch}")
     session.print_result({"server": name, "copy": str(copy)}, f"{name} now has no copy {copy}.")
 
