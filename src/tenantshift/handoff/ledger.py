@@ -66,6 +66,11 @@ class LocalLedger:
     def is_changing_limits(self) -> bool:
         return bool(self._pending_limits)
 
+    def may_limit_bytes(self) -> bool:
+        """Return False if `check_capacity` accepts any number of bytes."""
+        limits = self.state.limits
+        return limits is None or limits.byte_budget is not None or bool(self._pending_limits)
+
     def get_reserved(self) -> Footprint:
         """Return the committed reservations plus those that are being committed."""
         return sum((held for _, held in self._holds.values()), self.state.reserved)

@@ -15,6 +15,7 @@ from tenantshift.protocol.errors import (
     RowNotFoundError,
     StaleEpochError,
 )
+from tenantshift.protocol.types import ServerLimits
 from tests.unit.dbserver.storage_harness import FIRST_COPY, TENANT, TIMEOUT_SECONDS, wait_until
 
 
@@ -88,6 +89,15 @@ async def test_concurrent_table_creations_stay_within_the_file_budget(create_ser
     await server.restart()
     await server.put_row("table-0", b"2", b"value")
     assert 20 < server.primary.count_inodes() <= 31
+
+
+async def test_concurrent_inserts_stay_within_the_byte_budget(create_server):
+    server = await create_server()
+    await server.create_tenant()
+    await server.send(commands.SetLimits, ServerLimits(byte_budget=10_500))
+    writes = [server.put_row("table", b"%d" % index, bytes(1000)) for index in range(20)]
+    results = await asyncio.gather(*writes, return_exceptions=True)
+    assert list(map(type, results)) == [RowResult] * 10 + [BudgetExceededError] * 10
 
 
 async def test_table_beyond_the_limit_is_refused(create_server, monkeypatch):

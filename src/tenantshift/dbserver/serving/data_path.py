@@ -230,7 +230,8 @@ class DataPath:
     def _check_growth(self, change: Change) -> Footprint:
         """Return what `change` adds to the usage, after checking the budgets."""
         growth = Footprint(int(change.creates_table), change.size_delta)
-        self._store.ledger.check_capacity(self.get_usage() + growth)
+        if change.creates_table or self._store.ledger.may_limit_bytes():
+            self._store.ledger.check_capacity(self.get_usage() + growth)
         return growth
 
     async def _refuse_write(

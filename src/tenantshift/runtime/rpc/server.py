@@ -104,7 +104,7 @@ class _Connection(FrameProtocol):
         except Exception as error:
             self._send_error(request_id, error)
             return
-        future = asyncio.ensure_future(result)
+        future = result if isinstance(result, asyncio.Future) else asyncio.ensure_future(result)
         if future.done():
             self._send_result(request_id, future)
         else:
