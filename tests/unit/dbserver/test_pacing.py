@@ -44,7 +44,7 @@ def test_window_recovers_when_commits_are_slow_for_another_reason():
     run_controller(controller, lambda window: 0.001, 10_000, job_count=0)
     run_controller(controller, lambda window: 0.02, 100)
     assert controller.window == MIN_WINDOW
-    run_controller(controller, lambda window: 0.02, 10_000)
+    run_controller(controller, lambda window: 0.02, 1200)
     assert controller.window > 4
 
 
@@ -59,7 +59,7 @@ def test_noise_that_exists_without_bulk_work_does_not_shrink_the_window():
     assert controller.window > 4
 
 
-@pytest.mark.parametrize(("base_write_seconds", "expected_window"), [(0.001, 1), (0.024, 6)])
+@pytest.mark.parametrize(("base_write_seconds", "expected_window"), [(0.001, 1), (0.013, 6)])
 def test_allowed_delay_follows_the_replicated_write_latency(base_write_seconds, expected_window):
     controller = PacingController(0.002)
     run_controller(controller, lambda window: 0.001, 100, job_count=0)

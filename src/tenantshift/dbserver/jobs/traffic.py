@@ -7,7 +7,7 @@ from typing import Any
 
 _TRAFFIC_TIMEOUT_SECONDS = 60.0
 _SAMPLES_PER_TAIL = 32
-_RETAINED_TAIL_COUNT = 256
+_RETAINED_TAIL_COUNT = 32  # A lasting rise becomes the base after three quarters of these.
 
 
 class BaseLatency:

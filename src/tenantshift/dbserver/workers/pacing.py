@@ -34,7 +34,10 @@ class PacingController:
         self._base = BaseLatency()
 
     def compute_allowed_delay(self, base_write_seconds: float) -> float:
-        return max(self._min_delay_seconds, self._base.seconds, base_write_seconds / 2)
+        """The app server's round trip is assumed to last as long as that to the standbys."""
+        round_trip_seconds = max(0.0, base_write_seconds - 2 * self._base.seconds)
+        request_seconds = base_write_seconds + round_trip_seconds
+        return max(self._min_delay_seconds, self._base.seconds, request_seconds / 2)
 
     def observe_commit(
         self, latency_seconds: float, job_count: int, base_write_seconds: float

@@ -35,7 +35,7 @@ _WINDOW_TOLERANCE = 0.05
 _RESPONSE_TIMEOUT_SECONDS = 30.0
 _JOB_TIMEOUT_SECONDS = 86_400.0  # Polling detects a worker that hangs.
 _PROBE_INTERVAL_FACTOR = 6  # times the allowed delay, so that probes cost little on a slow machine
-_LARGE_BATCH_DELAY_SECONDS = 0.005  # about what a large batch adds to a commit
+_LARGE_BATCH_DELAY_SECONDS = 0.004  # about what a large batch adds to a commit
 
 
 @dataclass
