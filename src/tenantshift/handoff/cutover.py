@@ -13,7 +13,7 @@ from tenantshift.protocol.commands import ActivateImport, FreezePoint, PrepareIm
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, RefusedError, UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.server_client import ServerClient
-from tenantshift.protocol.types import MoveSpec
+from tenantshift.protocol.types import MoveSpec, UsageReport
 
 RETRY_DELAYS_SECONDS = (0.1, 0.4, 1.0, 2.0, 4.0, 8.0, 0.0)
 """The least wait after each failed freeze. Together they outlast a restart of the target."""
@@ -44,6 +44,7 @@ class Cutover:
         self.copied_bytes = 0
         self.last_error = ""
         self.write_pause_ms: float | None = None
+        self.activation_report: UsageReport | None = None
 
     def compute_token(self) -> bytes:
         return compute_token(self._primary.state.server_key, self.move.target_copy)
@@ -147,7 +148,8 @@ class Cutover:
         )
         # A refusal means that the target's copy has already moved on or been deleted.
         with contextlib.suppress(RefusedError):
-            await self._client.call(target, request, TOKEN_TIMEOUT_SECONDS)
+            status = await self._client.call(target, request, TOKEN_TIMEOUT_SECONDS)
+            self.activation_report = status.report
         self._is_token_delivered = True
 
     def _record_pause(self, frozen_at: float) -> None:

@@ -119,6 +119,7 @@ class Source:
                 token=cutover.compute_token(),
                 copied_bytes=cutover.copied_bytes,
                 write_pause_ms=cutover.write_pause_ms,
+                activation_report=cutover.activation_report,
             )
         is_open = self._primary.state.find_export(move) is not None
         return ExportStatus(

@@ -52,7 +52,9 @@ class HeartbeatTable:
         return self._servers.get(server, {})
 
     def get_recent_heartbeats(self, server: str) -> list[Heartbeat]:
-        return [r.heartbeat for r in self.get_last_heartbeats(server).values() if r.is_recent]
+        now = asyncio.get_running_loop().time()
+        received = self.get_last_heartbeats(server).values()
+        return [heartbeat for heartbeat, expires_at in received if now < expires_at]
 
     def get_ready_heartbeats(self, server: ServerRecord) -> dict[str, Heartbeat]:
         """Return the heartbeats of the members that are ready, and hold every copy."""

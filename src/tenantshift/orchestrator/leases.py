@@ -19,9 +19,9 @@ from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.fleet import Fleet
 from tenantshift.protocol.errors import TRANSIENT_ERRORS
 
-RENEWAL_INTERVAL_SECONDS = 1.0
+RENEWAL_INTERVAL_SECONDS = 0.5
 MIN_RENEWAL_INTERVAL_SECONDS = 0.1
-LEASE_TIMEOUT_SECONDS = 3.0
+LEASE_TIMEOUT_SECONDS = 2.5
 MOVE_SHARD = "moves"
 """One orchestrator both admits and runs the region's moves, so that their changes to a ledger share
 commits instead of conflicting. See journal/admission.md."""
@@ -46,6 +46,10 @@ class Leases:
     def subscribe(self, listener: Callable[[], None]) -> None:
         """Call `listener` whenever `is_owner` may answer differently."""
         self._listeners.append(listener)
+
+    @property
+    def live_peer_count(self) -> int:
+        return len(self._renewed_at)
 
     def is_owner(self, shard: str, servers: Sequence[str] = ()) -> bool:
         """Whether this process should do the work of `shard`, which needs to reach `servers`.

@@ -6,11 +6,12 @@ from typing import NamedTuple
 
 from tenantshift.catalog.keys import LEASES
 from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.leases import MOVE_SHARD
 from tenantshift.orchestrator.recent_routes import RecentRoutes
 from tenantshift.orchestrator.route_feed import RouteFeed
 from tenantshift.orchestrator.route_lookup import RouteLookup
 from tenantshift.protocol.admin import AppServerView
-from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.errors import TenantshiftError, UnavailableError
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.protocol.routing import (
     FeedCursor,
@@ -28,11 +29,15 @@ MAX_SUBSCRIBERS = 10_000
 SUBSCRIBER_RETENTION_SECONDS = 600.0
 POLL_GRACE_SECONDS = 5.0
 PEER_TIMEOUT_SECONDS = 0.5
+BUSY_OPEN_MOVE_COUNT = 8
+BUSY_SUBSCRIBER_COUNT = 20
+MIN_REFUSAL_INTERVAL_SECONDS = 120.0
 
 
 class _Subscriber(NamedTuple):
     cursor: FeedCursor | None
     next_poll_time: float
+    next_refusal_time: float
 
 
 class RoutingService:
@@ -84,12 +89,30 @@ class RoutingService:
     async def _poll_routes(self, request: PollRoutes) -> RouteChanges:
         now = asyncio.get_running_loop().time()
         next_poll_time = now + request.wait_seconds + request.refresh_interval_seconds
-        self._subscribers[request.subscriber] = _Subscriber(request.cursor, next_poll_time)
+        previous = self._subscribers.get(request.subscriber)
+        refusal_time = previous.next_refusal_time if previous else now
+        if is_refused := now >= refusal_time and self._should_shed_subscribers():
+            # A subscriber that reaches no other orchestrator returns, and is then served.
+            refusal_time = now + MIN_REFUSAL_INTERVAL_SECONDS
+        self._subscribers[request.subscriber] = _Subscriber(
+            request.cursor, next_poll_time, refusal_time
+        )
         self._subscribers.move_to_end(request.subscriber)
         if len(self._subscribers) > MAX_SUBSCRIBERS:
             self._subscribers.popitem(last=False)
+        if is_refused:
+            raise UnavailableError(f"{self._core.settings.name} is busy with the region's moves")
         return await self._feed.poll_changes(
             request.cursor, request.wait_seconds, request.omits_new_tenants
+        )
+
+    def _should_shed_subscribers(self) -> bool:
+        """The core of the orchestrator that runs the moves limits their rate."""
+        return (
+            len(self._subscribers) >= BUSY_SUBSCRIBER_COUNT
+            and len(self._core.fleet.open_moves) >= BUSY_OPEN_MOVE_COUNT
+            and self._core.leases.live_peer_count > 0
+            and self._core.leases.is_owner(MOVE_SHARD)
         )
 
     async def _remove_subscriber(self, request: Unsubscribe) -> None:

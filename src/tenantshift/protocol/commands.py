@@ -72,6 +72,7 @@ class ExportStatus(Struct, frozen=True):
     reason: str = ""  # why the export was aborted, or the last error of a running one
     copied_bytes: int = 0
     write_pause_ms: float | None = None  # None: no cutover yet, or measured by an earlier primary
+    activation_report: UsageReport | None = None  # from the target's reply to `ActivateImport`
 
 
 class StartImport(Command[CopyStatus], frozen=True):

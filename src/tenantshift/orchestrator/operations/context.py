@@ -31,6 +31,7 @@ from tenantshift.orchestrator.operations.snapshot import (
     UNPUBLISHED_PHASES,
     Snapshot,
     SnapshotReader,
+    SourceTenants,
 )
 from tenantshift.orchestrator.operations.targets import TargetCache, Targets
 from tenantshift.planner.campaign import Stage
@@ -121,11 +122,12 @@ class OperationContext:
         plan_moves: Callable[[Snapshot], Planning[Plan]],
         options: MoveOptions,
         cooldown_seconds: float = 0.0,
+        source: SourceTenants | None = None,
     ) -> RoundResult:
         """Plan, then wait until the moves have started or the fleet has changed under the plan."""
         await self._react_to_rollbacks(options.operation_id)
         async with self._planning_lock:
-            snapshot = await self.reader.take_snapshot(driver, cooldown_seconds)
+            snapshot = await self.reader.take_snapshot(driver, cooldown_seconds, source)
             self._targets.invalidate()
             targets = self._targets.get_targets()
             plan = await self.reader.run_planning(snapshot, plan_moves(snapshot))
@@ -230,12 +232,16 @@ class OperationContext:
         """Give up the plan at once if one of its targets changes, and later if another does."""
         loop, used_targets = asyncio.get_running_loop(), {move.target for move in plan.moves}
         review_time = loop.time() + MIN_PLAN_LIFETIME_SECONDS
+        current = assumed
 
         def is_obsolete() -> bool:
-            current = self._targets.get_targets()
+            nonlocal current
+            previous, current = current, self._targets.get_targets()
             if loop.time() >= review_time:
                 return current != assumed
-            return any(current.get(name) != assumed.get(name, ()) for name in used_targets)
+            return current is not previous and any(
+                current.get(name) != assumed.get(name, ()) for name in used_targets
+            )
 
         await queue.wait_until_finished(is_obsolete)
 

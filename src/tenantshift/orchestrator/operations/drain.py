@@ -76,7 +76,8 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
             return plan_drain(fleet, server.name, snapshot.constraints, stages, failing)
 
         options = MoveOptions(operation.id, Priority.DRAIN)
-        result = await context.run_round(server.driver, plan_moves, options)
+        source = await context.reader.read_large_source(server.name)
+        result = await context.run_round(server.driver, plan_moves, options, source=source)
         context.set_blocker(operation.id, server.name, result.blocked_reason)
         if result.blocked_reason or not result.planned_count:
             await context.wait_before_retry(

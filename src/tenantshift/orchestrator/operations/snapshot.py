@@ -27,6 +27,8 @@ MAX_MEASURED_TENANTS = 30_000
 # In a larger fleet, only the servers that last had a move are.
 MAX_RECENT_SERVERS = 8
 RECENT_MOVE_SECONDS = 30.0
+# A drain of this many tenants spreads so evenly that it need not measure the recent servers.
+LARGE_SOURCE_TENANT_COUNT = 500
 MAX_CONCURRENT_READS = 8
 READ_TIMEOUT_SECONDS = 3.0
 # A step takes up to about 1 ms, and one iteration of a busy event loop takes several.
@@ -66,6 +68,15 @@ def choose_servers(view: FleetView, requests: Sequence[CreationRequest]) -> list
     return place_new_tenants(fleet, tenants)
 
 
+@dataclass(frozen=True)
+class SourceTenants:
+    """The tenants of one server, as it and the catalog list them."""
+
+    server: str
+    usages: list[TenantUsage]
+    entries: dict[str, TenantEntry]
+
+
 @dataclass
 class Snapshot:
     """The servers of one driver as they will be when all queued and open moves have finished.
@@ -78,6 +89,7 @@ class Snapshot:
     usage_by_server: dict[str, list[TenantUsage]]
     moved_rates: dict[str, float]
     cooldown_start: float
+    source: SourceTenants | None
     constraints: Constraints = field(default_factory=Constraints)
     write_rates: dict[str, float] = field(default_factory=dict)
 
@@ -132,10 +144,22 @@ class SnapshotReader:
                 )
         return Fleet(servers)
 
-    async def take_snapshot(self, driver: DriverName, cooldown_seconds: float = 0.0) -> Snapshot:
+    async def read_large_source(self, name: str) -> SourceTenants | None:
+        """Read a draining server with many tenants ahead of its plan, as plans are made in turn."""
+        if self._core.fleet.get_ledger(name).placement_count < LARGE_SOURCE_TENANT_COUNT:
+            return None
+        moving_tenants = self._list_unfinished_moves()
+        source = await self._read_source(name)
+        if source is None:
+            return None
+        return replace(source, usages=[u for u in source.usages if u.tenant not in moving_tenants])
+
+    async def take_snapshot(
+        self, driver: DriverName, cooldown_seconds: float = 0.0, source: SourceTenants | None = None
+    ) -> Snapshot:
         # A move that finishes during the reads may appear on both of its servers or on neither.
         moves = self._list_unfinished_moves()
-        names = self._select_measured_servers(driver)
+        names = self._select_measured_servers(driver, 0 if source else MAX_RECENT_SERVERS)
         usages = await asyncio.gather(*map(self._read_usage, names))
         usage_by_server = {
             n: usage for n, usage in zip(names, usages, strict=True) if usage is not None
@@ -152,6 +176,7 @@ class SnapshotReader:
             usage_by_server,
             rates,
             cooldown_start=now - cooldown_seconds if cooldown_seconds else float("inf"),
+            source=source,
         )
         self._project_usage(snapshot, list(moves.values()))
         return snapshot
@@ -197,7 +222,7 @@ class SnapshotReader:
                 moves[move.tenant] = PlannedMove(move.tenant, move.source, move.target, 0.0, *sizes)
         return moves
 
-    def _select_measured_servers(self, driver: DriverName) -> list[str]:
+    def _select_measured_servers(self, driver: DriverName, max_recent_count: int) -> list[str]:
         view, last_move_times = self._core.fleet, self._history.last_move_times
         names = [
             s.name for s in view.servers.values() if s.driver is driver and view.is_available(s)
@@ -208,7 +233,7 @@ class SnapshotReader:
             tenant_count += view.get_ledger(name).placement_count
             if server_count == MAX_MEASURED_SERVERS or tenant_count > MAX_MEASURED_TENANTS:
                 start = asyncio.get_running_loop().time() - RECENT_MOVE_SECONDS
-                names = names[: min(server_count, MAX_RECENT_SERVERS)]
+                names = names[: min(server_count, max_recent_count)]
                 return [name for name in names if last_move_times.get(name, start) > start]
         return names
 
@@ -230,16 +255,26 @@ class SnapshotReader:
             )
         return usages
 
-    async def _read_inventory(self, snapshot: Snapshot, name: str) -> Inventory | None:
-        """Join the server's usage with the catalog's placements, which hold the constraints."""
-        usages = snapshot.usage_by_server.get(name) or await self._read_usage(name)
+    async def _read_source(
+        self, name: str, usages: list[TenantUsage] | None = None
+    ) -> SourceTenants | None:
+        usages = usages or await self._read_usage(name)
         if usages is None:
             return None
         async with self._read_slots:
             entries = await self._core.catalog.read_table(TENANT_INDEX, f"{name}/")
+        return SourceTenants(name, usages, entries)
+
+    async def _read_inventory(self, snapshot: Snapshot, name: str) -> Inventory | None:
+        """Join the server's usage with the catalog's placements, which hold the constraints."""
+        source = snapshot.source
+        if source is None or source.server != name:
+            source = await self._read_source(name, snapshot.usage_by_server.get(name))
+        if source is None:
+            return None
         placed = []
-        for usage in usages:
-            if entry := entries.get(usage.tenant):
+        for usage in source.usages:
+            if entry := source.entries.get(usage.tenant):
                 snapshot.add_tenant(usage, entry)
                 placed.append(usage)
         return snapshot.build_inventory(placed)

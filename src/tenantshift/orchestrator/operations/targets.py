@@ -25,12 +25,15 @@ class TargetCache:
         self._expires_at = 0.0
 
     def get_targets(self) -> Targets:
+        """Return the same object for as long as the targets do not change."""
         now = asyncio.get_running_loop().time()
         if now >= self._expires_at:
             self._expires_at = now + POLL_INTERVAL_SECONDS
-            self._targets = {
+            targets = {
                 server.name: (server.limits, server.labels)
                 for server in self._fleet.servers.values()
                 if self._fleet.accepts_tenants(server)
             }
+            if targets != self._targets:
+                self._targets = targets
         return self._targets

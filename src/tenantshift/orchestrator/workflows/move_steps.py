@@ -67,7 +67,9 @@ class MoveSteps:
         """Record the handoff and publish in one transaction, unless the target is slow or down."""
         reach_failpoint("orchestrator.before_handoff")
         try:
-            report = await self._activate_import(export.token, PROMPT_ACTIVATION_SECONDS)
+            report = export.activation_report or await self._activate_import(
+                export.token, PROMPT_ACTIVATION_SECONDS
+            )
         except TenantshiftError:
             await self._record_export_status(export)
             return
