@@ -1,6 +1,6 @@
-"""Measures a database server's restart time and memory, and the memory of a move.
+"""Measures a database server's restart time, idle cost and memory, and the memory of a move.
 
-Run `python -m benchmarks.server_resources restart` or `... move`.
+Run `python -m benchmarks.server_resources restart`, `... idle` or `... move`.
 """
 
 import argparse
@@ -8,6 +8,8 @@ import contextlib
 import time
 import urllib.request
 from pathlib import Path
+
+import psutil
 
 from benchmarks.common import create_parser, format_range, start_cluster, verify_recording
 from tenantshift.verification.cluster import LocalCluster, SeededTenant
@@ -18,6 +20,8 @@ from tenantshift.verification.workload import Workload
 
 RESTART_COUNT = 3
 TRAFFIC_SECONDS = 10
+SETTLE_SECONDS = 2
+IDLE_SECONDS = 15
 SIZE_BYTES = 4  # Most files stay empty. A restart reads none of them.
 MOVED_SIZES_BYTES = [20_000_000, 200_000_000, 2_000_000_000]
 MOVED_FILE_COUNT = 4
@@ -67,6 +71,30 @@ def measure_restarts(arguments: argparse.Namespace) -> None:
         )
 
 
+def read_scheduler_counters(process: psutil.Process) -> tuple[float, int]:
+    """Returns the main thread's CPU milliseconds and its number of wake-ups."""
+    cpu_nanoseconds = int(Path(f"/proc/{process.pid}/schedstat").read_text().split()[0])
+    return cpu_nanoseconds / 1e6, process.num_ctx_switches().voluntary
+
+
+def measure_idle_cost(arguments: argparse.Namespace) -> None:
+    tenants = (SeededTenant(f"tenant-{n}", "db-0", 0, 0) for n in range(arguments.tenant_count))
+    with start_cluster(arguments, 1, tenants) as cluster:
+        entries = cluster.get_processes("db_server", "app_server")
+        processes = {entry.name: entry.find_process() for entry in entries}
+        time.sleep(SETTLE_SECONDS)
+        initial = {name: read_scheduler_counters(process) for name, process in processes.items()}
+        time.sleep(IDLE_SECONDS)
+        for name, process in processes.items():
+            counters = zip(initial[name], read_scheduler_counters(process), strict=True)
+            cpu_ms, wakeup_count = ((last - first) / IDLE_SECONDS for first, last in counters)
+            print(
+                f"{name}: {cpu_ms:.2f} ms of CPU and {wakeup_count:.1f} wake-ups per second, "
+                f"{process.memory_full_info().uss / 2**20:.0f} MiB private, "
+                f"{initial[name][0]:.0f} ms of CPU to start and create the empty tenants"
+            )
+
+
 def measure_move_memory(arguments: argparse.Namespace) -> None:
     for size_bytes in MOVED_SIZES_BYTES:
         tenant = SeededTenant("moving", "db-0", MOVED_FILE_COUNT, size_bytes)
@@ -82,7 +110,11 @@ def measure_move_memory(arguments: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    measurements = {"restart": measure_restarts, "move": measure_move_memory}
+    measurements = {
+        "restart": measure_restarts,
+        "idle": measure_idle_cost,
+        "move": measure_move_memory,
+    }
     parser = create_parser(__doc__)
     parser.add_argument("measurement", choices=measurements)
     parser.add_argument("--tenant-count", type=int, default=4000)
