@@ -15,7 +15,7 @@ from tenantshift.verification.cluster import write_fleet_file
 from tenantshift.verification.endpoints import read_cluster_file, read_endpoints
 
 DEFAULT_STATE_DIRECTORY = Path(".tenantshift")
-DEFAULT_LARGE_COUNT = 6
+DEFAULT_LARGE_COUNT = 24
 
 LargeCount = Annotated[
     int, typer.Option(min=1, help="5,000-file tenants on each server that is rebuilt.")
@@ -30,7 +30,7 @@ def generate_fleet(
     hosts: list[str],
     scale: float = 1.0,
     region_count: Annotated[int, typer.Option(min=2)] = 13,
-    file_budget: Annotated[int, typer.Option(help="Of each server that is rebuilt.")] = 66_000,
+    file_budget: Annotated[int, typer.Option(help="Of each server that is rebuilt.")] = 205_000,
 ) -> None:
     """Write the fleet file, and print the traffic host of each region."""
     try:

@@ -4,8 +4,10 @@ import time
 from pathlib import Path
 
 from benchmarks.region_campaign.timeline import Timeline, print_timeline
-from benchmarks.whole_fleet.tenants import RegionTenants
+from benchmarks.whole_fleet.tenants import LARGE_CONTENTS, RegionTenants
 from tenantshift.verification.admin_client import AdminClient
+from tenantshift.verification.cluster import SeededTenant
+from tenantshift.verification.contents import check_seeded_rows
 from tenantshift.verification.endpoints import Endpoints
 from tenantshift.verification.faults.rolling_rebuild import RollingRebuild
 from tenantshift.verification.recording import Recording
@@ -18,6 +20,8 @@ POLL_INTERVAL_SECONDS = 1
 IDLE_SECONDS = 5
 CHECKED_ROUTE_COUNT = 20
 """Every app server is asked for the routes of this many of the last moves."""
+CHECKED_TENANT_COUNT = 3
+"""Every seeded row is read from the tenants of this many of the last moves."""
 
 
 def run_campaigns(
@@ -46,10 +50,19 @@ def run_campaigns(
         stopped_at = time.time()
         violations = rebuild.cancel_operations()
     timeline = Timeline.fetch(admin, started_at, stopped_at)
+    # A refill may also move small tenants, which must not count toward the rate.
+    timeline.moves = [
+        move for move in timeline.moves if move.file_count >= LARGE_CONTENTS["file_count"]
+    ]
     timeline.save(history_directory)
     moves = sorted(timeline.moves, key=lambda move: move.finished_at)
     last_moves = [move for move in moves if move.phase == "succeeded"][-CHECKED_ROUTE_COUNT:]
     violations += check_cached_epochs(endpoints, {move.tenant: move.epoch for move in last_moves})
+    checked_tenants = [
+        SeededTenant(move.tenant, move.target, **LARGE_CONTENTS)
+        for move in last_moves[-CHECKED_TENANT_COUNT:]
+    ]
+    violations += check_seeded_rows(endpoints, checked_tenants)
     report = recording.verify()
     report.violations.extend(violations)
     print(report.format_summary())

@@ -18,7 +18,8 @@ from tenantshift.verification.endpoints import Endpoints
 from tenantshift.verification.parallel import apply_concurrently
 from tenantshift.verification.polling import retry_while_unavailable
 
-CONTENTS_BY_POOL = {"large": {"file_count": 5000, "size_bytes": 5_000_000}, "small": {}}
+LARGE_CONTENTS = {"file_count": 5000, "size_bytes": 5_000_000}
+CONTENTS_BY_POOL = {"large": LARGE_CONTENTS, "small": {}}
 ACTIVE_TENANTS_PER_SMALL_SERVER = 2
 
 

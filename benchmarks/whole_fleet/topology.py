@@ -78,7 +78,7 @@ def _list_control_roles(server_count: int) -> list[dict[str, int]]:
     """The first host runs no process, so that it can generate the region's traffic."""
     if server_count < MIN_SERVERS_FOR_ORCHESTRATOR_HOSTS:
         return [{}, *[{"catalog": True, "orchestrator_count": 1}] * CATALOG_HOST_COUNT]
-    return [{}, *[{"catalog": True}] * CATALOG_HOST_COUNT, *[{"orchestrator_count": 2}] * 2]
+    return [{}, *[{"catalog": True}] * CATALOG_HOST_COUNT, *[{"orchestrator_count": 1}] * 3]
 
 
 def _build_servers(
