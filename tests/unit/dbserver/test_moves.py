@@ -9,11 +9,12 @@ from msgspec.structs import replace
 from tenantshift.dbserver.jobs import runner
 from tenantshift.dbserver.jobs.messages import ReadTables
 from tenantshift.dbserver.serving.imports import ImportChanges, ImportFiles, LoadTables
+from tenantshift.dbserver.store.files import FileManager
 from tenantshift.protocol import commands
 from tenantshift.protocol.commands import ExportState, FreezePoint
 from tenantshift.protocol.data import RowOperation, RowRequest
 from tenantshift.protocol.errors import StaleEpochError, UnavailableError
-from tenantshift.protocol.types import CopyId, Redirect, Strategy
+from tenantshift.protocol.types import CopyId, Footprint, Redirect, Strategy
 from tests.unit.dbserver.storage_harness import (
     FIRST_COPY,
     TENANT,
@@ -330,3 +331,22 @@ async def test_redirected_writes_share_the_activation_record(create_server, netw
     target.release_commits()
     assert [reply.lsn for reply in await asyncio.gather(*writes)] == [1, 2]
     await move
+
+
+async def test_deletion_of_an_unfinished_import_is_sized_by_its_reservation(
+    create_server, monkeypatch
+):
+    source, target = await create_server(), await create_server()
+    move = replace(build_move(source, target), footprint=Footprint(5000))
+    await target.send(commands.StartImport, move)
+    select_executor, footprints = FileManager.select_executor, []
+
+    def record_footprint(files, footprint):
+        footprints.append(footprint)
+        return select_executor(files, footprint)
+
+    monkeypatch.setattr(FileManager, "select_executor", record_footprint)
+    await target.send(
+        commands.DiscardImport, MOVED_COPY, source_aborted=True, wait_seconds=TIMEOUT_SECONDS
+    )
+    assert footprints == [move.footprint]

@@ -14,7 +14,7 @@ from tenantshift.dbserver.store.state import Store
 from tenantshift.dbserver.tables.records import Change
 from tenantshift.handoff import records
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.types import CopyId, CopyRole
+from tenantshift.protocol.types import CopyId, CopyRole, Footprint
 
 
 class RecordApplier:
@@ -64,7 +64,9 @@ class RecordApplier:
                 store.count_usage(store.copies[record.copy])
             case records.DeletionStarted() if record.copy in store.copies:
                 footprint = store.remove_copy(record.copy).summary.footprint
-                self._files.release_directory(record.copy, footprint)
+                # The summary of an unfinished import or creation does not count its files yet.
+                reservation = store.ledger.state.copies[record.copy].reservation or Footprint()
+                self._files.release_directory(record.copy, footprint | reservation)
             case records.DeletionFinished():
                 store.release_usage(record.copy)
             case records.CopyRevived():
