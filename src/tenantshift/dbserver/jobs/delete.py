@@ -10,8 +10,9 @@ from tenantshift.dbserver.tables.manifest import TENANTS_DIRECTORY
 from tenantshift.protocol.failpoints import reach_failpoint
 
 _THREADS_PER_SHARE = 16
-_MAX_THREAD_COUNT = 32
-_FILES_PER_THREAD = 32
+_FILES_PER_SHARE = 512
+_MAX_SHARE = 2.0
+_MIN_FILES_PER_THREAD = 8
 _STARVATION_SECONDS = 1.0
 _BEST_EFFORT_TIME_FACTOR = 10  # Bounds the time lost to starvation to about a tenth.
 
@@ -38,12 +39,13 @@ async def _remove_files(disk: Disk, pacer: Pacer, paths: list[str]) -> None:
     remaining, get_time = iter(paths), asyncio.get_running_loop().time
     best_effort_until = -math.inf
     while True:
-        thread_count = min(_MAX_THREAD_COUNT, math.ceil(_THREADS_PER_SHARE * pacer.share))
-        if not (batch := list(itertools.islice(remaining, thread_count * _FILES_PER_THREAD))):
+        share = min(_MAX_SHARE, pacer.share)
+        if not (batch := list(itertools.islice(remaining, math.ceil(_FILES_PER_SHARE * share)))):
             return
         started_at = get_time()
         is_idle = started_at > best_effort_until
-        thread_count = math.ceil(len(batch) / _FILES_PER_THREAD)
+        max_thread_count = _THREADS_PER_SHARE * max(1.0, share)  # Fewer would merge few discards.
+        thread_count = math.ceil(min(max_thread_count, len(batch) / _MIN_FILES_PER_THREAD))
         await disk.remove_files(batch, thread_count=thread_count, is_idle=is_idle)
         if is_idle and (seconds := get_time() - started_at) > _STARVATION_SECONDS:
             best_effort_until = started_at + seconds * _BEST_EFFORT_TIME_FACTOR

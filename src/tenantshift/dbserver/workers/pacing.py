@@ -1,5 +1,6 @@
 """Adapts a member's bulk disk work to the latency of its commits. See journal/bulk-io.md."""
 
+import math
 from collections.abc import Sequence
 
 from tenantshift.dbserver.jobs.messages import DeleteJob, FlushJob, Job
@@ -14,8 +15,9 @@ _MAX_WINDOW_WITH_TRAFFIC = 8.0
 _MAX_DELETION_WINDOW = 4.0  # Above it the kernel throttles discards, which then do not merge.
 _MIN_SHARE = 0.01  # A waiting transfer still advances, so that its move does not time out.
 
-# These two factors balance when 3.7% of the commits are slow.
-_INCREASE_FACTOR = 1.0086
+# A small window grows faster, so that the windows of members that share a disk converge. Growth and
+# decrease balance when 4.7% of the commits are slow at a window of 1, and 2.4% at a window of 4.
+_INCREASE_FACTOR = 0.011
 _DECREASE_FACTOR = 0.8
 
 
@@ -48,7 +50,7 @@ class PacingController:
         if job_count and latency_seconds > self._base.seconds + allowed_delay_seconds:
             self.window = max(MIN_WINDOW, self.window * _DECREASE_FACTOR)
         elif self.window < min(_MAX_WINDOW_WITH_TRAFFIC, job_count * MAX_SHARE):
-            self.window *= _INCREASE_FACTOR
+            self.window += _INCREASE_FACTOR * math.sqrt(self.window)
 
 
 def assign_shares(window: float, jobs: Sequence[Job]) -> dict[CopyId, float]:
