@@ -91,6 +91,16 @@ async def test_first_write_is_timed_even_during_bulk_work():
     assert traffic.base_write_seconds > 0.005
 
 
+def test_windows_of_members_that_share_a_disk_converge():
+    small, large = PacingController(0.002), PacingController(0.002)
+    small.window, large.window = 0.5, 4
+    for _ in range(2000):
+        latency_seconds = (small.window + large.window) * 0.0004
+        for controller in (small, large):
+            controller.observe_commit(latency_seconds, 8, 0)
+    assert small.window == pytest.approx(large.window, rel=0.1)
+
+
 def test_oldest_jobs_get_the_window_and_no_job_stops():
     assert divide_window(2.5, 5) == [1, 1, 0.5, 0.01, 0.01]
     assert divide_window(3, 2) == [1.5, 1.5]

@@ -43,7 +43,7 @@ from tenantshift.protocol.names import validate_name
 RESUME_POINT_INTERVAL_SECONDS = 10.0
 _CALL_TIMEOUT_SECONDS = 30.0
 _STANDBY_TIMEOUT_SECONDS = 3.0
-_MAX_READS_IN_FLIGHT = 4
+_READ_AHEAD_COUNT = 4
 _READ_BATCH_BYTES = 256 * 1024  # Tenants' requests queue on the network behind each reply.
 _MIN_RANGE_COST_BYTES = 2048  # Bounds the number of files in one read.
 
@@ -200,9 +200,11 @@ class _Pull:
         try:
             for batch in batches:
                 request = ReadTables(self._job.sender_copy, [item[1] for item in batch])
-                reply = self._context.network.call(read_address, request, self._timeout_seconds)
-                reads.append((batch, reply))
-                if len(reads) == _MAX_READS_IN_FLIGHT:
+                read = self._context.read_limiter.read_tables(
+                    self._context.network, read_address, request, self._timeout_seconds
+                )
+                reads.append((batch, asyncio.create_task(read)))
+                if len(reads) == _READ_AHEAD_COUNT:
                     await self._store_batch(*reads.popleft())
             while reads:
                 await self._store_batch(*reads.popleft())

@@ -18,6 +18,7 @@ from tenantshift.dbserver.jobs.messages import (
 )
 from tenantshift.dbserver.jobs.pacer import MAX_SHARE, Pacer
 from tenantshift.dbserver.jobs.pull import pull_tables
+from tenantshift.dbserver.jobs.read_limiter import ReadLimiter
 from tenantshift.dbserver.jobs.seed import seed_tables
 from tenantshift.dbserver.jobs.send import read_tables
 from tenantshift.dbserver.jobs.traffic import TrafficMonitor
@@ -55,10 +56,11 @@ class JobRunner:
         self._network = network
         self._address = address
         self._contexts: dict[CopyId, JobContext] = {}
+        self._limiter = ReadLimiter()
         self._read_lock = asyncio.Lock()  # Bounds the reads in flight with a cold page cache.
 
     async def run_job(self, job: Job, pacer: Pacer | None = None) -> CopySummary:
-        context = JobContext(self._disk, self._network, pacer or Pacer(MAX_SHARE))
+        context = JobContext(self._disk, self._network, pacer or Pacer(MAX_SHARE), self._limiter)
         self._contexts[job.copy] = context
         try:
             return await _dispatch_job(context, job)
