@@ -133,6 +133,76 @@ roofline measurements.
 The probes offer 200 writes/s for each moving tenant on the same two cores, and up to half of a long
 pause passes before the probe has sent the write.
 
+## Separate machines
+
+With three members on 2-vCPU VMs, TLS and a round trip of 3 ms, the median pause was 103 ms (5 moves),
+although the source measured only 36 ms from freeze to activation.
+
+`experiments/separate_machines.py` emulates such machines on one host and gave a median of 49 ms. It
+could not compare two versions, because other work on the host changed the median of one version from
+54 to 86 ms. `experiments/pause_trace` times each step in real processes, and its counts showed the
+first cause: 145 activation commits for 54 moves.
+
+`python -m experiments.pause_round_trips` runs the real code in virtual time, with a round trip of 3-5 ms
+and syncs of 0-3 ms. An ordinary write takes 13 ms. The slowest write of each of 100 moves, in ms:
+
+| Change | p50 | p99 |
+|---|---|---|
+| None | 48.5 | 56.1 |
+| A: a redirected request waits for the running activation instead of committing its own | 40.8 | 49.5 |
+| B: replies name the move's target, so that routers connect and probe before the redirect | 50.8 | 55.9 |
+| C: the freeze starts right after a group commit | 48.8 | 55.4 |
+| A and B | 38.8 | 43.8 |
+| A, B and C (chosen) | 37.7 | 43.2 |
+
+B alone loses, because more requests then arrive during the activation. Its main gain, the TCP and TLS
+handshakes, does not exist in virtual time.
+
+The traces of nine real machines at `e3b6772`, one run of 120 s each; p50 and p99 in ms:
+
+| Step | 2 vCPUs | 4 vCPUs |
+|---|---|---|
+| One member's sync | 1.7, 12 | 1.4, 7.9 |
+| Freeze and prepare: a round trip and a commit | 14, 41 | 12, 41 |
+| Handoff: a commit | 11, 36 | 8.8, 22 |
+| Activation: a round trip and a commit | 13, 43 | 11, 37 |
+| Loading a table | 0.1, 1.7 | 0.1, 2.1 |
+| Any write, at the app server | 18, 108 | 14, 43 |
+| Write pause: p50 and longest, of 19 and 37 moves | 68, 138 | 51, 384 |
+
+So the pause is now three replicated commits, two round trips and the write itself, and p99 ≤ 50 ms is
+missed on this network. Two further changes were estimated at about 5 ms each, and not built. Appending
+a write behind an uncommitted activation would move the epoch check. A second log entry in flight would
+break the invariants in [wal.md](wal.md), and add syncs on machines that are short of CPU.
+
+The traces also explain the slowest requests:
+
+- A busy 2-vCPU VM stood still for 12-20 ms, always at the same phase of a 100 ms period. That happened
+  1,500 times, and hardly ever with 4 vCPUs, so it is probably the host's CPU quota.
+- One server without a move had a median commit of up to 220 ms for 16 s, while another primary on its
+  machine stayed below 15 ms. No sync exceeded 41 ms. The likely cause is other servers' transfers,
+  queued in the tunnel between two machines.
+- A discarded import was deleted on the member's event loop, which stalled for up to 335 ms. Its summary
+  counted no files yet, so the job looked small. Its reservation now decides.
+
+### A wrong guess: wake-up latency
+
+A replicated commit wakes about seven processes. `experiments/wakeup_latency.py` passes a message through
+four, on two cores with four CPU-bound workers. 300 messages each, on a busy VM:
+
+| Workers | p90, ms |
+|---|---|
+| None | 1.0 |
+| Niceness 0 | 3.1 |
+| Own group at niceness 10 (current) | 4.8 |
+| Plus a time slice of 10 ms | 5.2 |
+| Plus `SCHED_IDLE` | 5.5 |
+| Plus both | 0.9 |
+
+The last row suggested a large gain. On the 2-vCPU machines it gave a median pause of 83 ms against 68,
+and 1.6 moves a second against 2.0 (one run, on VMs that were about 20% slower). It is
+`idle_long_slice` in `experiments/worker_scheduling`.
+
 ## Durable writes per second
 
 `benchmarks.data_path`, 256 closed-loop clients in 4 processes, 3 runs of 3 s. Each row adds one change.
@@ -163,10 +233,18 @@ count covers the RPC server and the engine, with 128 writes in each group commit
 | Cached validation of names | 117,700 |
 | Rejected: encoding and hashing an RPC frame as one buffer | 1,400 more |
 
+A third round counted the same way, with half of the writes inserts:
+
+| Version | Instructions per write |
+|---|---|
+| Before | 114,400 |
+| No capacity check for an insert unless it creates a table or a byte budget exists | 109,700 |
+| No `ensure_future` for a handler that returns a future | 107,700 |
+
 A standby also applied each entry before it wrote the next. Applying it during that sync raised three
 members from 16,850 to 17,390 writes/s, and won each of three pairs.
 
-End to end, the gain is within the noise: 20,750 (14,650-21,370) before and 19,170 (18,720-24,020) after
+End to end, the second round's gain is within the noise: 20,750 (14,650-21,370) before and 19,170 (18,720-24,020) after
 with one member, and 15,660 (14,060-18,720) and 18,160 (16,240-18,610) with three. The same code takes 14 µs
 for a write in that isolated loop and 39-50 µs in the server, where the hottest lines allocate or wake a
 client, so cache misses and scheduling probably matter more than instructions. On a busy machine,

@@ -6,7 +6,8 @@ Select one for any benchmark:
         taskset -c 0,1 python -m benchmarks.drain_pause --tenant-count 4
 
 `idle` and `batch` set the policy of the workers. `short_slice` lets members and app servers preempt
-other tasks when they wake up, and needs Linux 6.12 on x86-64.
+other tasks when they wake up. `idle_long_slice` lets every process preempt a worker. Both need
+Linux 6.12 on x86-64.
 """
 
 import ctypes
@@ -14,9 +15,15 @@ import os
 import struct
 import sys
 
-WORKER_POLICIES = {"idle": os.SCHED_IDLE, "batch": os.SCHED_BATCH, "short_slice": os.SCHED_OTHER}
+WORKER_POLICIES = {
+    "idle": os.SCHED_IDLE,
+    "batch": os.SCHED_BATCH,
+    "short_slice": os.SCHED_OTHER,
+    "idle_long_slice": os.SCHED_IDLE,
+}
 SCHED_SETATTR_SYSCALL = 314
 SHORT_SLICE_NANOSECONDS = 300_000
+LONG_SLICE_NANOSECONDS = 10_000_000
 
 
 def set_scheduling(policy, slice_nanoseconds=0):
@@ -28,6 +35,8 @@ def set_scheduling(policy, slice_nanoseconds=0):
 variant = os.environ["SCHEDULING"]
 is_serving = {"tenantshift.dbserver", "tenantshift.appserver"} & set(sys.orig_argv)
 if "tenantshift.dbserver.workers" in sys.orig_argv:
+    if variant == "idle_long_slice":
+        set_scheduling(os.SCHED_OTHER, LONG_SLICE_NANOSECONDS)
     set_scheduling(WORKER_POLICIES[variant])
 elif is_serving and variant == "short_slice":
     set_scheduling(os.SCHED_OTHER, SHORT_SLICE_NANOSECONDS)
