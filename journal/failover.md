@@ -79,6 +79,10 @@ corrupt file. `tests/simulation/test_last_intact_disk.py` reproduced it in 1 of 
 | Keep the local changes if they add up to the snapshot's digest | An uncommitted put and delete of one row cancel in the digest, so it does not prove that the entry was committed. |
 | Keep them, and let the snapshot list the last committed entry of each generation (chosen) | 0 of 1,000 seeds fail. A member that missed no flushed change of a tenant also fetches no file for it. |
 
+Review then lost tables in 1 of 200 schedules with moves. The emptied member was promoted before it had
+the files, and committed writes together with the corrupt one, which left the intact member with a gap. A
+restarted primary now commits nothing until it has every file, and changes before a gap are flushed.
+
 ## Detection
 
 Members detect failures, not orchestrators: they already exchange messages, and it is their links

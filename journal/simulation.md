@@ -38,6 +38,7 @@ begin at failpoints, and clients send a burst after each operation starts.
 | A member lost power between erasing its directory and storing its new incarnation, and an old catalog then waited for the previous one | 1 in 100,000 |
 | A standby was reported as healthy before it had applied the entry that named an import's files | 1 in 100,000 |
 | A corrupt manifest stayed marked after the move had rewritten it. Its repair then asked the only other member for an LSN that it lacked, and the server stopped committing | 1 in about 3,000 with disk faults |
+| After two rollbacks the catalog and the primary had different `in_sync` sets under one version, forever | 1 in about 4,000 with disk faults |
 
 ## Mistakes in the simulation itself
 

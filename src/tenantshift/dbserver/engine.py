@@ -193,7 +193,7 @@ class StorageEngine:
     ) -> None:
         remote = decode_envelope(snapshot, Snapshot, f"the snapshot at position {position}")
         await self._files.suspend()
-        local = merge_snapshot(remote, self.store, unapplied)
+        local = await merge_snapshot(remote, self.store, unapplied, self._runner)
         async with self._checkpoint.lock:
             await self._checkpoint.write_snapshot(position, local)
             self.store.restore_snapshot(local)

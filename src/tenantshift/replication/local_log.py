@@ -139,6 +139,7 @@ class LocalLog:
             await self._state_machine.install_snapshot(position, snapshot, unapplied)
             reach_failpoint("replication.after_install_snapshot")
         self.base = self.applied = self.durable = self.end = position
+        self._write_finished.set()
         self._entries.clear()
         self.retained_bytes = 0
 

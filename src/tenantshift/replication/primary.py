@@ -69,6 +69,7 @@ class Primary:
         state_machine: StateMachine,
         on_serving: Callable[[], None],
         on_newer_generation: Callable[[int], None],
+        is_ready: Callable[[], bool],
     ) -> None:
         self.generation_record = LogPosition(group.configuration.generation, log.end.index + 1)
         self.is_serving = False
@@ -78,6 +79,7 @@ class Primary:
         self._log = log
         self._state_machine = state_machine
         self._on_serving = on_serving
+        self._is_ready = is_ready
         self._on_newer_generation = on_newer_generation
         self._loop = asyncio.get_running_loop()
         self._links = [
@@ -89,6 +91,7 @@ class Primary:
         self._reads: deque[asyncio.Future[None]] = deque()  # the last of `read_count` reads
         self._blocked_ticks = 0
         self._slow_disk_ticks = 0
+        self._repair_ticks = 0
         self._inactive_ticks = 0
         self._tasks: list[asyncio.Task[None]] = []
 
@@ -124,6 +127,8 @@ class Primary:
 
     def append_record(self, record: bytes) -> asyncio.Future[None]:
         self.require_serving()
+        if not self._is_ready():
+            raise NotPrimaryError(f"{self._name} is still fetching files from its standbys")
         queued, size_bytes = self._queued, len(record) + RECORD_OVERHEAD_BYTES
         if not queued or queued[-1].size_bytes + size_bytes > self._log.max_batch_bytes:
             self._open_batch(len(record))
@@ -145,6 +150,8 @@ class Primary:
 
     def is_stalled(self) -> bool:
         is_stuck = max(self._blocked_ticks, self._slow_disk_ticks) >= STALL_TICKS
+        if self._repair_ticks >= STALL_TICKS:  # A standby that has the files should take over.
+            is_stuck |= any(link.is_healthy() for link in self.in_sync.required_links)
         return is_stuck or self._log.checkpoint_problem is not None
 
     def observe_standby(self, state: StandbyState) -> None:
@@ -212,6 +219,8 @@ class Primary:
             self.in_sync.review_links(log.end.index + len(self._queued))
             await self._wait_for_tick()
             self._blocked_ticks = self._blocked_ticks + 1 if self.in_sync.is_blocked() else 0
+            is_repairing = self.is_serving and not self._is_ready()
+            self._repair_ticks = self._repair_ticks + 1 if is_repairing else 0
             self._slow_disk_ticks = (
                 self._slow_disk_ticks + 1 if log.durable.index < due_index else 0
             )

@@ -151,7 +151,12 @@ class Replica:
         logger.info("promoted", generation=generation, unresponsive=self._election.suspects)
         standby.is_caught_up = True
         self._primary = Primary(
-            self.group, self._log, self._state_machine, standby.mark_ready, standby.raise_generation
+            self.group,
+            self._log,
+            self._state_machine,
+            self._report_serving,
+            standby.raise_generation,
+            self._check_readiness,
         )
         try:
             await self._primary.run(self._election.suspects)
@@ -190,6 +195,17 @@ class Replica:
         except TenantshiftError:
             return None
         return rules.is_log_current(self._log.end, peer_end)
+
+    def _report_serving(self) -> None:
+        self._check_readiness()
+        self._report_change()
+
+    def _check_readiness(self) -> bool:
+        """Like a standby, a restarted primary counts as a replica only once it has every file."""
+        standby, is_only_member = self._standby, len(self.group.members) == 1
+        if not standby.is_ready and (is_only_member or self._state_machine.is_complete()):
+            standby.mark_ready()
+        return standby.is_ready
 
     def _step_down(self) -> None:
         primary, self._primary = self._primary, None

@@ -35,15 +35,17 @@ class Restart:
         self.problem: str | None = None
         self._group = group
         self._is_forced = False
+        self._has_lost_log = False
 
     async def force_start(self, request: ForceStart) -> bool:
-        if request.server != self._group.server or self.problem is None:
+        if request.server != self._group.server or self.problem is None or self._has_lost_log:
             return False
         logger.warning("start_forced")
         self._is_forced = True
         return True
 
     async def read_bounds(self, own_end: LogPosition) -> RestartBounds:
+        self._has_lost_log = own_end == EMPTY_LOG_POSITION
         disk_generation = max(self._group.configuration.generation, own_end.generation)
         delay_seconds = FIRST_RETRY_SECONDS
         while True:
@@ -76,9 +78,10 @@ class Restart:
     def _report_absence(self, name: str) -> None:
         problem = (
             f"waiting for member {name}, which may hold writes that the catalog has no record of. "
-            "Start it, with an empty data directory only if its disk is lost, "
-            f"or run `tenantshift server force-start {self._group.server}`"
+            "Start it, with an empty data directory only if its disk is lost"
         )
+        if not self._has_lost_log:
+            problem += f", or run `tenantshift server force-start {self._group.server}`"
         if problem != self.problem:
             logger.warning("waiting_for_member", member=name)
             self.problem = problem

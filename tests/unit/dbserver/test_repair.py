@@ -109,6 +109,19 @@ async def test_snapshot_keeps_the_only_intact_copy_of_flushed_changes(create_ser
     ] * 2
 
 
+async def test_snapshot_after_a_gap_flushes_the_changes_before_the_gap(create_server):
+    server, standby = await create_server_with_absent_standby(create_server)
+    await server.put_row("a", b"missed", b"value")
+    await install_flushed_snapshot(server, standby, [])
+    path = server.primary.get_path(FIRST_COPY, "a")
+    path.write_bytes(path.read_bytes().replace(b"applied", b"corrupt"))
+    server.members.append(standby)
+    await server.restart()
+    server.promote(standby)
+    for key in (b"applied", b"missed"):
+        assert await server.get_value("a", key) == b"value"
+
+
 async def test_snapshot_discards_an_uncommitted_change_with_the_same_lsn(create_server):
     server, standby = await create_server_with_absent_standby(create_server)
     await server.put_row("a", b"key", b"committed")

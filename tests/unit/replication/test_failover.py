@@ -277,3 +277,21 @@ def test_restarted_standby_is_repairing_until_it_has_applied_its_backlog():
         await server.wait_until(lambda: not restarted.get_report().is_repairing)
 
     run_scenario(scenario)
+
+
+def test_restarted_primary_without_files_commits_nothing_and_is_replaced():
+    async def scenario(server):
+        emptied = server.get_roles()[1]
+        emptied.restart(Volume())
+        await asyncio.sleep(0.0001)
+        emptied.state_machine.has_files = False
+        await server.wait_until(lambda: emptied.get_report().committed.index > 0)
+        await asyncio.sleep(0.1)
+        server.may_be_stale = True  # It may have left `in_sync` by now.
+        server.promote(emptied.name)
+        await server.wait_until(lambda: emptied.get_report().is_serving)
+        assert not await server.write_record(emptied)
+        assert await server.measure_write_outage() < 5.0
+        assert server.configuration.primary != emptied.name
+
+    run_scenario(scenario)

@@ -4,11 +4,17 @@ A snapshot omits the changes that its sender has flushed. The sender's files may
 member keeps its own copy of those changes instead of fetching them again.
 """
 
+import contextlib
+import itertools
 from collections import defaultdict
 from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from tenantshift.concurrency.tasks import map_concurrently
+from tenantshift.dbserver.envelope import CorruptDataError
+from tenantshift.dbserver.jobs.messages import FlushJob
+from tenantshift.dbserver.jobs.runner import JobExecutor
 from tenantshift.dbserver.store.copy import StoredCopy, TenantCopy
 from tenantshift.dbserver.store.log_records import ChangesImported, RowWritten, decode_log_record
 from tenantshift.dbserver.store.state import Snapshot, Store
@@ -17,13 +23,19 @@ from tenantshift.dbserver.tables.records import Change
 from tenantshift.protocol.types import CopyId
 from tenantshift.replication.wal_format import LogEntry
 
+_CONCURRENT_FLUSH_COUNT = 8
 
-def merge_snapshot(remote: Snapshot, store: Store, unapplied: Sequence[LogEntry]) -> Snapshot:
-    """Return the state of `remote`, in terms of this member's files."""
+
+async def merge_snapshot(
+    remote: Snapshot, store: Store, unapplied: Sequence[LogEntry], executor: JobExecutor
+) -> Snapshot:
+    """Return the state of `remote`, in terms of this member's files. No other job may run."""
     logged = _collect_committed_changes(remote, unapplied)
-    copies = [
-        _merge_copy(copy, store.copies.get(copy.id), logged[copy.id]) for copy in remote.copies
-    ]
+    copies = await map_concurrently(
+        lambda copy: _merge_copy(copy, store.copies.get(copy.id), logged[copy.id], executor),
+        remote.copies,
+        _CONCURRENT_FLUSH_COUNT,
+    )
     return replace(remote, copies=copies)
 
 
@@ -42,12 +54,19 @@ def _collect_committed_changes(
     return changes
 
 
-def _merge_copy(remote: StoredCopy, own: TenantCopy | None, logged: list[Change]) -> StoredCopy:
-    """Keep the local changes unless a gap separates them from those of `remote`."""
+async def _merge_copy(
+    remote: StoredCopy, own: TenantCopy | None, logged: list[Change], executor: JobExecutor
+) -> StoredCopy:
+    """Keep the local changes in memory, or in the files if a gap separates them from `remote`."""
     if own is None:
         return replace(remote, file_summary=CopySummary())
     by_lsn = {change.lsn: change for change in (*logged, *own.changes, *remote.changes)}
-    changes = [by_lsn[lsn] for lsn in sorted(by_lsn) if lsn > own.base_lsn]
-    if own.summary.add_changes(changes) != remote.summary:
-        changes = remote.changes
-    return replace(remote, changes=changes, file_summary=own.file_summary)
+    lsns = itertools.takewhile(by_lsn.__contains__, itertools.count(own.base_lsn + 1))
+    changes = [by_lsn[lsn] for lsn in lsns]
+    if own.summary.add_changes(changes) == remote.summary:
+        return replace(remote, changes=changes, file_summary=own.file_summary)
+    # The directory of a revived copy may not have its new name yet.
+    if changes and own.has_manifest() and own.revived_from is None:
+        with contextlib.suppress(CorruptDataError):
+            await executor.run_job(FlushJob(own.id, changes, may_compact=False))
+    return replace(remote, file_summary=own.file_summary)
