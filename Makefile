@@ -1,6 +1,8 @@
 PYTHON ?= python3
 UV := .tools/uv/bin/uv
 SYNC := $(UV) sync --quiet --frozen --inexact --python $(PYTHON)
+# uv compiles the dependencies, but not the sources of an editable package.
+COMPILE := .venv/bin/python -m compileall -q src
 # Most tests start a cluster of processes, so each test worker needs about three cores.
 TEST_WORKERS ?= $(shell $(PYTHON) -c 'import os; print(max(1, len(os.sched_getaffinity(0)) // 3))')
 
@@ -8,12 +10,14 @@ TEST_WORKERS ?= $(shell $(PYTHON) -c 'import os; print(max(1, len(os.sched_getaf
 
 install: $(UV)
 	$(SYNC) --no-dev
+	$(COMPILE)
 
 demo: install
 	.venv/bin/tenantshift demo
 
 install-development: $(UV)
 	$(SYNC)
+	$(COMPILE)
 
 install-programs:
 	scripts/install-packages.sh etcd-server chromium nftables prometheus rsync

@@ -1,5 +1,6 @@
 """Builds the typer application from the command table, and maps errors to exit codes."""
 
+import gc
 import inspect
 import json
 import os
@@ -15,10 +16,12 @@ from tenantshift.cli.command_table import COMMAND_SECTIONS, COMMANDS, GROUP_SUMM
 from tenantshift.cli.common_options import COMMON_PARAMETERS, CommonOptions
 
 COMPLETION_VARIABLE = "_TENANTSHIFT_COMPLETE"
+GARBAGE_COLLECTION_THRESHOLD = 200_000  # above the objects that a command's imports create
 _CONTEXT_SETTINGS = {"help_option_names": ["-h", "--help"], "max_content_width": 100}
 
 
 def main() -> None:
+    gc.set_threshold(GARBAGE_COLLECTION_THRESHOLD)
     try:
         _run_application()
     except SystemExit as exit_request:
@@ -34,6 +37,8 @@ def main() -> None:
             }
             typer.echo(json.dumps(document, indent=2))
         raise
+    finally:
+        gc.freeze()  # Skips the full collections of the interpreter's exit.
 
 
 def _run_application() -> None:

@@ -88,12 +88,14 @@ class Session:
         """Name the processes of a local cluster that are not running."""
         if self.api_url or not self.state.cluster_file.exists():
             return None
+        if not (records := self.state.read_cluster_file().processes):
+            return None
         from tenantshift.launcher.processes import find_processes  # psutil is slow to import.
 
         running = find_processes(self.state)
         names = [
             record.name
-            for record in self.state.read_cluster_file().processes
+            for record in records
             if record.name not in running and self.options.region in (None, record.region)
         ]
         return f"not running: {format_names(names)}; run `tenantshift up` again" if names else None

@@ -11,6 +11,8 @@ import socket
 import ssl
 import threading
 import time
+import weakref
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, as_completed, wait
 from typing import Any, Protocol, TypeVar
@@ -36,6 +38,8 @@ PageT = TypeVar("PageT", bound="_Page")
 PROBE_INTERVAL_SECONDS = 1.0
 PROBE_TIMEOUT_SECONDS = 3.0
 PROBE_REUSE_SECONDS = 0.25
+PREFERRED_URL_WAIT_SECONDS = 0.1
+CONNECTION_REUSE_SECONDS = 1.0
 REQUEST_TIMEOUT_SECONDS = 3600.0
 READ_RETRY_SECONDS = 5.0
 DEFAULT_RETRY_SECONDS = 15.0
@@ -61,9 +65,33 @@ def start_thread(function: Callable[..., T], *arguments: object) -> Future[T]:
     return future
 
 
-class HttpTransport:
-    """Sends one request per connection."""
+class _ConnectionPool:
+    """Connections that were in use a moment ago. Each one that is reused saves a TLS handshake."""
 
+    def __init__(self) -> None:
+        self._idle: dict[str, list[tuple[float, http.client.HTTPConnection]]] = defaultdict(list)
+        self._lock = threading.Lock()
+
+    def take_connection(self, url: str) -> http.client.HTTPConnection | None:
+        with self._lock:
+            while self._idle[url]:
+                expiry_time, connection = self._idle[url].pop()
+                if time.monotonic() < expiry_time:
+                    return connection
+                connection.close()
+        return None
+
+    def add_connection(self, url: str, connection: http.client.HTTPConnection) -> None:
+        with self._lock:
+            self._idle[url].append((time.monotonic() + CONNECTION_REUSE_SECONDS, connection))
+
+    def close(self) -> None:
+        with self._lock:
+            for _, connection in itertools.chain.from_iterable(self._idle.values()):
+                connection.close()
+
+
+class HttpTransport:
     def __init__(self, token: str, ca_file: str | None) -> None:
         user = os.getenv("SUDO_USER") or os.getenv("USER") or f"uid-{os.getuid()}"
         actor = os.getenv("TENANTSHIFT_ACTOR") or f"{user}@{socket.gethostname()}"
@@ -79,6 +107,8 @@ class HttpTransport:
             self._tls = ssl.create_default_context(cafile=ca_file) if ca_file else None
         except OSError as error:
             raise InvalidRequestError(f"cannot use {ca_file=}: {error.strerror}") from None
+        self._pool = _ConnectionPool()
+        weakref.finalize(self, self._pool.close)
 
     def check_health(self, url: str) -> str:
         """Return `url` if its process is running."""
@@ -89,22 +119,28 @@ class HttpTransport:
         self, method: str, url: str, path: str, body: bytes | None, timeout_seconds: float
     ) -> bytes:
         parts = urlsplit(url)
-        connection = (
+        connection = self._pool.take_connection(url) or (
             http.client.HTTPSConnection(parts.netloc, timeout=timeout_seconds, context=self._tls)
             if parts.scheme == "https"
             else http.client.HTTPConnection(parts.netloc, timeout=timeout_seconds)
         )
         try:
+            if connection.sock:
+                connection.sock.settimeout(timeout_seconds)
             connection.request(method, parts.path.rstrip("/") + path, body, self._headers)
             response = connection.getresponse()
             contents = response.read()
         except ssl.SSLCertVerificationError as error:
+            connection.close()
             raise UnauthorizedError(
                 f"cannot verify {url} ({error.verify_message}): pass its ca.pem with --ca-file"
             ) from None
         except (OSError, http.client.HTTPException) as error:
+            connection.close()
             raise OutcomeUnknownError(f"{url}: {error}") from None
-        finally:
+        if connection.sock and response.status < 300:
+            self._pool.add_connection(url, connection)
+        else:
             connection.close()
         if response.status >= 300:
             raise _decode_error(url, response, contents)
@@ -125,7 +161,9 @@ class AdminClient:
         self.urls = urls
         self.read_retry_seconds = READ_RETRY_SECONDS
         self.transport = transport
-        self._probes: dict[str, tuple[float, Future[str]]] = {}  # by URL, with the expiry time
+        self._probes: dict[str, Future[str]] = {}  # by URL
+        self._reply_times: dict[str, float] = {}  # by URL
+        self._preferred_url: str | None = None
         self._probe_lock = threading.Lock()
 
     def get(self, path: str, reply_type: type[T], **query: object) -> T:
@@ -190,10 +228,17 @@ class AdminClient:
         raise UnavailableError(failure)
 
     def find_live_url(self, urls: Sequence[str]) -> str:
-        """Return the first to answer, so that no request waits in a paused process's socket."""
+        """Return the first to answer, so that no request waits in a paused process's socket.
+
+        The previous choice is preferred, because changes at different orchestrators can conflict.
+        """
+        if (preferred_url := self._preferred_url) and preferred_url in urls:
+            with contextlib.suppress(TimeoutError, TenantshiftError):
+                return self._start_probe(preferred_url).result(PREFERRED_URL_WAIT_SECONDS)
         probes = [self._start_probe(url) for url in urls]
         answered = (probe for probe in as_completed(probes) if probe.exception() is None)
-        return next(answered, probes[0]).result()
+        url = self._preferred_url = next(answered, probes[0]).result()
+        return url
 
     def list_stopped_urls(self) -> list[str]:
         """Return the orchestrators that do not answer promptly."""
@@ -204,11 +249,18 @@ class AdminClient:
     def _start_probe(self, url: str) -> Future[str]:
         """Requests that start together share a probe, because each costs a TLS handshake."""
         with self._probe_lock:
-            expiry_time, probe = self._probes.get(url, (0.0, None))
-            if not probe or time.monotonic() > expiry_time or (probe.done() and probe.exception()):
-                probe = start_thread(self.transport.check_health, url)
-                self._probes[url] = time.monotonic() + PROBE_REUSE_SECONDS, probe
+            probe = self._probes.get(url)
+            if not probe or (probe.done() and (probe.exception() or self._is_reply_old(url))):
+                probe = self._probes[url] = start_thread(self._probe_url, url)
             return probe
+
+    def _probe_url(self, url: str) -> str:
+        self.transport.check_health(url)
+        self._reply_times[url] = time.monotonic()
+        return url
+
+    def _is_reply_old(self, url: str) -> bool:
+        return time.monotonic() > self._reply_times[url] + PROBE_REUSE_SECONDS
 
     def _send_while_live(self, method: str, url: str, path: str, body: bytes | None) -> bytes:
         """An audit can take minutes, so probes detect a failure, not the request's timeout."""

@@ -7,6 +7,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from tenantshift.protocol.errors import RefusedError, UnavailableError
+from tenantshift.runtime import admin_client
 from tenantshift.runtime.admin_client import AdminClient, HttpTransport
 
 UNAVAILABLE = 503, {"code": "unavailable", "message": "no catalog", "retryable": True}
@@ -14,14 +15,19 @@ CONFLICT = 409, {"code": "conflict", "message": "server has tenants", "retryable
 
 
 class OrchestratorHandler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
     def do_GET(self):
+        self.server.client_addresses.add(self.client_address)
         status, body = (
             (200, "ok") if self.path == "/healthz" else self.server.get_reply(self.server)
         )
         self.server.is_running.wait()
         self.send_response(status)
+        contents = json.dumps(body).encode()
+        self.send_header("Content-Length", str(len(contents)))
         self.end_headers()
-        self.wfile.write(json.dumps(body).encode())
+        self.wfile.write(contents)
 
 
 @pytest.fixture
@@ -29,6 +35,7 @@ def start_orchestrator():
     def start_server(get_reply):
         server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), OrchestratorHandler))
         server.get_reply = get_reply
+        server.client_addresses = set()
         server.is_running = threading.Event()
         server.is_running.set()
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
@@ -77,3 +84,18 @@ def test_refusal_is_not_repeated(start_orchestrator):
 def test_outage_error_names_the_region_and_the_cause(start_orchestrator):
     with pytest.raises(UnavailableError, match="region eu: no catalog"):
         send_request(start_orchestrator(lambda _: UNAVAILABLE))
+
+
+def test_consecutive_requests_share_one_connection_to_one_orchestrator(
+    start_orchestrator, monkeypatch
+):
+    monkeypatch.setattr(admin_client, "CONNECTION_REUSE_SECONDS", 60)
+    monkeypatch.setattr(admin_client, "PREFERRED_URL_WAIT_SECONDS", 60)
+
+    def count_connections(server):
+        return 200, [server.server_port, len(server.client_addresses)]
+
+    urls = [start_orchestrator(count_connections) for _ in range(3)]
+    client = AdminClient("eu", urls, HttpTransport("token", None))
+    replies = {client.get("/v1/value", tuple[int, int]) for _ in range(10)}
+    assert [connection_count for _, connection_count in replies] == [1]

@@ -60,10 +60,10 @@ def show_status(session: Session, watch: WatchOption = False) -> None:
 
 def _read_region_status(client: AdminClient) -> RegionStatus:
     probe = start_thread(client.list_stopped_urls)
-    region_reply = start_thread(lambda: client.get("/v1/region", admin.RegionView))
-    operations_reply = start_thread(lambda: client.get("/v1/operations", list[admin.OperationView]))
-    servers = client.get("/v1/servers", list[admin.ServerView])
-    region, operations = region_reply.result(), operations_reply.result()
+    # Each further concurrent request would cost a TLS handshake.
+    servers_reply = start_thread(lambda: client.get("/v1/servers", list[admin.ServerView]))
+    operations = client.get("/v1/operations", list[admin.OperationView])
+    region, servers = client.get("/v1/region", admin.RegionView), servers_reply.result()
     problems = [
         *(f"the orchestrator at {url} does not answer" for url in probe.result()),
         *_list_region_problems(region, operations),
