@@ -36,9 +36,7 @@ class OsDisk:
     a second sync could succeed without writing them.
     """
 
-    def __init__(self, data_directory: Path, *, may_block: bool = False) -> None:
-        """With `may_block`, short waits block the event loop, which costs less than a thread."""
-        self._may_block = may_block
+    def __init__(self, data_directory: Path) -> None:
         self._root = os.open(data_directory, os.O_RDONLY | os.O_DIRECTORY)
         self._read_cached = _CacheReader().read_cached
         self._remover = FileRemover(self._root)
@@ -103,10 +101,7 @@ class OsDisk:
     async def remove_files(
         self, paths: Sequence[str], *, thread_count: int = 1, is_idle: bool = False
     ) -> None:
-        if self._may_block:
-            paths = paths[await self._remover.remove_until_blocked(paths) :]
-        if paths:
-            await self._remover.remove_files(paths, thread_count, is_idle)
+        await self._remover.remove_files(paths, thread_count, is_idle)
 
     def create_directory(self, path: str) -> None:
         if not os.access(path, os.F_OK, dir_fd=self._root):
@@ -153,8 +148,20 @@ class OsDisk:
 
     async def write_back(self, descriptors: Sequence[int]) -> None:
         """A wait consumes an I/O error, which a later fsync on a new descriptor would miss."""
-        await (asyncio.sleep(0) if self._may_block else _write_back_in_thread(descriptors[-1]))
+        await self._wait_for_last_file(descriptors[-1])
         _sync_file_ranges(reversed(descriptors), _SYNC_FILE_RANGE_WRITE_AND_WAIT)
+
+    async def _wait_for_last_file(self, descriptor: int) -> None:
+        """A thread waits only for this one: a call for each file would contend for the GIL."""
+        work = asyncio.get_running_loop().run_in_executor(
+            None, _sync_file_ranges, [descriptor], _SYNC_FILE_RANGE_WRITE_AND_WAIT
+        )
+        try:
+            await asyncio.shield(work)
+        finally:
+            while not work.done():  # A cancelled caller would close the descriptor under it.
+                with contextlib.suppress(asyncio.CancelledError):
+                    await asyncio.shield(work)
 
     def _sync_paths(self, paths: Sequence[str]) -> None:
         if len(paths) > _MAX_FSYNC_COUNT:
@@ -163,6 +170,38 @@ class OsDisk:
             return
         for path in paths:
             _sync_and_close(os.fsync, os.open(path, os.O_RDONLY, dir_fd=self._root))
+
+
+class BlockingDisk(OsDisk):
+    """Blocks the event loop for short waits, which costs a worker less CPU time than a thread."""
+
+    async def read_ranges(self, ranges: Sequence[tuple[str, int, int]]) -> list[bytes]:
+        descriptors: dict[int, int] = {}  # by index in `ranges`
+        try:
+            for index, (path, offset, size) in enumerate(ranges):
+                try:
+                    descriptors[index] = self.open_file(path)
+                except FileNotFoundError:
+                    continue
+                if size:  # To `posix_fadvise`, 0 means the rest of the file.
+                    os.posix_fadvise(descriptors[index], offset, size, os.POSIX_FADV_WILLNEED)
+            await asyncio.sleep(0)  # Other jobs run while the device reads.
+            return [
+                os.pread(descriptors[index], size, offset) if index in descriptors else b""
+                for index, (_, offset, size) in enumerate(ranges)
+            ]
+        finally:
+            for descriptor in descriptors.values():
+                os.close(descriptor)
+
+    async def remove_files(
+        self, paths: Sequence[str], *, thread_count: int = 1, is_idle: bool = False
+    ) -> None:
+        if remaining_paths := paths[await self._remover.remove_until_blocked(paths) :]:
+            await super().remove_files(remaining_paths, thread_count=thread_count, is_idle=is_idle)
+
+    async def _wait_for_last_file(self, descriptor: int) -> None:
+        await asyncio.sleep(0)  # Other jobs run while the device writes.
 
 
 class _CacheReader:
@@ -199,18 +238,6 @@ def _exit_after_failed_sync(error: Exception) -> NoReturn:
 def _sync_file_system(descriptor: int) -> None:
     _check_sync_result(_libc.syncfs(descriptor))
     os.fsync(descriptor)  # Before Linux 5.17, syncfs ignores a failed journal commit or flush.
-
-
-async def _write_back_in_thread(descriptor: int) -> None:
-    work = asyncio.get_running_loop().run_in_executor(
-        None, _sync_file_ranges, [descriptor], _SYNC_FILE_RANGE_WRITE_AND_WAIT
-    )
-    try:
-        await asyncio.shield(work)
-    finally:
-        while not work.done():  # A cancelled caller would close the descriptor under it.
-            with contextlib.suppress(asyncio.CancelledError):
-                await asyncio.shield(work)
 
 
 def _sync_file_ranges(descriptors: Iterable[int], flags: int) -> None:

@@ -10,23 +10,21 @@ import pytest
 from tenantshift.dbserver.file_remover import assign_io_classes
 from tenantshift.dbserver.jobs.delete import delete_directory
 from tenantshift.dbserver.jobs.pacer import MAX_SHARE, Pacer
-from tenantshift.dbserver.os_disk import OsDisk
+from tenantshift.dbserver.os_disk import BlockingDisk, OsDisk
 from tests.simulation.loop import VirtualLoop
 
 
 @pytest.mark.parametrize("file_count", [0, 32, 33, 1025])
-@pytest.mark.parametrize("may_block", [False, True])
+@pytest.mark.parametrize("disk_type", [OsDisk, BlockingDisk])
 async def test_deletion_removes_every_file_and_keeps_the_caller_priority(
-    tmp_path, file_count, may_block
+    tmp_path, file_count, disk_type
 ):
     directory = tmp_path / "tenants/acme.1"
     directory.mkdir(parents=True)
     for index in range(file_count):
         (directory / str(index)).touch()
     expected = psutil.Process().ionice(), os.sched_getaffinity(0)
-    await delete_directory(
-        OsDisk(tmp_path, may_block=may_block), Pacer(MAX_SHARE), "tenants/acme.1"
-    )
+    await delete_directory(disk_type(tmp_path), Pacer(MAX_SHARE), "tenants/acme.1")
     assert not directory.exists()
     assert (psutil.Process().ionice(), os.sched_getaffinity(0)) == expected
 
@@ -46,7 +44,7 @@ async def test_unlinks_that_wait_for_the_device_move_to_threads(tmp_path, monkey
 
     monkeypatch.setattr(os, "unlink", unlink_slowly)
     paths = [str(index) for index in range(64)]
-    await OsDisk(tmp_path, may_block=True).remove_files(paths, thread_count=4)
+    await BlockingDisk(tmp_path).remove_files(paths, thread_count=4)
     assert set(threads_by_path) == set(paths)
     assert 0 < list(threads_by_path.values()).count(threading.current_thread()) <= 16
 

@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from tenantshift.dbserver.os_disk import OsDisk
+from tenantshift.dbserver.os_disk import BlockingDisk, OsDisk
 
 PROGRAM = """
 import asyncio, os
@@ -30,11 +30,20 @@ def test_failed_sync_ends_the_process(tmp_path, call):
     assert process.returncode == os.EX_IOERR
 
 
-@pytest.mark.parametrize("may_block", [False, True])
-async def test_removing_a_large_file_spares_its_hard_link(tmp_path, may_block):
+@pytest.mark.parametrize("disk_type", [OsDisk, BlockingDisk])
+async def test_removing_a_large_file_spares_its_hard_link(tmp_path, disk_type):
     contents = bytes(3 << 20)
     for name in ("linked", "unlinked"):
         (tmp_path / name).write_bytes(contents)
     (tmp_path / "backup").hardlink_to(tmp_path / "linked")
-    await OsDisk(tmp_path, may_block=may_block).remove_files(["linked", "unlinked", "missing"])
+    await disk_type(tmp_path).remove_files(["linked", "unlinked", "missing"])
     assert [path.read_bytes() for path in tmp_path.iterdir()] == [contents]
+
+
+@pytest.mark.parametrize("disk_type", [OsDisk, BlockingDisk])
+async def test_ranges_of_evicted_short_and_missing_files_are_read(tmp_path, disk_type):
+    (tmp_path / "table").write_bytes(b"0123456789")
+    disk = disk_type(tmp_path)
+    disk.drop_cached_pages("table")
+    ranges = [("table", 2, 3), ("missing", 0, 4), ("table", 8, 5), ("table", 1, 0)]
+    assert await disk.read_ranges(ranges) == [b"234", b"", b"89", b""]

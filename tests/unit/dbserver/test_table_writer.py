@@ -9,7 +9,7 @@ from tenantshift.dbserver.disk import read_file
 from tenantshift.dbserver.jobs.context import JobContext
 from tenantshift.dbserver.jobs.pacer import Pacer
 from tenantshift.dbserver.jobs.writer import TableWriter
-from tenantshift.dbserver.os_disk import OsDisk
+from tenantshift.dbserver.os_disk import BlockingDisk
 from tenantshift.dbserver.tables.manifest import TENANTS_DIRECTORY, Manifest
 from tenantshift.protocol.types import CopyId
 from tests.simulation.disk import VirtualDisk, Volume
@@ -42,7 +42,7 @@ async def test_committed_tables_survive_a_power_loss(share, uses_large_batches):
 
 
 async def test_cancelled_job_leaves_no_open_file(tmp_path, share, uses_large_batches):
-    writer = await create_writer(OsDisk(tmp_path, may_block=True), share, uses_large_batches)
+    writer = await create_writer(BlockingDisk(tmp_path), share, uses_large_batches)
     with pytest.raises(asyncio.CancelledError), writer:
         for table, data in TABLES.items():
             await writer.write_table(table, 0, data)

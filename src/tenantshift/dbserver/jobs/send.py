@@ -10,7 +10,7 @@ from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.names import validate_name
 
 MAX_READ_BYTES = 1024 * 1024
-_CONCURRENT_READ_COUNT = 16
+_CONCURRENT_READ_COUNT = 32
 
 
 async def read_tables(disk: Disk, request: ReadTables) -> list[bytes]:

@@ -9,7 +9,7 @@ from tenantshift.concurrency.tasks import cancel_tasks
 from tenantshift.dbserver.jobs.messages import ReadTables
 from tenantshift.dbserver.jobs.pacer import Pacer
 from tenantshift.dbserver.jobs.runner import JobRunner
-from tenantshift.dbserver.os_disk import OsDisk
+from tenantshift.dbserver.os_disk import BlockingDisk
 from tenantshift.dbserver.tables.manifest import CopySummary
 from tenantshift.dbserver.workers.messages import (
     IDLE_TIMEOUT_SECONDS,
@@ -69,7 +69,7 @@ class Worker:
 async def serve(settings: WorkerSettings, context: ProcessContext) -> None:
     # Standard input becomes readable when the member dies, however it dies.
     asyncio.get_running_loop().add_reader(sys.stdin.fileno(), os._exit, 0)
-    disk = OsDisk(Path(settings.data_directory), may_block=True)
+    disk = BlockingDisk(Path(settings.data_directory))
     worker = Worker(JobRunner(disk, context.environment.network, settings.rpc_address))
     dispatcher = Dispatcher()
     worker.register_handlers(dispatcher)
