@@ -51,3 +51,12 @@ puts them on 46 to 48. Servers that an operator names keep the given order.
 In a modelled region with two pools, the plan of a drain of 10 tenants read 5,000 to 12,000 tenants of the
 other pool's overloaded servers, under the planning lock. It now considers only the servers that its
 tenants' selectors allow.
+
+A campaign's refill also balanced the other pool, which read 200,000 tenants in each round. It now stays
+within the servers that the campaign has affected, if those hold their share.
+
+## The last wave
+
+The refill began only when the last drain had ended. In a rehearsal, one slow drain kept 11 converted
+servers empty for 60 s. Each converted server that no drain fills now gets one round at once, planned with
+shares that include the servers still to return.

@@ -69,25 +69,34 @@ REFILL_POLICY = BalancePolicy(
 )
 
 
+@dataclass(frozen=True, slots=True)
+class CampaignServers:
+    affected: Collection[str]  # rebuilt by the campaign, or a target of its drains
+    returning: Collection[str]  # still draining or converting; their share is left for them
+
+
 def plan_balance(
     fleet: Fleet,
     policy: BalancePolicy,
     constraints: Constraints,
     filled: Collection[str] | None = None,
+    campaign: CampaignServers | None = None,
 ) -> Planning[Plan]:
     """Plan one round of moves between active servers, or only those that fill `filled`."""
-    trigger = Bands(fleet, fleet.is_active, policy.trigger)
-    if not _compute_penalties(fleet, trigger, fleet.usage).any():
+    members = fleet.is_active | fleet.build_mask(campaign.returning if campaign else ())
+    trigger = Bands(fleet, members, policy.trigger)
+    scope = fleet.is_active & _select_scope(fleet, trigger, campaign)
+    if not _compute_penalties(fleet, trigger, fleet.usage)[scope].any():
         return Plan([])
-    inventories = yield fleet.list_names(_select_sources(fleet, trigger))
+    inventories = yield fleet.list_names(_select_sources(fleet, trigger, scope))
     largest_demand = np.zeros_like(fleet.usage)
     for name, inventory in inventories.items():
         largest_demand += fleet.find_largest_demand({name: inventory})
         yield ()
     tenant_count = sum(len(inventory.names) for inventory in inventories.values())
     weights = policy.overload_weights[: None if tenant_count <= _MAX_RESTART_TENANT_COUNT else 1]
-    trigger = Bands(fleet, fleet.is_active, policy.trigger, largest_demand, max(weights))
-    is_selected = fleet.build_mask(fleet.names if filled is None else filled)
+    trigger = Bands(fleet, members, policy.trigger, largest_demand, max(weights))
+    is_selected = scope if filled is None else fleet.build_mask(filled)
     is_triggered = _compute_penalties(fleet, trigger, fleet.usage) > 0
     sources = fleet.build_mask(inventories)
     targets = fleet.is_active & fleet.has_inbound_slots & is_selected
@@ -95,11 +104,11 @@ def plan_balance(
     assignments = [Assignment(fleet, constraints, cost_weights, tenant_count) for _ in weights]
     for assignment, weight in zip(assignments, weights, strict=True):
         yield from assignment.add_inventories(inventories)
-        goal = Bands(fleet, fleet.is_active, policy.goal, largest_demand, weight)
+        goal = Bands(fleet, members, policy.goal, largest_demand, weight)
         search = BalanceSearch(assignment, goal, sources, targets, _MAX_STEP_COUNT)
         yield from search.correct_servers(is_selected & is_triggered)
         yield from search.remove_unnecessary_moves()
-    balanced = Bands(fleet, fleet.is_active, BALANCED_TOLERANCE)
+    balanced = Bands(fleet, members, BALANCED_TOLERANCE)
     return _select_plan(fleet, assignments, balanced, trigger, policy.min_gain)
 
 
@@ -142,10 +151,19 @@ def _compute_penalties(fleet: Fleet, bands: Bands, usage: Floats) -> Floats:
     return bands.compute_penalty(np.arange(len(fleet.names)), usage) * fleet.is_active
 
 
-def _select_sources(fleet: Fleet, bands: Bands) -> Mask:
+def _select_scope(fleet: Fleet, bands: Bands, campaign: CampaignServers | None) -> Mask:
+    """Leave the rest of the region alone if the servers of `campaign` hold at least their share."""
+    if campaign is not None:
+        affected = fleet.build_mask(campaign.affected)
+        if (fleet.usage[affected].sum(axis=0) >= bands.lower[affected].sum(axis=0)).all():
+            return affected
+    return np.ones_like(fleet.is_active)
+
+
+def _select_sources(fleet: Fleet, bands: Bands, scope: Mask) -> Mask:
     """Select the servers above their bands, and the fullest others, which can fill a deficit."""
-    sources = (fleet.usage > bands.upper).any(axis=1) & fleet.is_active
-    others = np.flatnonzero(fleet.is_active & ~sources)
+    sources = (fleet.usage > bands.upper).any(axis=1) & scope
+    others = np.flatnonzero(scope & ~sources)
     for resource in (LOAD, FILES):
         surplus = (fleet.usage - bands.even_usage)[others, resource]
         sources[others[np.argsort(-surplus, kind="stable")[:_DONOR_COUNT]]] = True

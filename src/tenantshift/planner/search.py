@@ -39,6 +39,7 @@ class BalanceSearch:
         self._sources = sources
         self._targets = targets
         self._servers = np.arange(len(sources))
+        self._participants = np.flatnonzero(sources | targets)
         self._remaining_step_count = max_step_count
 
     def correct_servers(self, selected: Mask) -> Planning[None]:
@@ -51,8 +52,9 @@ class BalanceSearch:
                     break
 
     def _compute_penalties(self) -> Floats:
-        penalties = self._bands.compute_penalty(self._servers, self._assignment.usage)
-        return np.where(self._sources | self._targets, penalties, 0.0)
+        penalties, servers = np.zeros(len(self._servers)), self._participants
+        penalties[servers] = self._bands.compute_penalty(servers, self._assignment.usage[servers])
+        return penalties
 
     def _compute_penalty(self, server: int) -> float:
         return float(self._bands.compute_penalty(server, self._assignment.usage[server]))

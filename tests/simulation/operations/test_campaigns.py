@@ -172,3 +172,16 @@ async def test_refill_waits_for_heartbeats_that_a_restarted_orchestrator_lacks(r
     asyncio.get_running_loop().call_later(1, source.process.resume)
     await region.run_operation(FillSpec(servers=["db-1"]))
     assert await region.get_server_fields("tenant_count") == [3, 3]
+
+
+@simulate_region([12] * 6, file_count=20)
+async def test_stalled_drain_does_not_delay_the_refill_of_other_servers(region):
+    await region.update_server("db-0", max_outbound_moves=0)
+    spec = RebuildSpec(servers=["db-0", "db-1"], max_unavailable=2)
+    operation_id = await region.submit_operation(spec)
+    await asyncio.sleep(20)
+    assert (await region.get_server_fields("tenant_count"))[:2] == pytest.approx([12, 12], abs=1)
+    await region.update_server("db-0", max_outbound_moves=16)
+    view = await region.wait_for_state(operation_id, "succeeded")
+    assert await region.get_server_fields("tenant_count") == pytest.approx([12] * 6, abs=1)
+    assert view.succeeded_move_count <= 4 * 12 + 2

@@ -1,7 +1,12 @@
 import numpy as np
 import pytest
 
-from tenantshift.planner.balance import REBALANCE_POLICY, REFILL_POLICY
+from tenantshift.planner.balance import (
+    REBALANCE_POLICY,
+    REFILL_POLICY,
+    CampaignServers,
+    plan_balance,
+)
 from tenantshift.planner.continuous import plan_continuous_round
 from tenantshift.planner.fleet import FILES, LOAD, Constraints, Fleet, Inventory
 from tenantshift.planner.steps import run_planning
@@ -150,3 +155,21 @@ def test_relief_of_file_pressure_ignores_a_brief_imbalance_of_load():
     assert {move.source for move in moves} == {"full"}
     fleet.apply_moves(moves)
     assert plan_automatic_moves(fleet, inventories, is_sustained=False) == []
+
+
+@pytest.mark.parametrize(
+    ("affected", "expected"), [(["empty", "full"], {"full"}), (["empty"], {"full", "hot"})]
+)
+def test_refill_uses_other_servers_only_if_the_affected_ones_lack_their_share(affected, expected):
+    fleet, inventories = create_fleet(
+        create_server("empty"),
+        create_server("full", [(10, 500)] * 20),
+        create_server("hot", [(20, 500)] * 10),
+        create_server("idle", [(0, 500)] * 10),
+    )
+    planning = plan_balance(
+        fleet, REFILL_POLICY, Constraints(), None, CampaignServers(affected, ())
+    )
+    assert {move.source for move in run_planning(planning, inventories).moves} - {
+        "idle"
+    } == expected

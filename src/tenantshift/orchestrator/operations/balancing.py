@@ -14,6 +14,7 @@ from tenantshift.planner.balance import (
     REFILL_POLICY,
     SMALL_ROUND_MOVE_COUNT,
     BalancePolicy,
+    CampaignServers,
     find_missing_donor,
     plan_balance,
 )
@@ -30,6 +31,7 @@ async def balance_servers(
     policy: BalancePolicy,
     filled: Collection[str] = (),
     targets: Collection[str] | None = None,
+    campaign: CampaignServers | None = None,
 ) -> None:
     """Run rounds of moves, only onto `targets` if given, until the planner finds no more.
 
@@ -48,19 +50,19 @@ async def balance_servers(
         if filled and (donor := find_missing_donor(fleet, fleet.build_mask(down))):
             return Plan([], f"server {donor} is unavailable, and the fill needs its tenants")
         snapshot.constraints.cooling_down.update(moved_tenants)
-        return (yield from plan_balance(fleet, policy, snapshot.constraints, targets))
+        return (yield from plan_balance(fleet, policy, snapshot.constraints, targets, campaign))
 
-    await context.wait_for_running_moves(operation_id)
     for driver in context.list_drivers(list(filled)):
         round_count = 0
         while round_count < MAX_SMALL_ROUNDS:
             rollback_count = len(context.history.list_rollbacks(operation_id))
             await _wait_for_heartbeats(context)
+            had_running_moves = context.has_running_moves(context.list_open_move_ids(operation_id))
             result = await context.run_round(driver, plan_moves, options)
             context.set_blocker(operation_id, "balance", result.blocked_reason)
             if result.blocked_reason:
                 await context.wait_before_retry()
-            elif not result.planned_count:
+            elif not (result.planned_count or had_running_moves):
                 break
             await context.wait_for_running_moves(operation_id)
             rollbacks = context.history.list_rollbacks(operation_id)[rollback_count:]

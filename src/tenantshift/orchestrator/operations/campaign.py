@@ -15,6 +15,7 @@ from tenantshift.orchestrator.operations.context import (
     OperationWorkflow,
 )
 from tenantshift.orchestrator.operations.conversion import start_conversion
+from tenantshift.orchestrator.operations.early_refill import describe_campaign
 from tenantshift.orchestrator.operations.records import (
     OPERATIONS,
     OperationRecord,
@@ -151,7 +152,8 @@ class CampaignWorkflow(OperationWorkflow):
         is_canary = bool(list_servers(record.stages, Stage.PENDING))
         targets = list_servers(record.stages, Stage.FILLING, Stage.DONE) if is_canary else None
         options = MoveOptions(record.id, Priority.DRAIN)
-        await balance_servers(self._context, options, REFILL_POLICY, filling, targets)
+        campaign = describe_campaign(self._context, record)
+        await balance_servers(self._context, options, REFILL_POLICY, filling, targets, campaign)
         await self._finish_refill(record, filling)
 
     async def _finish_refill(self, record: OperationRecord, servers: list[str]) -> None:

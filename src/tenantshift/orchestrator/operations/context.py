@@ -140,6 +140,9 @@ class OperationContext:
         blocked_reason = None if queue.admitted_tenants else plan.blocked_reason or refusal
         return RoundResult(len(plan.moves), queue.admitted_tenants, blocked_reason)
 
+    def is_planning(self) -> bool:
+        return self._planning_lock.locked()
+
     def set_blocker(self, operation_id: str, subject: str, reason: str | None) -> None:
         """Record why the part of an operation that concerns `subject` cannot advance."""
         if reason is None:
@@ -201,18 +204,18 @@ class OperationContext:
         await self.core.catalog.mirror.wait_until(lambda: open_moves.keys().isdisjoint(move_ids))
 
     async def wait_for_running_moves(self, operation_id: str) -> None:
-        """Wait for the open moves, except those whose cleanup waits for a server that is down."""
-        view, move_ids = self.core.fleet, self.list_open_move_ids(operation_id)
-
-        def is_idle() -> bool:
-            moves = filter(None, map(view.open_moves.get, move_ids))
-            return all(
-                move.phase not in UNPUBLISHED_PHASES and self.find_unavailable_server(move)
-                for move in moves
+        move_ids = self.list_open_move_ids(operation_id)
+        while self.has_running_moves(move_ids):
+            await self.wait_until(
+                lambda: not self.has_running_moves(move_ids), POLL_INTERVAL_SECONDS
             )
 
-        while not is_idle():
-            await self.wait_until(is_idle, POLL_INTERVAL_SECONDS)
+    def has_running_moves(self, move_ids: list[str]) -> bool:
+        """Ignores the moves whose cleanup waits for a server that is down."""
+        return any(
+            move.phase in UNPUBLISHED_PHASES or not self.find_unavailable_server(move)
+            for move in filter(None, map(self.core.fleet.open_moves.get, move_ids))
+        )
 
     def find_unavailable_server(self, move: MoveRecord) -> str | None:
         view = self.core.fleet

@@ -20,6 +20,7 @@ from tenantshift.orchestrator.operations.campaign import CampaignWorkflow, Healt
 from tenantshift.orchestrator.operations.context import OperationContext
 from tenantshift.orchestrator.operations.conversion import ConversionWorkflow
 from tenantshift.orchestrator.operations.drain import DrainOperationWorkflow, ServerDrainWorkflow
+from tenantshift.orchestrator.operations.early_refill import EarlyRefillWorkflow
 from tenantshift.orchestrator.operations.manual_move import ManualMoveWorkflow
 from tenantshift.orchestrator.operations.progress import ProgressPublisher
 from tenantshift.orchestrator.operations.rebalancer import Rebalancer
@@ -59,6 +60,7 @@ class OperationService(OperationReader):
         core.engine.register(DrainOperationWorkflow(context))
         core.engine.register(BalanceOperationWorkflow(context))
         core.engine.register(CampaignWorkflow(context))
+        core.engine.register(EarlyRefillWorkflow(context))
         core.engine.register(HealthCheckWorkflow(context, run_hook))
         core.engine.register(ArchiveWorkflow(context))
         core.engine.register(self._rebalancer)

@@ -6,6 +6,8 @@ import statistics
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 
+import numpy as np
+
 from tenantshift.catalog.admission import CreationRequest
 from tenantshift.catalog.keys import TENANT_INDEX
 from tenantshift.catalog.records import ServerRecord, TenantEntry
@@ -38,15 +40,22 @@ PLANNING_STEPS_PER_YIELD = 8
 UNPUBLISHED_PHASES = (MovePhase.COPYING, MovePhase.HANDED_OFF)
 
 
-def describe_server(view: FleetView, server: ServerRecord) -> Server:
-    """Return the server's limits, and its reported usage including reservations."""
+def describe_server(
+    view: FleetView, server: ServerRecord, overhead: tuple[int, int] = (0, 0)
+) -> Server:
+    """Return the server's limits, and its reported usage including reservations.
+
+    `overhead` is the server's own files and bytes, such as its log. They reduce its budgets
+    instead of counting as usage, because no move changes them.
+    """
     ledger, limits = view.get_ledger(server.name), server.limits
     footprint = ledger.usage + ledger.reserved
+    own_file_count, own_bytes = overhead
     return Server(
         name=server.name,
-        file_budget=limits.file_budget,
+        file_budget=limits.file_budget - own_file_count,
         max_tenants=limits.max_tenants,
-        byte_budget=limits.byte_budget,
+        byte_budget=limits.byte_budget and max(limits.byte_budget - own_bytes, 1),
         load_weight=limits.load_weight,
         max_inbound_moves=limits.max_inbound_moves,
         max_outbound_moves=limits.max_outbound_moves,
@@ -55,8 +64,8 @@ def describe_server(view: FleetView, server: ServerRecord) -> Server:
         is_active=view.accepts_tenants(server),
         is_draining=server.state is ServerState.DRAINING,
         request_rate=view.get_load(server),
-        file_count=footprint.file_count,
-        size_bytes=footprint.size_bytes,
+        file_count=max(footprint.file_count - own_file_count, 0),
+        size_bytes=max(footprint.size_bytes - own_bytes, 0),
         tenant_count=ledger.tenant_count + ledger.reserved_tenant_count,
     )
 
@@ -127,22 +136,15 @@ class SnapshotReader:
         self._overheads: dict[str, tuple[int, int]] = {}
 
     def build_reported_fleet(self, driver: DriverName) -> Fleet:
-        """Return the fleet as ledgers and heartbeats describe it, without contacting a server.
-
-        A server's own files and bytes, such as its log, count against its budgets instead of as
-        usage, because no move changes them.
-        """
+        """Return the fleet as ledgers and heartbeats describe it, without contacting a server."""
         view = self._core.fleet
         known = list(self._overheads.values()) or [(0, 0)]
         typical_overhead = statistics.median_low(known)
-        servers = []
-        for record in view.servers.values():
-            if record.driver is driver:
-                file_count, size_bytes = self._overheads.get(record.name, typical_overhead)
-                servers.append(
-                    _subtract_overhead(describe_server(view, record), file_count, size_bytes)
-                )
-        return Fleet(servers)
+        return Fleet(
+            describe_server(view, record, self._overheads.get(record.name, typical_overhead))
+            for record in view.servers.values()
+            if record.driver is driver
+        )
 
     async def read_large_source(self, name: str) -> SourceTenants | None:
         """Read a draining server with many tenants ahead of its plan, as plans are made in turn."""
@@ -206,6 +208,15 @@ class SnapshotReader:
                 if move.source in known and move.target in known
             ]
         )
+        view = self._core.fleet
+        for open_move in view.open_moves.values():
+            source, footprint = open_move.source, open_move.footprint
+            is_counted = (
+                source in known and open_move.id in view.get_ledger(source).outbound_move_ids
+            )
+            if is_counted and open_move.phase is not MovePhase.ABORTED:
+                leaving = (0, footprint.file_count, footprint.size_bytes, 1)
+                fleet.usage[known[source]] = np.maximum(fleet.usage[known[source]] - leaving, 0)
         for name, usages in measured.items():
             if name in known:
                 fleet.usage[known[name]] = snapshot.build_inventory(usages).demand.sum(axis=0)
@@ -278,13 +289,3 @@ class SnapshotReader:
                 snapshot.add_tenant(usage, entry)
                 placed.append(usage)
         return snapshot.build_inventory(placed)
-
-
-def _subtract_overhead(server: Server, file_count: int, size_bytes: int) -> Server:
-    return replace(
-        server,
-        file_budget=server.file_budget - file_count,
-        byte_budget=server.byte_budget and max(server.byte_budget - size_bytes, 1),
-        file_count=max(server.file_count - file_count, 0),
-        size_bytes=max(server.size_bytes - size_bytes, 0),
-    )

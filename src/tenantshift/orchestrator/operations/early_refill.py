@@ -1,0 +1,82 @@
+"""Fills a campaign's converted servers while its last drains are still running.
+
+Without this, one slow drain would keep all of them empty. It only saves time: the campaign's final
+refill corrects whatever is left.
+"""
+
+import asyncio
+import contextlib
+
+from tenantshift.orchestrator.operations.context import OperationContext, OperationWorkflow
+from tenantshift.orchestrator.operations.drain import count_unmoved_tenants
+from tenantshift.orchestrator.operations.records import OperationRecord
+from tenantshift.orchestrator.operations.scheduler import MoveOptions
+from tenantshift.orchestrator.operations.snapshot import Snapshot
+from tenantshift.planner.balance import REFILL_POLICY, CampaignServers, plan_balance
+from tenantshift.planner.campaign import Stage, count_unavailable, list_servers
+from tenantshift.planner.dispatch import Priority
+from tenantshift.planner.fleet import Plan
+from tenantshift.planner.steps import Planning
+from tenantshift.protocol.admin import RebuildSpec
+from tenantshift.protocol.errors import TRANSIENT_ERRORS
+
+_CHECK_INTERVAL_SECONDS = 1.0
+
+
+def describe_campaign(context: OperationContext, record: OperationRecord) -> CampaignServers:
+    """Every server counts as affected if this orchestrator has not seen the whole campaign."""
+    age_seconds = context.core.environment.get_wall_time() - record.created_at
+    start_time = asyncio.get_running_loop().time() - age_seconds
+    last_move_times = context.history.last_move_times
+    affected = [
+        name
+        for name in context.core.fleet.servers
+        if name in record.stages or last_move_times.get(name, context.started_at) >= start_time
+    ]
+    return CampaignServers(affected, list_servers(record.stages, Stage.DRAINING, Stage.CONVERTING))
+
+
+class EarlyRefillWorkflow(OperationWorkflow):
+    kind = "early_refill"
+    spec_types = (RebuildSpec,)
+
+    def is_open(self, record: OperationRecord) -> bool:
+        has_started_all = Stage.PENDING not in record.stages.values()
+        return super().is_open(record) and has_started_all and count_unavailable(record.stages) > 0
+
+    async def run_step(self, record: OperationRecord) -> None:
+        """Plan one round for each converted server that no drain fills."""
+        planned: set[str] = set()
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
+                if self._context.is_planning():
+                    continue
+                record = self._context.operations.get(record.id, record)
+                if servers := sorted(self._find_idle_servers(record) - planned):
+                    planned.update(servers)
+                    tasks.create_task(self._fill_servers(record, servers))
+
+    def _find_idle_servers(self, record: OperationRecord) -> set[str]:
+        """There are none while a drain has yet to choose its targets."""
+        queued = list(self._context.scheduler.list_queued_moves())
+        draining = set(list_servers(record.stages, Stage.DRAINING))
+        unplanned = draining - {move.source for move in queued}
+        if any(count_unmoved_tenants(self._fleet, name) > 0 for name in unplanned):
+            return set()
+        filling = set(list_servers(record.stages, Stage.FILLING)) - {move.target for move in queued}
+        return {name for name in filling if self._fleet.get_ledger(name).is_empty}
+
+    async def _fill_servers(self, record: OperationRecord, servers: list[str]) -> None:
+        context = self._context
+
+        def plan_moves(snapshot: Snapshot) -> Planning[Plan]:
+            campaign = describe_campaign(context, record)
+            return plan_balance(
+                snapshot.fleet, REFILL_POLICY, snapshot.constraints, servers, campaign
+            )
+
+        options = MoveOptions(record.id, Priority.REBALANCE)
+        with contextlib.suppress(*TRANSIENT_ERRORS):
+            for driver in context.list_drivers(servers):
+                await context.run_round(driver, plan_moves, options)
