@@ -27,7 +27,7 @@ from tenantshift.dbserver.store.log_records import (
 from tenantshift.dbserver.store.maintenance import Flusher, Repairer
 from tenantshift.dbserver.store.peer_service import PeerService
 from tenantshift.dbserver.store.scrub import Scrubber
-from tenantshift.dbserver.store.snapshot_merge import merge_snapshot
+from tenantshift.dbserver.store.snapshot_merge import flush_before_snapshot, merge_snapshot
 from tenantshift.dbserver.store.state import Snapshot, StorageLimits, Store
 from tenantshift.dbserver.store.table_cache import TableCache
 from tenantshift.dbserver.tables.manifest import (
@@ -80,6 +80,7 @@ class StorageEngine:
         """Without `workers`, every job runs in this process."""
         self.store = store = Store(limits)
         self._incarnation = incarnation
+        self._disk = disk
         self._runner = JobRunner(disk, network, member.rpc_address)
         workers = workers or self._runner
         self._traffic = traffic = workers.traffic
@@ -193,7 +194,8 @@ class StorageEngine:
     ) -> None:
         remote = decode_envelope(snapshot, Snapshot, f"the snapshot at position {position}")
         await self._files.suspend()
-        local = await merge_snapshot(remote, self.store, unapplied, self._runner)
+        local, flush_jobs = merge_snapshot(remote, self.store, unapplied)
+        await flush_before_snapshot(flush_jobs, local, self._disk, self._runner)
         async with self._checkpoint.lock:
             await self._checkpoint.write_snapshot(position, local)
             self.store.restore_snapshot(local)

@@ -81,10 +81,11 @@ def promote_member(
     transaction: RecordTransaction, request: RequestPromotion, reported: LogPosition
 ) -> tuple[ServerRecord, str | None]:
     """Return the server's record, and the reason if the member's log is too old to promote."""
+    stored = transaction.get(SERVERS[request.server])
     server = _read_server(transaction, request.server, request.incarnation, request.expected)
     current = server.configuration
     is_current = (server.incarnation, current) == (request.incarnation, request.expected)
-    may_be_stale = server.confirmed_boot_id != transaction.boot_id
+    may_be_stale = server.confirmed_boot_id != transaction.boot_id or server != stored
     candidates = server.members if may_be_stale else current.in_sync
     if not is_current or request.member not in candidates or server.is_lost:
         return server, None

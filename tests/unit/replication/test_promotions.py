@@ -133,3 +133,10 @@ def test_primary_replaces_a_different_configuration_of_the_same_version():
     apply_heartbeat(transaction, heartbeat)
     expected = replace(stored, in_sync=MEMBERS, version=10)
     assert transaction.get(SERVERS["db"]).configuration == expected
+
+
+def test_promotion_under_a_configuration_that_the_catalog_has_lost_needs_witnesses():
+    transaction = create_transaction()
+    lost = replace(transaction.get(SERVERS["db"]).configuration, in_sync=MEMBERS)
+    promoted, _ = request_promotion(transaction, expected=lost, member="db-2")
+    assert promoted.configuration.may_be_stale

@@ -12,31 +12,59 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from tenantshift.concurrency.tasks import map_concurrently
+from tenantshift.dbserver.disk import Disk
 from tenantshift.dbserver.envelope import CorruptDataError
-from tenantshift.dbserver.jobs.messages import FlushJob
+from tenantshift.dbserver.jobs.messages import DeleteJob, FlushJob, Job
 from tenantshift.dbserver.jobs.runner import JobExecutor
 from tenantshift.dbserver.store.copy import StoredCopy, TenantCopy
 from tenantshift.dbserver.store.log_records import ChangesImported, RowWritten, decode_log_record
 from tenantshift.dbserver.store.state import Snapshot, Store
-from tenantshift.dbserver.tables.manifest import CopySummary
+from tenantshift.dbserver.tables.manifest import list_copy_directories
 from tenantshift.dbserver.tables.records import Change
 from tenantshift.protocol.types import CopyId
 from tenantshift.replication.wal_format import LogEntry
 
-_CONCURRENT_FLUSH_COUNT = 8
+_CONCURRENT_JOB_COUNT = 4
 
 
-async def merge_snapshot(
-    remote: Snapshot, store: Store, unapplied: Sequence[LogEntry], executor: JobExecutor
-) -> Snapshot:
-    """Return the state of `remote`, in terms of this member's files. No other job may run."""
+def merge_snapshot(
+    remote: Snapshot, store: Store, unapplied: Sequence[LogEntry]
+) -> tuple[Snapshot, list[FlushJob]]:
+    """Return the state of `remote` in terms of this member's files, and the jobs to run first.
+
+    Local changes stay in memory. If a gap separates them from those of `remote`, a job stores them.
+    """
     logged = _collect_committed_changes(remote, unapplied)
-    copies = await map_concurrently(
-        lambda copy: _merge_copy(copy, store.copies.get(copy.id), logged[copy.id], executor),
-        remote.copies,
-        _CONCURRENT_FLUSH_COUNT,
-    )
-    return replace(remote, copies=copies)
+    copies, jobs = [], []
+    for copy in remote.copies:
+        own = store.copies.get(copy.id) or TenantCopy(StoredCopy(copy.id))
+        by_lsn = {change.lsn: change for change in (*logged[copy.id], *own.changes, *copy.changes)}
+        lsns = itertools.takewhile(by_lsn.__contains__, itertools.count(own.base_lsn + 1))
+        changes = [by_lsn[lsn] for lsn in lsns]
+        if own.summary.add_changes(changes) != copy.summary:
+            # The directory of a revived copy may not have its new name yet.
+            if changes and own.has_manifest() and copy.revived_from is None:
+                jobs.append(FlushJob(copy.id, changes, may_compact=False))
+            changes = copy.changes
+        copies.append(replace(copy, changes=changes, file_summary=own.file_summary))
+    return replace(remote, copies=copies), jobs
+
+
+async def flush_before_snapshot(
+    jobs: Sequence[FlushJob], snapshot: Snapshot, disk: Disk, executor: JobExecutor
+) -> None:
+    """A flush can create files, so the obsolete copies are deleted first. No other job may run."""
+    if not jobs:
+        return
+    kept = {copy_id for copy in snapshot.copies for copy_id in (copy.id, copy.revived_from)}
+    deletions = [DeleteJob(copy) for copy in list_copy_directories(disk) if copy not in kept]
+
+    async def run_job(job: Job) -> None:
+        with contextlib.suppress(CorruptDataError):
+            await executor.run_job(job)
+
+    await map_concurrently(run_job, deletions, _CONCURRENT_JOB_COUNT)
+    await map_concurrently(run_job, jobs, _CONCURRENT_JOB_COUNT)
 
 
 def _collect_committed_changes(
@@ -52,21 +80,3 @@ def _collect_committed_changes(
             elif isinstance(record, ChangesImported):
                 changes[record.copy] += record.changes
     return changes
-
-
-async def _merge_copy(
-    remote: StoredCopy, own: TenantCopy | None, logged: list[Change], executor: JobExecutor
-) -> StoredCopy:
-    """Keep the local changes in memory, or in the files if a gap separates them from `remote`."""
-    if own is None:
-        return replace(remote, file_summary=CopySummary())
-    by_lsn = {change.lsn: change for change in (*logged, *own.changes, *remote.changes)}
-    lsns = itertools.takewhile(by_lsn.__contains__, itertools.count(own.base_lsn + 1))
-    changes = [by_lsn[lsn] for lsn in lsns]
-    if own.summary.add_changes(changes) == remote.summary:
-        return replace(remote, changes=changes, file_summary=own.file_summary)
-    # The directory of a revived copy may not have its new name yet.
-    if changes and own.has_manifest() and own.revived_from is None:
-        with contextlib.suppress(CorruptDataError):
-            await executor.run_job(FlushJob(own.id, changes, may_compact=False))
-    return replace(remote, file_summary=own.file_summary)
