@@ -18,14 +18,21 @@ from tenantshift.protocol.errors import NotPrimaryError, StaleEpochError, Tenant
 from tenantshift.protocol.membership import (
     AssignmentReply,
     Heartbeat,
-    LogPosition,
     MemberReport,
     ReadAssignment,
     RequestPromotion,
     ServerAssignment,
 )
 from tenantshift.protocol.network import Dispatcher, Request
-from tenantshift.protocol.types import CopyId, CopyRole, Footprint, MoveSpec, Redirect, TenantUsage
+from tenantshift.protocol.types import (
+    CopyId,
+    CopyRole,
+    Footprint,
+    LogPosition,
+    MoveSpec,
+    Redirect,
+    TenantUsage,
+)
 from tenantshift.replication.control_plane import ControlPlaneClient
 from tenantshift.runtime.hooks import HookRunner
 
@@ -52,7 +59,7 @@ class MemoryDriver:
 
     def __init__(self, members: list[str], handoffs: list[HandoffEvent]) -> None:
         self.ledger = LocalLedger()
-        self.commit_count = 0
+        self.generation = self.commit_count = 0
         self._members = members
         self._handoffs = handoffs
 
@@ -68,6 +75,9 @@ class MemoryDriver:
     def get_usage(self) -> Footprint:
         copy_count = len(self.ledger.state.copies) - self.ledger.state.reserved_copy_count
         return Footprint(copy_count * TENANT_FILE_COUNT, copy_count * TENANT_SIZE_BYTES)
+
+    def get_committed_position(self) -> LogPosition:
+        return LogPosition(self.generation, self.commit_count)
 
     def get_request_rate(self) -> float:
         return 0.0
@@ -112,7 +122,6 @@ class LightweightServer:
         self._service = ServerService(name, environment, HookRunner({}, 1).run_hook)
         self._assignment: ServerAssignment | None = None
         self._assignments: asyncio.Queue[ServerAssignment] = asyncio.Queue()
-        self._generation = 0
 
     async def run(self) -> None:
         clients = [await self._start_member(member) for member in self._members]
@@ -143,8 +152,8 @@ class LightweightServer:
             member=self._members[0],
         )
         reply = await retry_transient_errors(lambda: clients[0].call(promotion))
-        self._generation = reply.assignment.configuration.generation
-        self._service.start_primary(self.driver, assignment.incarnation, self._generation)
+        self.driver.generation = reply.assignment.configuration.generation
+        self._service.start_primary(self.driver, assignment.incarnation, self.driver.generation)
         for client in clients:
             client.report_change()
         while assignment := await self._assignments.get():
@@ -163,8 +172,8 @@ class LightweightServer:
         report = MemberReport(
             assignment=self._assignment,
             is_serving=usage is not None,
-            is_ready=self._generation > 0,
-            committed=LogPosition(self._generation, self.driver.commit_count),
+            is_ready=self.driver.generation > 0,
+            committed=self.driver.get_committed_position(),
             usage=usage,
         )
         return Heartbeat(
@@ -176,7 +185,7 @@ class LightweightServer:
         )
 
     async def _probe_primary(self, _: ProbePrimary) -> tuple[int, int]:
-        return 1, self._generation
+        return 1, self.driver.generation
 
     async def _execute_request(self, request: RowRequest) -> RowResult | Redirect:
         ledger = self.driver.ledger

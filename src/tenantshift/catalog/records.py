@@ -4,9 +4,11 @@ from msgspec import Struct
 
 from tenantshift.protocol.membership import ReplicaConfiguration
 from tenantshift.protocol.types import (
+    EMPTY_LOG_POSITION,
     CopyId,
     DriverName,
     Footprint,
+    LogPosition,
     MovePhase,
     PauseState,
     ServerLimits,
@@ -75,6 +77,7 @@ class Ledger(Record, frozen=True, kw_only=True):
     usage: Footprint = Footprint()
     tenant_count: int = 0
     report_order: tuple[int, int, int] = (0, 0, 0)
+    committed: LogPosition = EMPTY_LOG_POSITION  # as of that report; a disk that lacks it is old
     placement_count: int = 0
     reservations: dict[str, Reservation] = {}  # by `str(CopyId)`
     outbound_move_ids: tuple[str, ...] = ()

@@ -133,6 +133,7 @@ def apply_report(records: ServerRecords, report: UsageReport | None) -> Ledger:
         usage=Footprint(report.file_count, report.size_bytes),
         tenant_count=report.tenant_count,
         report_order=report.order,
+        committed=report.committed,
         reservations=ledger.reservations | included,
     )
 

@@ -38,10 +38,9 @@ from tenantshift.dbserver.tables.manifest import (
 from tenantshift.handoff.service import ServerService
 from tenantshift.protocol.data import RowRequest, RowResult
 from tenantshift.protocol.errors import NotPrimaryError
-from tenantshift.protocol.membership import LogPosition
 from tenantshift.protocol.network import Dispatcher, Network
 from tenantshift.protocol.server_client import ServerClient
-from tenantshift.protocol.types import Redirect
+from tenantshift.protocol.types import LogPosition, Redirect
 from tenantshift.replication.interfaces import Peer, ReplicatedLog
 from tenantshift.replication.wal_format import LogEntry
 
@@ -108,7 +107,7 @@ class StorageEngine:
         self._checkpoint = CheckpointFile(disk)
         if snapshot := self._checkpoint.load_snapshot():
             store.restore_snapshot(snapshot)
-        self._applied = self._checkpoint.position
+        self.store.applied = self._checkpoint.position
         disk.create_directory(TENANTS_DIRECTORY)
 
     def register_handlers(self, dispatcher: Dispatcher) -> None:
@@ -161,11 +160,11 @@ class StorageEngine:
             self._traffic.observe_request()
         if records:
             self.store.committed_indexes[position.generation] = position.index
-        self._applied = position
+        self.store.applied = position
 
     async def write_checkpoint(self) -> None:
         async with self._checkpoint.lock:
-            await self._checkpoint.write_snapshot(self._applied, self.store.build_snapshot())
+            await self._checkpoint.write_snapshot(self.store.applied, self.store.build_snapshot())
 
     async def _write_requested_checkpoints(self) -> None:
         while True:
@@ -199,7 +198,7 @@ class StorageEngine:
         async with self._checkpoint.lock:
             await self._checkpoint.write_snapshot(position, local)
             self.store.restore_snapshot(local)
-            self._applied = position
+            self.store.applied = position
 
     def notify_caught_up(self) -> None:
         self._files.resume()

@@ -5,7 +5,14 @@ from typing import Protocol
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.handoff.records import Record
 from tenantshift.protocol.commands import CopyEntry, DiskScan, FreezePoint
-from tenantshift.protocol.types import CopyId, Footprint, MoveSpec, TenantSpec, TenantUsage
+from tenantshift.protocol.types import (
+    CopyId,
+    Footprint,
+    LogPosition,
+    MoveSpec,
+    TenantSpec,
+    TenantUsage,
+)
 
 
 class ProgressCallback(Protocol):
@@ -49,6 +56,9 @@ class Driver(Protocol):
 
         Must not take time proportional to the number of tenants.
         """
+
+    def get_committed_position(self) -> LogPosition:
+        """Return the log position that `ledger` and the usage reflect."""
 
     def get_request_rate(self) -> float:
         """Return the smoothed requests per second of all active copies."""

@@ -85,6 +85,7 @@ class Primary:
             tenant_count=len(self.state.copies) - self.state.reserved_copy_count,
             request_rate=self.driver.get_request_rate(),
             activated=self.activations.list_copies(self.state),
+            committed=self.driver.get_committed_position(),
         )
 
     def get_copy_status(self, copy: CopyId) -> CopyStatus:

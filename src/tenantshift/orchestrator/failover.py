@@ -24,10 +24,8 @@ from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.orchestrator.core import Core
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotFoundError
 from tenantshift.protocol.membership import (
-    EMPTY_LOG_POSITION,
     AssignmentReply,
     Heartbeat,
-    LogPosition,
     ProposeInSync,
     QuarantinedError,
     ReadAssignment,
@@ -35,7 +33,7 @@ from tenantshift.protocol.membership import (
     RequestPromotion,
 )
 from tenantshift.protocol.network import Dispatcher
-from tenantshift.protocol.types import DriverName
+from tenantshift.protocol.types import EMPTY_LOG_POSITION, DriverName, LogPosition
 from tenantshift.replication import rules
 
 ReportedPositions = dict[str, tuple[int, LogPosition]]
@@ -90,6 +88,7 @@ def promote_member(
     if not is_current or request.member not in candidates or server.is_lost:
         return server, None
     ledger = transaction.get(LEDGERS[server.name]) or Ledger()
+    reported = max(reported, ledger.committed)  # A whole move can fall between two heartbeats.
     is_empty = request.log_end == EMPTY_LOG_POSITION
     if request.log_end < reported or (is_empty and ledger.placement_count):
         return _refuse_old_log(transaction, server, request, reported, not ledger.is_empty)

@@ -29,9 +29,10 @@ from tenantshift.protocol import membership
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotPrimaryError, TenantshiftError
-from tenantshift.protocol.membership import EMPTY_LOG_POSITION, LogPosition, ServerAssignment
+from tenantshift.protocol.membership import ServerAssignment
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.protocol.postgres import GetServerFacts, ServerFacts, format_password_key
+from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition
 from tenantshift.replication.control_plane import ControlPlaneClient, merge_assignment
 
 PROBE_INTERVAL_SECONDS = 0.25

@@ -32,6 +32,7 @@ from tenantshift.protocol.types import (
     CopyId,
     CopyRole,
     Footprint,
+    LogPosition,
     MoveSpec,
     TenantSpec,
     TenantUsage,
@@ -157,6 +158,9 @@ class PostgresDriver:
 
     def get_usage(self) -> Footprint:
         return self.usage.get_usage()
+
+    def get_committed_position(self) -> LogPosition:
+        return self.store.position
 
     def get_request_rate(self) -> float:
         return self.usage.request_rate

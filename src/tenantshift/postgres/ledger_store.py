@@ -13,7 +13,8 @@ from tenantshift.postgres.quoting import quote_bytes, quote_literal
 from tenantshift.postgres.server import APPLICATION_NAME, POLL_INTERVAL_SECONDS, PostgresServer
 from tenantshift.postgres.session import Session, SqlError
 from tenantshift.protocol.errors import NotPrimaryError, UnsupportedVersionError
-from tenantshift.protocol.membership import LogPosition, ServerAssignment
+from tenantshift.protocol.membership import ServerAssignment
+from tenantshift.protocol.types import LogPosition
 
 FORMAT_VERSION = 1
 RECORDS_PER_SNAPSHOT = 512

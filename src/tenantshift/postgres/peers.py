@@ -6,8 +6,9 @@ from msgspec import Struct
 
 from tenantshift.postgres.takeover import FAILURE_TIMEOUT_SECONDS
 from tenantshift.protocol.errors import TenantshiftError
-from tenantshift.protocol.membership import LogPosition, ServerAssignment
+from tenantshift.protocol.membership import ServerAssignment
 from tenantshift.protocol.network import Network, Request
+from tenantshift.protocol.types import LogPosition
 
 
 class AgentStatus(Struct, frozen=True):

@@ -5,7 +5,8 @@ from tenantshift.postgres.ledger_store import StoredIdentity, read_ledger
 from tenantshift.postgres.server import APPLICATION_NAME
 from tenantshift.postgres.session import Session
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.membership import EMPTY_LOG_POSITION, LogPosition, ServerAssignment
+from tenantshift.protocol.membership import ServerAssignment
+from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition
 
 GENERATIONS_PER_TIMELINE = 10**6
 GENERATIONS_PER_INCARNATION = 10**10

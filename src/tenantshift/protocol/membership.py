@@ -4,7 +4,14 @@ from msgspec import Struct
 
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.network import Request
-from tenantshift.protocol.types import CatalogVersion, DriverName, ServerLimits, UsageReport
+from tenantshift.protocol.types import (
+    EMPTY_LOG_POSITION,
+    CatalogVersion,
+    DriverName,
+    LogPosition,
+    ServerLimits,
+    UsageReport,
+)
 
 HEARTBEAT_INTERVAL_SECONDS = 1.0
 MIN_IN_SYNC_COUNT = 2
@@ -32,19 +39,6 @@ class QuarantinedError(RefusedError):
     """The member's log is older than a position that its server reported as committed."""
 
     code = "quarantined"
-
-
-class LogPosition(Struct, frozen=True, order=True, array_like=True, gc=False):
-    """Identifies one log entry, and with it all earlier entries. The greater position is newer."""
-
-    generation: int
-    index: int
-
-    def __str__(self) -> str:
-        return f"{self.generation}:{self.index}"
-
-
-EMPTY_LOG_POSITION = LogPosition(0, 0)
 
 
 class ReplicaConfiguration(Struct, frozen=True, array_like=True):

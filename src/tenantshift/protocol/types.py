@@ -120,6 +120,19 @@ class TenantUsage(Struct, frozen=True, array_like=True, gc=False):
     write_rate: float = 0.0
 
 
+class LogPosition(Struct, frozen=True, order=True, array_like=True, gc=False):
+    """Identifies one log entry, and with it all earlier entries. The greater position is newer."""
+
+    generation: int
+    index: int
+
+    def __str__(self) -> str:
+        return f"{self.generation}:{self.index}"
+
+
+EMPTY_LOG_POSITION = LogPosition(0, 0)
+
+
 class UsageReport(Struct, frozen=True):
     """A server's usage. Apply reports only in increasing `order`.
 
@@ -136,6 +149,7 @@ class UsageReport(Struct, frozen=True):
     request_rate: float
     activated: tuple[CopyId, ...] = ()
     """The latest imports that this report includes. Their reservations count twice if kept."""
+    committed: LogPosition = EMPTY_LOG_POSITION
 
     @property
     def order(self) -> tuple[int, int, int]:

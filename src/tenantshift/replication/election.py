@@ -7,7 +7,8 @@ import structlog
 
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.failpoints import reach_failpoint
-from tenantshift.protocol.membership import LogPosition, QuarantinedError, RequestPromotion
+from tenantshift.protocol.membership import QuarantinedError, RequestPromotion
+from tenantshift.protocol.types import LogPosition
 from tenantshift.replication import rules
 from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.messages import ProbeMember, ProbeReply

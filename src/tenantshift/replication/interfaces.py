@@ -10,7 +10,7 @@ from typing import Protocol
 
 import msgspec
 
-from tenantshift.protocol.membership import LogPosition
+from tenantshift.protocol.types import LogPosition
 from tenantshift.replication.wal_format import LogEntry
 
 

@@ -9,7 +9,7 @@ import structlog
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
-from tenantshift.protocol.membership import LogPosition
+from tenantshift.protocol.types import LogPosition
 from tenantshift.replication.interfaces import StateMachine
 from tenantshift.replication.wal import WriteAheadLog
 from tenantshift.replication.wal_format import Frame, LogEntry

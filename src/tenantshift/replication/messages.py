@@ -3,8 +3,9 @@
 from msgspec import Struct
 
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.membership import LogPosition, ReplicaConfiguration
+from tenantshift.protocol.membership import ReplicaConfiguration
 from tenantshift.protocol.network import Request
+from tenantshift.protocol.types import LogPosition
 from tenantshift.replication.interfaces import Peer
 from tenantshift.replication.wal_format import Frame
 

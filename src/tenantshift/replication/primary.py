@@ -14,7 +14,7 @@ from tenantshift.protocol.errors import (
     TenantshiftError,
     UnavailableError,
 )
-from tenantshift.protocol.membership import LogPosition
+from tenantshift.protocol.types import LogPosition
 from tenantshift.replication import rules
 from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.in_sync import InSyncTracker

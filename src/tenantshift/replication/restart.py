@@ -7,12 +7,8 @@ from typing import NamedTuple
 import structlog
 
 from tenantshift.protocol.errors import TenantshiftError
-from tenantshift.protocol.membership import (
-    EMPTY_LOG_POSITION,
-    ForceStart,
-    LogPosition,
-    ReadAssignment,
-)
+from tenantshift.protocol.membership import ForceStart, ReadAssignment
+from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition
 from tenantshift.replication import rules
 from tenantshift.replication.election import probe_members
 from tenantshift.replication.group import ReplicaGroup

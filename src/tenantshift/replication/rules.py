@@ -7,11 +7,8 @@ from collections.abc import Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
-from tenantshift.protocol.membership import (
-    MIN_IN_SYNC_COUNT,
-    LogPosition,
-    ReplicaConfiguration,
-)
+from tenantshift.protocol.membership import MIN_IN_SYNC_COUNT, ReplicaConfiguration
+from tenantshift.protocol.types import LogPosition
 
 
 def get_commit_index(durable_indexes: Iterable[int], generation_record_index: int) -> int:

@@ -7,7 +7,7 @@ from collections.abc import Callable
 import structlog
 
 from tenantshift.protocol.errors import UnavailableError
-from tenantshift.protocol.membership import EMPTY_LOG_POSITION, LogPosition
+from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition
 from tenantshift.replication import rules
 from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.interfaces import Peer, StateMachine

@@ -9,8 +9,8 @@ import structlog
 
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.errors import TenantshiftError, UnreachableError
-from tenantshift.protocol.membership import LogPosition
 from tenantshift.protocol.network import Request
+from tenantshift.protocol.types import LogPosition
 from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.interfaces import Peer, StateMachine
 from tenantshift.replication.local_log import LocalLog

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable
 
 from msgspec import Struct
 
-from tenantshift.protocol.membership import LogPosition
+from tenantshift.protocol.types import LogPosition
 from tenantshift.replication import wal_format
 from tenantshift.replication.wal_format import HEADER_BYTES, Frame, LogEntry, WalHeader
 

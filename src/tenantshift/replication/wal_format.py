@@ -12,7 +12,7 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from tenantshift.protocol.errors import UnsupportedVersionError
-from tenantshift.protocol.membership import LogPosition
+from tenantshift.protocol.types import LogPosition
 
 FORMAT_VERSION = 1
 HEADER_BYTES = 4096

@@ -13,12 +13,12 @@ from tenantshift.handoff.service import ServerService
 from tenantshift.protocol import commands
 from tenantshift.protocol.data import RowOperation, RowRequest
 from tenantshift.protocol.environment import Environment
-from tenantshift.protocol.membership import LogPosition
 from tenantshift.protocol.network import Dispatcher, get_reply_decoder
 from tenantshift.protocol.types import (
     CatalogVersion,
     CopyId,
     Footprint,
+    LogPosition,
     MoveSpec,
     ServerEndpoint,
     Strategy,

@@ -13,9 +13,9 @@ from tenantshift.dbserver.disk import read_file, replace_file
 from tenantshift.protocol import membership
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import TRANSIENT_ERRORS
-from tenantshift.protocol.membership import EMPTY_LOG_POSITION, LogPosition, ReplicaConfiguration
+from tenantshift.protocol.membership import ReplicaConfiguration
 from tenantshift.protocol.network import Dispatcher
-from tenantshift.protocol.types import DriverName, ServerLimits
+from tenantshift.protocol.types import EMPTY_LOG_POSITION, DriverName, LogPosition, ServerLimits
 from tenantshift.replication import rules, wal_format
 from tenantshift.replication.control_plane import ControlPlaneClient
 from tenantshift.replication.interfaces import Peer

@@ -3,7 +3,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from tenantshift.protocol.membership import EMPTY_LOG_POSITION, LogPosition
+from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition
 from tenantshift.replication.local_log import LocalLog
 from tenantshift.replication.wal import WriteAheadLog
 from tenantshift.replication.wal_format import LogEntry, WalHeader

@@ -8,16 +8,14 @@ from tenantshift.catalog.records import Ledger, RegionRecord, ServerRecord
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.failover import apply_heartbeat, change_in_sync, promote_member
 from tenantshift.protocol.membership import (
-    EMPTY_LOG_POSITION,
     Heartbeat,
-    LogPosition,
     MemberReport,
     ProposeInSync,
     ReplicaConfiguration,
     RequestPromotion,
     ServerAssignment,
 )
-from tenantshift.protocol.types import DriverName, ServerLimits
+from tenantshift.protocol.types import EMPTY_LOG_POSITION, DriverName, LogPosition, ServerLimits
 from tenantshift.replication import rules
 
 MEMBERS = ("db-0", "db-1", "db-2")

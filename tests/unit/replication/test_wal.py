@@ -7,7 +7,7 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 from tenantshift.protocol.errors import UnsupportedVersionError
-from tenantshift.protocol.membership import EMPTY_LOG_POSITION, LogPosition
+from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition
 from tenantshift.replication import wal_format
 from tenantshift.replication.wal import DamagedWalError, WriteAheadLog
 from tenantshift.replication.wal_format import HEADER_BYTES, Frame, LogEntry, WalHeader

@@ -24,6 +24,7 @@ from tenantshift.protocol.types import (
     CopyId,
     CopyRole,
     Footprint,
+    LogPosition,
     MoveSpec,
     TenantSpec,
     TenantUsage,
@@ -110,6 +111,9 @@ class StandinDriver:
 
     def get_usage(self) -> Footprint:
         return self.data_path.get_usage()
+
+    def get_committed_position(self) -> LogPosition:
+        return self._parts.store.applied
 
     def get_request_rate(self) -> float:
         return self._gates.compute_total_rate()

@@ -22,7 +22,7 @@ from tenantshift.dbserver.store.copy import estimate_change_bytes
 from tenantshift.dbserver.store.state import Snapshot
 from tenantshift.dbserver.tables.records import Change
 from tenantshift.protocol.failpoints import reach_failpoint
-from tenantshift.protocol.membership import EMPTY_LOG_POSITION, LogPosition
+from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition
 
 CHECKPOINT_PATH = "checkpoint"
 _CHUNK_BYTES = 1024 * 1024

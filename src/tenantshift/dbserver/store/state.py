@@ -14,7 +14,7 @@ from tenantshift.dbserver.tables.records import Change
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.handoff.state import LedgerState
 from tenantshift.protocol.errors import UnavailableError
-from tenantshift.protocol.types import CopyId, Footprint
+from tenantshift.protocol.types import EMPTY_LOG_POSITION, CopyId, Footprint
 
 SERVER_FOOTPRINT = Footprint(file_count=8)
 """The WAL, the checkpoint, the identity, their replacements and the tenants' directory."""
@@ -46,6 +46,7 @@ class Store:
 
     def __init__(self, limits: StorageLimits) -> None:
         self.limits = limits
+        self.applied = EMPTY_LOG_POSITION
         self.ledger = LocalLedger()
         self.copies: dict[CopyId, TenantCopy] = {}  # all that are not being deleted
         self.incomplete_copies: dict[CopyId, TenantCopy] = {}
