@@ -54,7 +54,7 @@ def test_app_server_that_is_paused_before_its_commit_does_not_block_the_row(clus
         ThreadPoolExecutor() as pool,
     ):
         blocker.execute('BEGIN; SELECT FROM "load-0" FOR UPDATE')
-        pool.submit(cluster.get_data_api(paused).put_row, *row, b"first")
+        pool.submit(cluster.get_data_api(paused).put_row, *row, b"first", {"If-Match": "*"})
         wait_until(lambda: fetch_value(blocker, query), "the write has reached the server")
         with paused.keep_paused():
             blocker.execute("COMMIT")

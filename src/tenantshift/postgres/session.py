@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
-from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from typing import Any
 
 import psycopg
@@ -14,7 +14,11 @@ from tenantshift.runtime.libpq import (
     Connection,
     abort_connection,
     describe_error,
+    open_connection,
+    read_result,
+    receive_input,
     require_replication,
+    send_query,
 )
 
 COPY_CHUNK_BYTES = 256 << 10
@@ -77,8 +81,8 @@ class Session:
     @classmethod
     async def connect(cls, parameters: Mapping[str, Any]) -> "Session":
         try:
-            connection = await psycopg.AsyncConnection.connect(
-                autocommit=True, prepare_threshold=None, options=SESSION_OPTIONS, **parameters
+            connection = await open_connection(
+                prepare_threshold=None, options=SESSION_OPTIONS, **parameters
             )
         except psycopg.Error as error:
             cause = describe_error(error)
@@ -172,11 +176,8 @@ class Session:
     async def start_copy(self, statement: str) -> None:
         """Start `COPY ... TO STDOUT` or `START_REPLICATION`."""
         with self._run_operation():
-            self._pgconn.send_query(statement.encode(self.info.encoding))
-            loop = asyncio.get_running_loop()
-            while self._pgconn.flush():
-                await self._wait_for_socket(loop.add_writer, loop.remove_writer)
-            await self._read_result()
+            await send_query(self._connection, statement.encode(self.info.encoding))
+            await read_result(self._connection)
             self._is_copy_finished = False
 
     async def read_copy_messages(self) -> list[memoryview]:
@@ -192,38 +193,15 @@ class Session:
                     size_bytes += length
                 elif length < 0:
                     self._is_copy_finished = True
-                    while await self._read_result():
+                    while await read_result(self._connection):
                         pass
                 elif messages:
                     break
                 else:
-                    await self._receive_input()
+                    await receive_input(self._connection)
         return messages
 
     def send_copy_message(self, message: bytes) -> None:
         with self._run_operation():
             self._pgconn.put_copy_data(message)
             self._pgconn.flush()
-
-    async def _read_result(self) -> bool:
-        while self._pgconn.is_busy():
-            await self._receive_input()
-        result = self._pgconn.get_result()
-        if result is not None and result.status == pq.ExecStatus.FATAL_ERROR:
-            raise psycopg.errors.error_from_result(result, self.info.encoding)
-        return result is not None
-
-    async def _receive_input(self) -> None:
-        loop = asyncio.get_running_loop()
-        await self._wait_for_socket(loop.add_reader, loop.remove_reader)
-        self._pgconn.consume_input()
-
-    async def _wait_for_socket(
-        self, add_callback: Callable[..., object], remove_callback: Callable[[int], object]
-    ) -> None:
-        descriptor, is_ready = self._pgconn.socket, asyncio.Event()
-        add_callback(descriptor, is_ready.set)
-        try:
-            await is_ready.wait()
-        finally:
-            remove_callback(descriptor)

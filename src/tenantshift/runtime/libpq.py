@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import os
 import socket
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import psycopg
+from psycopg import pq
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from tenantshift.protocol.errors import InvalidRequestError
@@ -43,6 +45,57 @@ def describe_error(error: psycopg.Error) -> str:
     return error.diag.message_primary or " ".join(str(error).partition("\nMultiple")[0].split())
 
 
+async def open_connection(**parameters: Any) -> Connection:
+    """Connect in autocommit mode. libpq's SCRAM hash and TLS handshake would block the event loop.
+
+    Each call has its own thread, so that an unreachable server delays no other connection.
+    """
+    executor = ThreadPoolExecutor(1)
+    try:
+        return await asyncio.get_running_loop().run_in_executor(
+            executor,
+            lambda: asyncio.run(psycopg.AsyncConnection.connect(autocommit=True, **parameters)),
+        )
+    finally:
+        executor.shutdown(wait=False)
+
+
+async def send_query(connection: Connection, query: bytes) -> None:
+    connection.pgconn.send_query(query)
+    while connection.pgconn.flush():
+        loop = asyncio.get_running_loop()
+        await _wait_for_socket(connection, loop.add_writer, loop.remove_writer)
+
+
+async def read_result(connection: Connection) -> pq.abc.PGresult | None:
+    """Return the result of the next statement, or raise its error. None ends the query."""
+    while connection.pgconn.is_busy():
+        await receive_input(connection)
+    result = connection.pgconn.get_result()
+    if result is not None and result.status == pq.ExecStatus.FATAL_ERROR:
+        raise psycopg.errors.error_from_result(result, connection.info.encoding)
+    return result
+
+
+async def receive_input(connection: Connection) -> None:
+    loop = asyncio.get_running_loop()
+    await _wait_for_socket(connection, loop.add_reader, loop.remove_reader)
+    connection.pgconn.consume_input()
+
+
+async def _wait_for_socket(
+    connection: Connection,
+    add_callback: Callable[..., object],
+    remove_callback: Callable[[int], object],
+) -> None:
+    descriptor, is_ready = connection.pgconn.socket, asyncio.Event()
+    add_callback(descriptor, is_ready.set)
+    try:
+        await is_ready.wait()
+    finally:
+        remove_callback(descriptor)
+
+
 def abort_connection(connection: Connection) -> None:
     """Fail the operation in progress. Cancelling it would wait for a server that may be paused.
 
@@ -53,6 +106,16 @@ def abort_connection(connection: Connection) -> None:
         socket.socket(fileno=os.dup(connection.pgconn.socket)) as duplicate,
     ):
         duplicate.shutdown(socket.SHUT_RDWR)
+
+
+def abort_on_fatal_notice(connection: Connection) -> None:
+    """Between queries, libpq reports the end of a session as a notice. The socket closes later."""
+
+    def handle_notice(notice: psycopg.errors.Diagnostic) -> None:
+        if notice.severity_nonlocalized == "FATAL":
+            abort_connection(connection)
+
+    connection.add_notice_handler(handle_notice)
 
 
 @contextlib.contextmanager

@@ -1,0 +1,146 @@
+"""The data API's rows on PostgreSQL: one SQL table for each table, and a sequence for the LSN.
+
+It calls libpq directly, because an app server's CPU time is what limits the request rate.
+"""
+
+import contextlib
+
+import psycopg
+from psycopg import pq
+from psycopg.pq.abc import PGresult
+
+from tenantshift.protocol.data import RowOperation, RowRequest, RowResult
+from tenantshift.protocol.errors import (
+    OutcomeUnknownError,
+    PreconditionFailedError,
+    RowNotFoundError,
+)
+from tenantshift.protocol.postgres import CONFIRM_PRIMARY, CUTOVER_LOCK_KEY, LSN_SEQUENCE
+from tenantshift.router.postgres_primary import confirm_primary
+from tenantshift.runtime.libpq import (
+    Connection,
+    describe_error,
+    read_result,
+    require_replication,
+    send_query,
+)
+
+SESSION_OPTIONS = (
+    "-c synchronous_commit=on -c client_min_messages=warning "
+    # These release the locks of an app server that is paused or partitioned before its COMMIT.
+    "-c lock_timeout=1s -c idle_in_transaction_session_timeout=2s"
+)
+
+_COMMIT = "COMMIT"
+_NEXT_LSN = f"nextval('{LSN_SEQUENCE}')"
+# The row's lock precedes its LSN, so that the LSNs of one row are in commit order.
+_BEGIN_WRITE = (
+    "BEGIN ISOLATION LEVEL READ COMMITTED",
+    f"SELECT pg_advisory_xact_lock_shared({CUTOVER_LOCK_KEY}), "
+    "pg_advisory_xact_lock(hashtext({name}), hashtext({key}::text))",
+)
+_STATEMENTS = {
+    RowOperation.GET: (CONFIRM_PRIMARY, "SELECT lsn, value FROM {table} WHERE key = {key}"),
+    RowOperation.PUT: (
+        *_BEGIN_WRITE,
+        f"INSERT INTO {{table}} (key, value, lsn) VALUES ({{key}}, {{value}}, {_NEXT_LSN}) "
+        "ON CONFLICT (key) DO UPDATE SET value = excluded.value, lsn = excluded.lsn "
+        "RETURNING lsn, (SELECT lsn FROM {table} WHERE key = {key})",
+    ),
+    RowOperation.DELETE: (
+        *_BEGIN_WRITE,
+        f"DELETE FROM {{table}} WHERE key = {{key}} RETURNING {_NEXT_LSN}, lsn",
+    ),
+}
+
+
+async def execute_request(connection: Connection, request: RowRequest, server: str) -> RowResult:
+    """After a `psycopg.Error`, the request was not applied. Only a PUT needs its table to exist."""
+    try:
+        if request.operation is RowOperation.GET:
+            lsn, value = await _read_row(connection, request)
+            return RowResult(server, request.epoch, lsn, lsn, value)
+        lsn = await _write_row(connection, request)
+    except psycopg.errors.UndefinedTable:
+        await _roll_back_request(connection)
+        if request.operation is RowOperation.PUT:
+            raise
+        raise _build_missing_row_error(request) from None
+    row_lsn = lsn if request.operation is RowOperation.PUT else None
+    return RowResult(server, request.epoch, lsn, row_lsn)
+
+
+async def _read_row(connection: Connection, request: RowRequest) -> tuple[int, bytes]:
+    *_, result = await _run_statements(connection, _format_statements(connection, request))
+    lsn = _parse_lsn(result, 0)
+    if lsn is None:
+        raise _build_missing_row_error(request)
+    return lsn, bytes(pq.Escaping().unescape_bytea(result.get_value(0, 1) or b""))
+
+
+async def _write_row(connection: Connection, request: RowRequest) -> int:
+    """Return the LSN. Only a write with a precondition takes a second round trip."""
+    statements, precondition = _format_statements(connection, request), request.precondition
+    if precondition:
+        *_, result = await _run_statements(connection, statements)
+    else:
+        *_, result, _ = await _run_statements(connection, [*statements, _COMMIT])
+    lsn, previous_lsn = _parse_lsn(result, 0), _parse_lsn(result, 1)
+    if precondition and not precondition.is_satisfied(previous_lsn):
+        await _roll_back_request(connection)
+        raise PreconditionFailedError(
+            f"the row does not meet the precondition: row_lsn={previous_lsn}"
+        )
+    if lsn is None:
+        await _roll_back_request(connection)
+        raise _build_missing_row_error(request)
+    if precondition:
+        await _run_statements(connection, [_COMMIT])
+    return lsn
+
+
+def _format_statements(connection: Connection, request: RowRequest) -> list[str]:
+    escaping, table = pq.Escaping(connection.pgconn), request.table.encode()
+    arguments = {
+        "table": f"public.{escaping.escape_identifier(table).decode()}",
+        "name": escaping.escape_literal(table).decode(),
+        "key": rf"E'\\x{request.key.hex()}'::bytea",
+        "value": rf"E'\\x{request.value.hex()}'::bytea",
+    }
+    return [statement.format_map(arguments) for statement in _STATEMENTS[request.operation]]
+
+
+async def _run_statements(connection: Connection, statements: list[str]) -> list[PGresult]:
+    """Use one round trip. Raise `OutcomeUnknownError` if a final COMMIT may have run."""
+    for _ in range(2):  # A session that has already ended has sent a message, and then closed.
+        connection.pgconn.consume_input()
+    results = []
+    try:
+        with require_replication(connection):
+            await send_query(connection, ";".join(statements).encode())
+            while (result := await read_result(connection)) is not None:
+                results.append(result)
+    except psycopg.Error as error:
+        # The server sends the results of the preceding statements before it sends an error.
+        has_ended_early = error.sqlstate is not None and len(results) < len(statements) - 1
+        if statements[-1] == _COMMIT and not has_ended_early:
+            raise OutcomeUnknownError(describe_error(error)) from None
+        with contextlib.suppress(psycopg.Error):
+            await read_result(connection)
+        raise
+    return results
+
+
+def _parse_lsn(result: PGresult, column_index: int) -> int | None:
+    text = result.get_value(0, column_index) if result.ntuples else None
+    return None if text is None else int(text)
+
+
+async def _roll_back_request(connection: Connection) -> None:
+    """A refusal also tells the client the state of the row, so it needs a confirmation."""
+    await connection.rollback()
+    await confirm_primary(connection)
+
+
+def _build_missing_row_error(request: RowRequest) -> RowNotFoundError:
+    return RowNotFoundError(f"table {request.table} of tenant {request.tenant} has no such row")
