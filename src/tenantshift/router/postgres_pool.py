@@ -14,7 +14,7 @@ from tenantshift.protocol.postgres import LocateDatabase, OwnedLocation, Primary
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import CopyId, Redirect
 from tenantshift.router.postgres_primary import PrimaryTracker
-from tenantshift.router.postgres_slots import ServerSlots
+from tenantshift.router.postgres_slots import GrowthSchedule, ServerSlots
 from tenantshift.router.route_cache import Destination
 from tenantshift.runtime.libpq import (
     NETWORK_TIMEOUTS,
@@ -67,7 +67,8 @@ class ConnectionPool:
     def __init__(self, network: Network, get_parameters: GetParameters) -> None:
         self.client = ServerClient(network)
         self._get_parameters = get_parameters
-        self._pools: dict[str, ServerSlots] = defaultdict(ServerSlots)
+        growth = GrowthSchedule()
+        self._pools: dict[str, ServerSlots] = defaultdict(lambda: ServerSlots(growth))
         self._trackers: dict[str, PrimaryTracker] = defaultdict(lambda: PrimaryTracker(network))
 
     def close(self) -> None:

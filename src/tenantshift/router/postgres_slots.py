@@ -20,9 +20,12 @@ MAX_CONNECTIONS_PER_SERVER = 64
 MAX_CONNECTIONS_PER_COPY = 8
 MAX_ADDITIONAL_CONNECTIONS = 32
 """Of a server's connections, those beyond the first of each copy."""
-GROWTH_DELAY_SECONDS = 0.02
-"""About the cost of a connection: a new server process, and a SCRAM hash on both sides."""
-MIN_IDLE_SECONDS = 1.0
+POLL_INTERVAL_SECONDS = 0.02
+GROWTH_DELAY_SECONDS = 0.1
+"""A copy gets another connection once its queue's length times its longest wait exceeds this."""
+GROWTH_INTERVAL_SECONDS = 0.05
+"""Between a client's additional connections. If it is short of CPU time, all its copies wait."""
+MIN_IDLE_SECONDS = 5.0
 """An additional connection that was idle this long may be replaced by that of another copy."""
 
 OpenConnection = Callable[[], Awaitable[Connection | Redirect]]
@@ -49,8 +52,16 @@ class _CopySlots:
         return self.waiters[0] if self.waiters else None
 
 
+@dataclass
+class GrowthSchedule:
+    """Shared by the servers of one client."""
+
+    next_time: float = 0.0
+
+
 class ServerSlots:
-    def __init__(self) -> None:
+    def __init__(self, growth: GrowthSchedule) -> None:
+        self._growth = growth
         self._get_time = asyncio.get_running_loop().time
         self._copies: dict[CopyId, _CopySlots] = {}
         self._idle: dict[Connection, tuple[_CopySlots, float]] = {}  # by the time of release
@@ -112,16 +123,22 @@ class ServerSlots:
         """A copy opens one connection at a time, so a frozen one holds a single slot."""
         try:
             while waiter := slots.find_first_waiter():
-                is_late = self._get_time() - waiter.queued_at >= GROWTH_DELAY_SECONDS
-                if not slots.connection_count or (is_late and self._admit_growth(slots)):
+                if not slots.connection_count or self._admit_growth(slots, waiter):
                     await self._add_connection(slots, waiter.open_connection)
                 if slots.connection_count:
-                    await slots.wakeup.wait(GROWTH_DELAY_SECONDS)
+                    await slots.wakeup.wait(POLL_INTERVAL_SECONDS)
         finally:
             slots.opener = None
             self._remove_unused_copy(slots)
 
-    def _admit_growth(self, slots: _CopySlots) -> bool:
+    def _admit_growth(self, slots: _CopySlots, waiter: _Waiter) -> bool:
+        now, delay_seconds = self._get_time(), GROWTH_DELAY_SECONDS / len(slots.waiters)
+        is_due = now >= max(waiter.queued_at + delay_seconds, self._growth.next_time)
+        if is_admitted := is_due and self._provide_additional_slot(slots):
+            self._growth.next_time = now + GROWTH_INTERVAL_SECONDS
+        return is_admitted
+
+    def _provide_additional_slot(self, slots: _CopySlots) -> bool:
         is_server_full = self._free_slots.locked() and not self._idle
         if is_server_full or slots.connection_count >= MAX_CONNECTIONS_PER_COPY:
             return False

@@ -51,12 +51,12 @@ async def test_backlogs_do_not_take_the_connections_of_other_tenants():
     pool, quiet_tenants = RecordingPool(), [f"quiet-{index}" for index in range(16)]
     await asyncio.gather(*map(pool.run_request, quiet_tenants))
 
-    await asyncio.gather(*(pool.run_request(f"busy-{index % 16}", 0.3) for index in range(160)))
+    await asyncio.gather(*(pool.run_request(f"busy-{index % 16}", 0.3) for index in range(640)))
     await asyncio.gather(*map(pool.run_request, quiet_tenants))
 
     opened_counts = Counter(connection.tenant for connection in pool.connections)
     assert {opened_counts[tenant] for tenant in quiet_tenants} == {1}
-    assert opened_counts["busy-0"] > 1
+    assert max(opened_counts.values()) > 1
 
 
 async def test_tenant_without_a_connection_precedes_the_backlogs_of_a_full_server():
