@@ -99,6 +99,15 @@ def test_doctor_names_a_pgbouncer_that_is_down(cluster):
     assert f"127.0.0.1:{get_sql_ports(cluster, POOLER)[POOLER]}" in result.stdout
 
 
+def test_status_names_a_pgbouncer_that_does_not_answer(cluster):
+    address = f"127.0.0.1:{get_sql_ports(cluster, POOLER)[POOLER]}"
+    cluster.get_process(POOLER).kill(signal.SIGTERM)
+    output = cluster.run_command("status").stdout
+    cluster.start()
+    assert address in output
+    wait_until(lambda: cluster.run_json("status")["healthy"], "the problem has cleared")
+
+
 def test_session_pooling_is_refused(create_cluster):
     pgbouncer = {"parameters": {"pool_mode": "session"}}
     cluster = create_postgres_cluster(create_cluster, start=False, pgbouncer=pgbouncer)

@@ -50,16 +50,21 @@ async def add_connection_urls(core: Core, views: list[TenantView]) -> list[Tenan
     return [replace(view, connection_url=urls.get(view.name)) for view in views]
 
 
-async def diagnose_poolers(core: Core) -> list[postgres.Finding]:
-    instances = [instance for shard in await _wait_for_shards(core) for instance in shard]
+async def list_unavailable_poolers(core: Core) -> list[str]:
+    """Return the address of each announced PgBouncer that no answering sidecar reaches."""
+    instances = [instance for shard in core.fleet.heartbeats.pooler_shards for instance in shard]
     network = core.environment.network
     sidecars = await gather_all(postgres.find_sidecar(network, item) for item in instances)
+    return [item.address for item, sidecar in zip(instances, sidecars, strict=True) if not sidecar]
+
+
+async def diagnose_poolers(core: Core) -> list[postgres.Finding]:
+    shards = await _wait_for_shards(core)
     problems = [
-        f"{instance.address} or both of its sidecars do not answer"
-        for instance, sidecar in zip(instances, sidecars, strict=True)
-        if sidecar is None
+        f"{address} or both of its sidecars do not answer"
+        for address in await list_unavailable_poolers(core)
     ]
-    if not instances:
+    if not shards:
         problems.append("no sidecar is running, so routes do not follow moves")
     fix = "run `tenantshift up` on the PgBouncer's host, and read its log if that fails"
     return [postgres.Finding("error", problem, fix) for problem in problems]
