@@ -1,6 +1,8 @@
 """Who can log in through PgBouncer, to what, and how its tenants are paused."""
 
 import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -8,7 +10,7 @@ import pytest
 from tenantshift.pgbouncer.console import Console
 from tenantshift.pgbouncer.files import ConfigurationFiles
 from tenantshift.pgbouncer.pooler import Pooler
-from tenantshift.protocol.postgres import POOLER_ADMIN_ROLE
+from tenantshift.protocol.postgres import OWNER_ROLE, POOLER_ADMIN_ROLE, DatabaseLocation
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support import (
     connect_to_server,
@@ -17,6 +19,7 @@ from tests.postgres.support import (
     fetch_value,
     get_password,
     get_sql_ports,
+    list_pooler_routes,
 )
 
 POOLER = "pgbouncer-default-0-0"
@@ -25,6 +28,13 @@ POOLER = "pgbouncer-default-0-0"
 @pytest.fixture(scope="module")
 def cluster(create_shared_cluster):
     return create_postgres_cluster(create_shared_cluster, 1, app_server_count=0)
+
+
+def create_pooler(cluster, console_type=Console):
+    passwords = {role: get_password(cluster, role) for role in (POOLER_ADMIN_ROLE, OWNER_ROLE)}
+    console = console_type(f"127.0.0.1:{get_sql_ports(cluster, POOLER)[POOLER]}", lambda: passwords)
+    files = ConfigurationFiles(cluster.get_process(POOLER).data_directory)
+    return Pooler(console, files, lambda: passwords)
 
 
 def wait_for_refusal(url, expected_text, **parameters):
@@ -66,10 +76,7 @@ def test_deleted_tenant_loses_its_route_and_can_be_created_again(cluster):
 
 async def test_pause_does_not_wait_for_the_transaction_of_another_paused_tenant(cluster):
     tenants = cluster.create_tenants("db-0", count=2, file_count=0)
-    passwords = {POOLER_ADMIN_ROLE: get_password(cluster, POOLER_ADMIN_ROLE)}
-    console = Console(f"127.0.0.1:{get_sql_ports(cluster, POOLER)[POOLER]}", lambda: passwords)
-    files = ConfigurationFiles(cluster.get_process(POOLER).data_directory)
-    pooler = Pooler(console, files, lambda: passwords)
+    pooler = create_pooler(cluster)
     with (
         connect_to_tenant(cluster, tenants[0]) as busy,
         connect_to_tenant(cluster, tenants[1]) as idle,
@@ -80,6 +87,90 @@ async def test_pause_does_not_wait_for_the_transaction_of_another_paused_tenant(
         idle.execute("SELECT")
         assert not await pooler.pause_tenant(tenants[0], timeout_seconds=0.2)
         assert await pooler.pause_tenant(tenants[1], timeout_seconds=30)
+
+
+@pytest.fixture
+def slow_retry_cluster(create_cluster):
+    """After an interrupted server login, its PgBouncer refuses queries for 5 s."""
+    pgbouncer = {"parameters": {"server_login_retry": "5"}}
+    return create_postgres_cluster(create_cluster, 1, app_server_count=0, pgbouncer=pgbouncer)
+
+
+async def test_query_that_arrives_just_before_a_pause_causes_no_error(slow_retry_cluster):
+    cluster, queries = slow_retry_cluster, []
+    cluster.run_json("tenant", "create", "acme")
+    with connect_to_server(cluster, "db-0") as connection:
+        connection.execute("ALTER SYSTEM SET pre_auth_delay = 2")
+        connection.execute("SELECT pg_reload_conf()")
+
+    class InterleavingConsole(Console):
+        async def run_command(self, command, *arguments):
+            if command.startswith("PAUSE"):
+                queries.append(executor.submit(fetch_value, late, "SELECT 1"))
+                time.sleep(0.5)
+                busy.execute("COMMIT")
+            return await super().run_command(command, *arguments)
+
+    pooler = create_pooler(cluster, InterleavingConsole)
+    with (
+        connect_to_tenant(cluster, "acme") as busy,
+        connect_to_tenant(cluster, "acme") as late,
+        cluster.get_process(f"{POOLER}-sidecar-0").keep_paused(),
+        cluster.get_process(f"{POOLER}-sidecar-1").keep_paused(),
+        ThreadPoolExecutor() as executor,
+    ):
+        busy.execute("BEGIN")  # It occupies the only server connection.
+        assert await pooler.pause_tenant("acme", timeout_seconds=30)
+        await pooler.resume_tenant("acme")
+
+        busy.execute("BEGIN")
+        assert queries[0].result() == fetch_value(late, "SELECT 1") == 1
+
+
+async def test_sidecar_removes_the_connection_limit_of_an_unfinished_pause(cluster):
+    class FailingConsole(Console):
+        async def run_command(self, command, *arguments):
+            if command.startswith("PAUSE"):
+                raise InterruptedError
+            return await super().run_command(command, *arguments)
+
+    def get_limit():
+        return list_pooler_routes(cluster)[tenant]["max_connections"]
+
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    with (
+        connect_to_tenant(cluster, tenant),
+        cluster.get_process(f"{POOLER}-sidecar-0").keep_paused(),
+        cluster.get_process(f"{POOLER}-sidecar-1").keep_paused(),
+    ):
+        with pytest.raises(InterruptedError):
+            await create_pooler(cluster, FailingConsole).pause_tenant(tenant, timeout_seconds=30)
+        assert get_limit() == 1
+    wait_until(lambda: get_limit() == 0, "the limit is removed")
+
+
+async def test_client_that_connects_during_a_route_switch_causes_no_error(slow_retry_cluster):
+    """Its login starts a server login. A pause would interrupt that, and so fail the next query."""
+    cluster = slow_retry_cluster
+    url = cluster.run_json("tenant", "create", "acme")["connection_url"]
+    with connect_to_server(cluster, "db-0") as connection:
+        connection.execute("CREATE DATABASE next_copy")
+        location = DatabaseLocation("127.0.0.1", connection.info.port, "next_copy", 2, 1)
+    pooler = create_pooler(cluster)
+    with (
+        connect_to_tenant(cluster, "acme") as client,
+        cluster.get_process(f"{POOLER}-sidecar-0").keep_paused(),
+        cluster.get_process(f"{POOLER}-sidecar-1").keep_paused(),
+        ThreadPoolExecutor() as executor,
+    ):
+        assert await pooler.pause_tenant("acme", timeout_seconds=30)
+        await pooler.add_routes({"acme": location}, {})
+        login = executor.submit(psycopg.connect, url, password=get_password(cluster))
+        time.sleep(0.5)
+        await pooler.resume_tenant("acme")
+
+        assert fetch_value(client, "SELECT current_database()") == "next_copy"
+        login.result().close()
 
 
 def test_reserved_names_are_refused(cluster):
@@ -97,6 +188,16 @@ def test_doctor_names_a_pgbouncer_that_is_down(cluster):
     cluster.start()
     assert result.returncode == 1
     assert f"127.0.0.1:{get_sql_ports(cluster, POOLER)[POOLER]}" in result.stdout
+
+
+def test_doctor_names_a_database_whose_clients_cannot_confirm_the_primary(cluster):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    privilege = "EXECUTE ON FUNCTION pg_logical_emit_message(boolean,text,text)"
+    with connect_to_server(cluster, "db-0", f"{tenant}_e1") as connection:
+        connection.execute(f"REVOKE {privilege} FROM PUBLIC")
+        (finding,) = [item for item in cluster.run_json("doctor") if tenant in item["problem"]]
+        connection.execute(f"GRANT {privilege} TO PUBLIC")
+    assert f"GRANT {privilege}" in finding["fix"]
 
 
 def test_status_names_a_pgbouncer_that_does_not_answer(cluster):

@@ -37,7 +37,16 @@ class Configuration(msgspec.Struct):
 
     locations: Locations = {}
     verifiers: dict[str, str] = {}  # empty for a role that may no longer log in
+    pausing_epochs: dict[str, int] = {}
+    """By tenant. While its route has this epoch, PgBouncer adds no server connection."""
     format_version: int = FORMAT_VERSION
+
+    def remove_ended_pauses(self) -> None:
+        self.pausing_epochs = {
+            tenant: epoch
+            for tenant, epoch in self.pausing_epochs.items()
+            if tenant in self.locations and self.locations[tenant].epoch == epoch
+        }
 
 
 def merge_locations(current: Locations, updates: Locations) -> None:
@@ -57,9 +66,10 @@ def _format_databases(configuration: Configuration) -> str:
     check = _quote_text(PRIMARY_CHECK, "'")
     for tenant, location in sorted(configuration.locations.items()):  # Sorted entries load faster.
         host, database = (_quote_text(text, "'") for text in (location.host, location.database))
-        lines.append(
-            f"{tenant} = host={host} port={location.port} dbname={database} connect_query={check}"
-        )
+        line = f"{tenant} = host={host} port={location.port} dbname={database}"
+        if tenant in configuration.pausing_epochs:
+            line += " max_db_connections=1"  # Existing connections stay, and 0 means no limit.
+        lines.append(f"{line} connect_query={check}")
     return "\n".join(lines) + "\n"
 
 

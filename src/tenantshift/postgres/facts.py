@@ -56,6 +56,11 @@ _ASYNCHRONOUS_REPLICATION_QUERY = """
 SELECT bool_and(sync_state = 'async') FROM pg_stat_replication JOIN pg_stat_activity USING (pid)
 WHERE datid IS NULL AND replay_lsn IS NOT NULL
 """
+_CONFIRMATION_FUNCTION_QUERY = """
+SELECT oid::regprocedure::text FROM pg_proc
+WHERE proname = 'pg_logical_emit_message' AND pronamespace = 'pg_catalog'::regnamespace
+    AND proargtypes[2] = 'text'::regtype AND NOT has_function_privilege('public', oid, 'EXECUTE')
+"""
 _OWNERS_QUERY = """
 SELECT DISTINCT rolname, rolcanlogin AND NOT rolsuper, starts_with(rolpassword, 'SCRAM-')
 FROM pg_database JOIN pg_authid r ON r.oid = datdba WHERE datname = ANY(%s::name[])
@@ -130,6 +135,10 @@ async def _inspect_database(driver: PostgresDriver, facts: ServerFacts, database
     ):
         for (feature,) in await session.fetch_rows(_REQUIRED_FEATURES_QUERY):
             facts.required_features.setdefault(feature, database)
+        if function := await session.fetch_value(_CONFIRMATION_FUNCTION_QUERY):
+            problem = f'in database "{database}", some roles cannot confirm the primary'
+            fix = f"GRANT EXECUTE ON FUNCTION {function} TO each role that clients use"
+            facts.findings.append(Finding("warning", problem, fix))
         if cause := await find_unsupported_object(session):
             problem = f'database "{database}" cannot move, because {cause}'
             facts.findings.append(Finding("error", problem, "alter or drop that object"))

@@ -79,7 +79,7 @@ class ConnectionPool:
         self, tenant: str, destination: Destination, timeout_seconds: float
     ) -> Lease | Redirect:
         copy, pool = CopyId(tenant, destination.epoch), self._pools[destination.endpoint.name]
-        self._trackers[destination.endpoint.name].schedule_check(destination.endpoint)
+        await self._trackers[destination.endpoint.name].check_primary(destination.endpoint)
         if idle := pool.take_idle_connection(copy):
             return Lease(pool, copy, idle)
         try:

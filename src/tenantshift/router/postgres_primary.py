@@ -1,6 +1,7 @@
 """Keeps a client from using a PostgreSQL primary that a promoted standby has superseded.
 
-`confirm_primary` prevents a stale read, by waiting. `PrimaryTracker` only ends that wait early.
+`confirm_primary` prevents a stale read, by waiting. `PrimaryTracker` ends that wait early, and is
+the only protection on a server without synchronous standbys.
 """
 
 import asyncio
@@ -16,6 +17,7 @@ from tenantshift.runtime.libpq import Connection, abort_connection, require_repl
 
 CHECK_INTERVAL_SECONDS = 0.5
 CHECK_TIMEOUT_SECONDS = 0.5
+MAX_CHECK_AGE_SECONDS = 2.0
 
 
 async def confirm_primary(connection: Connection) -> None:
@@ -41,9 +43,13 @@ class PrimaryTracker:
         else:
             abort_connection(connection)
 
-    def schedule_check(self, endpoint: ServerEndpoint) -> None:
-        if self._get_time() - self._checked_at > CHECK_INTERVAL_SECONDS:
+    async def check_primary(self, endpoint: ServerEndpoint) -> None:
+        """Call this before using a connection. It waits only if the server has been idle."""
+        age_seconds = self._get_time() - self._checked_at
+        if age_seconds > CHECK_INTERVAL_SECONDS:
             self._check = self._check or asyncio.create_task(self._ask_agents(endpoint))
+            if age_seconds > MAX_CHECK_AGE_SECONDS:
+                await asyncio.shield(self._check)
 
     async def _ask_agents(self, endpoint: ServerEndpoint) -> None:
         """During a partition, each agent may be serving a different primary."""

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 
+from tenantshift.pgbouncer.console import format_socket_directory
 from tenantshift.pgbouncer.files import DATABASES_FILE_NAME, PRIMARY_CHECK, USERS_FILE_NAME
 from tenantshift.pgbouncer.instance.settings import PoolerSettings
 from tenantshift.protocol.postgres import POOLER_ADMIN_ROLE
@@ -26,7 +27,6 @@ _PARAMETERS = {
     # Keepalives do not cover unacknowledged data. This also ends a peer that stops reading.
     "tcp_user_timeout": "30000",
     "ignore_startup_parameters": "extra_float_digits",
-    "unix_socket_dir": "",
     "log_connections": "0",
     "log_disconnections": "0",
     "log_stats": "0",
@@ -48,6 +48,7 @@ def build_parameters(settings: PoolerSettings, host: str, port: int) -> dict[str
         "listen_port": str(port),
         **(_TLS_PARAMETERS if settings.tls_directory else {}),
         **settings.parameters,
+        "unix_socket_dir": format_socket_directory(settings.sql_address),
     }
 
 
