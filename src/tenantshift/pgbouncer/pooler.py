@@ -121,8 +121,6 @@ class Pooler:
             yield configuration
             configuration.remove_ended_pauses()
             if self._files.write_configuration(configuration, self._get_passwords()):
-                if configuration.locations != previous_locations:
-                    reach_failpoint("sidecar.before_reload")
                 await self._reload_routes(previous_locations, configuration.locations)
 
     async def _reload_routes(self, previous: Locations, current: Locations) -> None:
@@ -130,7 +128,9 @@ class Pooler:
 
         On a new route, a client's login starts a server login. A pause would interrupt that.
         """
-        moved = (name for name, new in current.items() if new.epoch > previous.get(name, new).epoch)
+        moved = [name for name, new in current.items() if new.epoch > previous.get(name, new).epoch]
+        if moved:
+            reach_failpoint("sidecar.before_resume")
         commands = ["RELOAD", *(f'RESUME "{tenant}"' for tenant in moved)]
         is_reloaded, *_ = await self._console.run_batch(commands)
         if not is_reloaded:

@@ -116,7 +116,6 @@ class Sidecar:
                         self._follow_cutover(tenant, source), MAX_PAUSE_SECONDS
                     )
                     await self._pooler.add_routes({tenant: location}, {})
-            reach_failpoint("sidecar.before_resume")
             await self._pooler.resume_tenant(tenant)
         except TenantshiftError as error:
             logger.warning("resume_failed", tenant=tenant, error=str(error))
