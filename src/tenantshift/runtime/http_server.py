@@ -19,6 +19,7 @@ from tenantshift.protocol.errors import (
     TenantshiftError,
     UnavailableError,
 )
+from tenantshift.runtime.rpc.listener import Listener
 
 MAX_CONNECTIONS = 10_000
 MAX_HEADER_BYTES = 16 * 1024
@@ -254,12 +255,17 @@ async def serve_http(
 ) -> AsyncIterator[int]:
     """Serve until the block exits, and yield the bound port."""
     connections: set[_HttpConnection] = set()
-    server = await asyncio.get_running_loop().create_server(
-        lambda: _HttpConnection(handler, connections), host, port, ssl=ssl_context, backlog=4096
+    server = Listener(
+        host,
+        port,
+        lambda: _HttpConnection(handler, connections),
+        ssl_context=ssl_context,
+        backlog=4096,
+        has_capacity=lambda: True,  # RPC handshakes must not delay health checks and data requests.
     )
     idle_timer = asyncio.create_task(_close_idle_connections(connections))
     try:
-        yield server.sockets[0].getsockname()[1]
+        yield server.port
     finally:
         idle_timer.cancel()
         server.close()

@@ -1,12 +1,15 @@
 """The data API and its HTTP server, over real sockets."""
 
 import asyncio
+import contextlib
 import json
+import socket
 from http.client import parse_headers
 from io import BytesIO
 from typing import NamedTuple
 
 import pytest
+import uvloop
 
 from tenantshift.protocol import errors
 from tenantshift.protocol.data import (
@@ -243,3 +246,23 @@ async def test_connection_past_the_limit_is_refused(connection, monkeypatch):
     assert (await refused.read_response()).error == (503, "unavailable")
     refused.writer.close()
     assert (await connection.send_request()).status == 204
+
+
+def test_waiting_connections_are_accepted_in_few_loop_iterations():
+    """With one for each iteration, a paused tenant's new connections would delay all others."""
+    connection_count, backend = 100, Connection()
+
+    async def count_iterations():
+        api = DataApi(lambda: CREDENTIALS, backend.execute, requires_epoch=True)
+        async with serve_http("127.0.0.1", 0, api.handle_request) as port:
+            with contextlib.ExitStack() as sockets:
+                for _ in range(connection_count):
+                    client = sockets.enter_context(socket.create_connection(("127.0.0.1", port)))
+                    client.sendall(encode_request())
+                iteration_count = 0
+                while len(backend.requests) < connection_count:
+                    iteration_count += 1
+                    await asyncio.sleep(0)
+                return iteration_count
+
+    assert uvloop.run(count_iterations()) < connection_count / 4

@@ -6,6 +6,7 @@ for the members of a large region. See journal/connections.md.
 
 import asyncio
 import socket
+import ssl
 from collections.abc import Callable
 from typing import Any
 
@@ -25,13 +26,22 @@ RETRY_DELAY_SECONDS = 0.1
 
 class Listener:
     def __init__(
-        self, host: str, port: int, create_protocol: Callable[[], asyncio.Protocol]
+        self,
+        host: str,
+        port: int,
+        create_protocol: Callable[[], asyncio.Protocol],
+        *,
+        ssl_context: ssl.SSLContext | None = None,
+        backlog: int = LISTEN_BACKLOG,
+        has_capacity: Callable[[], bool] = has_handshake_capacity,
     ) -> None:
         family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
-        self._socket = socket.create_server(address, family=family, backlog=LISTEN_BACKLOG)
+        self._socket = socket.create_server(address, family=family, backlog=backlog)
         self._socket.setblocking(False)
         self.port = int(self._socket.getsockname()[1])
         self._create_protocol = create_protocol
+        self._ssl_context = ssl_context
+        self._has_capacity = has_capacity
         self._loop = asyncio.get_running_loop()
         self._setup_tasks: set[asyncio.Task[Any]] = set()
         self._schedule_accepts(delay_seconds=0)
@@ -51,7 +61,7 @@ class Listener:
         )
 
     def _accept_connections(self) -> None:
-        if not has_handshake_capacity():
+        if not self._has_capacity():
             self._schedule_accepts(BUSY_DELAY_SECONDS)
             return
         for _ in range(ACCEPT_BATCH_SIZE):
@@ -64,7 +74,9 @@ class Listener:
                 self._schedule_accepts(RETRY_DELAY_SECONDS)
                 return
             task = self._loop.create_task(
-                self._loop.connect_accepted_socket(self._create_protocol, connection)
+                self._loop.connect_accepted_socket(
+                    self._create_protocol, connection, ssl=self._ssl_context
+                )
             )
             self._setup_tasks.add(task)
             task.add_done_callback(self._setup_tasks.discard)
