@@ -130,13 +130,19 @@ def measure_takeover(testbed: Testbed, servers: list[str]) -> Figures:
 
 
 def measure_cold_caches(testbed: Testbed, subscribers: WorkerPool) -> Figures:
-    """Read p99 with warm caches, then in each window after all routers restart at once."""
+    """Read p99 in each window with warm caches, and after all routers restart at once.
+
+    The first warm windows include the routers' first connections to the servers.
+    """
     subscribers.call_all(WarmCaches(testbed.list_tenants(), WORKING_SET_SIZE))
+    connection_count = count_accepted_connections()
     warm = _run_traffic(subscribers, window_count=7, restart=False)
+    connection_count = count_accepted_connections() - connection_count
     expired_lease_count = _count_expired_leases(testbed)
     cold = _run_traffic(subscribers, window_count=7, restart=True)
     return {
-        "warm_p99_ms": _get_p99_ms(warm[-1]),
+        "warm_up_connections": connection_count,
+        "warm_p99_ms_by_window": list(map(_get_p99_ms, warm)),
         "cold_p99_ms_by_window": list(map(_get_p99_ms, cold)),
         "failed_requests": sum(int(np.isinf(window).sum()) for window in cold),
         "failovers": _count_failovers(testbed),

@@ -39,7 +39,7 @@ def isolate_control_plane() -> Iterator[None]:
 
 
 def count_accepted_connections() -> int:
-    """Count the TCP connections that were established in the private network namespace."""
+    """Count the TCP connections that were established in this network namespace."""
     lines = Path("/proc/net/snmp").read_text().splitlines()
     names, values = (line.split() for line in lines if line.startswith("Tcp:"))
     return int(values[names.index("PassiveOpens")])

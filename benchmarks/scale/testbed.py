@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import itertools
-import random
 import shutil
 import time
 from collections.abc import Iterator
@@ -16,7 +15,6 @@ from benchmarks.scale.control_plane import ControlPlaneCluster
 from benchmarks.scale.packet_filter import mark_control_plane
 from benchmarks.scale.servers import HandoffEvent, ListActiveTenants, ServerHost, TakeHandoffs
 from benchmarks.scale.workers import Region, WorkerPool, start_workers
-from tenantshift.concurrency.batching import split_batches
 from tenantshift.launcher.state import StateDirectory
 from tenantshift.runtime.credentials import read_credentials
 from tenantshift.verification.admin_client import AdminClient
@@ -53,12 +51,14 @@ class Testbed:
         return sum(sum(process.cpu_times()[:2]) for tree in trees for process in tree)
 
     def create_tenants(self) -> None:
+        """Takes the servers in turn, as concurrent requests for one conflict on its ledger."""
+        batch_size = LARGEST_SERVER_TENANT_COUNT
         bodies = [
             {"tenants": [{"name": name, "server": server} for name in batch]}
+            for offset in range(0, max(map(len, self.tenants_by_server.values())), batch_size)
             for server, names in self.tenants_by_server.items()
-            for batch in split_batches(names, LARGEST_SERVER_TENANT_COUNT)
+            if (batch := names[offset : offset + batch_size])
         ]
-        random.shuffle(bodies)  # Concurrent requests for one server would conflict on its ledger.
         post_concurrently(self.endpoints, "/v1/tenants", bodies)
 
     def wait_until_healthy(self, *orchestrator_urls: str) -> None:
