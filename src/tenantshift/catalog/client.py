@@ -112,20 +112,28 @@ class Catalog:
         *,
         name_prefix: str = "",
         after_name: str | None = None,
+        before_name: str | None = None,
         limit: int = MAX_READ_KEYS,
     ) -> dict[str, RecordT]:
         """Read up to `limit` records in name order. Only the last page has fewer."""
         after_key = None if after_name is None else table.prefix + after_name
+        before_key = None if before_name is None else table.prefix + before_name
         with translate_read_errors():
             snapshot = await self.session.read_page(
-                table.prefix + name_prefix, after_key=after_key, limit=limit
+                table.prefix + name_prefix, after_key=after_key, before_key=before_key, limit=limit
             )
         return {table.get_name(entry.key): table.decode(entry.value) for entry in snapshot.entries}
 
     async def scan_pages(
-        self, table: Table[RecordT], name_prefix: str = "", page_size: int = MAX_READ_KEYS
+        self,
+        table: Table[RecordT],
+        name_prefix: str = "",
+        page_size: int = MAX_READ_KEYS,
+        before_name: str | None = None,
     ) -> AsyncIterator[dict[str, RecordT]]:
-        read_page = partial(self.read_page, table, name_prefix=name_prefix, limit=page_size)
+        read_page = partial(
+            self.read_page, table, name_prefix=name_prefix, before_name=before_name, limit=page_size
+        )
         page = await read_page()
         yield page
         while len(page) == page_size:

@@ -155,15 +155,21 @@ class StoreSession:
         return await self._store.read_keys(self.boot_id, keys)
 
     async def read_page(
-        self, prefix: str, *, after_key: str | None = None, limit: int = MAX_READ_KEYS
+        self,
+        prefix: str,
+        *,
+        after_key: str | None = None,
+        before_key: str | None = None,
+        limit: int = MAX_READ_KEYS,
     ) -> Snapshot:
-        """Read the first `limit` keys with `prefix` that sort after `after_key`.
+        """Read the first `limit` keys with `prefix` between `after_key` and `before_key`.
 
         Only the last page has fewer than `limit` entries. On etcd, a page costs about 0.4 µs for
-        each *remaining* key of the prefix, whatever the limit.
+        each *remaining* key of the range, whatever the limit.
         """
         start = prefix if after_key is None else max(prefix, after_key + "\x01")
-        return await self._store.read_range(self.boot_id, start, get_prefix_end(prefix), limit)
+        end = before_key or get_prefix_end(prefix)
+        return await self._store.read_range(self.boot_id, start, end, limit)
 
     async def read_prefix(self, prefix: str) -> Snapshot:
         """Read all keys with `prefix`, page by page.

@@ -49,13 +49,12 @@ class Retention:
     async def _count_new_records(self) -> None:
         counted_name, newest_name, pages = self._newest_counted_name, None, []
         page_size = min(MAX_READ_KEYS, self._settings.history_max_count)
-        async for page in self._catalog.scan_pages(FINISHED_MOVES, page_size=page_size):
-            names = [name for name in page if counted_name is None or name < counted_name]
-            if names:
+        async for page in self._catalog.scan_pages(
+            FINISHED_MOVES, page_size=page_size, before_name=counted_name
+        ):
+            if names := list(page):
                 newest_name = newest_name or names[0]
                 pages.append((names[-1], len(names)))
-            if len(names) < len(page):
-                break
         self._newest_counted_name = newest_name or counted_name
         self._counted_pages[:0] = pages
 

@@ -21,6 +21,8 @@ from tenantshift.runtime.tls import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FIL
 
 SHUTDOWN_TIMEOUT_SECONDS = 1.0
 SNAPSHOT_ENTRY_COUNT = 10_000
+HEAP_GROWTH_PERCENT = 200
+"""Twice Go's default. Each garbage collection visits etcd's index entry of every key."""
 _PR_SET_PDEATHSIG = 1
 # etcd requires the form HOST:PORT even for the name of a Unix socket.
 _CLIENT_SOCKET, _PEER_SOCKET = "client:0", "peer:0"
@@ -128,7 +130,7 @@ class EtcdRunner:
             *(f"--{name}={value}" for name, value in flags.items()),
             cwd=self._settings.data_directory,
             # etcd also takes its flags, and an HTTP proxy for its peers, from the environment.
-            env={"PATH": os.environ.get("PATH", os.defpath)},
+            env={"PATH": os.environ.get("PATH", os.defpath), "GOGC": str(HEAP_GROWTH_PERCENT)},
             preexec_fn=lambda: prctl(_PR_SET_PDEATHSIG, signal.SIGKILL),
         )
         try:
