@@ -81,7 +81,10 @@ corrupt file. `tests/simulation/test_last_intact_disk.py` reproduced it in 1 of 
 
 Review then lost tables in 1 of 200 schedules with moves. The emptied member was promoted before it had
 the files, and committed writes together with the corrupt one, which left the intact member with a gap. A
-restarted primary now commits nothing until it has every file, and changes before a gap are flushed.
+restarted primary now commits nothing until it has every file, and changes before a gap are flushed. One
+of 800 further schedules still lost a table: an unacknowledged write was flushed into the corrupt file
+while the intact member was down. The server then never committed again, and reported itself healthy. It
+is now unhealthy in that state, and `server force-start` resumes its other tenants.
 
 ## Detection
 

@@ -5,6 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from tenantshift.orchestrator.recovery.forced_start import force_server_start
+from tenantshift.protocol import admin
 from tests.simulation.faults import FaultInjector
 from tests.simulation.fleet import TENANT_NAMES, Fleet
 from tests.simulation.scenario import check_convergence, send_requests
@@ -41,3 +43,26 @@ def test_server_recovers_from_its_last_intact_disk(seed):
     fleet = Fleet(seed, replica_count=3)
     fleet.storage_limits = replace(fleet.storage_limits, flush_interval_seconds=2)
     fleet.run_scenario(damage_two_disks)
+
+
+@pytest.mark.parametrize("replica_count", [2, 3])
+def test_forced_start_lets_an_operator_delete_a_tenant_that_no_member_has_intact(replica_count):
+    async def lose_table(fleet):
+        spec = admin.TenantSpec(name="damaged", server="db-0", file_count=1, size_bytes=600)
+        await fleet.call_admin(lambda api: api.tenants.create_tenants([spec]))
+        members = fleet.members[:replica_count]
+        *standbys, primary = sorted(members, key=lambda n: n.member.build_report().is_serving)
+        primary.volume.corrupt_file(fleet.random, "tenants/damaged.1")
+        for node in standbys:
+            node.kill()
+            node.replace_disk(None)
+            node.start()
+        await asyncio.sleep(30)
+        assert not (await fleet.call_admin(lambda api: api.servers.get_server("db-0"))).healthy
+
+        await fleet.call_admin(lambda api: force_server_start(api.core, "db-0"))
+        await fleet.wait_until_passing(lambda: fleet.write_row(("t0", "notes", b"key")))
+        await fleet.retry_admin_call(lambda api: api.tenants.delete_tenant("damaged"))
+        await check_convergence(fleet)
+
+    Fleet(0, replica_count=replica_count).run_scenario(lose_table)

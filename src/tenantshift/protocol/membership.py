@@ -86,7 +86,7 @@ class MemberReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The state of one member."""
 
     assignment: ServerAssignment | None = None  # as persisted; None on an empty disk
-    is_serving: bool = False  # it is the primary, and its generation record has committed
+    is_serving: bool = False  # it is the primary, and can commit
     is_ready: bool = False  # it is serving, or is a standby that has caught up
     is_repairing: bool = False  # it may lack files of a copy
     committed: LogPosition = EMPTY_LOG_POSITION
@@ -122,7 +122,7 @@ class RefreshAssignment(Request[None], frozen=True):
 
 
 class ForceStart(Request[bool], frozen=True):
-    """From an operator to a member: skip the absent members. The reply says if it was waiting."""
+    """From an operator to a member: stop waiting for members or files. Replies if it was."""
 
     server: str
 

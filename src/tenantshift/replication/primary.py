@@ -148,6 +148,10 @@ class Primary:
                 link.confirmation_wakeup.notify()
             await future
 
+    def can_commit(self) -> bool:
+        """A brief wait for a change of `in_sync` does not count."""
+        return self.is_serving and self._blocked_ticks < STALL_TICKS
+
     def is_stalled(self) -> bool:
         is_stuck = max(self._blocked_ticks, self._slow_disk_ticks) >= STALL_TICKS
         if self._repair_ticks >= STALL_TICKS:  # A standby that has the files should take over.

@@ -71,7 +71,7 @@ class Replica:
         dispatcher.register(messages.InstallSnapshot, self._standby.install_snapshot)
         dispatcher.register(messages.FenceMember, self._standby.fence_member)
         dispatcher.register(messages.ProbeMember, self._answer_probe)
-        dispatcher.register(ForceStart, self._restart.force_start)
+        dispatcher.register(ForceStart, self._force_start)
         dispatcher.register(ProbePrimary, self._identify_primary)
 
     async def run(self) -> None:
@@ -107,7 +107,7 @@ class Replica:
 
     def build_report(self) -> MemberReport:
         return MemberReport(
-            is_serving=self._primary is not None and self._primary.is_serving,
+            is_serving=self._primary is not None and self._primary.can_commit(),
             is_ready=self._standby.is_ready,
             is_repairing=self._standby.has_unapplied_backlog(),
             committed=self._log.applied,
@@ -206,6 +206,23 @@ class Replica:
         if not standby.is_ready and (is_only_member or self._state_machine.is_complete()):
             standby.mark_ready()
         return standby.is_ready
+
+    async def _force_start(self, request: ForceStart) -> bool:
+        has_effect = request.server == self.group.server and (
+            self._restart.skip_absent_members() or self._skip_missing_files()
+        )
+        if has_effect:
+            logger.warning("start_forced")
+        return has_effect
+
+    def _skip_missing_files(self) -> bool:
+        """Let an in-sync member acknowledge writes, although it still lacks some tables."""
+        standby = self._standby
+        has_log = self._primary.is_serving if self._primary else standby.lacks_only_files()
+        is_in_sync = self.group.own.name in self.group.configuration.in_sync
+        if is_waiting := has_log and is_in_sync and not standby.is_ready:
+            standby.mark_ready()
+        return is_waiting
 
     def _step_down(self) -> None:
         primary, self._primary = self._primary, None

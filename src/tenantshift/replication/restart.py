@@ -7,7 +7,7 @@ from typing import NamedTuple
 import structlog
 
 from tenantshift.protocol.errors import TenantshiftError
-from tenantshift.protocol.membership import ForceStart, ReadAssignment
+from tenantshift.protocol.membership import ReadAssignment
 from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition
 from tenantshift.replication import rules
 from tenantshift.replication.election import probe_members
@@ -33,12 +33,10 @@ class Restart:
         self._is_forced = False
         self._has_lost_log = False
 
-    async def force_start(self, request: ForceStart) -> bool:
-        if request.server != self._group.server or self.problem is None or self._has_lost_log:
-            return False
-        logger.warning("start_forced")
-        self._is_forced = True
-        return True
+    def skip_absent_members(self) -> bool:
+        """Return whether this ends a wait."""
+        self._is_forced = self.problem is not None and not self._has_lost_log
+        return self._is_forced
 
     async def read_bounds(self, own_end: LogPosition) -> RestartBounds:
         self._has_lost_log = own_end == EMPTY_LOG_POSITION

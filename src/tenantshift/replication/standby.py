@@ -75,6 +75,11 @@ class Standby:
         target = self._catch_up_target
         return target is not None and self._log.applied < target.end
 
+    def lacks_only_files(self) -> bool:
+        target = self._catch_up_target
+        is_current = target is not None and self._log.applied.generation == target.generation
+        return self._has_applied_target and is_current
+
     def restart_catch_up(self) -> None:
         """Stop trusting this member's log, as after a restart."""
         self.is_caught_up = self.is_ready = self._has_applied_target = False

@@ -72,15 +72,15 @@ def restore_catalog(session: Session, path: FileArgument, yes: YesOption = False
 
 
 def force_start(session: Session, names: ServersArgument, yes: YesOption = False) -> None:
-    """Start servers that wait for an absent member after they restarted with the catalog.
+    """Start servers that wait for an absent member, or for a table that no member has intact.
 
     This is safe after crashes and power loss. It can lose acknowledged writes if both the catalog
     and a member of the server came back with an old or empty disk. A script must pass --yes.
     """
     groups = session.fleet.group_servers(names)
     session.confirm_data_loss(
-        f"Start {', '.join(names)} without the absent members? That can lose writes if the catalog "
-        "and another member both have an old or empty disk.",
+        f"Start {', '.join(names)} without the absent members or tables? That can lose writes if "
+        "the catalog and another member both have an old or empty disk.",
         assume_yes=yes,
     )
     failures = []

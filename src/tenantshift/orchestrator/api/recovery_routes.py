@@ -42,7 +42,7 @@ async def declare_server_lost(context: AdminContext, name: Name, body: LossDecla
 
 @routes.add_route("POST", "/v1/servers/{name}/force-start")
 async def force_server_start(context: AdminContext, name: Name) -> None:
-    """Start a server without the absent member that it is waiting for."""
+    """Start a server without the absent member or the lost table that it is waiting for."""
     await forced_start.force_server_start(context.get_services().core, name)
 
 

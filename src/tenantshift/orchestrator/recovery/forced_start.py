@@ -1,4 +1,4 @@
-"""`server force-start`: ends the wait of a server's members for an absent one."""
+"""`server force-start`: ends the wait of a server's members for an absent one or for lost files."""
 
 import asyncio
 
@@ -17,6 +17,6 @@ async def force_server_start(core: Core, name: str) -> None:
     ]
     if True not in await asyncio.gather(*requests, return_exceptions=True):
         raise RefusedError(
-            f"no reachable member of server {name} is waiting for another; "
+            f"no reachable member of server {name} is waiting for a member or for files; "
             f"see `tenantshift server show {name}`"
         )
