@@ -9,7 +9,7 @@ import structlog
 from msgspec.structs import replace
 
 from tenantshift.concurrency.wakeup import Wakeup
-from tenantshift.protocol.errors import TRANSIENT_ERRORS, TenantshiftError
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, TenantshiftError, UnreachableError
 from tenantshift.protocol.membership import (
     HEARTBEAT_INTERVAL_SECONDS,
     AssignmentReply,
@@ -47,15 +47,17 @@ def merge_assignment(
     return replace(received, configuration=configuration)
 
 
-def _get_max_retry_delay(heartbeat: Heartbeat, random: Random) -> float:
+def _get_max_retry_delay(heartbeat: Heartbeat, error: TenantshiftError, random: Random) -> float:
     """After an outage, an orchestrator must reconnect with routers and primaries first.
 
     The standbys of a large region therefore spread their handshakes over three intervals.
     """
+    if heartbeat.report.is_serving:
+        return HEARTBEAT_INTERVAL_SECONDS
+    if not (heartbeat.report.is_ready and isinstance(error, UnreachableError)):
+        return heartbeat.interval_seconds
     extra_seconds = heartbeat.interval_seconds - HEARTBEAT_INTERVAL_SECONDS
-    is_standby = heartbeat.report.is_ready and not heartbeat.report.is_serving
-    factor = random.uniform(2.0, 3.0) if is_standby else 0.0
-    return HEARTBEAT_INTERVAL_SECONDS + factor * extra_seconds
+    return HEARTBEAT_INTERVAL_SECONDS + random.uniform(2.0, 3.0) * extra_seconds
 
 
 class ControlPlaneClient:
@@ -132,7 +134,8 @@ class ControlPlaneClient:
                     logger.warning("heartbeat_failed", orchestrator=address, error=str(error))
                 last_error_code = error.code
                 self._addresses.sort(key=address.__eq__)  # `call` tries this address last.
-                max_delay_seconds = _get_max_retry_delay(heartbeat, random) * interval_fraction
+                max_delay_seconds = _get_max_retry_delay(heartbeat, error, random)
+                max_delay_seconds *= interval_fraction
                 delay_seconds = (
                     max_delay_seconds if has_reply else min(delay_seconds * 1.25, max_delay_seconds)
                 )
