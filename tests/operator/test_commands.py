@@ -193,4 +193,4 @@ def test_up_reports_a_process_that_exits(create_cluster):
         result = cluster.run_command("up", cluster.fleet_file)
     assert result.returncode == 1
     assert "db-0-0 exited" in result.stderr
-    assert "address already in use" in result.stderr
+    assert "Address already in use" in result.stderr
