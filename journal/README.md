@@ -32,6 +32,7 @@ as it is now, read [docs/](../docs).
 - [The write-ahead log](wal.md)
 - [The background scrub](scrub.md)
 - [Failover](failover.md)
+- [What an idle member costs](idle-cost.md)
 
 ## Routing and tools
 
