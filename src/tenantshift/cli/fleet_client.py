@@ -8,7 +8,8 @@ from typing import TypeVar
 
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import NotFoundError, UnavailableError
-from tenantshift.runtime.admin_client import AdminClient, HttpTransport, start_thread
+from tenantshift.runtime.admin_client import AdminClient, start_thread
+from tenantshift.runtime.admin_transport import HttpTransport
 
 T = TypeVar("T")
 

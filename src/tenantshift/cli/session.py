@@ -23,7 +23,7 @@ from tenantshift.protocol.errors import (
     TenantshiftError,
     UnavailableError,
 )
-from tenantshift.runtime.admin_client import HttpTransport
+from tenantshift.runtime.admin_transport import HttpTransport
 
 DEFAULT_STATE_DIRECTORY = ".tenantshift"
 WATCH_INTERVAL_SECONDS = 1.0

@@ -35,7 +35,8 @@ from tenantshift.protocol.admin import RegionView, ServerView
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotFoundError, RefusedError
 from tenantshift.protocol.postgres import OWNER_ROLE
 from tenantshift.protocol.types import ServerState
-from tenantshift.runtime.admin_client import AdminClient, HttpTransport
+from tenantshift.runtime.admin_client import AdminClient
+from tenantshift.runtime.admin_transport import HttpTransport
 from tenantshift.runtime.credentials import read_credentials
 from tenantshift.runtime.tls import CA_FILE_NAME
 

@@ -7,8 +7,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from tenantshift.protocol.errors import RefusedError, UnavailableError
-from tenantshift.runtime import admin_client
-from tenantshift.runtime.admin_client import AdminClient, HttpTransport
+from tenantshift.runtime import admin_client, admin_transport
+from tenantshift.runtime.admin_client import AdminClient
+from tenantshift.runtime.admin_transport import HttpTransport
 
 UNAVAILABLE = 503, {"code": "unavailable", "message": "no catalog", "retryable": True}
 CONFLICT = 409, {"code": "conflict", "message": "server has tenants", "retryable": False}
@@ -89,7 +90,7 @@ def test_outage_error_names_the_region_and_the_cause(start_orchestrator):
 def test_consecutive_requests_share_one_connection_to_one_orchestrator(
     start_orchestrator, monkeypatch
 ):
-    monkeypatch.setattr(admin_client, "CONNECTION_REUSE_SECONDS", 60)
+    monkeypatch.setattr(admin_transport, "CONNECTION_REUSE_SECONDS", 60)
     monkeypatch.setattr(admin_client, "PREFERRED_URL_WAIT_SECONDS", 60)
 
     def count_connections(server):
