@@ -32,6 +32,8 @@ _UNDERFILLED_FRACTION = 0.9
 # With more tenants than this, placing them one at a time is already even.
 _MAX_REFINED_MOVE_COUNT = 500
 _MAX_REFINEMENT_STEP_COUNT = 100
+# Concurrent drains are planned in turn, so they share this many steps.
+_SHARED_REFINEMENT_STEP_COUNT = 600
 
 
 def plan_drain(
@@ -153,7 +155,9 @@ def _refine_targets(
         assignment.assign_tenant(tenant, target)
         largest_demand[target] = np.maximum(largest_demand[target], move.demand)
     bands = Bands(projected, members, REFILL_POLICY.goal, largest_demand)
-    search = BalanceSearch(assignment, bands, targets, targets, _MAX_REFINEMENT_STEP_COUNT)
+    shared_count = _SHARED_REFINEMENT_STEP_COUNT // max(int(returning.sum()), 1)
+    step_count = min(shared_count, _MAX_REFINEMENT_STEP_COUNT)
+    search = BalanceSearch(assignment, bands, targets, targets, step_count)
     yield from search.correct_servers(targets)
     return assignment.build_moves()
 
