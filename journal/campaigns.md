@@ -60,3 +60,9 @@ within the servers that the campaign has affected, if those hold their share.
 The refill began only when the last drain had ended. In a rehearsal, one slow drain kept 11 converted
 servers empty for 60 s. Each converted server that no drain fills now gets one round at once, planned with
 shares that include the servers still to return.
+
+## Planning 50 drains at once
+
+With 1,000 real servers, drain plans took 27% of a saturated orchestrator, half of it exchanging targets.
+Concurrent drains now share 600 search steps. In a model of that region, a plan fell from 34 to 18 ms, and
+the campaign made the same number of moves.

@@ -18,27 +18,24 @@ class ReceivedHeartbeat(NamedTuple):
     heartbeat: Heartbeat
     expires_at: float
 
-    @property
-    def is_recent(self) -> bool:
-        return asyncio.get_running_loop().time() < self.expires_at
-
-    def is_ready(self, incarnation: int) -> bool:
+    def is_ready(self, incarnation: int, now: float) -> bool:
         report = self.heartbeat.report
         is_current = report.assignment is not None and report.assignment.incarnation == incarnation
-        return is_current and report.is_ready and self.is_recent
+        return is_current and report.is_ready and now < self.expires_at
 
 
 class HeartbeatTable:
     """Outlives catalog sessions, so that a catalog restart does not make servers look dead."""
 
     def __init__(self) -> None:
+        self._get_time = asyncio.get_running_loop().time
         self._servers: dict[str, dict[str, ReceivedHeartbeat]] = {}
         self.pooler_shards: PoolerShards = ()  # as last announced by a PgBouncer sidecar
         self._serving_events: dict[str, asyncio.Event] = {}
 
     def add_heartbeat(self, heartbeat: Heartbeat) -> None:
         timeout_seconds = _TIMEOUT_INTERVAL_COUNT * heartbeat.interval_seconds
-        received = ReceivedHeartbeat(heartbeat, asyncio.get_running_loop().time() + timeout_seconds)
+        received = ReceivedHeartbeat(heartbeat, self._get_time() + timeout_seconds)
         self._servers.setdefault(heartbeat.server, {})[heartbeat.member] = received
         if heartbeat.report.is_serving and heartbeat.server in self._serving_events:
             self._serving_events.pop(heartbeat.server).set()
@@ -52,7 +49,7 @@ class HeartbeatTable:
         return self._servers.get(server, {})
 
     def get_recent_heartbeats(self, server: str) -> list[Heartbeat]:
-        now = asyncio.get_running_loop().time()
+        now = self._get_time()
         received = self.get_last_heartbeats(server).values()
         return [heartbeat for heartbeat, expires_at in received if now < expires_at]
 
@@ -62,12 +59,17 @@ class HeartbeatTable:
         return {
             member: r.heartbeat
             for member, r in received
-            if r.is_ready(server.incarnation) and not r.heartbeat.report.is_repairing
+            if r.is_ready(server.incarnation, self._get_time())
+            and not r.heartbeat.report.is_repairing
         }
 
     def get_primary_heartbeat(self, server: ServerRecord) -> Heartbeat | None:
         """Return the heartbeat of the current primary, if it is serving."""
         last = self.get_last_heartbeats(server.name).get(server.configuration.primary or "")
-        if last and last.heartbeat.report.is_serving and last.is_ready(server.incarnation):
+        if (
+            last
+            and last.heartbeat.report.is_serving
+            and last.is_ready(server.incarnation, self._get_time())
+        ):
             return last.heartbeat
         return None
