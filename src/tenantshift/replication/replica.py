@@ -18,7 +18,12 @@ from tenantshift.protocol.membership import (
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.replication import messages, rules
 from tenantshift.replication.control_plane import ControlPlaneClient
-from tenantshift.replication.election import PROBE_TIMEOUT_SECONDS, SILENCE_SECONDS, Election
+from tenantshift.replication.election import (
+    PROBE_TIMEOUT_SECONDS,
+    SILENCE_SECONDS,
+    Election,
+    probe_members,
+)
 from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.interfaces import Peer, StateMachine
 from tenantshift.replication.local_log import LocalLog
@@ -209,14 +214,17 @@ class Replica:
 
     async def _force_start(self, request: ForceStart) -> bool:
         has_effect = request.server == self.group.server and (
-            self._restart.skip_absent_members() or self._skip_missing_files()
+            self._restart.skip_absent_members() or await self._skip_missing_files()
         )
         if has_effect:
             logger.warning("start_forced")
         return has_effect
 
-    def _skip_missing_files(self) -> bool:
+    async def _skip_missing_files(self) -> bool:
         """Let an in-sync member acknowledge writes, although it still lacks some tables."""
+        peers = self.group.get_peer_names()
+        if len(await probe_members(self.group, peers)) < len(peers):
+            return False  # The absent member may have those tables.
         standby = self._standby
         has_log = self._primary.is_serving if self._primary else standby.lacks_only_files()
         is_in_sync = self.group.own.name in self.group.configuration.in_sync

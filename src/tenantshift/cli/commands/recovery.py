@@ -75,14 +75,12 @@ def force_start(session: Session, names: ServersArgument, yes: YesOption = False
     """Start servers that wait for an absent member, or for a table that no member has intact.
 
     This is safe after crashes and power loss. It can lose acknowledged writes if both the catalog
-    and a member of the server came back with an old or empty disk, or if the absent member has the
-    only intact copy of a table. A script must pass --yes.
+    and a member of the server came back with an old or empty disk. A script must pass --yes.
     """
     groups = session.fleet.group_servers(names)
     session.confirm_data_loss(
         f"Start {', '.join(names)} without the absent members or tables? That can lose writes if "
-        "the catalog and another member both have an old or empty disk, or if an absent member "
-        "has the only intact copy of a table.",
+        "the catalog and another member both have an old or empty disk.",
         assume_yes=yes,
     )
     failures = []
