@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psutil
 
 from benchmarks.common import create_parser, verify_recording
+from benchmarks.removal import remove_tenant_directories
 from tenantshift.verification.cluster import LocalCluster, SeededTenant, create_cluster_directory
 from tenantshift.verification.recording import Recording
 from tenantshift.verification.workload import Workload
@@ -63,6 +64,7 @@ def start_hosts(arguments: argparse.Namespace, servers: list[str]) -> Iterator[l
             stack.callback(cluster.stop)
         list(pool.map(start_host, names))
         yield list(clusters.values())
+    remove_tenant_directories(directory.glob("*/state/data/*/tenants/*"))
     shutil.rmtree(directory)
 
 

@@ -120,6 +120,58 @@ Before, 23% of the first row was `futex`: a thread made two system calls for eac
 GIL after each. Now the event loop starts writeback, a thread waits for the last file only, and the
 unlink threads share one CPU. With a journal, 74% of what remains is kernel time: 22% open, 15%
 unlink, 13% writeback, 8% write.
+
+## CPU per replicated move
+
+On two-core VMs a campaign was bound by CPU: a move of 5,000 files and 25 MB cost 9.0 CPU seconds on
+its six machines, of which workers had 4.6 and kernel threads 1.4. The first guess was Python's work
+for each table. That was wrong: a pull and its sender together take 29 µs per file on tmpfs, system
+calls included, and the VMs spent 400. Two thirds of the workers' time was in the kernel. A member's
+event loop does no work per table, and standbys already copied at the same time as the primary.
+
+`experiments/file_cpu.py`, on journaled ext4 on a direct-I/O loop device, as those VMs have. µs of CPU
+per 5 KB file, kernel threads included, two runs on a busy machine:
+
+| Creating | With `fallocate` | Without |
+|---|---|---|
+| `sync_file_range` every 8 files | 208, 180 | |
+| `sync_file_range` every 32 files | 149, 140 | 125, 132 |
+| `syncfs` every 64 files | 143, 153 | |
+| `syncfs` every 128 files | 118, 123 | 101, 108 |
+| `syncfs` every 512 files | 88, 95 | 85, 82 |
+| One `syncfs` | | 84, 85 |
+
+A cached read adds 6 and an unlink 31, so the floor for 15,000 files is 1.8 s. `sync_file_range` sends
+one request for each file, and each request costs a wakeup, an exit from the VM and an interrupt.
+`syncfs` merges adjacent files. Its batches delay a commit by milliseconds, so only a member whose
+allowed delay covers that uses them. `fallocate` stayed, for the sake of merged discards.
+
+`benchmarks.move_cost`, one run each on a busy machine. Each row adds to the previous one.
+
+| Change | Workers' CPU seconds per move |
+|---|---|
+| Before | 3.48 |
+| No threads: a worker waits for the previous batch itself, and unlinks itself until unlinks block | 2.82 |
+| 256 KiB replies, each in one socket write; the load average had risen from 35 to 90 | 3.12 |
+| `syncfs` every 260 files | 2.51 |
+
+The disk probe also ran 100 times a second on machines whose writes take 10 ms. Its interval now
+follows the allowed delay. With all of this the VMs spent 6.1 s per move, and went from 0.137 to 0.22
+moves a second each (one run each). They still made 0.53 write requests per file, so about half of the
+jobs used small batches. The allowed delay had ignored the round trip from the app server, and now
+includes an estimate of it.
+
+Those VMs evict idle pages, so sources often read cold files. A non-blocking read, and then a thread
+that opened 16 files again, cost 66 µs per file. `POSIX_FADV_WILLNEED` on 32 files and then blocking
+reads cost 27. One `io_submit` of 32 non-blocking reads, which lets the requests merge, cost 22: too
+little gain for a system call without a wrapper.
+
+Traces showed commits of 135 to 220 ms between one pair of VMs, with no slow sync. Eight pulls could
+have 8 MiB in flight there, which is the inferred cause. The limit on reads is now per sender instead
+of per job. Its effect was not measured alone.
+
+Starting a worker takes about 0.3 s of CPU, once for many moves, and was left as it is.
+
 ## Transfer options
 
 `experiments/transfer_options.py` runs the real pull and send jobs, here on a busy machine. A tenant
@@ -217,6 +269,35 @@ With merged discards, on seeds 41, 42 and 43. The first two rows alternated.
 
 The long pause of seed 41 is unexplained. In earlier traces, commits stalled for 30 to 60 ms while a
 worker's `rename` or `fsync` took as long.
+
+## Members stuck at the minimum window
+
+With that default, the reference rebuild at scale 0.4 was slower than the baseline. One cause was
+extra moves, by the rebalancer. A timeline showed the other: two drains took 10 s together, and the
+refill then took 18 s, with its target finishing one small move a second. Three things caused that.
+
+- Every window grew by the same factor. Members that share a disk see the same slow commits, so the
+  ratio of their windows never changed, and one could stay at the minimum while others filled the disk.
+  Growth is now proportional to the square root of the window.
+- A deletion with a share of 0.3 had 30% of the threads for 30% of the time, and merged few discards.
+- The base latency covered 8,192 commits, so a busy member needed minutes to accept a rise that its
+  neighbours had caused. It now covers 1,024.
+
+Repeated rebuilds of one fleet at scale 0.4 without the rebalancer, one run for each figure. The
+machine had a load average near 80, so the differences are barely above the noise. All three rows
+have the shorter base.
+
+| Version | Files/s | Discards per file | Window, 10th to 90th percentile |
+|---|---|---|---|
+| Equal growth | 4,300; 5,800 | 0.64; 0.46 | 0.36-5.6; 0.37-6.7 |
+| Deletions keep their threads | 4,700 | 0.54 | 0.34-4.0 |
+| The same, and square-root growth | 6,000; 5,500 | 0.47; 0.43 | 0.51-1.9; 0.34-3.8 |
+
+At a raised CPU priority, 46 moves took 28.8 s before all changes of this section and of "CPU per
+replicated move", and 14.0 s after them. A fixed window of 8 moved 10,300 files/s. On an idle machine
+the controller reached 9,600 to 10,000 in four runs, at p99 ratios of 1.4 to 1.7. Those four included
+36% slower growth and a cap of 3, so neither constant is critical. Two runs while the host was short
+of CPU gave 6,600 and 7,800, and one pause of 82 ms.
 
 ## Changes that gained nothing, and were removed
 
