@@ -24,8 +24,11 @@ CONFIRMATION_TTL_SECONDS = 0.5
 STALL_TIMEOUT_SECONDS = 0.1
 PROBE_INTERVAL_SECONDS = 0.05
 PROBE_TIMEOUT_SECONDS = 3.0
-FIRST_REPLY_WAIT_SECONDS = 0.25
+SLOW_REPLY_WAIT_SECONDS = 0.25
 """Covers a TLS handshake. After each wait, a request is retried and its route is looked up."""
+MAX_TIMER_LAG_SECONDS = 0.1
+"""A later timer means that this process is short of CPU, so a missing reply proves nothing."""
+FIRST_STANDBY_PROBE_DELAY_SECONDS = 2.5  # while the first connection is being made
 STANDBY_PROBE_DELAY_SECONDS = 0.5
 """No standby replaces a silent primary sooner. Probing them earlier would triple the connections
 and probes of a router that is merely short of CPU. See journal/connections.md."""
@@ -34,7 +37,8 @@ and probes of a router that is merely short of CPU. See journal/connections.md."
 class StandbyProbePermit:
     """Lets one link of a router at a time connect to standbys against the catalog's answer.
 
-    If many first connections are slow, the cause is a shortage of CPU, and more would add to it.
+    If many primaries are slow, more connections would add to a shortage of CPU. If they have
+    failed, the next lookups name their successors.
     """
 
     def __init__(self) -> None:
@@ -60,8 +64,9 @@ class ServerLink:
         self._confirmed_until = -math.inf
         self._confirmed = asyncio.Event()
         self._is_suspected = False
-        self._is_connecting = True  # until a probe is answered or refused
-        self._standby_probe_time = math.inf
+        self._is_connecting = True  # until a primary has answered
+        self._silent_since = math.inf
+        self._probes_standbys = False
         self._next_preparation_time = -math.inf
         self._next_probe_times: dict[str, float] = {}
         self._probe_failures: dict[str, str] = {}
@@ -72,16 +77,16 @@ class ServerLink:
         if endpoint is self._endpoint:
             return
         is_same_member = self._primary in endpoint.addresses[:1]
-        if self._is_connecting and is_same_member and endpoint == self._endpoint:
+        if is_same_member and endpoint == self._endpoint:
             self._endpoint = endpoint  # A lookup has confirmed the primary.
             if self._is_suspected and not self._permit.acquire(endpoint.name):
-                self._standby_probe_time = math.inf
+                self._silent_since = self._loop.time()
             return
         if endpoint.incarnation != self._endpoint.incarnation:
             self._primary_version = (0, 0)
         self._endpoint = endpoint
         if (endpoint.incarnation, endpoint.generation) > self._primary_version:
-            self._suspect_primary(STANDBY_PROBE_DELAY_SECONDS if is_same_member else 0.0)
+            self._suspect_primary(probes_standbys=not is_same_member)
 
     def prepare_calls(self) -> None:
         """Connect and confirm the primary in the background, so that a call need not wait."""
@@ -93,7 +98,7 @@ class ServerLink:
         """Send `request` to the primary at most once."""
         deadline = self._loop.time() + timeout_seconds
         if self._loop.time() > self._confirmed_until:
-            await self._confirm_primary()
+            await self._confirm_primary(timeout_seconds / 2)
         now = self._loop.time()
         future = self._network.call(self._primary, request, deadline - now)
         self._send_times[future] = now
@@ -101,7 +106,8 @@ class ServerLink:
         try:
             reply = await future
         except (NotPrimaryError, UnreachableError, OutcomeUnknownError):
-            self._suspect_primary()
+            is_timeout = self._loop.time() > deadline - PROBE_INTERVAL_SECONDS
+            self._suspect_primary(probes_standbys=not is_timeout)
             raise
         finally:
             del self._send_times[future]
@@ -109,15 +115,17 @@ class ServerLink:
             self._confirmed_until = self._loop.time() + CONFIRMATION_TTL_SECONDS
         return reply
 
-    async def _confirm_primary(self) -> None:
+    async def _confirm_primary(self, max_seconds: float) -> None:
         self._send_probes()
-        seconds = FIRST_REPLY_WAIT_SECONDS if self._is_connecting else PROBE_INTERVAL_SECONDS
+        seconds = PROBE_INTERVAL_SECONDS if self._probes_standbys else SLOW_REPLY_WAIT_SECONDS
+        start_time = self._loop.time()
+        deadline = start_time + min(seconds, max_seconds)
         try:
-            async with asyncio.timeout(seconds):
+            async with asyncio.timeout_at(deadline):
                 await self._confirmed.wait()
         except TimeoutError:
             if self._loop.time() > self._confirmed_until:
-                self._suspect_slow_primary()
+                self._suspect_slow_primary(start_time, deadline)
                 raise UnavailableError(self._describe_failure()) from None
 
     def _describe_failure(self) -> str:
@@ -127,18 +135,21 @@ class ServerLink:
         )
         return f"server {self._endpoint.name} has no reachable primary: {causes or 'no members'}"
 
-    def _suspect_slow_primary(self) -> None:
-        """A slow first reply is more likely a TLS handshake than a failure."""
-        if self._is_connecting:
-            self._suspect_primary(PROBE_TIMEOUT_SECONDS - 2 * FIRST_REPLY_WAIT_SECONDS)
-        elif self._primary in self._probe_failures:
-            self._suspect_primary()
-        else:
-            self._suspect_primary(STANDBY_PROBE_DELAY_SECONDS)
+    def _suspect_slow_primary(self, wait_start_time: float, timer_due_time: float) -> None:
+        now = self._loop.time()
+        if now > timer_due_time + MAX_TIMER_LAG_SECONDS:
+            self._silent_since = now
+        elif self._silent_since == math.inf:
+            self._silent_since = wait_start_time
+        delay_seconds = (
+            FIRST_STANDBY_PROBE_DELAY_SECONDS
+            if self._is_connecting
+            else STANDBY_PROBE_DELAY_SECONDS
+        )
+        self._suspect_primary(probes_standbys=now >= self._silent_since + delay_seconds)
 
-    def _suspect_primary(self, standby_delay_seconds: float = 0.0) -> None:
-        probe_time = self._loop.time() + standby_delay_seconds
-        self._standby_probe_time = min(self._standby_probe_time, probe_time)
+    def _suspect_primary(self, *, probes_standbys: bool) -> None:
+        self._probes_standbys |= probes_standbys
         self._is_suspected = True
         self._confirmed_until = -math.inf
         self._send_probes()
@@ -147,7 +158,7 @@ class ServerLink:
         """Probe the last known primary, and the other members too once it is suspected."""
         now = self._loop.time()
         for address in self._endpoint.addresses:
-            is_candidate = now >= self._standby_probe_time or address == self._primary
+            is_candidate = self._probes_standbys or address == self._primary
             if is_candidate and now >= self._next_probe_times.get(address, now):
                 self._next_probe_times[address] = math.inf
                 request = ProbePrimary(self._endpoint.name)
@@ -163,9 +174,8 @@ class ServerLink:
         if error := probe.exception():
             self._probe_failures[address] = str(error)
             is_refusal = self._loop.time() < send_time + PROBE_TIMEOUT_SECONDS / 2
-            if self._is_connecting and is_refusal and address == self._primary:
-                self._is_connecting = False
-                self._suspect_primary()
+            if is_refusal and address == self._primary and not self._probes_standbys:
+                self._suspect_primary(probes_standbys=True)
         elif probe.result() >= self._primary_version:
             del self._next_probe_times[address]
             self._probe_failures.clear()
@@ -178,8 +188,8 @@ class ServerLink:
                 if not future.done():
                     future.set_exception(OutcomeUnknownError(message))
         self._primary, self._primary_version = address, version
-        self._is_connecting = self._is_suspected = False
-        self._standby_probe_time = math.inf
+        self._is_connecting = self._is_suspected = self._probes_standbys = False
+        self._silent_since = math.inf
         self._confirmed_until = self._loop.time() + CONFIRMATION_TTL_SECONDS
         self._confirmed.set()
         self._confirmed.clear()
@@ -187,13 +197,14 @@ class ServerLink:
     def _schedule_stall_check(self) -> None:
         if not self._is_stall_check_scheduled:
             self._is_stall_check_scheduled = True
-            self._loop.call_later(STALL_TIMEOUT_SECONDS, self._check_for_stall)
+            due_time = self._loop.time() + STALL_TIMEOUT_SECONDS
+            self._loop.call_at(due_time, self._check_for_stall, due_time)
 
-    def _check_for_stall(self) -> None:
+    def _check_for_stall(self, due_time: float) -> None:
         """A frozen tenant stalls a request too. The probe then costs others one round trip."""
         self._is_stall_check_scheduled = False
         if self._send_times:
             self._schedule_stall_check()
             oldest_send_time = next(iter(self._send_times.values()))
             if self._loop.time() >= oldest_send_time + STALL_TIMEOUT_SECONDS:
-                self._suspect_slow_primary()
+                self._suspect_slow_primary(due_time - STALL_TIMEOUT_SECONDS, due_time)

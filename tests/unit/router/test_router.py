@@ -6,6 +6,7 @@ from tenantshift.protocol.errors import OutcomeUnknownError, TenantNotFoundError
 from tenantshift.protocol.routing import MAX_LOOKUP_TENANTS, Route
 from tenantshift.protocol.types import Redirect, ServerEndpoint
 from tenantshift.router.route_cache import RouteCache
+from tests.simulation.loop import Process
 from tests.unit.router.harness import TOKEN, Region, get_time, run_in_virtual_time
 
 
@@ -220,6 +221,41 @@ async def test_only_one_of_several_slow_first_connections_causes_probes_of_stand
         server.members[0].pause()
     await asyncio.gather(region.put_row(), region.put_row("other"), return_exceptions=True)
     assert sorted(len(server.contacted_indexes) for server in servers) == [0, 2]
+
+
+@run_in_virtual_time
+async def test_router_that_runs_late_does_not_probe_standbys():
+    region = await create_warm_region()
+    await asyncio.sleep(1)
+    region.source.members[0].pause()
+    caller = Process(asyncio.get_running_loop(), "caller")
+    write = caller.create_task(region.put_row())
+    for _ in range(4):
+        await asyncio.sleep(0.01)
+        caller.pause()
+        await asyncio.sleep(0.6)
+        caller.resume()
+    region.source.members[0].resume()
+    assert (await write).server == "source"
+    assert region.source.contacted_indexes == {0}
+
+
+@run_in_virtual_time
+async def test_simultaneous_failovers_are_all_found_within_a_second():
+    region = await create_warm_region()
+    region.place_tenant("other", region.target, epoch=1)
+    await region.put_row("other")
+    await asyncio.sleep(1)
+    servers = (region.source, region.target)
+    for server in servers:
+        server.members[0].pause()
+    writes = asyncio.gather(region.put_row(), region.put_row("other"))
+    await asyncio.sleep(1)
+    for index, server in enumerate(servers):
+        server.generations[2] = 2
+        name, addresses = server.endpoint.name, server.endpoint.addresses
+        region.endpoints[index] = ServerEndpoint(name, 1, 2, addresses[::-1])
+    assert [result.server for result in await asyncio.wait_for(writes, 1)] == ["source", "target"]
 
 
 @pytest.mark.parametrize("is_catalog_current", [True, False])
