@@ -36,6 +36,9 @@ from tenantshift.protocol.types import Footprint, Strategy
 
 # Heartbeats are not catalog changes, so a server's availability is polled.
 POLL_INTERVAL_SECONDS = 0.5
+# A pass examines every queue, so with more queues than this, passes are spaced by their cost.
+MAX_UNPACED_QUEUE_COUNT = 16
+PASS_INTERVAL_SECONDS_PER_QUEUE = 0.001
 
 _TEMPORARY_CONSTRAINTS = (
     Constraint.INBOUND_MOVES,
@@ -147,6 +150,8 @@ class MoveScheduler:
                     self._admitting_outbound[move.source] += 1
                     self._admitting_inbound[move.target] += 1
                     tasks.create_task(self._start_move(queue, move))
+                if (excess_count := len(self.queues) - MAX_UNPACED_QUEUE_COUNT) > 0:
+                    await asyncio.sleep(excess_count * PASS_INTERVAL_SECONDS_PER_QUEUE)
 
     def _select_moves(self) -> list[tuple[OperationQueue, PlannedMove]]:
         if self._core.fleet.region.moves_paused_reason:
