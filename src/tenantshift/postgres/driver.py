@@ -21,6 +21,7 @@ from tenantshift.postgres.lifecycle import DatabaseLifecycle, build_rename_state
 from tenantshift.postgres.transfer.export import Export, ExportContext
 from tenantshift.postgres.transfer.imports import Import, ImportContext, build_interruption_error
 from tenantshift.postgres.transfer.messages import ApplyBatch
+from tenantshift.postgres.transfer.pacing import CopyPacer
 from tenantshift.postgres.transfer.templates import TemplateCache
 from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.commands import CopyEntry, DiskScan, FreezePoint
@@ -61,6 +62,7 @@ class PostgresDriver:
         )
         self._templates = TemplateCache(server, self.ledger, self.usage)
         self._export_context = context
+        self._pacer = CopyPacer(self.usage.compute_request_rate)
         self._import_context = ImportContext(
             server,
             self.names,
@@ -199,7 +201,7 @@ class PostgresDriver:
             footprint = await self.usage.measure_database(database)
             original_name = self.names.get_original_name(move.source_copy)
             self._exports[move.target_copy] = Export(
-                self._export_context, move, database, footprint, original_name
+                self._export_context, self._pacer, move, database, footprint, original_name
             )
         await self._exports[move.target_copy].catch_up(report_progress)
 

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 
 from tenantshift.handoff.load import RateMeter
@@ -98,6 +98,14 @@ class UsageTracker:
             database.writes.compute_rate(now),
         )
 
+    def compute_request_rate(self, excluded_names: Collection[str] = ()) -> float:
+        now = self._get_time()
+        return sum(
+            database.requests.compute_rate(now)
+            for name, database in self._databases.items()
+            if name != self._server.maintenance_database and name not in excluded_names
+        )
+
     async def measure_database(self, name: str) -> Footprint:
         self._outdated.pop(name, None)
         for row in await self._server.fetch_rows(_MEASURE_QUERY, name):
@@ -119,12 +127,7 @@ class UsageTracker:
             self._remove_database(name)
         for name in rows.keys() - self._changed_during_refresh:
             self._update_database(name, *rows[name])
-        now = self._get_time()
-        self.request_rate = sum(
-            database.requests.compute_rate(now)
-            for name, database in self._databases.items()
-            if name != self._server.maintenance_database
-        )
+        self.request_rate = self.compute_request_rate()
         (file_count,) = await self._server.fetch_column(_OVERHEAD_QUERY)
         self._overhead = Footprint(file_count + MARGIN_FILE_COUNT)
         await self._measure_outdated_databases()

@@ -6,6 +6,7 @@ So several sessions create the indexes and the tables, most of which have a TOAS
 
 import asyncio
 import contextlib
+import math
 import re
 import zlib
 from collections import defaultdict, deque
@@ -21,6 +22,8 @@ from tenantshift.protocol.errors import RefusedError
 MAX_SESSION_COUNT = 8
 MAX_SERVER_SESSION_COUNT = 24
 MIN_PARALLEL_TABLE_COUNT = 16
+TABLES_PER_SESSION = 48
+"""Opening a session costs as much CPU time as creating more than ten tables."""
 
 # A piece is a statement, or part of a rule or function body that has unquoted semicolons.
 _PIECE = re.compile(
@@ -130,7 +133,8 @@ class SchemaRestorer:
                     with contextlib.closing(await self._server.open_session(database)) as session:
                         await run_groups(session)
 
-        await gather_all(run_session() for _ in range(min(len(stage), MAX_SESSION_COUNT)))
+        session_count = min(math.ceil(len(stage) / TABLES_PER_SESSION), MAX_SESSION_COUNT)
+        await gather_all(run_session() for _ in range(session_count))
 
     async def _run_script(self, database: str, pieces: list[bytes]) -> None:
         """Each statement commits separately: one transaction could fill the server's lock table."""

@@ -14,6 +14,7 @@ from tenantshift.postgres.schema.properties import read_properties
 from tenantshift.postgres.server import APPLICATION_NAME, PostgresServer
 from tenantshift.postgres.session import Session, SessionLostError, SqlError
 from tenantshift.postgres.transfer.change_stream import ChangeStream
+from tenantshift.postgres.transfer.pacing import CopyPacer
 from tenantshift.postgres.transfer.rounds import RoundCopier
 from tenantshift.postgres.transfer.schema_export import SchemaExport
 from tenantshift.postgres.transfer.sender import StepSender
@@ -69,6 +70,7 @@ class Export:
     def __init__(
         self,
         context: ExportContext,
+        pacer: CopyPacer,
         move: MoveSpec,
         database: str,
         footprint: Footprint,
@@ -87,7 +89,8 @@ class Export:
         self._failure: TenantshiftError | None = None
         self._tasks: set[asyncio.Task[None]] = set()
         self._fencing: asyncio.Task[None] | None = None
-        self._copying = self._start_task(self._copy_everything(footprint, original_name))
+        self._is_admitted = False
+        self._copying = self._start_task(self._copy_when_admitted(pacer, footprint, original_name))
         self._start_task(self._run_watchdog())
 
     async def catch_up(self, report_progress: ProgressCallback) -> None:
@@ -145,6 +148,13 @@ class Export:
         if self._failure:
             raise self._failure
         task.result()
+
+    async def _copy_when_admitted(
+        self, pacer: CopyPacer, footprint: Footprint, original_name: str | None
+    ) -> None:
+        async with pacer.admit_copy(self._database):
+            self._is_admitted = True
+            await self._copy_everything(footprint, original_name)
 
     async def _copy_everything(self, footprint: Footprint, original_name: str | None) -> None:
         server, database = self._server, self._database
@@ -221,5 +231,5 @@ class Export:
                     f"the move's replication slot retains {retained_bytes} bytes of WAL, more than "
                     f"max_retained_wal_bytes={self._context.max_retained_wal_bytes}"
                 )
-            if is_working:
+            if is_working or not self._is_admitted:
                 self._report_progress(0)
