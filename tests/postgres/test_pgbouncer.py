@@ -13,6 +13,7 @@ from tenantshift.pgbouncer.pooler import Pooler
 from tenantshift.protocol.postgres import OWNER_ROLE, POOLER_ADMIN_ROLE, DatabaseLocation
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support import (
+    MAJOR_VERSION,
     connect_to_server,
     connect_to_tenant,
     create_postgres_cluster,
@@ -192,7 +193,8 @@ def test_doctor_names_a_pgbouncer_that_is_down(cluster):
 
 def test_doctor_names_a_database_whose_clients_cannot_confirm_the_primary(cluster):
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
-    privilege = "EXECUTE ON FUNCTION pg_logical_emit_message(boolean,text,text)"
+    argument_types = "boolean,text,text" if MAJOR_VERSION < 17 else "boolean,text,text,boolean"
+    privilege = f"EXECUTE ON FUNCTION pg_logical_emit_message({argument_types})"
     with connect_to_server(cluster, "db-0", f"{tenant}_e1") as connection:
         connection.execute(f"REVOKE {privilege} FROM PUBLIC")
         (finding,) = [item for item in cluster.run_json("doctor") if tenant in item["problem"]]
@@ -209,8 +211,9 @@ def test_status_names_a_pgbouncer_that_does_not_answer(cluster):
     wait_until(lambda: cluster.run_json("status")["healthy"], "the problem has cleared")
 
 
-def test_session_pooling_is_refused(create_cluster):
-    pgbouncer = {"parameters": {"pool_mode": "session"}}
+@pytest.mark.parametrize(("name", "value"), [("pool_mode", "session"), ("unix_socket_dir", "")])
+def test_unsupported_parameter_is_refused(create_cluster, name, value):
+    pgbouncer = {"parameters": {name: value}}
     cluster = create_postgres_cluster(create_cluster, start=False, pgbouncer=pgbouncer)
     result = cluster.run_command("up", cluster.fleet_file)
-    assert result.returncode == 2 and "pool_mode" in result.stderr
+    assert result.returncode == 2 and name in result.stderr

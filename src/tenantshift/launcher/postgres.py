@@ -11,6 +11,7 @@ from tenantshift.pgbouncer.instance.settings import PoolerSettings
 from tenantshift.pgbouncer.settings import SidecarSettings
 from tenantshift.postgres.instance.settings import InstanceAddress, InstanceSettings
 from tenantshift.postgres.settings import AgentSettings
+from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.postgres import (
     AGENT_COUNT,
     SIDECAR_COUNT,
@@ -94,6 +95,10 @@ def build_poolers(layout: Layout, region: str) -> list[ProcessSpec]:
     fleet = layout.fleet
     if not any(s.region == region and s.driver is DriverName.POSTGRES for s in fleet.servers):
         return []
+    if "unix_socket_dir" in fleet.pgbouncer.parameters:
+        raise InvalidRequestError(
+            "remove pgbouncer.parameters.unix_socket_dir: the sidecars need their own value"
+        )
     identities = _list_pooler_shards(layout, region)
     shards = tuple(tuple(_describe_pooler(layout, item) for item in shard) for shard in identities)
     specs = []
