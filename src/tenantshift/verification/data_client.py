@@ -1,6 +1,7 @@
 """Sends data API requests and records each one in the history."""
 
 import asyncio
+import contextlib
 import itertools
 import random
 import time
@@ -13,11 +14,13 @@ import xxhash
 from tenantshift.verification.endpoints import Endpoints
 from tenantshift.verification.history import HistoryWriter, Method, Operation, Outcome
 from tenantshift.verification.http_client import (
+    HandshakePacer,
     HttpClient,
     NoResponseError,
     RequestNotSentError,
     Response,
 )
+from tenantshift.verification.parallel import apply_concurrently
 from tenantshift.verification.workload import MIN_VALUE_BYTES
 
 MIN_RETRY_DELAY_SECONDS = 0.005
@@ -93,12 +96,22 @@ class AppServerPool:
     """A round-robin load balancer that avoids app servers which recently did not respond."""
 
     def __init__(self, endpoints: Endpoints) -> None:
-        tls_context = endpoints.create_tls_context()
+        tls_context, pacer = endpoints.create_tls_context(), HandshakePacer()
         self._clients = [
-            HttpClient(url, endpoints.data_token, tls_context) for url in endpoints.app_server_urls
+            HttpClient(url, endpoints.data_token, tls_context, pacer)
+            for url in endpoints.app_server_urls
         ]
         self._request_counter = itertools.count()
         self._ejected_until: dict[HttpClient, float] = {}
+
+    async def open_connections(self) -> None:
+        """Connects to each reachable app server, so that no measured request includes that."""
+
+        async def check_health(client: HttpClient) -> None:
+            with contextlib.suppress(RequestNotSentError, NoResponseError):
+                await client.send_request("GET", "/healthz", {}, b"", EJECTION_SECONDS)
+
+        await apply_concurrently(check_health, self._clients)
 
     async def send_request(
         self,
@@ -132,7 +145,7 @@ class DataClient:
         self, name: str, endpoints: Endpoints, writer: HistoryWriter, timeout_seconds: float
     ) -> None:
         self._values = (f"{name}-{index}" for index in itertools.count())
-        self._app_servers = AppServerPool(endpoints)
+        self.app_servers = AppServerPool(endpoints)
         self._writer = writer
         self._timeout_seconds = timeout_seconds
 
@@ -154,7 +167,7 @@ class DataClient:
         path = format_row_path(operation.tenant, operation.table, operation.key)
         operation.sent_at = time.monotonic()
         try:
-            response = await (destination or self._app_servers).send_request(
+            response = await (destination or self.app_servers).send_request(
                 operation.method, path, headers or {}, body, self._timeout_seconds
             )
         except RequestNotSentError as error:
@@ -181,4 +194,4 @@ class DataClient:
         return retry
 
     def close(self) -> None:
-        self._app_servers.close()
+        self.app_servers.close()

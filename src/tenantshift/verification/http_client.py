@@ -6,7 +6,7 @@ recorded write twice. They also do not report whether a failed request left this
 
 import asyncio
 import ssl
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import cast
 from urllib.parse import urlsplit
 
@@ -16,6 +16,7 @@ import msgspec
 MAX_CONCURRENT_REQUESTS = 2048
 MAX_CONCURRENT_HANDSHAKES = 4
 CONNECT_TIMEOUT_SECONDS = 10.0
+HANDSHAKE_INTERVAL_SECONDS = 0.008
 
 
 class RequestNotSentError(Exception):
@@ -73,6 +74,26 @@ class _Connection(asyncio.Protocol):
             self._response.set_result(Response(self._parser.get_status_code(), self._headers, body))
 
 
+class HandshakePacer:
+    """Spaces the TLS handshakes of the clients that share it.
+
+    A handshake blocks the event loop for milliseconds. That delays responses, so more requests
+    find no idle connection, and with hundreds of clients the process stays saturated.
+    """
+
+    def __init__(self) -> None:
+        self._lock = asyncio.Lock()
+
+    async def acquire_slot(self, is_needed: Callable[[], bool]) -> bool:
+        """Returns False, and uses no slot, if the handshake became unnecessary during the wait."""
+        await self._lock.acquire()
+        if not is_needed():
+            self._lock.release()
+            return False
+        asyncio.get_running_loop().call_later(HANDSHAKE_INTERVAL_SECONDS, self._lock.release)
+        return True
+
+
 class HttpClient:
     """A connection pool for one base URL.
 
@@ -81,9 +102,16 @@ class HttpClient:
     the next connection.
     """
 
-    def __init__(self, url: str, token: str, tls_context: ssl.SSLContext | None) -> None:
+    def __init__(
+        self,
+        url: str,
+        token: str,
+        tls_context: ssl.SSLContext | None,
+        pacer: HandshakePacer | None = None,
+    ) -> None:
         self._url = urlsplit(url)
         self._tls_context = tls_context if self._url.scheme == "https" else None
+        self._pacer = pacer if self._tls_context else None
         self._common_headers = f"Host: {self._url.netloc}\r\nAuthorization: Bearer {token}\r\n"
         self._idle_connections: list[_Connection] = []
         self._connectors: list[asyncio.Task[None]] = []
@@ -163,6 +191,8 @@ class HttpClient:
         host, port = self._url.hostname or "", self._url.port or 0
         try:
             while self._waiters:
+                if self._pacer and not await self._pacer.acquire_slot(lambda: bool(self._waiters)):
+                    return
                 async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
                     _, connection = await asyncio.get_running_loop().create_connection(
                         _Connection, host, port, ssl=self._tls_context

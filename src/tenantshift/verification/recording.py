@@ -142,6 +142,8 @@ def _run_worker(
 
         async with asyncio.TaskGroup() as tasks:
             session = Session(name, settings, writer, tasks)
+            if settings.endpoints.ca_file and activity is not SamplingLoop:
+                await session.open_connections()
             tasks.create_task(activity(session).run())
             await asyncio.sleep(_START_DELAY_SECONDS)
             loop.add_reader(parent.fileno(), stop_session)

@@ -58,6 +58,9 @@ class Session:
         self._retrying_tenants: set[str] = set()
         self._key_counter = itertools.count()
 
+    async def open_connections(self) -> None:
+        await self._client.app_servers.open_connections()
+
     def get_epoch(self, tenant: str) -> int:
         """Returns the highest epoch that has answered for `tenant`, or -1."""
         return self._routes[tenant][0] if tenant in self._routes else -1

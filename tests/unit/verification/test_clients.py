@@ -6,6 +6,7 @@ import pytest
 from tenantshift.verification.data_client import apply_response, decode_value, encode_value
 from tenantshift.verification.history import Header, History, HistoryWriter, Outcome, read_records
 from tenantshift.verification.http_client import (
+    HandshakePacer,
     HttpClient,
     NoResponseError,
     RequestNotSentError,
@@ -110,3 +111,11 @@ def test_inode_count_includes_directories(tmp_path):
     (tmp_path / "tenants/acme.1").mkdir(parents=True)
     (tmp_path / "tenants/acme.1/items").touch()
     assert count_coexisting_inodes(str(tmp_path)) == 3
+
+
+async def test_handshake_is_skipped_if_it_becomes_unnecessary_while_it_waits_for_a_slot():
+    pacer, waiting_requests = HandshakePacer(), ["request"]
+    assert await pacer.acquire_slot(lambda: True)
+    asyncio.get_running_loop().call_soon(waiting_requests.clear)
+    assert not await pacer.acquire_slot(lambda: bool(waiting_requests))
+    assert await pacer.acquire_slot(lambda: True)
