@@ -15,7 +15,7 @@ from tenantshift.verification.cluster import write_fleet_file
 from tenantshift.verification.endpoints import read_cluster_file, read_endpoints
 
 DEFAULT_STATE_DIRECTORY = Path(".tenantshift")
-DEFAULT_LARGE_COUNT = 24
+DEFAULT_LARGE_COUNT = 16
 
 LargeCount = Annotated[
     int, typer.Option(min=1, help="5,000-file tenants on each server that is rebuilt.")
@@ -30,7 +30,7 @@ def generate_fleet(
     hosts: list[str],
     scale: float = 1.0,
     region_count: Annotated[int, typer.Option(min=2)] = 13,
-    file_budget: Annotated[int, typer.Option(help="Of each server that is rebuilt.")] = 205_000,
+    file_budget: Annotated[int, typer.Option(help="Of each server that is rebuilt.")] = 140_000,
 ) -> None:
     """Write the fleet file, and print the traffic host of each region."""
     try:
@@ -58,7 +58,7 @@ def cache_routes(
     large_count: LargeCount = DEFAULT_LARGE_COUNT,
     state_dir: Path = DEFAULT_STATE_DIRECTORY,
 ) -> None:
-    """Make this host's app servers look up the tenants that will get traffic."""
+    """Cache on this host the routes that will get traffic. Run after `seed` starts."""
     urls = [
         item.url for item in read_cluster_file(state_dir).processes if item.role == "app_server"
     ]

@@ -6,6 +6,7 @@ import itertools
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import msgspec
 
@@ -49,23 +50,27 @@ class RegionTenants:
         return names
 
     async def cache_routes(self, app_server_urls: list[str]) -> None:
-        """Reads from each active tenant through each app server."""
+        """Reads from each active tenant through each app server, once the tenant exists."""
         paths = [format_row_path(name, "absent", "0") for name in self.list_active_tenants()]
 
         async def read_rows(url: str) -> None:
             endpoints = msgspec.structs.replace(self._endpoints, app_server_urls=[url])
             with contextlib.closing(AppServerPool(endpoints)) as app_server:
                 shuffled_paths = random.sample(paths, len(paths))
-                await apply_concurrently(lambda path: read_row(app_server, path), shuffled_paths)
+                await apply_concurrently(partial(_wait_for_tenant, app_server), shuffled_paths)
 
         await asyncio.gather(*map(read_rows, app_server_urls))
 
     def _create_pool(self, pool: str) -> float:
         start_time = time.monotonic()
         fields = {**CONTENTS_BY_POOL[pool], "selector": {"pool": pool}}
+        # The active tenants go first, so that `cache_routes` can run meanwhile.
+        active_count = ACTIVE_TENANTS_PER_SMALL_SERVER
         bodies = [
-            {"tenants": [{"name": name, "server": server, **fields} for name in names]}
+            {"tenants": [{"name": name, "server": server, **fields} for name in names[part]]}
+            for part in (slice(active_count), slice(active_count, None))
             for server, names in self._name_tenants(pool).items()
+            if names[part]
         ]
         post_concurrently(self._endpoints, "/v1/tenants", bodies)
         return time.monotonic() - start_time
@@ -76,3 +81,8 @@ class RegionTenants:
             server: [f"{server}-tenant-{index}" for index in range(count)]
             for server, count in zip(sorted(self.servers[pool]), counts, strict=True)
         }
+
+
+async def _wait_for_tenant(app_server: AppServerPool, row_path: str) -> None:
+    while b"tenant_not_found" in (await read_row(app_server, row_path))[1]:
+        await asyncio.sleep(1)

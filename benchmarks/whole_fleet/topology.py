@@ -14,7 +14,7 @@ LARGEST_REGION = "region-0"
 REPLICA_COUNT = 3
 CATALOG_HOST_COUNT = 3
 MIN_SERVERS_FOR_ORCHESTRATOR_HOSTS = 500
-LARGE_POOL_FRACTION = 0.2
+LARGE_POOL_FRACTION = 0.3
 """These servers hold 5,000-file tenants and are rebuilt. The others hold small tenants."""
 SMALL_POOL_FILE_BUDGET = 10_000
 
