@@ -65,6 +65,19 @@ with the first row. Pacing changed between the two as well, and three shorter ru
 had 7.1-9.6 ms, so it is not known whether the difference is real. A `timerfd` in the probe cut its
 median send delay from 0.8 to 0.2 ms and left the floor at 6.6 ms, so the probe was not changed.
 
+A later attempt to find that difference had only a busy machine (load average 65 to 145, tmpfs). Five
+runs of each version in random order; the p50 over 10 moves in ms, median (range):
+
+| Version | Without a move | With a move |
+|---|---|---|
+| `400d067` | 8.5 (7.9-19.4) | 10.4 (6.7-18.6) |
+| `2e37f65` | 11.0 (7.4-33.8) | 11.5 (7.4-19.1) |
+| `2e37f65` with the earlier worker priority | 11.7 (9.2-16.4) | 14.4 (10.0-18.7) |
+| `5fb3204` | 13.7 (9.5-22.4) | 12.4 (10.4-18.7) |
+
+That is inconclusive. In a trace of one such run, more than 300 event loop stalls above 1.7 ms were waits
+in the run queue, and no code location caused 5 ms of stalls by computing.
+
 ## Work per file on the event loop
 
 A member decoded a copy's whole manifest after each flush and import, and cached it. The manifest is
@@ -240,6 +253,10 @@ A third round counted the same way, with half of the writes inserts:
 | Before | 114,400 |
 | No capacity check for an insert unless it creates a table or a byte budget exists | 109,700 |
 | No `ensure_future` for a handler that returns a future | 107,700 |
+
+On a busy machine, the primary's CPU time per write fell from 45 µs (41-47) at `2e37f65` to 40 (39-45) at
+`5fb3204`, and from 49 (47-52) to 44 (41-48) with three members. It was lower in each of the ten pairs of
+runs. Other work on the machine limited both versions to at most 15,400 writes/s.
 
 A standby also applied each entry before it wrote the next. Applying it during that sync raised three
 members from 16,850 to 17,390 writes/s, and won each of three pairs.
