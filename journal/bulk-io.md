@@ -301,6 +301,13 @@ of CPU gave 6,600 and 7,800, and one pause of 82 ms.
 
 ## Changes that gained nothing, and were removed
 
+- **Other divisions of the window**, in `experiments/window_division`. Half of the window for the
+  oldest job should have started deletions sooner, but both it and equal shares rebuilt at 9,600
+  files/s on an idle machine. Doubling the deletions' shares looked better, because two deletions of
+  16 threads unlinked 17,500 files/s and one only 9,000, at the same commit latency. In three rounds
+  of three drains on a busy machine, the medians were 1.37, 1.45 and 1.42 tenants/s for equal shares,
+  1.58, 1.69 and 0.75 for halving, and 1.25, 1.71 and 1.50 for doubling. An idle machine may yet show
+  a gain for doubling.
 - **One shared `syncfs` for concurrent small imports**, instead of six `fsync`s each: 4,000 small
   tenants left a server in 18.4 s with it and 18.0 s without.
 - **Clearing the caches of an idle member**: its RSS was 103 MiB with it and 100 MiB without, probably
