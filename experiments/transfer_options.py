@@ -5,6 +5,7 @@ Usage: transfer_options.py DIRECTORY [topology] [split] [compression] [cold]
 A slow link is simulated by delaying each sender's replies. See journal/bulk-io.md.
 """
 
+import argparse
 import asyncio
 import itertools
 import multiprocessing
@@ -12,7 +13,6 @@ import os
 import random
 import shutil
 import statistics
-import sys
 import time
 import zlib
 from pathlib import Path
@@ -187,5 +187,9 @@ COMPARISONS = {
 }
 
 if __name__ == "__main__":
-    for comparison in sys.argv[2:] or COMPARISONS:
-        asyncio.run(COMPARISONS[comparison](Path(sys.argv[1], f"transfer-{os.getpid()}")))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("comparisons", nargs="*", default=list(COMPARISONS))
+    arguments = parser.parse_args()
+    for comparison in arguments.comparisons:
+        asyncio.run(COMPARISONS[comparison](arguments.directory / f"transfer-{os.getpid()}"))
