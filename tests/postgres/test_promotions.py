@@ -12,6 +12,7 @@ import pytest
 
 from tenantshift.postgres.programs import find_client_program
 from tenantshift.verification.polling import wait_until
+from tests.postgres.cutover_steps import pause_move_at
 from tests.postgres.support import (
     assert_nothing_leaked,
     connect_to_instance,
@@ -166,3 +167,18 @@ def test_half_of_four_instances_cannot_commit(create_cluster):
         with pytest.raises(TimeoutError):
             commit.result(timeout=3)
         wait_until(lambda: fetch_value(monitor, CANCEL_WAITS_QUERY, "template1"), "it waits")
+
+
+@pytest.mark.parametrize("server", ["db-0", "db-1"])
+def test_cutover_does_not_wait_for_a_paused_standby_outside_the_quorum(create_cluster, server):
+    postgres = {"parameters": {"wal_sender_timeout": "0"}}  # PostgreSQL never disconnects it.
+    cluster = create_postgres_cluster(
+        create_cluster, 2, {"replica_count": 3}, app_server_count=0, postgres=postgres
+    )
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    wait_for_standbys(cluster, server)
+    with contextlib.ExitStack() as pause:
+        with pause_move_at(cluster, tenant, "postgres.after_first_round") as operation:
+            pause.enter_context(list_instances(cluster, server)[-1].keep_paused())
+        assert cluster.wait_for_operation(operation.id)["state"] == "succeeded"
+    wait_for_standbys(cluster, server)

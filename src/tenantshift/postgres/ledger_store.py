@@ -18,6 +18,7 @@ from tenantshift.protocol.types import LogPosition
 
 FORMAT_VERSION = 1
 RECORDS_PER_SNAPSHOT = 512
+STANDBY_TIMEOUT_SECONDS = 2.5
 
 _SCHEMA = """
 CREATE SCHEMA tenantshift;
@@ -37,7 +38,8 @@ WHERE substring(application_name FROM '^{APPLICATION_NAME} (\d{{1,18}})$')::bigi
 """
 # A WAL archiver has no replay position, and a logical subscriber has a database.
 _LAGGING_STANDBY_QUERY = """
-SELECT lsn::text FROM pg_stat_get_wal_senders() w, coalesce(%s, pg_current_wal_flush_lsn()) lsn
+SELECT lsn::text, pid, flush_lsn::text
+FROM pg_stat_get_wal_senders() w, coalesce(%s, pg_current_wal_flush_lsn()) lsn
 WHERE state = 'streaming' AND flush_lsn < lsn AND replay_lsn IS NOT NULL
     AND (SELECT datid FROM pg_stat_get_activity(w.pid)) IS NULL
 """
@@ -159,10 +161,19 @@ class LedgerStore:
         )
 
     async def _wait_for_standbys(self) -> None:
-        """Any streaming standby may be promoted, not only those of the synchronous quorum."""
+        """Any streaming standby may be promoted, not only those of the synchronous quorum.
+
+        One that makes no progress is disconnected, because `wal_sender_timeout` defaults to 60 s.
+        """
         lsn = None
+        first_seen_times: dict[tuple[int, str], float] = {}
         try:
-            while lsn := await self._session.fetch_value(_LAGGING_STANDBY_QUERY, lsn):
+            while rows := await self._session.fetch_rows(_LAGGING_STANDBY_QUERY, lsn):
+                lsn, now = rows[0][0], asyncio.get_running_loop().time()
+                for _, pid, flush_lsn in rows:
+                    stalled_seconds = now - first_seen_times.setdefault((pid, flush_lsn), now)
+                    if stalled_seconds > STANDBY_TIMEOUT_SECONDS:
+                        await self._session.fetch_value("SELECT pg_terminate_backend(%s)", pid)
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
         except SqlError as error:  # It must not look like a refusal of the committed record.
             raise NotPrimaryError(f"cannot confirm the standbys: {error}") from None
