@@ -62,7 +62,7 @@ class PostgresDriver:
         )
         self._templates = TemplateCache(server, self.ledger, self.usage)
         self._export_context = context
-        self._pacer = CopyPacer(self.usage.compute_request_rate)
+        self._pacer = CopyPacer(self.usage.has_traffic)
         self._import_context = ImportContext(
             server,
             self.names,

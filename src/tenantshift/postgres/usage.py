@@ -15,6 +15,8 @@ from tenantshift.protocol.types import CopyId, Footprint, TenantUsage
 MARGIN_FILE_COUNT = 256
 """For the server's own directories and status files, temporary files and new WAL segments."""
 MEASUREMENT_SECONDS_PER_REFRESH = 0.1
+MIN_TRAFFIC_RATE = 10.0
+"""Moves are not paced on a server with fewer transactions per second."""
 
 # Sizes are stored, so that a new primary need not list millions of files before it can serve.
 _MEASURE_QUERY = """
@@ -98,7 +100,10 @@ class UsageTracker:
             database.writes.compute_rate(now),
         )
 
-    def compute_request_rate(self, excluded_names: Collection[str] = ()) -> float:
+    def has_traffic(self, excluded_names: Collection[str] = ()) -> bool:
+        return self._compute_request_rate(excluded_names) >= MIN_TRAFFIC_RATE
+
+    def _compute_request_rate(self, excluded_names: Collection[str] = ()) -> float:
         now = self._get_time()
         return sum(
             database.requests.compute_rate(now)
@@ -127,7 +132,7 @@ class UsageTracker:
             self._remove_database(name)
         for name in rows.keys() - self._changed_during_refresh:
             self._update_database(name, *rows[name])
-        self.request_rate = self.compute_request_rate()
+        self.request_rate = self._compute_request_rate()
         (file_count,) = await self._server.fetch_column(_OVERHEAD_QUERY)
         self._overhead = Footprint(file_count + MARGIN_FILE_COUNT)
         await self._measure_outdated_databases()

@@ -7,15 +7,15 @@ from tests.simulation.loop import VirtualLoop
 
 
 @pytest.mark.parametrize(
-    ("request_rate", "copy_seconds", "expected_start_times"),
+    ("has_traffic", "copy_seconds", "expected_start_times"),
     [
-        (100, 1, [0, 0, 0, 0, 1, 1]),
-        (100, 3600, [0, 0, 0, 0, 5, 10]),
-        (0, 3600, [0, 0, 0, 0, 0, 0]),
+        (True, 1, [0, 0, 0, 0, 1, 1]),
+        (True, 3600, [0, 0, 0, 0, 5, 10]),
+        (False, 3600, [0, 0, 0, 0, 0, 0]),
     ],
     ids=["busy server", "long copies", "idle server"],
 )
-def test_start_times_of_copies(request_rate, copy_seconds, expected_start_times):
+def test_start_times_of_copies(has_traffic, copy_seconds, expected_start_times):
     loop = VirtualLoop()
     initial_time = loop.time()
 
@@ -26,7 +26,7 @@ def test_start_times_of_copies(request_rate, copy_seconds, expected_start_times)
         return start_time
 
     async def run_copies():
-        pacer = CopyPacer(lambda excluded_names: request_rate)
+        pacer = CopyPacer(lambda excluded_names: has_traffic)
         return await asyncio.gather(*(run_copy(pacer, f"db{index}") for index in range(6)))
 
     assert loop.run_until_complete(run_copies()) == expected_start_times

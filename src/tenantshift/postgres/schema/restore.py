@@ -10,6 +10,7 @@ import math
 import re
 import zlib
 from collections import defaultdict, deque
+from collections.abc import Callable
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.schema.definition import SchemaDefinition
@@ -21,6 +22,8 @@ from tenantshift.protocol.errors import RefusedError
 
 MAX_SESSION_COUNT = 8
 MAX_SERVER_SESSION_COUNT = 24
+PACED_SERVER_SESSION_COUNT = 4
+"""On a server with traffic. Each session can occupy a core."""
 MIN_PARALLEL_TABLE_COUNT = 16
 TABLES_PER_SESSION = 48
 """Opening a session costs as much CPU time as creating more than ten tables."""
@@ -100,9 +103,11 @@ async def verify_schema(
 
 
 class SchemaRestorer:
-    def __init__(self, server: PostgresServer) -> None:
+    def __init__(self, server: PostgresServer, has_traffic: Callable[[], bool]) -> None:
+        self._has_traffic = has_traffic
         self._server = server
         self._session_slots = asyncio.Semaphore(MAX_SERVER_SESSION_COUNT)
+        self._paced_session_slots = asyncio.Semaphore(PACED_SERVER_SESSION_COUNT)
 
     async def restore_schema(self, database: str, schema: SchemaDefinition) -> None:
         pieces = await asyncio.to_thread(split_script, zlib.decompress(schema.compressed_script))
@@ -128,7 +133,7 @@ class SchemaRestorer:
                         pieces[position] = b""
 
         async def run_session() -> None:
-            async with self._session_slots:
+            async with self._paced_session_slots if self._has_traffic() else self._session_slots:
                 if remaining_groups:
                     with contextlib.closing(await self._server.open_session(database)) as session:
                         await run_groups(session)

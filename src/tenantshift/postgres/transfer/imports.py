@@ -12,7 +12,7 @@ from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.schema.definition import SchemaDefinition
 from tenantshift.postgres.schema.libraries import check_preloaded_libraries
 from tenantshift.postgres.schema.properties import apply_properties
-from tenantshift.postgres.schema.restore import verify_schema
+from tenantshift.postgres.schema.restore import PACED_SERVER_SESSION_COUNT, verify_schema
 from tenantshift.postgres.schema.roles import refuse_additional_members
 from tenantshift.postgres.schema.schema_roles import resolve_roles
 from tenantshift.postgres.schema.tablespaces import provide_tablespace
@@ -217,6 +217,8 @@ class Import:
         properties = step.properties
         context.loading_copies.add(self._copy)
         fair_count = max(MIN_SESSION_SHARE, SHARED_SESSION_COUNT // len(context.loading_copies))
+        if context.usage.has_traffic():
+            fair_count = max(1, PACED_SERVER_SESSION_COUNT // len(context.loading_copies))
         useful_count = 1 + step.footprint.size_bytes // BYTES_PER_SESSION
 
         async def open_session() -> None:

@@ -13,15 +13,13 @@ from tenantshift.concurrency.wakeup import Wakeup
 MAX_COPY_COUNT = 4
 MAX_DELAY_SECONDS = 5.0
 """Between two starts, so that large or stalled copies do not block the other moves."""
-MIN_REQUEST_RATE = 10.0
-"""A server with fewer transactions per second is not paced."""
 
 
 class CopyPacer:
-    """`compute_request_rate` takes the databases to exclude, whose copies are themselves load."""
+    """`has_traffic` takes the databases to exclude, whose copies are themselves load."""
 
-    def __init__(self, compute_request_rate: Callable[[Collection[str]], float]) -> None:
-        self._compute_request_rate = compute_request_rate
+    def __init__(self, has_traffic: Callable[[Collection[str]], bool]) -> None:
+        self._has_traffic = has_traffic
         self._databases: list[str] = []
         self._queue = asyncio.Lock()
         self._copy_ended = Wakeup()
@@ -41,7 +39,4 @@ class CopyPacer:
             self._copy_ended.notify()
 
     def _is_full(self) -> bool:
-        return (
-            len(self._databases) >= MAX_COPY_COUNT
-            and self._compute_request_rate(self._databases) >= MIN_REQUEST_RATE
-        )
+        return len(self._databases) >= MAX_COPY_COUNT and self._has_traffic(self._databases)

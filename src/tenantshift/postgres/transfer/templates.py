@@ -54,7 +54,7 @@ class TemplateCache:
 
     def __init__(self, server: PostgresServer, ledger: LocalLedger, usage: UsageTracker) -> None:
         self._server = server
-        self._restorer = SchemaRestorer(server)
+        self._restorer = SchemaRestorer(server, usage.has_traffic)
         self._ledger = ledger
         self._usage = usage
         self._templates: dict[str, _Template] = {}
