@@ -72,13 +72,13 @@ A drain of one server is limited by its 16 slots and the commits that each move 
 the next admission behind a release, before that has committed, cut the commits for 4,000 tenants from
 1,799 and 2,004 to 1,471 and 1,887. The times could not be told from noise.
 
-While other orchestrators create tenants in bulk, the owner's usage reports conflict with them: 5,890
-conflicts in 4,158 commits while 1.5 million tenants were created on 100 servers. That was left as it is.
+While other orchestrators created tenants in bulk, the owner's usage reports conflicted with them: 5,890
+conflicts in 4,158 commits while 1.5 million tenants were created on 100 servers. The owner now skips a
+report while workflows keep recording their own.
 
 The price is that a region's move rate no longer grows with its orchestrators. The owner's profile is
 flat: socket writes 12%, the committer 10%, the event loop 7%, the planner's table of moved rates 7%
-and gRPC 5%. The next steps would be to serve the route feed only from the other orchestrators, or to
-send one command for several moves. Neither was built.
+and gRPC 5%. fleet-scale.md has the later cuts. Sending one command for several moves was not built.
 
 ## Unknown outcomes
 

@@ -47,7 +47,6 @@ In the last two rows the client still generates a P-384 key first. Fixing the gr
 make a restart several times cheaper here. It was not done: it would override a host's cryptographic
 policy and exclude newer groups, and OpenSSL's own default is already X25519. Sending no session
 tickets, and leaving the authority's certificate out of the chain, gained nothing beyond the noise.
-Session resumption was not built, because it does not help a process that has restarted.
 
 ## Memory
 
@@ -64,9 +63,9 @@ None of these was measured alone.
 - Every member sent its requests to the first orchestrator, and after each 0.25 s to one more. Each
   promotion thus reached all overloaded orchestrators, and conflicted between them. Servers now start
   at different orchestrators, and the delay grows with the number of unanswered requests.
-- Standbys sent two thirds of the heartbeats. They now send a third as often: 555 a second instead of
-  1,000 in the largest region. A primary retries within 1 s, so a restarted orchestrator hears from
-  the primaries first.
+- Standbys sent two thirds of the heartbeats. They now send one every 9 s, from 167 servers on: 555 a
+  second in all, instead of 1,000, in the largest region. A primary retries within 1 s, so a restarted
+  orchestrator hears from the primaries first.
 - A router took a first reply slower than 50 ms for a failure, and connected to the standbys too.
   That tripled the handshakes of a router that was already short of CPU.
 
@@ -92,5 +91,57 @@ core, which makes this the likely cause.
 
 Even in a run that recovered quickly, requests failed with "no reply" from all three members of a
 server: any stall of 0.1 s still made a router connect to the standbys. It now waits 0.5 s, before
-which no standby can have been promoted. The starved run was not repeated after that change. On an
-otherwise idle machine, reads at 1,000 servers recovered at once; docs/scale.md has the figures.
+which no standby can have been promoted.
+
+### Tracing the starved run
+
+A trace of every connection, with 167 servers on 3 cores, refuted the guess that handshakes time out
+and are repeated. Each member completed exactly one per orchestrator, 1,503 in all, and TCP backoff
+delayed none. But routers opened 3,042 connections to servers, about twice what they needed, and the
+first of them was ready 12 s after its TCP connection. With the changes below in place, `perf` still
+put half of the CPU of a recovery in the handshake threads, and 42% in libcrypto.
+
+| Option | Result |
+|---|---|
+| TLS session resumption | Not built. TLS 1.3 still exchanges keys: 4.2 ms for both sides, against 4.6. |
+| Keeping connections through a partition | Not built. Their next retransmission can be 20 s away, and only recent kernels can cap that. |
+| Primaries and routers first: standbys wait 15-25 s to reconnect | Their handshakes spread over 20 s instead of 14, which is still about as long as this recovery. |
+| A thread of its own for each `ClientHello`, so that begun handshakes finish first | The first connections to servers were ready after 2-6 s, not 8-14. |
+| No probes of standbys while lookups confirm the primary | 1,344 to 904 failed reads, in one noisy pair. It failed the test in which the catalog is old, so one link at a time may still probe. |
+| A late timer is no evidence against a primary; a request waits 0.25 s, not 0.05, before it is retried | See the next section. |
+
+All together, at `05c23eb` and `cabf3661`. Both ran at once, each with priority on 3 cores, which were
+swapped between the three runs:
+
+| After the partition | Before | After |
+|---|---|---|
+| Last failed read | 27, 18, 17 s | 16, 13, 15 s |
+| Failed reads | 2,183, 2,035, 1,755 | 2,022, 1,445, 1,825 |
+| First handoff | 31, 19, 21 s | 21, 16, 18 s |
+| Connections from routers to servers, in the last run | 1,370 | 765 |
+
+The gain is small, because most of these handshakes are necessary. An earlier series without priority,
+and without the last option, showed the opposite order: 28 and 30 s after, 13 to 21 s before. Its
+results followed the load average, which varied from 79 to 145. On one core neither commit recovered
+while it was observed, the later one for 40 s.
+
+A simultaneous start converges too: 3,000 members and 6 orchestrators on 6 contended cores were healthy
+after 70 s, with 18,550 connections for the 18,000 needed. Each orchestrator adds 3,000.
+
+### The load generator
+
+On real machines, 1,000 servers had their last client error 5 to 6 s after such a partition. One of
+those runs nevertheless reported a write outage of 77.6 s, which began before any fault: the load
+generator had saturated its own cores with TLS handshakes (fleet-runs.md). The 76 s may have been the
+same artefact. That cannot be proved without the first run's history.
+
+## A router that overloads itself
+
+The warm baseline of `benchmarks.scale` was once 936 ms at full size. Its warm-up of 15 s has to open
+12,000 connections from routers to servers, which takes 10 s on an idle machine. On a busy one it
+collapsed: 32,129 connections, and a p99 of 15 s after 30 s. A router that ran late took its own delay
+for the silence of every primary, and connected to all standbys. Each waiting request was also retried
+up to 20 times a second, and caused linearizable lookups.
+
+A link now discounts a wait whose timer fired over 0.1 s late. The next run, on an idle machine, opened
+11,949 connections and had a p99 of 5 ms after 10 s. The run on a busy machine was not repeated.

@@ -18,18 +18,37 @@ profiles are from one shared 32-core machine that was overloaded, so only their 
 | 13 regions | `status` took 1.9 s | 15 handshakes per region, in six sequential steps | 6 in two steps | 0.83 and 0.97 s, but on one machine |
 | 530,000 moves | The database reached 1,193 MiB, against 685 before group commit | Retention counts revisions, which had become larger | 4,000 revisions, not 20,000 | 665 MiB after a million |
 | 1,000 servers | Takeover took 5.3 s | Earlier runs had not always killed the scheduler. A lease was checked up to 1 s late, and ten drains are then planned in turn. | Check it when it expires | Still 5.1 s at 100 servers on a busy machine |
+| 300 servers | 6,900 tenants created a second | Three orchestrators wrote each ledger: one admitted, one finished, one recorded usage | The first does all of it | 11,200; at full size 16,300, against 8,700 |
+| 334 app servers | 1.5 million tenants took 403 s on real machines | Probably also the feed, which sent each creation to each router | Routers get no first epochs | 186 s with the row above, on other machines |
+| 1,000 servers | 415 moves a second | The scheduler's core: four RPCs per move, 250 routers, and ten drains that compared 1,000 targets twice a second | The source relays the activation; routers move away; unchanged targets are skipped | 669; not measured one by one |
+| 1,000 servers | Takeover took 5.3 s | Each of ten plans made about seven round trips under the planning lock | Large drains read their source first, and measure no recent servers; a lease of 2.5 s, renewed twice as often | 3.8 s |
+| 13 regions | `status` took 0.83-0.97 s | A probe expired while in flight, so a slow command started up to 70 instead of 39; sources had no bytecode | Shared probes, reused connections, fewer collections, `compileall` | CPU from 1.4 to 0.95 s; 0.64-0.72 s |
+| 100,000 finished moves | 8% of etcd's leader in range reads | Probably retention: each page counted all older keys | The range ends at the last counted key | Not measured alone |
 
 A wrong guess: etcd reported 80 s of "index compaction pause", which looked like the cause of the slow
 `status`. But no supervisor's 2 s read had failed, so those pauses did not block requests.
 
-## Campaigns
+Dividing the moves between orchestrators was considered again, and not built. A commit holds about 20
+of 1,000 target ledgers, so concurrent commits of several owners would often conflict. Giving each owner
+its own targets avoids that, but keeps a drain from using an empty server of another owner.
 
-- The rehearsal, with 300 servers on 27 machines, had no violation and no client error. One of its two
-  regions finished no move: its hosts ran out of inodes, and all 30 moves rolled back. The benchmark
-  had set no file budgets to match the disks. The full run halved the large tenants.
-- That left only 3 tenants on each of 8 draining servers, so a region had about 25 open moves and made
-  about 2 a second. The run therefore measures the duration of a move on crowded machines, and not the
-  capacity of the fleet. No profile was taken during it.
-- The isolated region refused far more requests than the design suggests. Each of its 56 app servers
-  had seen only about 350 requests for 2,100 active tenants, so many routes were not cached. One
-  outage lasted 76 s after a partition of 30 s; connections.md has the search for its cause.
+## etcd's CPU per move
+
+With ten times the tenants it had grown by 45-70%. That comparison was flawed: the additional tenants
+filled most servers, so the drains had fewer targets. `benchmarks.scale.tenant_count` puts them on
+cordoned servers. The growth was then 33%, from 2.24 to 2.97 ms over 10 minutes.
+
+Samples of the leader in `perf`, over the same 4 minutes:
+
+| | 150,000 tenants | 1,500,000 |
+|---|---|---|
+| Go's garbage collector | 3,800 | 7,400 |
+| Everything else | 18,200 | 19,200 |
+
+A move sends the same requests at both sizes. But etcd keeps every key in an index on its heap, which
+each collection and each compaction visits. `GOGC=200` makes collections rarer, and raises a member's RSS
+at full size from 2.9 to 5.1 GiB. It lowered the cost at both sizes, but hardly the ratio. Go also
+collects every 2 minutes regardless. Removing the growth needs fewer keys, such as several placements
+in one, which would change the stored format and make unrelated moves conflict.
+
+fleet-runs.md has the runs on many machines.

@@ -21,7 +21,8 @@ Only the last was built. The others were rejected by reasoning, not by measureme
 A link that has been idle for 0.5 s probes before it sends. So a stale router whose old server is
 paused makes a lookup rather than an unknown write. That costs a rarely used server one round trip.
 
-Standbys are probed only after 0.5 s of silence, or after a refusal; see connections.md.
+Standbys are probed only after 0.5 s of silence, or after a refusal. connections.md has the
+exceptions under overload.
 
 The probe has a long timeout of its own, and only the waiting is short. One short timeout would never
 find the primary over a slow network; `tests/unit/router/test_router.py` covers that case.
