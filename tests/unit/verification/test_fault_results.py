@@ -16,13 +16,18 @@ from tests.unit.verification.builders import create_write
     [
         (Role.PRIMARY, [], 5.0, []),
         (Role.PRIMARY, [], 5.1, [Promise.AVAILABILITY]),
-        (Role.POSTGRES, [], 9.0, []),
+        (Role.POSTGRES, [], 9.0, [Promise.AVAILABILITY]),
         (Role.CATALOG, ["db-0"], 0.0, [Promise.AVAILABILITY]),
     ],
 )
 def test_cost_of_a_single_fault_is_bounded(role, failovers, outage_seconds, expected_promises):
     result = FaultResult(Fault.KILL, role, "process", 10, failovers, outage_seconds)
     assert [violation.promise for violation in check_single_fault(result)] == expected_promises
+
+
+def test_outage_of_a_postgres_primary_is_not_bounded():
+    result = FaultResult(Fault.KILL, Role.POSTGRES, "db", 10, [], 9.0, is_postgres_primary=True)
+    assert list(check_single_fault(result)) == []
 
 
 def test_outage_belongs_to_the_fault_during_which_it_began():

@@ -180,7 +180,11 @@ class FaultHarness:
         self._cluster.wait_until_in_sync()
         failovers = list_failovers(initial_servers, self._cluster.get_servers())
         unrelated = [server for server in failovers if server != process.server]
-        return FaultResult(fault, role, process.name, time.monotonic(), unrelated)
+        result = FaultResult(fault, role, process.name, time.monotonic(), unrelated)
+        if role is Role.POSTGRES:
+            standby_signal = process.data_directory / "pgdata/standby.signal"
+            result.is_postgres_primary = not standby_signal.exists()
+        return result
 
     def _choose_overlapping_faults(
         self, first_process: ClusterProcess

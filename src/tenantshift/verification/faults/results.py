@@ -26,6 +26,7 @@ class FaultResult(msgspec.Struct):
     recovered_at: float
     unrelated_failovers: list[str]
     longest_write_outage_seconds: float = 0.0
+    is_postgres_primary: bool = False
 
 
 def assign_outages(results: list[FaultResult], operations: list[Operation]) -> None:
@@ -53,7 +54,7 @@ def check_single_fault(result: FaultResult) -> Iterator[Violation]:
     cause = f"fault={result.fault} of {result.process}"
     seconds = result.longest_write_outage_seconds
     # tenantshift does not promote a PostgreSQL standby, so that outage lasts until the repair.
-    if seconds > MAX_SINGLE_FAULT_OUTAGE_SECONDS and result.role is not Role.POSTGRES:
+    if seconds > MAX_SINGLE_FAULT_OUTAGE_SECONDS and not result.is_postgres_primary:
         yield Violation(Promise.AVAILABILITY, f"{cause} interrupted writes for {seconds:.1f} s")
     for server in result.unrelated_failovers:
         yield Violation(Promise.AVAILABILITY, f"{server=} had a failover during {cause}")
