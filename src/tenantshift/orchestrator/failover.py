@@ -123,10 +123,13 @@ def _refuse_old_log(
         if is_empty
         else f"is old: its log ends at position {request.log_end}, but {reported} was committed"
     )
+    if not is_only_disk:
+        return server, (
+            f"the disk of {request.member} {finding}, so another member must lead. Only if none "
+            f"has that data, restore a disk or run `tenantshift server declare-lost {server.name}`"
+        )
     reason = _build_quarantine_reason(server.name, request.member, finding)
-    if is_only_disk:
-        server = _put_server(transaction, replace(server, quarantine_reason=reason))
-    return server, reason
+    return _put_server(transaction, replace(server, quarantine_reason=reason)), reason
 
 
 def _build_quarantine_reason(server: str, member: str, finding: str) -> str:
