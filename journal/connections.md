@@ -144,4 +144,5 @@ for the silence of every primary, and connected to all standbys. Each waiting re
 up to 20 times a second, and caused linearizable lookups.
 
 A link now discounts a wait whose timer fired over 0.1 s late. The next run, on an idle machine, opened
-11,949 connections and had a p99 of 5 ms after 10 s. The run on a busy machine was not repeated.
+11,949 connections and had a p99 of 5 ms after 10 s. At a load average of 68 it opened 13,529, and
+had 77 ms after 10 s. That is not the collapse's load average of 133: at 53, the old code recovered too.

@@ -47,8 +47,9 @@ Samples of the leader in `perf`, over the same 4 minutes:
 
 A move sends the same requests at both sizes. But etcd keeps every key in an index on its heap, which
 each collection and each compaction visits. `GOGC=200` makes collections rarer, and raises a member's RSS
-at full size from 2.9 to 5.1 GiB. It lowered the cost at both sizes, but hardly the ratio. Go also
-collects every 2 minutes regardless. Removing the growth needs fewer keys, such as several placements
-in one, which would change the stored format and make unrelated moves conflict.
+at full size from 2.9 to 5.1 GiB. It lowered the cost at both sizes, to 1.88 and 2.46 ms, but not
+the ratio. Over 5 minutes, the larger catalog's leader then had 3,600 more samples: 1,500 more in the
+collector, and it had 1,800 in compaction. Removing the growth needs fewer keys, such as several
+placements in one, which would change the stored format and make unrelated moves conflict.
 
 fleet-runs.md has the runs on many machines.
