@@ -109,6 +109,12 @@ has the two changes that followed: no quota, and no repeated promotion.
 
 `server force-start` and `server delete-copy` could lose data from a script without `--yes`.
 
+## Reused process IDs
+
+`down` assumed that psutil never signals a reused PID. It skips that check once it has seen the process
+exit, so the final SIGKILL could reach an unrelated process. On a machine whose PIDs wrapped within
+minutes, several such processes were killed. The launcher now signals only processes that are running.
+
 ## Known limits
 
 - `syncfs` reports no writeback errors before Linux 5.8.

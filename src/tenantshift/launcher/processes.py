@@ -89,7 +89,8 @@ def stop_processes(processes: Iterable[psutil.Process]) -> None:
 
 
 def _send_signal(processes: list[psutil.Process], signal_number: signal.Signals) -> None:
-    for process in processes:
+    # Once psutil has seen a process exit, `send_signal` no longer checks for a reused PID.
+    for process in filter(psutil.Process.is_running, processes):
         with contextlib.suppress(psutil.NoSuchProcess):
             process.send_signal(signal_number)
 
