@@ -299,6 +299,22 @@ the controller reached 9,600 to 10,000 in four runs, at p99 ratios of 1.4 to 1.7
 36% slower growth and a cap of 3, so neither constant is critical. Two runs while the host was short
 of CPU gave 6,600 and 7,800, and one pause of 82 ms.
 
+The comparison with the baseline on new seeds then missed the latency guard in two of three runs, at
+5.7 and 5.1 times idle. The version before these changes had 1.6 to 1.8, and took 21.3 s (14.6-26.2)
+against the baseline's 15.1 (13.9-17.3). Those two seeds were run again on another VM, with every
+commit logged, and the miss did not recur:
+
+| Seeds 92 and 93, one run each | Time, s | p99 / idle | Highest base latency, ms |
+|---|---|---|---|
+| Unchanged | 11.6, 9.8 | 1.58, 1.61 | from 1.1 to 2.0, and to 1.4 |
+| A base of 8,192 commits, and no large batches under traffic | 10.1, 10.1 | 1.66, 1.54 | 1.1, 1.2 |
+
+So the first VM's disk may have been slower, but that is not shown. The log does show a weakness: a
+member without jobs samples its base while its neighbours copy, and the shorter history lets that
+raise the base within seconds. At about 4 ms it would switch to large batches, which raise the
+latency further. The default stayed, because the runs on separate machines used it and the link to the
+miss is unproven. If the miss recurs, first try the long history for samples taken without jobs.
+
 ## Changes that gained nothing, and were removed
 
 - **Other divisions of the window**, in `experiments/window_division`. Half of the window for the
