@@ -1,6 +1,6 @@
 """Rebuilds one region repeatedly under checked traffic, while its machines may be failing.
 
-Run it on a host of the fleet that gets no faults. docs/testing.md has the steps.
+Run it on a host of the fleet that gets no faults. docs/fleet.md has the steps.
 """
 
 import contextlib
@@ -112,6 +112,8 @@ def sample_disks(
             records = []
             is_terminated.wait(interval_seconds)
     history = History(read_records(history_directory))
+    if not history.disk_samples:
+        raise typer.BadParameter(f"{state_dir} has no data directory of a stand-in member")
     budgets = {item.report.name: item.report.file_budget for item in history.server_samples}
     peak = max(history.disk_samples, key=lambda item: item.inode_count / budgets[item.server])
     violations = list(check_limits(history))
