@@ -62,24 +62,62 @@ It also made `server_tls_sslmode = prefer` safe as the default, so servers that 
 Four tenants with six clients each made 160 moves, with `server_lifetime = 0.1` so that logins were
 frequent. Before, 36 of 5,601 inserts failed. With a wait for logins before `PAUSE`, and
 `server_login_retry` lowered from 0.2 to 0.05 s, 0 of 5,720 did. That is one run each, and the two changes
-were not measured separately. A login can still start in the one round trip between the check and `PAUSE`.
+were not measured separately.
+
+Clients that connect for each query still failed, with default settings. Three tenants had four each.
+
+| Sidecar | Moves | Failed queries |
+|---|---|---|
+| As above | 120 | 2 of 6,582 |
+| `RELOAD` and `RESUME` in one write. Between them, a client's login starts a server login even while paused. | 120 | 2 of 5,575 |
+| Also `max_db_connections=1` on the route before the check, so that no login starts before `PAUSE` | 420 | 0 of 19,736 |
+
+The first cause was the wrong guess for these errors, but a test reproduces each of the two. The limit
+costs a second `RELOAD`. `pool_size=0` would replace `PAUSE` altogether, but later versions read it as
+no limit. A global `SET` needs no `RELOAD`, but a paused sidecar would leave every tenant limited.
+
+## Reads on a superseded primary
+
+With only the standbys cut off and one of them promoted, all three kinds of client read old data
+without limit, and the data API also gave wrong 404 answers (`test_partitions.py`).
+
+| Option | Drawback |
+|---|---|
+| Leases on routes | Depends on clocks, stops all traffic while both agents are down, and misses direct writes |
+| The agent confirms reads in batches | Reads need an agent, and PgBouncer cannot ask one |
+| Publish the new primary only once every client has left the old one | One unreachable client blocks the failover |
+| **Commit an empty logical message with or before the read** | A transaction ID and a synchronous commit for each read |
+
+Only the last was built. The standby that acknowledges the message does not follow a new primary yet,
+so that one cannot have committed. A transaction ID alone is not enough, because a commit without WAL
+does not wait. This needs overlapping quorums: with `ANY 1` and four instances, two primaries could both
+commit, so `up` now configures a majority. PgBouncer runs the statement as its `server_check_query` with
+a delay of 0. As a side effect, a query waits in PgBouncer for the new route, instead of being sent to a
+lost primary.
+
+## A paused standby
+
+A review paused one of two standbys before a freeze. Writes stopped for `wal_sender_timeout`: 5.0 s with
+the instances of `up`, and 60.0 s by default. The agent now ends a walsender that makes no progress for
+2.5 s, and both cases take 2.6 s (one run each). A slow standby is still waited for.
 
 ## Wrong guesses and rejected fixes
 
 - The first fix of the Python pool dropped its connections when the server's generation changed in the
   route cache. The test still read stale data, because the feed carries endpoints only with changed routes.
 - `KILL db` would free the clients that wait for a lost primary. Before 1.26.2 it can leave a client with
-  a freed pool, and clients reconnect most during an outage. `tcp_user_timeout` in PgBouncer would also
-  end a healthy client that reads a large result slowly. A reserve pool lets new queries through instead.
+  a freed pool, and clients reconnect most during an outage. `DISABLE` does not help, because a client gets
+  its pool before that check. `tcp_user_timeout` was first rejected too, because it ends a client that
+  stops reading. It is now 30 s: such a client also holds a server connection and blocks cutovers.
 - The first packet filter selected by the sending socket's group. A killed primary's sockets have none,
   so its last WAL reached one standby after the other had been promoted.
 
 ## Not fixed
 
 - A commit whose backend is terminated while it waits for a standby becomes visible, and a promotion can
-  then undo it. Its client got no acknowledgement, but another client may have read it.
-- A superseded primary that still runs answers reads. Stopping it is the failover manager's job. Leases
-  on routes would bound that without it, but would stop all traffic whenever both agents are down.
+  then undo it. Its client got no acknowledgement, but an open SQL transaction may have read it.
+- A query through PgBouncer that commits on a reachable superseded primary waits until that is stopped.
+  `KILL_CLIENT` could end it, but PgBouncer 1.18 lacks that.
 
 ## Rollbacks after agent restarts
 
