@@ -67,3 +67,6 @@ The limits are fixed, not adapted to latency: an agent does not see its tenants'
 - No single statement dominates a move's CPU time. Creating tables and indexes takes 0.2 s, hashing
   0.15 s, and the inventory 0.09 s.
 - `nice` changed nothing at first. Each process has its own session, so its autogroup sets its weight.
+- One run of seed 882 had 67 unknown outcomes and six rollbacks, and its logs were not kept. Minutes
+  earlier, unrelated processes on the machine had received SIGKILL, probably from a `down` that signalled
+  reused process IDs. That would explain it, but is not proven.
