@@ -19,6 +19,7 @@ as it is now, read [docs/](../docs).
 - [Restarting etcd members safely](etcd-membership.md)
 - [Bottlenecks on the way to the whole fleet](fleet-scale.md)
 - [Connections in a large region](connections.md)
+- [Campaigns on many machines](fleet-runs.md)
 
 ## Planning
 
@@ -45,6 +46,7 @@ as it is now, read [docs/](../docs).
 - [Stopping writes on a PostgreSQL source](postgres-fence.md)
 - [How a PostgreSQL database is copied](postgres-copy-engine.md)
 - [The speed of a PostgreSQL drain](postgres-drain-speed.md)
+- [PostgreSQL moves and the other tenants](postgres-interference.md)
 - [Assumptions about PostgreSQL, libpq and PgBouncer](postgres-assumptions.md)
 
 ## Verification
