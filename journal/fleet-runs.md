@@ -32,6 +32,10 @@ second row combines merged writeback (bulk-io.md), a campaign order that spreads
 shuffled placement, and a Python built with profile-guided optimization. They were not measured
 separately on these machines.
 
+The 30-minute run then reached 14.0 moves/s, but with 3 cores per machine instead of 2, 20 tenants per
+server instead of 15, and 18 servers at a time instead of 16. Per core that is 1.5 times the first run.
+It was not repeated with 2 cores, where the stationary p99 of the small run was 2.3× on the worst server.
+
 ## Rehearsals of the whole fleet
 
 | Set-up of a region | Moves/s per 100 servers | Lesson |
