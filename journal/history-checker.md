@@ -84,7 +84,7 @@ wave waited for the slowest target. A campaign's final refill spent 130 s on rou
 
 ## The second run on 60 machines
 
-[docs/scale.md](../docs/scale.md#one-region-on-60-machines) has the result: 6.0 moves/s on half the
+That run made 6.0 moves/s on half the
 cores. Pacing no longer limited it: on 13 machines, most members had the largest window. Each row is one
 run of about 2 minutes, from a standing start.
 
