@@ -1,0 +1,27 @@
+"""Searches the replication model: `python -m tests.model --event-count 5`."""
+
+import argparse
+import multiprocessing
+from functools import partial
+
+from tests.model.search import list_schedules, search_schedule
+from tests.model.transitions import Model
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--event-count", type=int, default=4, help="length of each schedule")
+    parser.add_argument("--workers", type=int, default=2)
+    arguments = parser.parse_args()
+    schedules, state_count = list_schedules(arguments.event_count), 0
+    check_schedule = partial(search_schedule, Model())
+    with multiprocessing.Pool(arguments.workers) as pool:
+        for schedule, result in zip(schedules, pool.imap(check_schedule, schedules), strict=True):
+            if result.counterexample:
+                raise SystemExit("\n".join([str(schedule), *result.counterexample]))
+            state_count += result.state_count
+    print(f"no violation in {len(schedules):,} schedules with {state_count:,} states")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,70 @@
+"""Each rule of the abstract protocol is necessary, and short schedules need no further rule."""
+
+import pytest
+
+from tests.model.search import Schedule, list_schedules, search_schedule
+from tests.model.state import Rule
+from tests.model.transitions import Model
+
+
+def parse_schedule(in_sync: str, events: str) -> Schedule:
+    return Schedule(in_sync, events.split(", "))
+
+
+SCHEDULES = {
+    Rule.WAIT_FOR_ALL_MEMBERS: parse_schedule(
+        "AB", "promote B, propose B BC, write B, roll_back g1, lose_disk B"
+    ),
+    Rule.VERIFIED_CANDIDATE: parse_schedule("AB", "write A, lose_disk B, roll_back, promote B"),
+    Rule.VERIFIED_WITNESS: parse_schedule("AB", "write A, lose_disk B, roll_back, promote C"),
+    Rule.FENCE_BEFORE_LEADING: parse_schedule(
+        "ABC", "promote C, roll_back g1, propose A AB, write A"
+    ),
+    Rule.DURABLE_FENCE: parse_schedule(
+        "AB",
+        "promote A, lose_disk A g1, roll_back g1, crash B, "
+        "promote B, write B, lose_disk A g4, promote A",
+    ),
+    Rule.READ_BEFORE_FENCE: parse_schedule(
+        "AB", "roll_back, promote C, roll_back g1, lose_disk B, write A"
+    ),
+    Rule.READ_AFTER_FENCE: parse_schedule("ABC", "promote C, roll_back g1, propose A AB, write A"),
+    Rule.READ_SAME_CONFIGURATION: parse_schedule(
+        "AB", "promote B, promote A, roll_back g1, propose A ABC, promote A, write A, promote C"
+    ),
+    Rule.ACKNOWLEDGE_AFTER_CHANGE: parse_schedule(
+        "ABC", "write A, promote C, roll_back g1, propose A AB"
+    ),
+    Rule.ADOPT_ONLY_OWN_REPLY: parse_schedule(
+        "ABC", "propose A AB, promote A, roll_back g1 v0, promote A, write A, promote C"
+    ),
+    Rule.ADOPT_ONLY_REQUIRED_MEMBERS: parse_schedule(
+        "AB", "write A, promote A, roll_back g1, promote C, promote A, propose A AB, promote C"
+    ),
+    Rule.TRUST_ONLY_SERVING: parse_schedule(
+        "AB", "write A, roll_back, promote C, promote A, promote C"
+    ),
+    Rule.TRUST_ONLY_CONFIRMED: parse_schedule(
+        "AB", "promote B, propose B BC, write B, roll_back g1, promote A"
+    ),
+    Rule.TRUST_ONLY_WITHOUT_PROPOSAL: parse_schedule(
+        "ABC", "propose A AB, roll_back, write A, promote C"
+    ),
+    Rule.TRUST_ONLY_SAME_CONFIGURATION: parse_schedule(
+        "ABC", "propose A AB, propose A AC, roll_back, write A, promote C"
+    ),
+    Rule.TAKEOVER_ENDS_TRUST: parse_schedule(
+        "ABC", "promote C, roll_back g1, propose A AB, write A"
+    ),
+}
+
+
+@pytest.mark.parametrize("rule", Rule, ids=lambda rule: rule.name.lower())
+def test_schedule_is_safe_only_with_its_rule(rule):
+    assert search_schedule(Model(removed_rules=[rule]), SCHEDULES[rule]).counterexample
+    assert search_schedule(Model(), SCHEDULES[rule]).counterexample == []
+
+
+def test_every_schedule_of_three_events_is_safe():
+    for schedule in list_schedules(event_count=3):
+        assert search_schedule(Model(), schedule).counterexample == [], schedule

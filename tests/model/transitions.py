@@ -1,0 +1,267 @@
+"""The steps of the abstract replication protocol.
+
+The model allows more than the code does. The catalog promotes a member at any time, every
+configuration and proposal can arrive at any later time, and an old disk can hold any log that a
+primary has had. An empty catalog is rebuilt from a member's configuration, so it is a rollback too.
+
+Simplifications: a call between two members is atomic, and a log is durable at once. Liveness, table
+files, snapshots, incarnations and `server force-start` are not modelled.
+"""
+
+from collections.abc import Collection, Iterator
+
+from msgspec.structs import replace
+
+from tests.model.state import (
+    MEMBER_NAMES,
+    Candidate,
+    Configuration,
+    Log,
+    Member,
+    Primary,
+    Rule,
+    Starting,
+    State,
+    get_log_end,
+)
+
+IN_SYNC_SETS = ("AB", "AC", "BC", "ABC")
+
+Steps = Iterator[tuple[str, State]]
+"""The label of each possible step, and the state after it."""
+
+
+def is_prefix(prefix: tuple, sequence: tuple) -> bool:
+    return sequence[: len(prefix)] == prefix
+
+
+def write_catalog(state: State, configuration: Configuration) -> State:
+    configurations = state.configurations | {configuration}
+    return replace(state, catalog=configuration, configurations=configurations)
+
+
+def restart_member(state: State, name: str, log: Log, stored_generation: int) -> State:
+    generation = max(stored_generation, get_log_end(log)[0])
+    member = Member(name, log, generation, generation, Starting(), is_caught_up=False)
+    return state.update_member(member, unread_peers=MEMBER_NAMES.replace(name, ""))
+
+
+def get_accepting_peers(state: State, member: Member) -> Iterator[Member]:
+    for peer in state.get_peers(member):
+        if not isinstance(peer.role, Starting) and peer.generation <= member.generation:
+            yield peer
+
+
+def is_generation_confirmed(state: State, primary: Primary) -> bool:
+    return all(
+        member.generation == primary.configuration.generation and member.is_caught_up
+        for member in state.members
+        if member.name in primary.required
+    )
+
+
+class Model:
+    def __init__(self, removed_rules: Collection[Rule] = ()) -> None:
+        self._removed = tuple(removed_rules)
+
+    def generate_steps(self, state: State) -> Steps:
+        yield from self._change_catalog(state)
+        yield from self._restore_catalog(state)
+        for member in state.members:
+            yield from self._fail_member(state, member)
+            match member.role:
+                case Starting(has_read_catalog=False):
+                    yield from self._read_generation(state, member)
+                case Starting() | None:
+                    yield from self._probe_peers(state, member)
+                case Candidate() as candidate:
+                    yield from self._fence_peers(state, member, candidate)
+                    yield from self._lead_generation(state, member, candidate)
+                case Primary() as primary:
+                    yield from self._replicate_log(state, member, primary)
+                    yield from self._serve_clients(state, member, primary)
+                    yield from self._propose_in_sync(state, member, primary)
+                    yield from self._adopt_in_sync(state, member, primary)
+                    yield from self._confirm_catalog(state, member, primary)
+            if not isinstance(member.role, Starting):
+                yield from self._accept_promotion(state, member)
+
+    def _satisfies_rules(self, conditions: dict[Rule, bool]) -> bool:
+        return all(is_met or rule in self._removed for rule, is_met in conditions.items())
+
+    def _change_catalog(self, state: State) -> Steps:
+        current, version = state.catalog, state.catalog.version + 1
+        for name in current.in_sync if state.is_trusted else MEMBER_NAMES:
+            generation = current.generation + 1
+            generation += (MEMBER_NAMES.index(name) + 1 - generation) % len(MEMBER_NAMES)
+            in_sync = "".join(sorted({name, *current.in_sync}))
+            promoted = Configuration(generation, version, name, in_sync)
+            yield f"promote {name}", write_catalog(state, promoted)
+        for in_sync in IN_SYNC_SETS:
+            if (current, in_sync) in state.proposals:
+                changed = replace(current, version=version, in_sync=in_sync)
+                yield f"apply_proposal {in_sync}", write_catalog(state, changed)
+
+    def _restore_catalog(self, state: State) -> Steps:
+        keeps_trust = state.is_trusted and Rule.TAKEOVER_ENDS_TRUST in self._removed
+        for known in sorted(state.configurations):
+            label = f"g{known.generation} v{known.version} {known.in_sync}"
+            restored = replace(state, catalog=known, is_trusted=False)
+            yield f"roll_back {label}", replace(restored, boot_id=state.boot_id + 1)
+            if known != state.catalog and known.order >= state.catalog.order:
+                yield f"take_over {label}", replace(restored, is_trusted=keeps_trust)
+            if known != state.catalog and known.order == state.catalog.order:
+                successor = replace(known, version=known.version + 1)
+                yield f"resolve_divergence {label}", write_catalog(restored, successor)
+
+    def _fail_member(self, state: State, member: Member) -> Steps:
+        name = member.name
+        yield f"crash {name}", restart_member(state, name, member.log, member.stored_generation)
+        if state.lost_member in (None, name):
+            for log in sorted(state.logs):
+                generation, index = get_log_end(log)
+                restarted = restart_member(replace(state, lost_member=name), name, log, 0)
+                yield f"lose_disk {name} g{generation} i{index}", restarted
+
+    def _read_generation(self, state: State, member: Member) -> Steps:
+        may_vote = self._satisfies_rules({Rule.WAIT_FOR_ALL_MEMBERS: state.is_trusted})
+        member = replace(member, generation=max(member.generation, state.catalog.generation))
+        role = None if may_vote else Starting(has_read_catalog=True)
+        yield f"read_generation {member.name}", state.update_member(member, role=role)
+
+    def _probe_peers(self, state: State, member: Member) -> Steps:
+        for peer in state.members:
+            if peer.name not in member.unread_peers:
+                continue
+            changed = replace(
+                member,
+                unread_peers=member.unread_peers.replace(peer.name, ""),
+                peer_end=max(member.peer_end, peer.end),
+            )
+            if isinstance(member.role, Starting):
+                role = None if changed.is_verified else member.role
+                generation = max(member.generation, peer.generation)
+                changed = replace(changed, generation=generation, role=role)
+            yield f"probe {member.name} {peer.name}", state.update_member(changed)
+
+    def _fence_member(self, member: Member, generation: int) -> Member:
+        stored = member.stored_generation if Rule.DURABLE_FENCE in self._removed else generation
+        return replace(member, generation=generation, stored_generation=stored, role=None)
+
+    def _is_in_catalog(self, state: State, known: Configuration) -> bool:
+        if Rule.READ_SAME_CONFIGURATION in self._removed:
+            current = state.catalog
+            return known.generation == current.generation and known.version >= current.version
+        return known == state.catalog
+
+    def _accept_promotion(self, state: State, member: Member) -> Steps:
+        for known in sorted(state.configurations):
+            if known.primary != member.name or known.generation <= member.generation:
+                continue
+            if self._satisfies_rules({Rule.READ_BEFORE_FENCE: self._is_in_catalog(state, known)}):
+                fenced = self._fence_member(member, known.generation)
+                role = Candidate(known, state.boot_id, state.is_trusted)
+                yield f"accept_promotion {member.name}", state.update_member(fenced, role=role)
+
+    def _fence_peers(self, state: State, member: Member, candidate: Candidate) -> Steps:
+        for peer in get_accepting_peers(state, member):
+            role = replace(candidate, has_fenced=True)
+            is_witness = member.end >= peer.required_end
+            if is_witness and self._satisfies_rules({Rule.VERIFIED_WITNESS: peer.is_verified}):
+                role = replace(role, has_verified_witness=True)
+            if is_witness and not member.is_caught_up and peer.name in role.configuration.in_sync:
+                role = replace(role, has_in_sync_witness=True)
+            fenced = state.update_member(self._fence_member(peer, member.generation))
+            yield f"fence {member.name} {peer.name}", fenced.update_member(member, role=role)
+
+    def _may_lead(self, state: State, member: Member, candidate: Candidate) -> bool:
+        conditions = {Rule.FENCE_BEFORE_LEADING: candidate.has_fenced}
+        is_trusted = candidate.was_trusted
+        if Rule.READ_AFTER_FENCE not in self._removed:
+            is_trusted = state.is_trusted
+            conditions[Rule.READ_AFTER_FENCE] = self._is_in_catalog(state, candidate.configuration)
+            conditions[Rule.READ_BEFORE_FENCE] = candidate.boot_id == state.boot_id
+        if not is_trusted:
+            conditions[Rule.VERIFIED_CANDIDATE] = member.is_verified
+        has_log = member.is_caught_up or candidate.has_in_sync_witness
+        return (
+            member.end >= member.required_end
+            and (has_log if is_trusted else candidate.has_verified_witness)
+            and self._satisfies_rules(conditions)
+        )
+
+    def _lead_generation(self, state: State, member: Member, candidate: Candidate) -> Steps:
+        if self._may_lead(state, member, candidate):
+            name, generation = member.name, member.generation
+            log = (*member.log, (generation, 0))
+            role = Primary(candidate.configuration, acknowledged=frozenset(name))
+            state = state.update_member(Member(name, log, generation, generation, role))
+            yield f"lead {name}", replace(state, logs=state.logs | {log})
+
+    def _replicate_log(self, state: State, member: Member, primary: Primary) -> Steps:
+        for peer in get_accepting_peers(state, member):
+            standby = Member(peer.name, member.log, member.generation, member.generation)
+            role = replace(primary, acknowledged=primary.acknowledged | {peer.name})
+            changed = state.update_member(standby).update_member(member, role=role)
+            if state.lost_member in (member.name, peer.name):
+                changed = replace(changed, lost_member=None)
+            yield f"replicate {member.name} {peer.name}", changed
+
+    def _serve_clients(self, state: State, member: Member, primary: Primary) -> Steps:
+        name, committed = member.name, state.committed_writes
+        writes = tuple(write_id for _, write_id in member.log if write_id)
+        is_current = is_prefix(committed, writes)
+        if primary.required <= primary.acknowledged:
+            serving = state.update_member(member, role=replace(primary, is_serving=True))
+            if is_current:
+                serving = replace(serving, committed_writes=writes)
+            elif not is_prefix(writes, committed):
+                serving = replace(serving, violation="two committed logs diverge")
+            yield f"commit {name}", serving
+        if not primary.is_serving:
+            return
+        if not is_current and is_generation_confirmed(state, primary):
+            yield f"read {name}", replace(state, violation="a read misses a committed write")
+        log = (*member.log, (member.generation, state.write_count + 1))
+        written = replace(state, logs=state.logs | {log}, write_count=state.write_count + 1)
+        role = replace(primary, acknowledged=frozenset(name))
+        yield f"write {name}", written.update_member(member, log=log, role=role)
+
+    def _propose_in_sync(self, state: State, member: Member, primary: Primary) -> Steps:
+        eligible = primary.required | primary.acknowledged
+        for in_sync in IN_SYNC_SETS:
+            if member.name in in_sync and eligible.issuperset(in_sync):
+                proposals = state.proposals | {(primary.configuration, in_sync)}
+                role = replace(primary, proposed=primary.proposed.union(in_sync))
+                changed = replace(state, proposals=proposals).update_member(member, role=role)
+                yield f"propose {member.name} {in_sync}", changed
+
+    def _adopt_in_sync(self, state: State, member: Member, primary: Primary) -> Steps:
+        current = primary.configuration
+        keeps_acknowledgements = Rule.ACKNOWLEDGE_AFTER_CHANGE in self._removed
+        acknowledged = primary.acknowledged if keeps_acknowledgements else frozenset(member.name)
+        for known in sorted(state.configurations):
+            if known.generation != current.generation or known.version <= current.version:
+                continue
+            if primary.proposed and known == state.catalog:
+                role = replace(primary, reply=known)
+                yield f"send_reply {member.name}", state.update_member(member, role=role)
+            conditions = {
+                Rule.ADOPT_ONLY_OWN_REPLY: known == primary.reply,
+                Rule.ADOPT_ONLY_REQUIRED_MEMBERS: primary.required.issuperset(known.in_sync),
+            }
+            if self._satisfies_rules(conditions):
+                role = Primary(known, acknowledged, primary.is_serving)
+                yield f"adopt {member.name} {known.in_sync}", state.update_member(member, role=role)
+
+    def _confirm_catalog(self, state: State, member: Member, primary: Primary) -> Steps:
+        if state.is_trusted or primary.configuration.order != state.catalog.order:
+            return
+        conditions = {
+            Rule.TRUST_ONLY_SERVING: primary.is_serving,
+            Rule.TRUST_ONLY_CONFIRMED: is_generation_confirmed(state, primary),
+            Rule.TRUST_ONLY_WITHOUT_PROPOSAL: not primary.proposed,
+            Rule.TRUST_ONLY_SAME_CONFIGURATION: primary.configuration == state.catalog,
+        }
+        if self._satisfies_rules(conditions):
+            yield f"confirm_catalog {member.name}", replace(state, is_trusted=True)
