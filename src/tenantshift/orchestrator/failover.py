@@ -71,7 +71,9 @@ def change_in_sync(transaction: RecordTransaction, request: ProposeInSync) -> Se
     server = _read_server(transaction, request.server, request.incarnation, request.expected)
     if server.incarnation != request.incarnation:
         return server
-    changed = rules.apply_in_sync_proposal(server.configuration, request.expected, request.in_sync)
+    changed = rules.apply_in_sync_proposal(
+        server.configuration, request.expected, request.in_sync, request.confirmed_boot_id
+    )
     return _put_server(transaction, replace(server, configuration=changed))
 
 
@@ -79,11 +81,10 @@ def promote_member(
     transaction: RecordTransaction, request: RequestPromotion, reported: LogPosition
 ) -> tuple[ServerRecord, str | None]:
     """Return the server's record, and the reason if the member's log is too old to promote."""
-    stored = transaction.get(SERVERS[request.server])
     server = _read_server(transaction, request.server, request.incarnation, request.expected)
     current = server.configuration
     is_current = (server.incarnation, current) == (request.incarnation, request.expected)
-    may_be_stale = server.confirmed_boot_id != transaction.boot_id or server != stored
+    may_be_stale = rules.may_be_stale(current, transaction.boot_id)
     candidates = server.members if may_be_stale else current.in_sync
     if not is_current or request.member not in candidates or server.is_lost:
         return server, None
@@ -92,8 +93,9 @@ def promote_member(
     is_empty = request.log_end == EMPTY_LOG_POSITION
     if request.log_end < reported or (is_empty and ledger.placement_count):
         return _refuse_old_log(transaction, server, request, reported, not ledger.is_empty)
-    promoted = rules.apply_promotion(current, server.members, request.member, request.log_end)
-    promoted = replace(promoted, may_be_stale=may_be_stale)
+    promoted = rules.apply_promotion(
+        current, server.members, request.member, request.log_end, transaction.boot_id
+    )
     server = replace(server, configuration=promoted, quarantine_reason=None)
     return _put_server(transaction, server), None
 
@@ -208,8 +210,7 @@ class Failover:
         server = await self._catalog.read_record(SERVERS[request.server])
         if server is None:
             raise build_unknown_server_error(request.server)
-        may_be_stale = server.confirmed_boot_id != self._fleet.boot_id
-        return replace(self._fleet.get_assignment_reply(server), may_be_stale=may_be_stale)
+        return self._fleet.get_assignment_reply(server)
 
     async def propose_in_sync(self, request: ProposeInSync) -> AssignmentReply:
         change = partial(change_in_sync, request=request)

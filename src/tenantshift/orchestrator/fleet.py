@@ -113,7 +113,7 @@ class Fleet:
             server_count=self._server_count,
             catalog=version if self.is_confirmed(server) else None,
         )
-        return AssignmentReply(assignment, self.get_member_addresses(server))
+        return AssignmentReply(assignment, self.get_member_addresses(server), self.boot_id)
 
     def get_move_totals(self, operation_id: str) -> dict[str, MoveTotals]:
         """Return the operation's records in `MOVE_TOTALS`, by name. The operation deletes them."""

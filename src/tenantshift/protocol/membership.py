@@ -14,7 +14,6 @@ from tenantshift.protocol.types import (
 )
 
 HEARTBEAT_INTERVAL_SECONDS = 1.0
-MIN_IN_SYNC_COUNT = 2
 _INTERVAL_SECONDS_PER_MEMBER = 0.001
 _STANDBY_INTERVAL_SECONDS_PER_MEMBER = 0.018
 _MAX_STANDBY_INTERVAL_SECONDS = 9.0
@@ -51,7 +50,9 @@ class ReplicaConfiguration(Struct, frozen=True, array_like=True):
     primary_log_end: LogPosition = EMPTY_LOG_POSITION
     """As of the promotion request. A primary that has since lost these entries must decline."""
     may_be_stale: bool = False
-    """A restarted catalog made the promotion, and may have forgotten a change of `in_sync`."""
+    """No primary has confirmed `in_sync` to the catalog boot `boot_id`."""
+    boot_id: str | None = None
+    """The catalog boot of the promotion, or of the primary's last confirmation."""
 
     @property
     def order(self) -> tuple[int, int]:
@@ -78,8 +79,7 @@ class ServerAssignment(Struct, frozen=True, kw_only=True):
 class AssignmentReply(Struct, frozen=True):
     assignment: ServerAssignment
     member_addresses: dict[str, str]  # RPC addresses of the members that have registered
-    may_be_stale: bool = False
-    """For `ReadAssignment`: the server is new, or has not confirmed a restarted catalog."""
+    boot_id: str  # of the catalog
 
 
 class MemberReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -156,3 +156,5 @@ class ProposeInSync(Request[AssignmentReply], frozen=True, kw_only=True):
     incarnation: int
     expected: ReplicaConfiguration
     in_sync: tuple[str, ...]
+    confirmed_boot_id: str | None = None
+    """A catalog boot since whose start every member of `in_sync` has followed this primary."""

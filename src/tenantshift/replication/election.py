@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable, Sequence
 
 import structlog
+from msgspec.structs import replace
 
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.failpoints import reach_failpoint
@@ -71,16 +72,16 @@ class Election:
             return max(contact_time + SILENCE_SECONDS - loop.time(), 0.01)
         generation = self._group.configuration.generation
         replies = await self._probe_peers()
-        if len(replies) == len(self._group.members) - 1:  # The required log may have been lost.
-            newest_end = max(reply.end for reply in (self._describe_member(), *replies.values()))
-            standby.required_end = min(standby.required_end, newest_end)
+        reports = replies | {self._group.own.name: self._describe_member()}
+        if len(reports) == len(self._group.members):
+            standby.limit_required_end(max(report.log.end for report in reports.values()))
         has_changed = (standby.last_contact_time, self._group.configuration.generation) != (
             contact_time,
             generation,
         )
         if has_changed or any(reply.has_primary for reply in replies.values()):
             self._deferring_since = None
-        elif self._can_lead(replies) and self._is_next_candidate(replies, loop.time()):
+        elif self._is_next_candidate(reports, loop.time()):
             await self._request_promotion()
         self._retry_seconds = min(self._retry_seconds * 1.1, MAX_RETRY_SECONDS)
         return self._retry_seconds
@@ -94,27 +95,22 @@ class Election:
             self.suspects = [n for n in names if n not in replies or replies[n].is_stalled]
         return replies
 
-    def _can_lead(self, replies: dict[str, ProbeReply]) -> bool:
+    def _list_candidates(self, reports: dict[str, ProbeReply]) -> list[str]:
         group = self._group
-        own, in_sync = self._describe_member(), group.configuration.in_sync
-        peer_ends = [reply.end for name, reply in replies.items() if name in in_sync]
-        required_end = max(reply.required_end for reply in (own, *replies.values()))
-        if own.end < required_end or (len(group.members) > 1 and not replies):
-            return False
-        if group.own.name not in in_sync:  # A lost catalog may have forgotten that it joined.
-            return bool(peer_ends) and max(peer_ends) < required_end
-        if not rules.needs_log_comparison(self._standby.is_caught_up, len(group.members)):
-            return True
-        return bool(peer_ends) and all(rules.is_log_current(own.end, end) for end in peer_ends)
+        configuration = replace(group.configuration, may_be_stale=group.may_be_stale())
+        logs = {name: reports[name].log for name in group.members if name in reports}
+        return [
+            name for name in logs if rules.can_lead(name, logs, configuration, len(group.members))
+        ]
 
-    def _is_next_candidate(self, replies: dict[str, ProbeReply], now: float) -> bool:
-        candidates = replies | {self._group.own.name: self._describe_member()}
-
+    def _is_next_candidate(self, reports: dict[str, ProbeReply], now: float) -> bool:
         def get_rank(name: str) -> tuple[bool, bool, LogPosition]:
-            candidate = candidates[name]
-            return not candidate.is_stalled, candidate.is_complete, candidate.end
+            report = reports[name]
+            return not report.is_stalled, report.is_complete, report.log.end
 
-        names = [name for name in self._group.configuration.in_sync if name in candidates]
+        names = self._list_candidates(reports)
+        if self._group.own.name not in names:
+            return False
         if self._deferring_since is None:
             self._deferring_since = now
         is_best = max(names, key=get_rank) == self._group.own.name
@@ -129,7 +125,7 @@ class Election:
             incarnation=group.incarnation,
             expected=group.configuration,
             member=group.own.name,
-            log_end=self._describe_member().end,
+            log_end=self._standby.summarize_log().end,
         )
         try:
             reach_failpoint("replication.before_promotion")

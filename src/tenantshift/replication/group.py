@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from tenantshift.protocol.errors import StaleIncarnationError, UnreachableError
 from tenantshift.protocol.membership import AssignmentReply, ReplicaConfiguration
 from tenantshift.protocol.network import Network, ReplyT, Request
+from tenantshift.replication import rules
 from tenantshift.replication.interfaces import Peer
 from tenantshift.replication.messages import Envelope
 
@@ -24,9 +25,13 @@ class ReplicaGroup:
     call_orchestrator: Callable[[Request[AssignmentReply]], Awaitable[AssignmentReply]]
     on_configuration: Callable[[], None]
     addresses: dict[str, str] = field(default_factory=dict)
+    catalog_boot_id: str | None = None  # from the last reply of an orchestrator
 
     def get_peer_names(self) -> list[str]:
         return [name for name in self.members if name != self.own.name]
+
+    def may_be_stale(self) -> bool:
+        return rules.may_be_stale(self.configuration, self.catalog_boot_id)
 
     def observe_configuration(self, configuration: ReplicaConfiguration) -> None:
         if configuration.order > self.configuration.order:

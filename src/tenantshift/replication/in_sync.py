@@ -7,7 +7,7 @@ import structlog
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.failpoints import reach_failpoint
-from tenantshift.protocol.membership import MIN_IN_SYNC_COUNT, ProposeInSync
+from tenantshift.protocol.membership import ProposeInSync
 from tenantshift.replication import rules
 from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.local_log import LocalLog
@@ -21,6 +21,8 @@ class InSyncTracker:
 
     A standby joins in two steps. First commits start to wait for it. It is proposed once it has
     applied all that was appended before, and holds the files that those records refer to.
+
+    After a catalog restart, a proposal also confirms the configuration, even an unchanged one.
     """
 
     def __init__(
@@ -37,16 +39,25 @@ class InSyncTracker:
         self._configuration = group.configuration
         self._proposals: list[tuple[str, ...]] = []  # sent for the version of `_configuration`
         self._join_indexes: dict[str, int] = {}
+        self._is_serving = False
         self._wakeup = Wakeup()
         self.required_links = self._select_required_links()
 
+    def observe_serving(self) -> None:
+        """The generation record has committed, so every member of `in_sync` has the log."""
+        self._is_serving = True
+        self._wakeup.notify()
+
     def observe_configuration(self) -> None:
         """Adopt a newer configuration of the same generation, which voids all proposals."""
-        self._configuration = self._group.configuration
+        previous, self._configuration = self._configuration, self._group.configuration
         self._proposals.clear()
         for name in self._configuration.in_sync:
             self._join_indexes.pop(name, None)
-        logger.info("in_sync_changed", in_sync=self._configuration.in_sync)
+        if self._configuration.in_sync != previous.in_sync:
+            logger.info("in_sync_changed", in_sync=self._configuration.in_sync)
+        for link in self._links:
+            link.confirmation_wakeup.notify()
         self._update_required_links()
 
     def review_links(self, last_queued_index: int) -> None:
@@ -77,8 +88,27 @@ class InSyncTracker:
             *(link.name for link in self._links if self._is_in_sync(link)),
         ]
         in_sync = tuple(name for name in self._group.members if name in names)
+        if not self._links or len(in_sync) < rules.count_majority(len(self._group.members)):
+            return None
         is_settled = in_sync == self._configuration.in_sync and not self._proposals
-        return None if is_settled or len(in_sync) < MIN_IN_SYNC_COUNT else in_sync
+        return None if is_settled and not self._can_confirm(in_sync) else in_sync
+
+    def _can_confirm(self, in_sync: tuple[str, ...]) -> bool:
+        """Return whether a proposal of `in_sync` should make a restarted catalog trust it.
+
+        An earlier boot may have applied another proposal, whose reply could still arrive.
+        """
+        group = self._group
+        return (
+            self._is_serving
+            and group.may_be_stale()
+            and all(proposal == in_sync for proposal in self._proposals)
+            and all(
+                link.confirmed_boot_id == group.catalog_boot_id
+                for link in self._links
+                if link.name in in_sync
+            )
+        )
 
     def _is_in_sync(self, link: StandbyLink) -> bool:
         if link.name not in self._join_indexes:
@@ -97,6 +127,7 @@ class InSyncTracker:
             incarnation=group.incarnation,
             expected=self._configuration,
             in_sync=in_sync,
+            confirmed_boot_id=group.catalog_boot_id if self._can_confirm(in_sync) else None,
         )
         if in_sync not in self._proposals:
             failures = {link.name: [f.name for f in link.get_failures()] for link in self._links}

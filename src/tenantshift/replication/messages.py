@@ -72,8 +72,15 @@ class InstallSnapshot(Request[StandbyState], frozen=True):
     is_last: bool
 
 
-class FenceMember(Request[LogPosition], frozen=True):
-    """Reject the generations below `generation`, and reply with the end of the log."""
+class LogSummary(Struct, frozen=True):
+    end: LogPosition
+    is_caught_up: bool
+    required_end: LogPosition | None
+    """No entry that the member acknowledged and then lost is after this. None if unknown."""
+
+
+class FenceMember(Request[LogSummary], frozen=True):
+    """Reject the generations below `generation`."""
 
     envelope: Envelope
     generation: int
@@ -84,8 +91,7 @@ class ProbeReply(Struct, frozen=True):
     has_primary: bool  # it is a working primary, or has just heard from one
     is_stalled: bool  # it is a primary that cannot commit
     is_complete: bool  # it is ready, and holds the files of every copy
-    end: LogPosition
-    required_end: LogPosition  # It supports no candidate whose log ends before this.
+    log: LogSummary
 
 
 class ProbeMember(Request[ProbeReply], frozen=True):

@@ -170,7 +170,7 @@ class Primary:
         if self._blocked_ticks and not self.in_sync.is_blocked():
             self._blocked_ticks = 0
         if self._in_flight is not None:
-            indexes = [log.durable.index, *(link.acknowledged_index for link in links)]
+            indexes = [log.durable.index, *(link.get_committable_index() for link in links)]
             log.commit_through(rules.get_commit_index(indexes, self.generation_record.index))
             if log.applied == log.end:
                 self._finish_entry(self._in_flight)
@@ -211,6 +211,7 @@ class Primary:
             logger.info("serving", position=str(self.generation_record))
             self._state_machine.start_serving(self.generation_record.generation)
             self._on_serving()
+            self.in_sync.observe_serving()
             for link in self._links:
                 link.confirmation_wakeup.notify()
         self._start_entry()

@@ -7,7 +7,7 @@ import structlog
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.data import ProbePrimary
 from tenantshift.protocol.environment import Environment
-from tenantshift.protocol.errors import NotPrimaryError, TenantshiftError, UnavailableError
+from tenantshift.protocol.errors import NotPrimaryError, UnavailableError
 from tenantshift.protocol.membership import (
     AssignmentReply,
     ForceStart,
@@ -16,18 +16,14 @@ from tenantshift.protocol.membership import (
     ServerAssignment,
 )
 from tenantshift.protocol.network import Dispatcher
-from tenantshift.replication import messages, rules
+from tenantshift.replication import messages
 from tenantshift.replication.control_plane import ControlPlaneClient
-from tenantshift.replication.election import (
-    PROBE_TIMEOUT_SECONDS,
-    SILENCE_SECONDS,
-    Election,
-    probe_members,
-)
+from tenantshift.replication.election import SILENCE_SECONDS, Election, probe_members
 from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.interfaces import Peer, StateMachine
 from tenantshift.replication.local_log import LocalLog
 from tenantshift.replication.primary import Primary
+from tenantshift.replication.promotion import validate_promotion
 from tenantshift.replication.restart import Restart
 from tenantshift.replication.standby import Standby
 
@@ -60,7 +56,7 @@ class Replica:
         self._boot_id = environment.random.randrange(1, 1 << 63)
         self._report_change = control_plane.report_change
         self._primary: Primary | None = None
-        self._restart = Restart(self.group)
+        self._is_validating_promotion = False
         self._wakeup = Wakeup()
 
     def attach(self, log: LocalLog, state_machine: StateMachine, dispatcher: Dispatcher) -> None:
@@ -70,6 +66,7 @@ class Replica:
             self.group, log, state_machine, self._boot_id, self._step_down, self._report_change
         )
         self._election = Election(self.group, self._standby, self._describe_member)
+        self._restart = Restart(self.group, log, self._standby)
         log.on_durable = lambda: (self._primary or self._standby).observe_progress()
         dispatcher.register(messages.AppendEntries, self._standby.append_entries)
         dispatcher.register(messages.ConfirmGeneration, self._standby.confirm_generation)
@@ -108,6 +105,7 @@ class Replica:
     def observe_assignment(self, reply: AssignmentReply) -> None:
         if reply.assignment.incarnation == self.group.incarnation:
             self.group.addresses.update(reply.member_addresses)
+            self.group.catalog_boot_id = reply.boot_id
             self.group.observe_configuration(reply.assignment.configuration)
 
     def build_report(self) -> MemberReport:
@@ -127,19 +125,20 @@ class Replica:
         return self._primary
 
     async def _run_roles(self) -> None:
-        generation, self._standby.required_end = await self._restart.read_bounds(self._log.end)
-        self._standby.raise_generation(generation)
         while True:
             configuration = self.group.configuration
             if self._is_promoted(configuration):
                 await self._lead_generation(configuration)
+            elif self._restart.needs_bounds():
+                await self._restart.read_bounds()
             else:
                 await self._wakeup.wait(await self._election.check_primary())
 
     def _is_promoted(self, configuration: ReplicaConfiguration) -> bool:
         return (
             configuration.primary == self.group.own.name
-            and configuration.generation > (self._standby.generation or 0)
+            and self._standby.generation is not None
+            and configuration.generation > self._standby.generation
             and self._log.end >= configuration.primary_log_end
             and self._standby.installation is None
         )
@@ -147,66 +146,36 @@ class Replica:
     async def _lead_generation(self, configuration: ReplicaConfiguration) -> None:
         standby, generation = self._standby, configuration.generation
         standby.raise_generation(generation)
-        if not await self._has_current_log(configuration):
-            standby.restart_catch_up()
+        suspects = tuple(self._election.suspects)  # A stalled primary probes once it is fenced.
+        self._is_validating_promotion = True
+        is_valid = await validate_promotion(self.group, standby.summarize_log(), suspects)
+        self._is_validating_promotion = False
+        if not is_valid:
             logger.info("promotion_declined", generation=generation, log_end=str(self._log.end))
             return
         if standby.generation != generation or self.group.configuration.generation != generation:
             return
         logger.info("promoted", generation=generation, unresponsive=self._election.suspects)
-        standby.is_caught_up = True
+        standby.mark_caught_up()
         self._primary = Primary(
             self.group,
             self._log,
             self._state_machine,
             self._report_serving,
             standby.raise_generation,
-            self._check_readiness,
+            self._update_readiness,
         )
         try:
-            await self._primary.run(self._election.suspects)
+            await self._primary.run(suspects)
         finally:
             self._step_down()
 
-    async def _has_current_log(self, configuration: ReplicaConfiguration) -> bool:
-        """Return whether this log is known to hold every committed entry.
-
-        If it is not, this member declines the promotion, and another one wins the next election.
-        That has the effect of adopting the greater log, without a transfer.
-        """
-        generation, member_count = configuration.generation, len(self.group.members)
-        peers = sorted(self.group.get_peer_names(), key=self._election.suspects.__contains__)
-        needs_comparison = rules.needs_log_comparison(self._standby.is_caught_up, member_count)
-        if needs_comparison and self._log.end < self._standby.required_end:
-            return False
-        missing_witness_count = rules.count_witnesses(configuration, member_count)
-        for name in peers:
-            is_decisive = needs_comparison and name in configuration.in_sync
-            if not is_decisive and missing_witness_count <= 0:
-                continue
-            is_current = await self._compare_log(name, generation)
-            if is_current:  # A newer log is no witness, but its extra entries may be uncommitted.
-                missing_witness_count -= 1
-                needs_comparison &= not is_decisive
-            elif is_decisive and is_current is not None:
-                return False
-        return not needs_comparison and missing_witness_count <= 0
-
-    async def _compare_log(self, name: str, generation: int) -> bool | None:
-        """Fence a member, and return whether this log is at least as new. None without a reply."""
-        request = messages.FenceMember(self.group.build_envelope(name), generation)
-        try:
-            peer_end = await self.group.call_member(name, request, PROBE_TIMEOUT_SECONDS)
-        except TenantshiftError:
-            return None
-        return rules.is_log_current(self._log.end, peer_end)
-
     def _report_serving(self) -> None:
-        self._check_readiness()
+        self._update_readiness()
         self._report_change()
 
-    def _check_readiness(self) -> bool:
-        """Like a standby, a restarted primary counts as a replica only once it has every file."""
+    def _update_readiness(self) -> bool:
+        """Mark a restarted primary as ready once it has every file, and return whether it is."""
         standby, is_only_member = self._standby, len(self.group.members) == 1
         if not standby.is_ready and (is_only_member or self._state_machine.is_complete()):
             standby.mark_ready()
@@ -258,7 +227,7 @@ class Replica:
         self.group.accept_envelope(request.envelope)
         if request.is_restarting:
             reply = self._describe_member()
-            await self._log.wait_until_durable(reply.end)
+            await self._log.wait_until_durable(reply.log.end)
             return reply
         if self._standby.generation is None:
             raise UnavailableError("this member has not read its generation from the catalog")
@@ -270,12 +239,12 @@ class Replica:
     def _describe_member(self) -> messages.ProbeReply:
         silence_seconds = asyncio.get_running_loop().time() - self._standby.last_contact_time
         is_stalled = self._primary is not None and self._primary.is_stalled()
-        has_primary = self._primary is not None or silence_seconds < RECENT_CONTACT_SECONDS
+        is_leading = self._primary is not None or self._is_validating_promotion
+        has_primary = is_leading or silence_seconds < RECENT_CONTACT_SECONDS
         return messages.ProbeReply(
             configuration=self.group.configuration,
             has_primary=has_primary and not is_stalled,
             is_stalled=is_stalled,
             is_complete=self._standby.is_complete(),
-            end=self._log.end,
-            required_end=self._standby.required_end,
+            log=self._standby.summarize_log(),
         )

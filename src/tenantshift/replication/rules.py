@@ -3,12 +3,23 @@
 Callers use `rules.NAME`, so that a test can replace one rule and show that it is necessary.
 """
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from tenantshift.protocol.membership import MIN_IN_SYNC_COUNT, ReplicaConfiguration
+from tenantshift.protocol.membership import ReplicaConfiguration
 from tenantshift.protocol.types import LogPosition
+from tenantshift.replication.messages import LogSummary
+
+
+def count_majority(member_count: int) -> int:
+    """Return the minimum size of `in_sync`."""
+    return member_count // 2 + 1
+
+
+def may_be_stale(configuration: ReplicaConfiguration, catalog_boot_id: str | None) -> bool:
+    """Return whether the catalog may have forgotten a promotion or a change of `in_sync`."""
+    return configuration.may_be_stale or configuration.boot_id != catalog_boot_id
 
 
 def get_commit_index(durable_indexes: Iterable[int], generation_record_index: int) -> int:
@@ -18,6 +29,15 @@ def get_commit_index(durable_indexes: Iterable[int], generation_record_index: in
     """
     index = min(durable_indexes)
     return index if index >= generation_record_index else 0
+
+
+def counts_towards_commit(confirmed_version: int, current_version: int) -> bool:
+    """Return whether a standby's acknowledgements count, given the last version it confirmed.
+
+    An old catalog lets a deposed primary remove its successor from `in_sync`. The successor may
+    since have replaced an entry that this standby had acknowledged.
+    """
+    return confirmed_version == current_version
 
 
 def get_confirmed_read_count(read_count: int, counts_by_peer: Iterable[int]) -> int:
@@ -43,26 +63,60 @@ def get_restart_generation(catalog_generation: int, disk_generation: int) -> int
     return max(catalog_generation, disk_generation)
 
 
-def needs_every_peer(may_be_stale: bool) -> bool:
+def needs_every_peer(is_unconfirmed: bool) -> bool:
     """Return whether a restarted member must read the log end of all others before it votes.
 
     If both the catalog and this member have lost data, any one other member may be the only one
     that holds a committed entry. Two members cannot distinguish that from a power loss.
     """
-    return may_be_stale
+    return is_unconfirmed
 
 
-def needs_log_comparison(is_caught_up: bool, member_count: int) -> bool:
-    """Return whether a promoted member must compare its log with another in-sync member's."""
-    return not is_caught_up and member_count > 1
+def can_lead(
+    candidate: str,
+    logs: Mapping[str, LogSummary],
+    configuration: ReplicaConfiguration,
+    member_count: int,
+) -> bool:
+    """Return whether `logs`, by member, show that `candidate` has every committed entry."""
+    own = logs[candidate]
+    if configuration.may_be_stale:
+        witnesses = [name for name, log in logs.items() if is_witness(own.end, log)]
+        return candidate in witnesses and has_quorum(len(witnesses), member_count)
+    if candidate not in configuration.in_sync or not has_quorum(len(logs), member_count):
+        return False
+    if not needs_log_comparison(own.is_caught_up):
+        return True
+    peer_ends = [
+        logs[name].end for name in logs.keys() & configuration.in_sync if name != candidate
+    ]
+    return bool(peer_ends) and all(is_log_current(own.end, end) for end in peer_ends)
 
 
-def count_witnesses(configuration: ReplicaConfiguration, member_count: int) -> int:
-    """Return how many members, in sync or not, must have no newer log than a promoted member.
+def has_quorum(fenced_count: int, member_count: int) -> bool:
+    """Return whether the fenced members overlap any `in_sync` that an old catalog could accept."""
+    return fenced_count >= count_majority(member_count)
 
-    If `in_sync` cannot be trusted, it and those members must overlap every possible in-sync set.
+
+def is_witness(candidate_end: LogPosition, log: LogSummary) -> bool:
+    """Return whether a candidate has every committed entry that a member ever acknowledged."""
+    return log.required_end is not None and is_log_current(
+        candidate_end, max(log.end, log.required_end)
+    )
+
+
+def is_promotion_current(configuration: ReplicaConfiguration, catalog_boot_id: str) -> bool:
+    """Return whether a promotion is valid, given the catalog's boot after the fencing.
+
+    A fence is in memory, so a member that restarts relies on the catalog's generation. An old
+    catalog that was confirmed before the fencing would give it an older one.
     """
-    return max(0, member_count - MIN_IN_SYNC_COUNT) if configuration.may_be_stale else 0
+    return configuration.boot_id == catalog_boot_id
+
+
+def needs_log_comparison(is_caught_up: bool) -> bool:
+    """Return whether a promoted member must compare its log with another in-sync member's."""
+    return not is_caught_up
 
 
 def get_fenced_generation(own_generation: int, candidate_generation: int) -> int:
@@ -76,16 +130,25 @@ def is_log_current(own_end: LogPosition, peer_end: LogPosition) -> bool:
 
 
 def apply_in_sync_proposal(
-    current: ReplicaConfiguration, expected: ReplicaConfiguration, in_sync: tuple[str, ...]
+    current: ReplicaConfiguration,
+    expected: ReplicaConfiguration,
+    in_sync: tuple[str, ...],
+    confirmed_boot_id: str | None,
 ) -> ReplicaConfiguration:
     """Return the configuration after a primary's proposal, which may have been delayed."""
     if current != expected:
         return current
+    if confirmed_boot_id is not None:
+        current = replace(current, may_be_stale=False, boot_id=confirmed_boot_id)
     return replace(current, version=current.version + 1, in_sync=in_sync)
 
 
 def apply_promotion(
-    current: ReplicaConfiguration, members: Sequence[str], member: str, log_end: LogPosition
+    current: ReplicaConfiguration,
+    members: Sequence[str],
+    member: str,
+    log_end: LogPosition,
+    catalog_boot_id: str,
 ) -> ReplicaConfiguration:
     """Return the configuration in which `member` is the primary.
 
@@ -94,5 +157,12 @@ def apply_promotion(
     """
     generation = current.generation + 1
     generation += (members.index(member) + 1 - generation) % len(members)
-    in_sync = tuple(name for name in members if name == member or name in current.in_sync)
-    return ReplicaConfiguration(in_sync, generation, current.version + 1, member, log_end)
+    return ReplicaConfiguration(
+        in_sync=tuple(name for name in members if name == member or name in current.in_sync),
+        generation=generation,
+        version=current.version + 1,
+        primary=member,
+        primary_log_end=log_end,
+        may_be_stale=may_be_stale(current, catalog_boot_id),
+        boot_id=catalog_boot_id,
+    )

@@ -20,6 +20,7 @@ from tenantshift.replication.messages import (
     FenceMember,
     InstallSnapshot,
     LogMismatchError,
+    LogSummary,
     PrimaryState,
     StandbyState,
 )
@@ -42,7 +43,7 @@ class Standby:
         self.generation: int | None = None  # None: not read from the catalog yet, or stopped
         self.primary: Peer | None = None
         self.is_caught_up = False
-        self.required_end = EMPTY_LOG_POSITION  # of a primary's log, until this member catches up
+        self.required_end: LogPosition | None = None  # see `LogSummary`
         self.is_ready = False
         self.last_contact_time = -math.inf  # plus `IDLE_DELAY_SECONDS` if the primary is idle
         self.installation: asyncio.Task[None] | None = None
@@ -80,10 +81,16 @@ class Standby:
         is_current = target is not None and self._log.applied.generation == target.generation
         return self._has_applied_target and is_current
 
-    def restart_catch_up(self) -> None:
-        """Stop trusting this member's log, as after a restart."""
-        self.is_caught_up = self.is_ready = self._has_applied_target = False
-        self._catch_up_target = None
+    def summarize_log(self) -> LogSummary:
+        return LogSummary(self._log.end, self.is_caught_up, self.required_end)
+
+    def limit_required_end(self, newest_end: LogPosition) -> None:
+        """Stop requiring an entry after `newest_end`, the greatest log end of all members."""
+        if self.required_end is not None:
+            self.required_end = min(self.required_end, newest_end)
+
+    def mark_caught_up(self) -> None:
+        self.is_caught_up, self.required_end = True, EMPTY_LOG_POSITION
 
     def mark_ready(self) -> None:
         self.is_ready = True
@@ -104,9 +111,8 @@ class Standby:
         log.discard_through(log.applied.index)
         if self.is_ready or target is None or not log.contains(target.end):
             return
-        self.is_caught_up |= log.durable.index >= target.end.index
-        if self.is_caught_up:
-            self.required_end = EMPTY_LOG_POSITION
+        if log.durable.index >= target.end.index:
+            self.mark_caught_up()
         # Until its generation record commits, a primary does not know what is committed.
         is_current = log.applied.generation == target.generation
         # That record may need this member to join, and no commit depends on its files before then.
@@ -151,19 +157,20 @@ class Standby:
                 await self._install_received_snapshot(request.position)
         return self._build_state(request.primary.envelope)
 
-    async def fence_member(self, request: FenceMember) -> LogPosition:
+    async def fence_member(self, request: FenceMember) -> LogSummary:
         generation = self._get_generation(request.envelope)
         if generation > request.generation:
             raise UnavailableError(f"generation={request.generation} is older than {generation}")
         self.raise_generation(rules.get_fenced_generation(generation, request.generation))
         self.last_contact_time = asyncio.get_running_loop().time()
-        return max(self._log.end, self.required_end)
+        return self.summarize_log()
 
     async def _install_received_snapshot(self, position: LogPosition) -> None:
         snapshot, self._snapshot = bytes(self._snapshot), bytearray()
         self._log.require_uncommitted(position)
         logger.info("installing_snapshot", position=str(position), log_end=str(self._log.end))
-        self.restart_catch_up()
+        self.is_caught_up = self.is_ready = self._has_applied_target = False
+        self._catch_up_target = None
         self.installation = asyncio.create_task(self._log.install_snapshot(position, snapshot))
         try:
             await self.installation

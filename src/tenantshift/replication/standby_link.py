@@ -11,6 +11,7 @@ from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.errors import TenantshiftError, UnreachableError
 from tenantshift.protocol.network import Request
 from tenantshift.protocol.types import LogPosition
+from tenantshift.replication import rules
 from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.interfaces import Peer, StateMachine
 from tenantshift.replication.local_log import LocalLog
@@ -80,8 +81,9 @@ class StandbyLink:
         self.name = name
         self.state: StandbyState | None = None
         self.matched_index = 0  # the standby's disk has the primary's log up to here
-        self.acknowledged_index = 0  # the part of that which counts towards commits
+        self.acknowledged_index = 0  # the part of that which it held while caught up
         self.confirmed_read_count = 0
+        self.confirmed_boot_id: str | None = None  # of the catalog
         self.entries_wakeup = Wakeup()
         self.confirmation_wakeup = Wakeup()
         self._owner = owner
@@ -89,6 +91,7 @@ class StandbyLink:
         self._log = log
         self._state_machine = state_machine
         self._envelope = group.build_envelope(name)
+        self._confirmed_version = 0  # of the configuration
         self._snapshot_count = 0
         self._symptom_ticks: Counter[Symptom] = Counter()
         self._has_replied = False
@@ -97,6 +100,11 @@ class StandbyLink:
 
     def get_peer(self) -> Peer:
         return Peer(self.name, self._group.addresses.get(self.name, ""), self._get_boot_id())
+
+    def get_committable_index(self) -> int:
+        version = self._group.configuration.version
+        is_current = rules.counts_towards_commit(self._confirmed_version, version)
+        return self.acknowledged_index if is_current else 0
 
     def presume_failed(self) -> None:
         """Treat the standby as failed until it replies."""
@@ -212,11 +220,14 @@ class StandbyLink:
     async def _call(
         self, request: Request[StandbyState], primary: PrimaryState, timeout_seconds: float
     ) -> None:
-        """Send `request`. Its reply confirms the reads that began before it."""
+        """Send `request`. Its reply confirms the reads, configuration and boot known before it."""
         read_count = self._owner.read_count
+        version, catalog_boot_id = self._group.configuration.version, self._group.catalog_boot_id
         self.state = state = await self._group.call_member(self.name, request, timeout_seconds)
         self._has_replied, self._is_unreachable = True, False
         if state.generation == primary.generation:
+            self._confirmed_version = max(self._confirmed_version, version)
+            self.confirmed_boot_id = catalog_boot_id
             self._record_progress(state)
             if state.is_caught_up and state.applied.index >= primary.committed.index:
                 self.confirmed_read_count = max(self.confirmed_read_count, read_count)

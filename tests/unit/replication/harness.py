@@ -7,7 +7,6 @@ import gc
 from random import Random
 
 import msgspec
-from msgspec.structs import replace
 
 from tenantshift.dbserver.disk import read_file, replace_file
 from tenantshift.protocol import membership
@@ -167,7 +166,7 @@ class Server:
         self.network = VirtualNetwork(loop, self.random)
         self.names = tuple(f"db-{index}" for index in range(member_count))
         self.configuration = ReplicaConfiguration(self.names)
-        self.may_be_stale = False
+        self.boot_id = "0"
         self.members = [Member(self, name) for name in self.names]
         self.applied_records = []
         self.acknowledged_count = 0  # the prefix of `applied_records` that a client has seen
@@ -185,11 +184,14 @@ class Server:
         self.network.listen(CATALOG, Process(loop, CATALOG), dispatcher)
 
     async def _handle_request(self, request):
+        expected = getattr(request, "expected", None)
+        if expected and expected.order >= self.configuration.order:
+            self.configuration = expected
         if isinstance(request, membership.ProposeInSync):
             self.configuration = rules.apply_in_sync_proposal(
-                self.configuration, request.expected, request.in_sync
+                self.configuration, expected, request.in_sync, request.confirmed_boot_id
             )
-        elif getattr(request, "expected", None) == self.configuration:
+        elif expected == self.configuration and self.is_candidate(request.member):
             self.promote(request.member, request.log_end)
         return self.build_reply()
 
@@ -198,11 +200,22 @@ class Server:
             self.loop.failures.append(SafetyViolationError(f"a primary lacks entries: {outcome}"))
         self.observe_request(request)
 
+    def may_be_stale(self):
+        return rules.may_be_stale(self.configuration, self.boot_id)
+
+    def is_candidate(self, name):
+        return self.may_be_stale() or name in self.configuration.in_sync
+
     def promote(self, name, log_end=EMPTY_LOG_POSITION):
-        """Safety must hold whichever in-sync member is promoted, at any time."""
-        assert self.may_be_stale or name in self.configuration.in_sync
-        self.configuration = rules.apply_promotion(self.configuration, self.names, name, log_end)
-        self.configuration = replace(self.configuration, may_be_stale=self.may_be_stale)
+        """Safety must hold whichever candidate is promoted, at any time."""
+        assert self.is_candidate(name)
+        self.configuration = rules.apply_promotion(
+            self.configuration, self.names, name, log_end, self.boot_id
+        )
+
+    def restart_catalog(self, old_configuration=None):
+        self.boot_id = str(int(self.boot_id) + 1)
+        self.configuration = old_configuration or self.configuration
 
     def build_reply(self):
         assignment = membership.ServerAssignment(
@@ -215,7 +228,7 @@ class Server:
             configuration=self.configuration,
         )
         addresses = {name: name for name in self.names}
-        return membership.AssignmentReply(assignment, addresses, self.may_be_stale)
+        return membership.AssignmentReply(assignment, addresses, self.boot_id)
 
     def check_applied(self, index, record):
         if index == len(self.applied_records):
@@ -230,6 +243,10 @@ class Server:
     def disconnect(self, name, others):
         for other in others:
             self.network.blocked_links |= {(name, other), (other, name)}
+
+    def connect(self, name, others):
+        for other in others:
+            self.network.blocked_links -= {(name, other), (other, name)}
 
     def isolate(self, member):
         self.disconnect(member.name, [*self.names, CATALOG])
@@ -282,7 +299,9 @@ class Server:
         def is_healthy():
             reports = [member.get_report() for member in self.get_roles()]
             is_ready = all(report.is_ready for report in reports)
-            return is_ready and reports[0].is_serving and self.configuration.in_sync == self.names
+            is_in_sync = self.configuration.in_sync == self.names
+            is_confirmed = len(self.names) == 1 or not self.may_be_stale()
+            return is_ready and reports[0].is_serving and is_in_sync and is_confirmed
 
         await self.wait_until(is_healthy)
 

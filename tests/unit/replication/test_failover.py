@@ -287,7 +287,7 @@ def test_restarted_primary_without_files_commits_nothing_and_is_replaced():
         emptied.state_machine.has_files = False
         await server.wait_until(lambda: emptied.get_report().committed.index > 0)
         await asyncio.sleep(0.1)
-        server.may_be_stale = True  # It may have left `in_sync` by now.
+        server.restart_catalog()  # It may have left `in_sync` by now.
         server.promote(emptied.name)
         await server.wait_until(lambda: emptied.get_report().is_serving)
         assert not await server.write_record(emptied)

@@ -28,7 +28,7 @@ class FailingNetwork:
         self.call_times.append(get_time())
         if len(self.call_times) > 1:
             raise self._error_type("the orchestrator is down")
-        return AssignmentReply(heartbeat.report.assignment, {})
+        return AssignmentReply(heartbeat.report.assignment, {}, "boot")
 
 
 def build_heartbeat(member, server_count):

@@ -1,16 +1,16 @@
-"""A catalog that returns from an old disk promotes a member that had left `in_sync`."""
+"""Safety and progress when the catalog returns from an old disk."""
 
 import asyncio
-import contextlib
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
-from tenantshift.protocol.membership import ForceStart
+from tenantshift.protocol.membership import ForceStart, ReadAssignment
 from tenantshift.replication import rules
 from tests.simulation.disk import Volume
 from tests.unit.replication.harness import CATALOG, SafetyViolationError, run_scenario
-from tests.unit.replication.test_rules import exercise_members
+from tests.unit.replication.test_rules import exercise_members, promote_member, run_at_reply
 
 
 async def promote_removed_member(server):
@@ -20,55 +20,162 @@ async def promote_removed_member(server):
     await server.write_record(primary, timeout_seconds=5.0)
     primary.kill()
 
-    server.configuration = old_configuration
-    server.promote(removed.name)
-    server.configuration = replace(server.configuration, may_be_stale=True)
-    removed.process.context.run(removed.replica.observe_assignment, server.build_reply())
+    server.restart_catalog(old_configuration)
+    await promote_member(server, removed)
     server.network.blocked_links.clear()
     await exercise_members(server, [removed, remaining], 5)
     primary.start()
-    await server.wait_until_healthy()
 
 
-@pytest.mark.parametrize("has_witnesses", [True, False])
-def test_removed_member_declines_its_promotion(has_witnesses, monkeypatch):
-    if not has_witnesses:
-        monkeypatch.setattr(rules, "count_witnesses", lambda *_: 0)
-    with contextlib.nullcontext() if has_witnesses else pytest.raises(SafetyViolationError):
-        run_scenario(promote_removed_member)
+async def lose_disk_after_catalog(server, is_empty):
+    primary, removed, remaining = server.get_roles()
+    old_configuration = server.configuration
+    old_volume = remaining.volume.take_snapshot(server.random)
+    server.isolate(removed)
+    assert await server.write_record(primary, timeout_seconds=5.0)
+    primary.kill()
+
+    server.restart_catalog(old_configuration)
+    remaining.restart(Volume() if is_empty else old_volume)
+    server.network.blocked_links.clear()
+    await exercise_members(server, [removed, remaining], 600)
+    assert primary.name in remaining.get_report().problem
+
+    # The only member with the write shows its log end, and fails again before it is promoted.
+    server.disconnect(primary.name, [CATALOG])
+    primary.start()
+    await server.wait_until(lambda: remaining.get_report().problem is None)
+    primary.kill()
+    await exercise_members(server, [removed, remaining], 5)
+    primary.start()
 
 
-@pytest.mark.parametrize("has_rule", [True, False])
-@pytest.mark.parametrize("is_empty", [True, False])
-def test_member_that_lost_its_disk_with_the_catalog_waits_for_all(is_empty, has_rule, monkeypatch):
-    async def scenario(server):
-        primary, removed, remaining = server.get_roles()
-        old_configuration = server.configuration
-        old_volume = remaining.volume.take_snapshot(server.random)
-        server.isolate(removed)
-        assert await server.write_record(primary, timeout_seconds=5.0)
-        primary.kill()
+async def lose_disk_before_catalog(server, is_empty):
+    primary, removed, remaining = server.get_roles()
+    old_configuration = server.configuration
+    old_volume = remaining.volume.take_snapshot(server.random)
+    server.isolate(removed)
+    assert await server.write_record(primary, timeout_seconds=5.0)
+    primary.process.pause()
+    remaining.restart(Volume() if is_empty else old_volume)
+    await asyncio.sleep(0.1)
 
-        server.configuration, server.may_be_stale = old_configuration, True
-        remaining.restart(Volume() if is_empty else old_volume)
+    server.restart_catalog(old_configuration)
+    await promote_member(server, removed)
+    server.network.blocked_links.clear()
+    await exercise_members(server, [removed, remaining], 60)
+    assert primary.name in remaining.get_report().problem
+    primary.process.resume()
+
+
+async def restart_empty_member_beside_deposed_primary(server):
+    deposed = server.get_roles()[0]
+    old_configuration = server.configuration
+    deposed.process.pause()
+    server.isolate(deposed)
+    await server.measure_write_outage()
+    successor, emptied = (member for member in server.get_roles() if member is not deposed)
+    server.isolate(successor)
+
+    server.restart_catalog(old_configuration)
+    emptied.restart(Volume())
+    server.connect(deposed.name, [emptied.name, CATALOG])
+    deposed.process.resume()
+    await exercise_members(server, [deposed])
+
+
+async def remove_successor_before_its_first_request(server):
+    deposed, successor, standby = server.get_roles()
+    old_configuration = server.configuration
+    server.disconnect(CATALOG, [deposed.name, standby.name])
+    await promote_member(server, successor)
+    await run_at_reply(server, ReadAssignment, successor.process.pause)
+
+    server.restart_catalog(old_configuration)
+    server.connect(CATALOG, [deposed.name])
+    await server.write_record(deposed, timeout_seconds=5.0)
+    successor.process.resume()
+    await exercise_members(server, [successor])
+
+
+async def commit_entry_that_successor_replaced(server):
+    deposed, successor, standby = server.get_roles()
+    old_configuration = server.configuration
+    server.disconnect(deposed.name, [successor.name, CATALOG])
+    write = asyncio.create_task(server.write_record(deposed, timeout_seconds=20.0))
+    await asyncio.sleep(1.8)  # The primary is now asking the catalog to remove `successor`.
+    deposed.process.pause()
+    server.isolate(deposed)
+    await promote_member(server, successor)
+    await exercise_members(server, [successor], 5)
+
+    server.disconnect(CATALOG, [successor.name, standby.name])
+    server.restart_catalog(old_configuration)
+    server.connect(CATALOG, [deposed.name])
+    deposed.process.resume()
+    await write
+
+
+async def restart_member_after_fence_of_forgotten_promotion(server):
+    primary, candidate, standby = server.get_roles()
+    old_configuration = server.configuration
+    server.isolate(candidate)
+    candidate.process.pause()
+    await promote_member(server, candidate)
+    server.restart_catalog(old_configuration)
+    await server.wait_until(lambda: not server.may_be_stale())
+
+    server.connect(candidate.name, [standby.name, CATALOG])
+    primary.process.pause()
+    server.disconnect(standby.name, [CATALOG])
+    candidate.process.resume()
+    await run_at_reply(server, ReadAssignment, candidate.process.pause)
+    server.connect(standby.name, [CATALOG])
+    standby.restart()
+    primary.process.resume()
+    assert await server.write_record(primary, timeout_seconds=0.8)
+    candidate.process.resume()
+    await exercise_members(server, [candidate])
+
+
+MUTATIONS = {
+    "may_be_stale": lambda *_: False,
+    "is_witness": lambda candidate_end, log: candidate_end >= log.end,
+    "needs_every_peer": lambda _: False,
+    "has_quorum": lambda *_: True,
+    "counts_towards_commit": lambda *_: True,
+    "is_promotion_current": lambda *_: True,
+}
+
+
+@pytest.mark.parametrize(
+    ("rule", "schedule"),
+    [
+        ("may_be_stale", promote_removed_member),
+        ("has_quorum", promote_removed_member),
+        ("is_witness", partial(lose_disk_after_catalog, is_empty=True)),
+        ("is_witness", partial(lose_disk_after_catalog, is_empty=False)),
+        ("is_witness", partial(lose_disk_before_catalog, is_empty=True)),
+        ("is_witness", partial(lose_disk_before_catalog, is_empty=False)),
+        ("needs_every_peer", restart_empty_member_beside_deposed_primary),
+        ("has_quorum", remove_successor_before_its_first_request),
+        ("counts_towards_commit", commit_entry_that_successor_replaced),
+        ("is_promotion_current", restart_member_after_fence_of_forgotten_promotion),
+    ],
+)
+def test_schedule_fails_only_without_the_rule(rule, schedule, monkeypatch):
+    async def run_with_rule(server):
+        await schedule(server)
         server.network.blocked_links.clear()
-        await exercise_members(server, [removed, remaining], 600)
-        assert primary.name in remaining.get_report().problem
-
-        # The only member with the write shows its log end, and fails again before it is promoted.
-        server.disconnect(primary.name, [CATALOG])
-        primary.start()
-        await server.wait_until(lambda: remaining.get_report().problem is None)
-        primary.kill()
-        await exercise_members(server, [removed, remaining], 5)
-        server.network.blocked_links.clear()
-        primary.start()
         await server.wait_until_healthy()
 
-    if not has_rule:
-        monkeypatch.setattr(rules, "needs_every_peer", lambda *_: False)
-    with contextlib.nullcontext() if has_rule else pytest.raises(SafetyViolationError):
-        run_scenario(scenario)
+    async def run_without_rule(server):
+        monkeypatch.setattr(rules, rule, MUTATIONS[rule])
+        await schedule(server)
+
+    run_scenario(run_with_rule)
+    with pytest.raises(SafetyViolationError):
+        run_scenario(run_without_rule)
 
 
 def test_uncommitted_entry_of_one_member_does_not_block_a_promotion():
@@ -79,8 +186,8 @@ def test_uncommitted_entry_of_one_member_does_not_block_a_promotion():
         primary.restart()
         await asyncio.sleep(0.05)
         server.network.blocked_links.clear()
+        server.restart_catalog()
         server.promote(candidate.name)
-        server.configuration = replace(server.configuration, may_be_stale=True)
         candidate.process.context.run(candidate.replica.observe_assignment, server.build_reply())
         await server.wait_until(lambda: candidate.get_report().is_serving, timeout_seconds=0.3)
 
@@ -94,7 +201,7 @@ def test_member_outside_in_sync_is_promoted_if_a_lost_catalog_requires_its_log()
         assert not await server.write_record(primary)
         server.promote(first.name)
         server.configuration = replace(server.configuration, in_sync=(first.name, second.name))
-        server.may_be_stale = True
+        server.restart_catalog()
         for member in server.members:
             member.restart()
         server.network.blocked_links.clear()
@@ -109,7 +216,7 @@ def test_forced_start_resumes_two_members_after_a_power_loss():
         primary, *standbys = server.get_roles()
         assert await server.write_record(primary)
         primary.kill()
-        server.may_be_stale = True
+        server.restart_catalog()
         for member in standbys:
             member.restart()
         await asyncio.sleep(5)
@@ -129,7 +236,7 @@ def test_log_that_no_member_has_any_longer_is_not_required():
         primary, standby = server.get_roles()
         standby.kill()
         assert not await server.write_record(primary)
-        server.may_be_stale = True
+        server.restart_catalog()
         server.disconnect(primary.name, [CATALOG])
         primary.restart()
         standby.start()

@@ -27,7 +27,9 @@ def create_transaction(members=MEMBERS, placement_count=1):
         name="db",
         driver=DriverName.STANDIN,
         members=members,
-        configuration=ReplicaConfiguration(members[:2], generation=4, version=9, primary="db-0"),
+        configuration=ReplicaConfiguration(
+            members[:2], generation=4, version=9, primary="db-0", boot_id="boot"
+        ),
         limits=ServerLimits(),
         confirmed_boot_id="boot",
     )
@@ -67,7 +69,7 @@ def test_two_members_never_receive_the_same_generation():
     for generation in range(10):
         for member in MEMBERS:
             current = ReplicaConfiguration(MEMBERS, generation)
-            promoted = rules.apply_promotion(current, MEMBERS, member, REPORTED)
+            promoted = rules.apply_promotion(current, MEMBERS, member, REPORTED, "boot")
             assert promoted.generation > generation
             assert owners.setdefault(promoted.generation, member) == member
 
@@ -135,6 +137,6 @@ def test_primary_replaces_a_different_configuration_of_the_same_version():
 
 def test_promotion_under_a_configuration_that_the_catalog_has_lost_needs_witnesses():
     transaction = create_transaction()
-    lost = replace(transaction.get(SERVERS["db"]).configuration, in_sync=MEMBERS)
+    lost = replace(transaction.get(SERVERS["db"]).configuration, in_sync=MEMBERS, boot_id="lost")
     promoted, _ = request_promotion(transaction, expected=lost, member="db-2")
     assert promoted.configuration.may_be_stale

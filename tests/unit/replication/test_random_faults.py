@@ -1,9 +1,12 @@
 """Seeded fault schedules against the replicated log alone, denser than a whole fleet allows."""
 
 import asyncio
+from functools import partial
 
 import pytest
 
+from tenantshift.protocol.membership import ProposeInSync, RequestPromotion
+from tenantshift.replication.messages import FenceMember
 from tests.simulation.disk import Volume
 from tests.unit.replication.harness import CATALOG, run_scenario
 
@@ -65,7 +68,7 @@ class FaultInjector:
         network.duplication_probability = self.random.choice([0, 0.2])
 
     def _inject_promotion(self, member):
-        if member.name in self.server.configuration.in_sync:
+        if self.server.is_candidate(member.name):
             self.server.promote(member.name)
 
     def _inject_backup(self, member):
@@ -78,6 +81,41 @@ class FaultInjector:
             self.old_volumes.clear()
 
 
+class CatalogFaultInjector(FaultInjector):
+    """Also returns the catalog to earlier states, and interrupts promotions."""
+
+    def __init__(self, server):
+        super().__init__(server)
+        self.old_configurations = []
+
+    def inject_fault(self):
+        if self.server.configuration not in self.old_configurations:
+            self.old_configurations.append(self.server.configuration)
+        for _ in range(self.random.randint(1, 3)):
+            super().inject_fault()
+
+    def stop_faults(self):
+        self.server.observe_request = lambda request: None
+        super().stop_faults()
+
+    def _inject_old_catalog(self, _):
+        self.server.restart_catalog(self.random.choice(self.old_configurations[-4:]))
+
+    def _inject_single_failure(self, member):
+        self.stop_faults()
+        self.random.choice([self._inject_pause, self._inject_isolation])(member)
+
+    def _inject_pause_at_reply(self, member):
+        request_type = self.random.choice([RequestPromotion, ProposeInSync, FenceMember])
+
+        def pause_member(request):
+            if isinstance(request, request_type):
+                self.server.observe_request = lambda request: None
+                member.process.pause()
+
+        self.server.observe_request = pause_member
+
+
 async def send_requests(server, member):
     while True:
         await asyncio.sleep(server.random.expovariate(20))
@@ -87,8 +125,8 @@ async def send_requests(server, member):
             await server.read_records(member)
 
 
-async def run_fault_schedule(server):
-    injector = FaultInjector(server)
+async def run_fault_schedule(injector_type, server):
+    injector = injector_type(server)
     clients = [asyncio.create_task(send_requests(server, member)) for member in server.members]
     for _ in range(FAULT_COUNT):
         injector.inject_fault()
@@ -101,15 +139,17 @@ async def run_fault_schedule(server):
     assert not any(client.done() for client in clients)
 
 
-@pytest.mark.parametrize("member_count", [1, 2, 3])
+@pytest.mark.parametrize("injector_type", [FaultInjector, CatalogFaultInjector])
+@pytest.mark.parametrize("member_count", [1, 2, 3, 4, 5])
 @pytest.mark.parametrize("seed", range(30))
-def test_log_stays_linearizable_and_recovers(seed, member_count):
-    run_scenario(run_fault_schedule, seed, member_count)
+def test_log_stays_linearizable_and_recovers(seed, member_count, injector_type):
+    run_scenario(partial(run_fault_schedule, injector_type), seed, member_count)
 
 
 @pytest.mark.extended
+@pytest.mark.parametrize("injector_type", [FaultInjector, CatalogFaultInjector])
 @pytest.mark.parametrize("first_seed", range(0, 10_000, 100))
-def test_many_fault_schedules(first_seed):
+def test_many_fault_schedules(first_seed, injector_type):
     for seed in range(first_seed, first_seed + 100):
         print(f"seed={seed}")
-        run_scenario(run_fault_schedule, seed)
+        run_scenario(partial(run_fault_schedule, injector_type), seed)

@@ -3,11 +3,11 @@
 import asyncio
 
 import pytest
-from msgspec.structs import replace
 
-from tenantshift.protocol.membership import ProposeInSync
+from tenantshift.protocol.membership import ProposeInSync, ReadAssignment
 from tenantshift.replication import rules
 from tenantshift.replication.messages import FenceMember
+from tenantshift.replication.rules import apply_in_sync_proposal
 from tests.unit.replication.harness import CATALOG, SafetyViolationError, run_scenario
 
 MUTATIONS = {
@@ -23,7 +23,7 @@ MUTATIONS = {
     ),
     "proposal_without_version": (
         "apply_in_sync_proposal",
-        lambda current, _, in_sync: replace(current, version=current.version + 1, in_sync=in_sync),
+        lambda current, _, *proposal: apply_in_sync_proposal(current, current, *proposal),
     ),
     "promote_without_comparison": ("needs_log_comparison", lambda *_: False),
     "compare_without_fencing": ("get_fenced_generation", lambda own_generation, _: own_generation),
@@ -36,6 +36,26 @@ async def promote_member(server, member):
     if member.name in server.configuration.in_sync:
         server.promote(member.name)
         member.process.context.run(member.replica.observe_assignment, server.build_reply())
+
+
+async def run_at_reply(server, request_type, action):
+    """Call `action` just before the next reply to a request of `request_type`."""
+
+    def observe_request(request):
+        if isinstance(request, request_type):
+            server.observe_request = lambda _: None
+            action()
+
+    server.observe_request = observe_request
+    await server.wait_until(lambda: server.observe_request is not observe_request)
+
+
+async def promote_without_commit(server, member):
+    """Disconnect `member` between its fencing of the others and its generation record."""
+    await promote_member(server, member)
+    server.connect(member.name, server.names)
+    await run_at_reply(server, ReadAssignment, lambda: server.disconnect(member.name, server.names))
+    await asyncio.sleep(0.05)
 
 
 async def exercise_members(server, members, seconds=10):
@@ -52,7 +72,7 @@ async def promote_member_with_uncommitted_tail(server):
     primary, first, second = server.get_roles()
     server.disconnect(primary.name, [first.name, second.name])
     await server.write_record(primary)
-    await promote_member(server, primary)
+    await promote_without_commit(server, primary)
     await exercise_members(server, [first, second])
 
 
@@ -99,7 +119,9 @@ async def delay_proposal(server):
     await asyncio.sleep(3)
     await server.write_record(primary)
     server.isolate(primary)
-    server.configuration = rules.apply_in_sync_proposal(server.configuration, delayed, server.names)
+    server.configuration = rules.apply_in_sync_proposal(
+        server.configuration, delayed, server.names, None
+    )
     await promote_member(server, second)
     await exercise_members(server, [second, first])
 
@@ -126,16 +148,10 @@ async def commit_between_comparison_and_generation_record(server):
     first.restart(old_volume)
     await asyncio.sleep(0.05)
 
-    def pause_candidate(request):
-        if isinstance(request, FenceMember):
-            server.observe_request = lambda *_: None
-            first.process.pause()
-
-    server.observe_request = pause_candidate
     server.disconnect(second.name, [CATALOG])
     await promote_member(server, first)
-    await server.wait_until(lambda: first.process.deferred_handles is not None)
-    server.network.blocked_links -= {(primary.name, second.name), (second.name, primary.name)}
+    await run_at_reply(server, FenceMember, first.process.pause)
+    server.connect(primary.name, [second.name])
     primary.process.resume()
     await write
     primary.kill()
@@ -145,11 +161,8 @@ async def commit_between_comparison_and_generation_record(server):
 
 async def promote_member_with_long_uncommitted_log(server):
     primary, first, second = server.get_roles()
-    server.isolate(first)
-    server.isolate(second)
     for _ in range(4):  # Each promotion appends a generation record that cannot commit.
-        await promote_member(server, primary)
-        await asyncio.sleep(0.05)
+        await promote_without_commit(server, primary)
     primary.kill()
     server.network.blocked_links.clear()
     await promote_member(server, first)
@@ -178,7 +191,7 @@ async def restart_standby_beside_deposed_primary(server):
     second.kill()
     first.restart(old_volume)
     await asyncio.sleep(0.05)
-    server.network.blocked_links -= {(primary.name, first.name), (first.name, primary.name)}
+    server.connect(primary.name, [first.name])
     primary.process.resume()
     await exercise_members(server, [primary])
 
