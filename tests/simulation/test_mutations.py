@@ -115,7 +115,10 @@ def test_mutation_is_caught(mutate, monkeypatch):
 
 @pytest.mark.parametrize("is_mutated", [False, True], ids=["intact", "commit_without_lsn_match"])
 def test_reply_to_an_earlier_freeze_does_not_commit(is_mutated, monkeypatch):
-    """The first freeze times out, and the second receives the first one's reply."""
+    """The first freeze times out, and the second receives the first one's reply.
+
+    The mutation loses a write only if the second freeze has changes left to send.
+    """
     prepare_import, replies = Target.prepare_import, []
 
     async def repeat_first_reply(target, request):
@@ -133,5 +136,7 @@ def test_reply_to_an_earlier_freeze_does_not_commit(is_mutated, monkeypatch):
     if is_mutated:
         monkeypatch.setattr(cutover, "check_prepared_lsn", lambda *_: None)
     with pytest.raises(ViolationError, match="lsn") if is_mutated else contextlib.nullcontext():
-        Fleet(seed=0, replica_count=1).run_scenario(run_scenario)
-    assert len(replies) == (2 if is_mutated else 3)
+        for seed in range(4):
+            replies.clear()
+            Fleet(seed, replica_count=1).run_scenario(run_scenario)
+            assert len(replies) == (2 if is_mutated else 3)

@@ -141,30 +141,11 @@ def _build_quarantine_reason(server: str, member: str, finding: str) -> str:
     )
 
 
-def _has_diverged(server: ServerRecord, heartbeat: Heartbeat) -> bool:
-    """Whether the primary uses another configuration under the same version.
-
-    A catalog that is rolled back twice can return to a change that it had lost.
-    """
-    assignment = heartbeat.report.assignment
-    return (
-        assignment is not None
-        and heartbeat.report.is_serving
-        and assignment.incarnation == server.incarnation
-        and assignment.configuration.order == server.configuration.order
-        and assignment.configuration != server.configuration
-    )
-
-
 def apply_heartbeat(transaction: RecordTransaction, heartbeat: Heartbeat) -> None:
     """Record a configuration that the catalog has lost, or damage to a server's only disk."""
     report, assignment = heartbeat.report, heartbeat.report.assignment
     assert assignment is not None
     known = (assignment.incarnation, assignment.configuration)
-    if (server := transaction.get(SERVERS[heartbeat.server])) and _has_diverged(server, heartbeat):
-        # The new version also replaces the catalog's configuration on standbys that adopted it.
-        restored = replace(assignment.configuration, version=server.configuration.version + 1)
-        _put_server(transaction, replace(server, configuration=restored))
     server = _read_server(transaction, heartbeat.server, *known)
     if report.is_damaged and (server.incarnation, server.configuration) == known:
         finding = f"is damaged: {report.problem}"
@@ -201,7 +182,6 @@ class Failover:
             self._positions[server.name] = position
             self._positions_wakeup.notify()
         is_newer = assignment.configuration.order > server.configuration.order
-        is_newer = is_newer or _has_diverged(server, heartbeat)
         if is_newer or (report.is_damaged and server.quarantine_reason is None):
             self._unapplied_heartbeats[heartbeat.member] = heartbeat
             self._heartbeats_wakeup.notify()

@@ -34,7 +34,8 @@ class ReplicaGroup:
         return rules.may_be_stale(self.configuration, self.catalog_boot_id)
 
     def observe_configuration(self, configuration: ReplicaConfiguration) -> None:
-        if configuration.order > self.configuration.order:
+        """Two catalog boots can use one version. Then the last observed configuration wins."""
+        if configuration != self.configuration and configuration.order >= self.configuration.order:
             self.configuration = configuration
             self.on_configuration()
 

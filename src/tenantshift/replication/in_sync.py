@@ -7,7 +7,7 @@ import structlog
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.failpoints import reach_failpoint
-from tenantshift.protocol.membership import ProposeInSync
+from tenantshift.protocol.membership import ProposeInSync, ReplicaConfiguration
 from tenantshift.replication import rules
 from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.local_log import LocalLog
@@ -31,11 +31,13 @@ class InSyncTracker:
         log: LocalLog,
         links: Sequence[StandbyLink],
         on_change: Callable[[], None],
+        step_down: Callable[[], None],
     ) -> None:
         self._group = group
         self._log = log
         self._links = links
         self._on_change = on_change
+        self._step_down = step_down
         self._configuration = group.configuration
         self._proposals: list[tuple[str, ...]] = []  # sent for the version of `_configuration`
         self._join_indexes: dict[str, int] = {}
@@ -47,18 +49,6 @@ class InSyncTracker:
         """The generation record has committed, so every member of `in_sync` has the log."""
         self._is_serving = True
         self._wakeup.notify()
-
-    def observe_configuration(self) -> None:
-        """Adopt a newer configuration of the same generation, which voids all proposals."""
-        previous, self._configuration = self._configuration, self._group.configuration
-        self._proposals.clear()
-        for name in self._configuration.in_sync:
-            self._join_indexes.pop(name, None)
-        if self._configuration.in_sync != previous.in_sync:
-            logger.info("in_sync_changed", in_sync=self._configuration.in_sync)
-        for link in self._links:
-            link.confirmation_wakeup.notify()
-        self._update_required_links()
 
     def review_links(self, last_queued_index: int) -> None:
         """React to the standbys' health. Call it after each tick."""
@@ -90,7 +80,11 @@ class InSyncTracker:
         in_sync = tuple(name for name in self._group.members if name in names)
         if not self._links or len(in_sync) < rules.count_majority(len(self._group.members)):
             return None
-        is_settled = in_sync == self._configuration.in_sync and not self._proposals
+        is_settled = (
+            in_sync == self._configuration.in_sync
+            and self._configuration == self._group.configuration
+            and not self._proposals
+        )
         return None if is_settled and not self._can_confirm(in_sync) else in_sync
 
     def _can_confirm(self, in_sync: tuple[str, ...]) -> bool:
@@ -101,7 +95,7 @@ class InSyncTracker:
         group = self._group
         return (
             self._is_serving
-            and group.may_be_stale()
+            and rules.may_be_stale(self._configuration, group.catalog_boot_id)
             and all(proposal == in_sync for proposal in self._proposals)
             and all(
                 link.confirmed_boot_id == group.catalog_boot_id
@@ -136,10 +130,32 @@ class InSyncTracker:
             self._update_required_links()
         try:
             reach_failpoint("replication.before_in_sync_change")
-            await group.call_orchestrator(request)
+            assignment = (await group.call_orchestrator(request)).assignment
             reach_failpoint("replication.after_in_sync_change")
         except TenantshiftError as error:
             logger.warning("in_sync_proposal_failed", in_sync=in_sync, error=str(error))
+        else:
+            if assignment.incarnation == group.incarnation:
+                self._adopt_configuration(assignment.configuration)
+
+    def _adopt_configuration(self, configuration: ReplicaConfiguration) -> None:
+        """Take the catalog's reply to the latest proposal, which voids all proposals.
+
+        A configuration from any other message may be of a catalog boot that has since been lost.
+        """
+        previous = self._configuration
+        if not rules.can_adopt(configuration, previous, self._proposals):
+            self._step_down()
+            return
+        if configuration.in_sync != previous.in_sync:
+            logger.info("in_sync_changed", in_sync=configuration.in_sync)
+        self._configuration = configuration
+        self._proposals.clear()
+        for name in configuration.in_sync:
+            self._join_indexes.pop(name, None)
+        for link in self._links:
+            link.observe_version(configuration.version)
+        self._update_required_links()
 
     def _select_required_links(self) -> list[StandbyLink]:
         required = rules.get_required_members(

@@ -30,6 +30,7 @@ class LocalLog:
         self, wal: WriteAheadLog, state_machine: StateMachine, recovered: Sequence[LogEntry]
     ) -> None:
         self.base = self.applied = self.end = state_machine.get_checkpoint_position()
+        self.fenced_generation = wal.fenced_generation
         self.retained_bytes = 0
         self.max_batch_bytes = wal.size_bytes // 8
         self.checkpoint_problem: str | None = None  # set while checkpoints fail
@@ -74,7 +75,20 @@ class LocalLog:
             if entries and size_bytes > self.max_batch_bytes:
                 break
             entries.append(self._entries[index])
-        return Frame(previous, entries)
+        return Frame(previous, entries, self.fenced_generation)
+
+    def record_fence(self, generation: int) -> None:
+        """Start to store `generation`. It goes in the WAL, which works on a full disk."""
+        self.fenced_generation = max(self.fenced_generation, generation)
+        self._writer_wakeup.notify()
+
+    def is_fence_durable(self) -> bool:
+        return self._wal.fenced_generation == self.fenced_generation
+
+    async def wait_until_fence_durable(self) -> None:
+        while not self.is_fence_durable():
+            self._write_finished.clear()
+            await self._write_finished.wait()
 
     async def wait_until_durable(self, position: LogPosition) -> None:
         """Return once the entry at `position` is on disk, or has been replaced."""
@@ -156,7 +170,7 @@ class LocalLog:
     async def _write_entries(self) -> None:
         while True:
             await self._writer_wakeup.wait()
-            while self.durable != self.end:
+            while self.durable != self.end or not self.is_fence_durable():
                 frame = self.read_frame(self.durable)
                 self._wal.release_space(self._state_machine.get_checkpoint_position())
                 reach_failpoint("wal.before_write")
@@ -164,7 +178,7 @@ class LocalLog:
                     break
                 reach_failpoint("wal.after_write")
                 self._write_finished.set()
-                written = frame.entries[-1].position
+                written = frame.entries[-1].position if frame.entries else frame.previous
                 if written.index > self.durable.index and self.contains(written):
                     self.durable = written
                     self.commit_through(self._commit_index)

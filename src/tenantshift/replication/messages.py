@@ -79,8 +79,8 @@ class LogSummary(Struct, frozen=True):
     """No entry that the member acknowledged and then lost is after this. None if unknown."""
 
 
-class FenceMember(Request[LogSummary], frozen=True):
-    """Reject the generations below `generation`."""
+class FenceMember(Request[LogSummary | None], frozen=True):
+    """Reject the generations below `generation`. The reply is None until that is durable."""
 
     envelope: Envelope
     generation: int
@@ -92,6 +92,7 @@ class ProbeReply(Struct, frozen=True):
     is_stalled: bool  # it is a primary that cannot commit
     is_complete: bool  # it is ready, and holds the files of every copy
     log: LogSummary
+    fenced_generation: int
 
 
 class ProbeMember(Request[ProbeReply], frozen=True):

@@ -69,6 +69,7 @@ class Primary:
         state_machine: StateMachine,
         on_serving: Callable[[], None],
         on_newer_generation: Callable[[int], None],
+        step_down: Callable[[], None],
         is_ready: Callable[[], bool],
     ) -> None:
         self.generation_record = LogPosition(group.configuration.generation, log.end.index + 1)
@@ -85,7 +86,7 @@ class Primary:
         self._links = [
             StandbyLink(name, self, group, log, state_machine) for name in group.get_peer_names()
         ]
-        self.in_sync = InSyncTracker(group, log, self._links, self.observe_progress)
+        self.in_sync = InSyncTracker(group, log, self._links, self.observe_progress, step_down)
         self._queued: deque[_Batch] = deque()
         self._in_flight: _Batch | None = _Batch()  # first the generation record
         self._reads: deque[asyncio.Future[None]] = deque()  # the last of `read_count` reads
@@ -105,8 +106,7 @@ class Primary:
             for link in self._links:
                 if link.name in suspects:
                     link.presume_failed()
-                self._tasks.append(tasks.create_task(link.send_confirmations()))
-                self._tasks.append(tasks.create_task(link.send_entries()))
+                self._tasks.append(tasks.create_task(link.run()))
 
     def stop(self) -> None:
         """End the generation at once: nothing is sent, appended or confirmed afterwards."""
@@ -226,9 +226,8 @@ class Primary:
             self._blocked_ticks = self._blocked_ticks + 1 if self.in_sync.is_blocked() else 0
             is_repairing = self.is_serving and not self._is_ready()
             self._repair_ticks = self._repair_ticks + 1 if is_repairing else 0
-            self._slow_disk_ticks = (
-                self._slow_disk_ticks + 1 if log.durable.index < due_index else 0
-            )
+            is_disk_slow = log.durable.index < due_index or not log.is_fence_durable()
+            self._slow_disk_ticks = self._slow_disk_ticks + 1 if is_disk_slow else 0
             due_index = max(link.acknowledged_index for link in self._links)
             if self._blocked_ticks >= REFUSAL_TICKS:
                 self._fail_reads()

@@ -1,6 +1,7 @@
 """What a member must check between its promotion by the catalog and its first log entry."""
 
 import contextlib
+from collections import deque
 from collections.abc import Collection
 
 from tenantshift.protocol.errors import TenantshiftError
@@ -19,18 +20,31 @@ async def validate_promotion(
     If it may not, it declines the promotion, and another member wins the next election. That has
     the effect of adopting the greater log, without a transfer.
     """
-    configuration, own_name = group.configuration, group.own.name
-    remaining_names = sorted(group.get_peer_names(), key=suspects.__contains__)
-    logs = {own_name: own_log}
-    while not rules.can_lead(own_name, logs, configuration, len(group.members)):
-        if not remaining_names:
-            return False
-        name = remaining_names.pop(0)
-        request = FenceMember(group.build_envelope(name), configuration.generation)
-        with contextlib.suppress(TenantshiftError):
-            logs[name] = await group.call_member(name, request, PROBE_TIMEOUT_SECONDS)
+    configuration = group.configuration
+    if not await _fence_members(group, own_log, suspects):
+        return False
     try:
         reply = await group.call_orchestrator(ReadAssignment(group.server))
     except TenantshiftError:
         return False
-    return rules.is_promotion_current(configuration, reply.boot_id)
+    return rules.is_promotion_current(configuration, reply)
+
+
+async def _fence_members(
+    group: ReplicaGroup, own_log: LogSummary, suspects: Collection[str]
+) -> bool:
+    """Return True as soon as the fenced members' logs allow this member to lead."""
+    configuration, logs = group.configuration, {group.own.name: own_log}
+    peer_names = sorted(group.get_peer_names(), key=suspects.__contains__)
+    queued_names = deque(peer_names)
+    while not rules.can_lead(group.own.name, logs, configuration, len(group.members)):
+        if not queued_names:
+            return False
+        name = queued_names.popleft()
+        request = FenceMember(group.build_envelope(name), configuration.generation)
+        with contextlib.suppress(TenantshiftError):
+            if log := await group.call_member(name, request, PROBE_TIMEOUT_SECONDS):
+                logs[name] = log
+            else:  # Its disk may hang, so also retry the members that did not reply.
+                queued_names += [n for n in peer_names if n not in (*logs, *queued_names)]
+    return True

@@ -146,6 +146,7 @@ class Replica:
     async def _lead_generation(self, configuration: ReplicaConfiguration) -> None:
         standby, generation = self._standby, configuration.generation
         standby.raise_generation(generation)
+        self._log.record_fence(generation)
         suspects = tuple(self._election.suspects)  # A stalled primary probes once it is fenced.
         self._is_validating_promotion = True
         is_valid = await validate_promotion(self.group, standby.summarize_log(), suspects)
@@ -153,7 +154,7 @@ class Replica:
         if not is_valid:
             logger.info("promotion_declined", generation=generation, log_end=str(self._log.end))
             return
-        if standby.generation != generation or self.group.configuration.generation != generation:
+        if standby.generation != generation or self.group.configuration != configuration:
             return
         logger.info("promoted", generation=generation, unresponsive=self._election.suspects)
         standby.mark_caught_up()
@@ -163,6 +164,7 @@ class Replica:
             self._state_machine,
             self._report_serving,
             standby.raise_generation,
+            self._step_down,
             self._update_readiness,
         )
         try:
@@ -210,9 +212,7 @@ class Replica:
 
     def _observe_configuration(self) -> None:
         primary = self._primary
-        if primary and primary.generation_record.generation == self.group.configuration.generation:
-            primary.in_sync.observe_configuration()
-        else:
+        if primary and primary.generation_record.generation != self.group.configuration.generation:
             self._step_down()
         self._wakeup.notify()
 
@@ -247,4 +247,5 @@ class Replica:
             is_stalled=is_stalled,
             is_complete=self._standby.is_complete(),
             log=self._standby.summarize_log(),
+            fenced_generation=self._log.fenced_generation,
         )

@@ -32,7 +32,9 @@ class Restart:
         self._group = group
         self._log = log
         self._standby = standby
-        self._disk_generation = max(group.configuration.generation, log.end.generation)
+        self._disk_generation = max(
+            group.configuration.generation, log.end.generation, log.fenced_generation
+        )
         self._is_forced = False
 
     def needs_bounds(self) -> bool:
@@ -73,9 +75,10 @@ class Restart:
             self._report_absence(absent_names[0])
         elif standby.required_end is None:
             end = max([self._log.end, *(probe.log.end for probe in replies.values())])
+            fences = [probe.fenced_generation for probe in replies.values()]
             standby.required_end = end
             standby.raise_generation(
-                max(generation, group.configuration.generation, end.generation)
+                max(generation, group.configuration.generation, end.generation, *fences)
             )
 
     def _report_absence(self, name: str) -> None:

@@ -7,7 +7,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from tenantshift.protocol.membership import ReplicaConfiguration
+from tenantshift.protocol.membership import AssignmentReply, ReplicaConfiguration
 from tenantshift.protocol.types import LogPosition
 from tenantshift.replication.messages import LogSummary
 
@@ -53,6 +53,19 @@ def get_required_members(
     Each of `proposals` may be in effect already, until its version is known to be superseded.
     """
     return set(in_sync).union(joining, *proposals)
+
+
+def can_adopt(
+    received: ReplicaConfiguration,
+    current: ReplicaConfiguration,
+    proposals: Sequence[Collection[str]],
+) -> bool:
+    """Return whether a primary may continue with the reply to its proposal.
+
+    An old catalog can repeat the primary's promotion, with members that commits did not wait for.
+    """
+    proposed_names = set(current.in_sync).union(*proposals)
+    return received.generation == current.generation and proposed_names.issuperset(received.in_sync)
 
 
 def get_restart_generation(catalog_generation: int, disk_generation: int) -> int:
@@ -105,13 +118,13 @@ def is_witness(candidate_end: LogPosition, log: LogSummary) -> bool:
     )
 
 
-def is_promotion_current(configuration: ReplicaConfiguration, catalog_boot_id: str) -> bool:
-    """Return whether a promotion is valid, given the catalog's boot after the fencing.
+def is_promotion_current(promotion: ReplicaConfiguration, reply: AssignmentReply) -> bool:
+    """Return whether a promotion is valid, given a read of the catalog after the fencing.
 
-    A fence is in memory, so a member that restarts relies on the catalog's generation. An old
-    catalog that was confirmed before the fencing would give it an older one.
+    A member that loses its disk relies on the catalog's generation. An old catalog that was
+    confirmed before the fencing would give it an older one.
     """
-    return configuration.boot_id == catalog_boot_id
+    return (promotion, promotion.boot_id) == (reply.assignment.configuration, reply.boot_id)
 
 
 def needs_log_comparison(is_caught_up: bool) -> bool:

@@ -25,6 +25,9 @@ from tenantshift.replication.messages import (
     StandbyState,
 )
 
+FENCE_SYNC_WAIT_SECONDS = 0.4
+"""Shorter than the timeout of `FenceMember`, so that a slow disk does not look like a failure."""
+
 logger = structlog.get_logger()
 
 
@@ -157,12 +160,17 @@ class Standby:
                 await self._install_received_snapshot(request.position)
         return self._build_state(request.primary.envelope)
 
-    async def fence_member(self, request: FenceMember) -> LogSummary:
+    async def fence_member(self, request: FenceMember) -> LogSummary | None:
         generation = self._get_generation(request.envelope)
         if generation > request.generation:
             raise UnavailableError(f"generation={request.generation} is older than {generation}")
         self.raise_generation(rules.get_fenced_generation(generation, request.generation))
+        self._log.record_fence(request.generation)
         self.last_contact_time = asyncio.get_running_loop().time()
+        try:
+            await asyncio.wait_for(self._log.wait_until_fence_durable(), FENCE_SYNC_WAIT_SECONDS)
+        except TimeoutError:
+            return None
         return self.summarize_log()
 
     async def _install_received_snapshot(self, position: LogPosition) -> None:

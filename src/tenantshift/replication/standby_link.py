@@ -91,7 +91,7 @@ class StandbyLink:
         self._log = log
         self._state_machine = state_machine
         self._envelope = group.build_envelope(name)
-        self._confirmed_version = 0  # of the configuration
+        self._version = self._confirmed_version = 0  # of the primary's configuration
         self._snapshot_count = 0
         self._symptom_ticks: Counter[Symptom] = Counter()
         self._has_replied = False
@@ -101,9 +101,12 @@ class StandbyLink:
     def get_peer(self) -> Peer:
         return Peer(self.name, self._group.addresses.get(self.name, ""), self._get_boot_id())
 
+    def observe_version(self, version: int) -> None:
+        self._version = version
+        self.confirmation_wakeup.notify()
+
     def get_committable_index(self) -> int:
-        version = self._group.configuration.version
-        is_current = rules.counts_towards_commit(self._confirmed_version, version)
+        is_current = rules.counts_towards_commit(self._confirmed_version, self._version)
         return self.acknowledged_index if is_current else 0
 
     def presume_failed(self) -> None:
@@ -115,7 +118,8 @@ class StandbyLink:
             {symptom: self._symptom_ticks[symptom] + 1 for symptom in self._find_symptoms()}
         )
         self._has_replied = False
-        self._due_index = self._log.durable.index
+        if self._log.durable >= self._owner.generation_record:
+            self._due_index = self._log.durable.index
         self.confirmation_wakeup.notify()
 
     def get_failures(self) -> list[Symptom]:
@@ -145,7 +149,14 @@ class StandbyLink:
         }
         return [symptom for symptom, is_present in findings.items() if is_present]
 
-    async def send_confirmations(self) -> None:
+    async def run(self) -> None:
+        # A generation must be durable on a majority before any disk holds one of its entries.
+        await self._log.wait_until_fence_durable()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._send_confirmations())
+            tasks.create_task(self._send_entries())
+
+    async def _send_confirmations(self) -> None:
         """Confirm the generation at every tick, and whenever a read waits."""
         while True:
             read_count, primary = self._owner.read_count, self._build_primary_state()
@@ -157,7 +168,7 @@ class StandbyLink:
                 await asyncio.sleep(RETRY_SECONDS)
             await self.confirmation_wakeup.wait()
 
-    async def send_entries(self) -> None:
+    async def _send_entries(self) -> None:
         """Keep the standby's log equal to the primary's."""
         while True:
             await self.entries_wakeup.wait()
@@ -222,7 +233,7 @@ class StandbyLink:
     ) -> None:
         """Send `request`. Its reply confirms the reads, configuration and boot known before it."""
         read_count = self._owner.read_count
-        version, catalog_boot_id = self._group.configuration.version, self._group.catalog_boot_id
+        version, catalog_boot_id = self._version, self._group.catalog_boot_id
         self.state = state = await self._group.call_member(self.name, request, timeout_seconds)
         self._has_replied, self._is_unreachable = True, False
         if state.generation == primary.generation:

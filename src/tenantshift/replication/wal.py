@@ -45,6 +45,7 @@ class WriteAheadLog:
     def __init__(self, write_durably: WriteDurably, header: WalHeader) -> None:
         self.size_bytes = header.size_bytes
         self.used_bytes = 0
+        self.fenced_generation = 0  # of the last durable frame
         self._write_durably = write_durably
         self._marker = header.marker
         self._extents: deque[_Extent] = deque()
@@ -59,6 +60,7 @@ class WriteAheadLog:
         frames = self._recover_frames(contents, checkpoint)
         if not frames:
             return []
+        self.fenced_generation = frames[-1].fenced_generation
         entries = [LogEntry(frames[0].previous, [])]
         for frame in frames:
             del entries[frame.previous.index - frames[0].previous.index + 1 :]
@@ -105,6 +107,7 @@ class WriteAheadLog:
         self._extents.append(_Extent(offset, offset + len(data), frame.previous.index))
         self.used_bytes += len(data)
         await self._write_durably(offset, data)
+        self.fenced_generation = frame.fenced_generation
         return True
 
     def _find_free_offset(self, size_bytes: int) -> int | None:

@@ -51,6 +51,7 @@ class Frame(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     previous: LogPosition
     entries: list[LogEntry]
+    fenced_generation: int = 0  # of the last promotion that the writer took part in
 
 
 class Block(NamedTuple):

@@ -74,6 +74,27 @@ def test_writes_resume_when_one_disk_hangs(role_index):
     assert max(run_scenario(scenario, seed) for seed in range(10)) < 4.0
 
 
+def test_failover_completes_when_every_sync_is_slower_than_a_request_timeout():
+    async def scenario(server):
+        primary, successor, _ = server.get_roles()
+        for member in server.members:
+            member.sync_seconds = 5.0
+        primary.kill()
+        await server.wait_until(lambda: successor.get_report().is_serving, timeout_seconds=15)
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize("role_index", [1, 2])
+def test_hung_disk_of_a_standby_does_not_block_the_failover_of_a_restarted_primary(role_index):
+    async def scenario(server):
+        server.get_roles()[role_index].sync_seconds = 600
+        server.get_roles()[0].restart()
+        return await server.measure_write_outage()
+
+    assert max(run_scenario(scenario, seed) for seed in range(10)) < 5.0
+
+
 def test_standbys_replace_a_primary_that_cannot_shrink_the_in_sync_set():
     async def scenario(server):
         primary, standby, _ = server.get_roles()

@@ -10,7 +10,12 @@ from tenantshift.protocol.membership import ForceStart, ReadAssignment
 from tenantshift.replication import rules
 from tests.simulation.disk import Volume
 from tests.unit.replication.harness import CATALOG, SafetyViolationError, run_scenario
-from tests.unit.replication.test_rules import exercise_members, promote_member, run_at_reply
+from tests.unit.replication.test_rules import (
+    exercise_members,
+    promote_member,
+    promote_without_commit,
+    run_at_reply,
+)
 
 
 async def promote_removed_member(server):
@@ -119,6 +124,7 @@ async def commit_entry_that_successor_replaced(server):
 async def restart_member_after_fence_of_forgotten_promotion(server):
     primary, candidate, standby = server.get_roles()
     old_configuration = server.configuration
+    old_volume = standby.volume.take_snapshot(server.random)
     server.isolate(candidate)
     candidate.process.pause()
     await promote_member(server, candidate)
@@ -131,7 +137,7 @@ async def restart_member_after_fence_of_forgotten_promotion(server):
     candidate.process.resume()
     await run_at_reply(server, ReadAssignment, candidate.process.pause)
     server.connect(standby.name, [CATALOG])
-    standby.restart()
+    standby.restart(old_volume)
     primary.process.resume()
     assert await server.write_record(primary, timeout_seconds=0.8)
     candidate.process.resume()
@@ -176,6 +182,59 @@ def test_schedule_fails_only_without_the_rule(rule, schedule, monkeypatch):
     run_scenario(run_with_rule)
     with pytest.raises(SafetyViolationError):
         run_scenario(run_without_rule)
+
+
+def test_primary_replaces_a_different_configuration_of_the_same_version():
+    async def scenario(server):
+        expected = replace(server.configuration, version=server.configuration.version + 1)
+        server.configuration = replace(server.configuration, in_sync=server.names[:2])
+        await server.wait_until(lambda: server.configuration == expected)
+
+    run_scenario(scenario)
+
+
+def test_primary_steps_down_if_its_promotion_is_repeated_with_a_removed_member():
+    async def scenario(server):
+        primary, removed, _ = server.get_roles()
+        repeated = replace(server.configuration, version=100)
+        server.isolate(removed)
+        assert await server.write_record(primary, timeout_seconds=5.0)
+        server.restart_catalog(repeated)
+        await server.wait_until(lambda: not server.may_be_stale())
+        assert server.configuration.generation > repeated.generation
+        assert removed.name not in server.configuration.in_sync
+
+    run_scenario(scenario)
+
+
+def test_removal_by_a_lost_catalog_boot_does_not_shorten_a_commit():
+    async def scenario(server):
+        primary, standby, isolated = server.get_roles()
+        server.disconnect(primary.name, [isolated.name, CATALOG])
+        lost = replace(server.configuration, version=100, in_sync=(primary.name, standby.name))
+        primary.process.context.run(primary.replica.group.observe_configuration, lost)
+        assert not await server.write_record(primary, timeout_seconds=1.0)
+
+    run_scenario(scenario)
+
+
+def test_generation_is_not_reused_after_the_catalog_and_its_primary_lose_it():
+    async def scenario(server):
+        primary, *standbys = server.get_roles()
+        old_configuration = server.configuration
+        old_volume = primary.volume.take_snapshot(server.random)
+        await promote_without_commit(server, primary)
+        lost_generation = server.configuration.generation
+
+        server.restart_catalog(old_configuration)
+        primary.restart(old_volume)
+        for member in standbys:
+            member.restart()
+        server.network.blocked_links.clear()
+        await server.wait_until_healthy()
+        assert server.configuration.generation > lost_generation
+
+    run_scenario(scenario)
 
 
 def test_uncommitted_entry_of_one_member_does_not_block_a_promotion():

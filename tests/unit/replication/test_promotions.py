@@ -6,14 +6,11 @@ from msgspec.structs import replace
 from tenantshift.catalog.keys import LEDGERS, REGION, SERVERS
 from tenantshift.catalog.records import Ledger, RegionRecord, ServerRecord
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.failover import apply_heartbeat, change_in_sync, promote_member
+from tenantshift.orchestrator.failover import change_in_sync, promote_member
 from tenantshift.protocol.membership import (
-    Heartbeat,
-    MemberReport,
     ProposeInSync,
     ReplicaConfiguration,
     RequestPromotion,
-    ServerAssignment,
 )
 from tenantshift.protocol.types import EMPTY_LOG_POSITION, DriverName, LogPosition, ServerLimits
 from tenantshift.replication import rules
@@ -112,27 +109,6 @@ def test_empty_disk_and_unconfirmed_catalog_do_not_allow_erasing_the_real_disk()
     transaction.boot_id = "restored from an old backup"
     server, refusal = request_promotion(transaction, log_end=EMPTY_LOG_POSITION)
     assert (refusal, server.incarnation, server.erasable_incarnation) == (None, 2, 0)
-
-
-def test_primary_replaces_a_different_configuration_of_the_same_version():
-    transaction = create_transaction()
-    stored = transaction.get(SERVERS["db"]).configuration
-    assignment = ServerAssignment(
-        server="db",
-        driver=DriverName.STANDIN,
-        incarnation=1,
-        members=MEMBERS,
-        labels={},
-        limits=ServerLimits(),
-        configuration=replace(stored, in_sync=MEMBERS),
-    )
-    report = MemberReport(assignment=assignment, is_serving=True)
-    heartbeat = Heartbeat(
-        server="db", member="db-0", rpc_address="", http_address="", report=report
-    )
-    apply_heartbeat(transaction, heartbeat)
-    expected = replace(stored, in_sync=MEMBERS, version=10)
-    assert transaction.get(SERVERS["db"]).configuration == expected
 
 
 def test_promotion_under_a_configuration_that_the_catalog_has_lost_needs_witnesses():
