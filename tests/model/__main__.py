@@ -3,6 +3,7 @@
 import argparse
 import multiprocessing
 from functools import partial
+from random import Random
 
 from tests.model.search import list_schedules, search_schedule
 from tests.model.transitions import Model
@@ -11,9 +12,14 @@ from tests.model.transitions import Model
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--event-count", type=int, default=4, help="length of each schedule")
+    parser.add_argument("--sample-size", type=int, help="search only this many random schedules")
+    parser.add_argument("--seed", type=int, default=0, help="of the sample")
     parser.add_argument("--workers", type=int, default=2)
     arguments = parser.parse_args()
     schedules, state_count = list_schedules(arguments.event_count), 0
+    if arguments.sample_size:
+        Random(arguments.seed).shuffle(schedules)
+        del schedules[arguments.sample_size :]
     check_schedule = partial(search_schedule, Model())
     with multiprocessing.Pool(arguments.workers) as pool:
         for schedule, result in zip(schedules, pool.imap(check_schedule, schedules), strict=True):

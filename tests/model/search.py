@@ -8,15 +8,7 @@ from typing import NamedTuple
 from tests.model.state import State, build_initial_state
 from tests.model.transitions import Model
 
-EVENT_KINDS = (
-    "write",
-    "propose",
-    "promote",
-    "crash",
-    "lose_disk",
-    "roll_back",
-    "resolve_divergence",
-)
+EVENT_KINDS = ("write", "propose", "promote", "crash", "lose_disk", "roll_back", "confirm")
 """Steps that occur only where a schedule lists them. All others occur any number of times."""
 
 _Node = tuple[State, tuple[str, ...]]  # with the remaining events

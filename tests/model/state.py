@@ -20,17 +20,13 @@ class Rule(Enum):
     VERIFIED_WITNESS = auto()
     FENCE_BEFORE_LEADING = auto()
     DURABLE_FENCE = auto()
-    READ_BEFORE_FENCE = auto()
-    READ_AFTER_FENCE = auto()
-    READ_SAME_CONFIGURATION = auto()
+    READ_SAME_BOOT_ID = auto()
     ACKNOWLEDGE_AFTER_CHANGE = auto()
     ADOPT_ONLY_OWN_REPLY = auto()
     ADOPT_ONLY_REQUIRED_MEMBERS = auto()
-    TRUST_ONLY_SERVING = auto()
-    TRUST_ONLY_CONFIRMED = auto()
-    TRUST_ONLY_WITHOUT_PROPOSAL = auto()
-    TRUST_ONLY_SAME_CONFIGURATION = auto()
-    TAKEOVER_ENDS_TRUST = auto()
+    CONFIRM_ONLY_WHILE_SERVING = auto()
+    CONFIRM_WITH_STANDBYS = auto()
+    TAKE_OVER_ONLY_EARLIER_BOOTS = auto()
 
 
 class Record(Struct, frozen=True, cache_hash=True, gc=False):
@@ -42,10 +38,17 @@ class Configuration(Record, order=True):
     version: int
     primary: str
     in_sync: str  # one character for each member
+    boot_id: int = 0  # of the catalog, at the promotion or the last confirmation
+    may_be_stale: bool = False
 
     @property
     def order(self) -> tuple[int, int]:
         return self.generation, self.version
+
+
+class Proposal(Record, order=True):
+    expected: Configuration
+    result: Configuration
 
 
 class Starting(Record):
@@ -56,8 +59,6 @@ class Starting(Record):
 
 class Candidate(Record):
     configuration: Configuration
-    boot_id: int  # of the catalog, at the first read
-    was_trusted: bool  # at the first read
     has_fenced: bool = False
     has_in_sync_witness: bool = False  # A witness is a fenced member without a newer log.
     has_verified_witness: bool = False
@@ -103,13 +104,16 @@ class State(Record):
     catalog: Configuration
     configurations: frozenset[Configuration]  # all that the catalog has ever held
     logs: frozenset[Log]  # all that a primary has ever held
-    is_trusted: bool = True
     boot_id: int = 0
-    proposals: frozenset[tuple[Configuration, str]] = frozenset()  # all that were ever sent
+    proposals: frozenset[Proposal] = frozenset()  # all that were ever sent
     lost_member: str | None = None  # has lost its disk, and has not caught up since
     write_count: int = 0
     committed_writes: tuple[int, ...] = ()
     violation: str | None = None
+
+    @property
+    def is_trusted(self) -> bool:
+        return not self.catalog.may_be_stale and self.catalog.boot_id == self.boot_id
 
     def get_peers(self, member: Member) -> list[Member]:
         return [peer for peer in self.members if peer.name != member.name]

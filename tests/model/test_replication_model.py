@@ -25,36 +25,26 @@ SCHEDULES = {
         "promote A, lose_disk A g1, roll_back g1, crash B, "
         "promote B, write B, lose_disk A g4, promote A",
     ),
-    Rule.READ_BEFORE_FENCE: parse_schedule(
-        "AB", "roll_back, promote C, roll_back g1, lose_disk B, write A"
-    ),
-    Rule.READ_AFTER_FENCE: parse_schedule("ABC", "promote C, roll_back g1, propose A AB, write A"),
-    Rule.READ_SAME_CONFIGURATION: parse_schedule(
-        "AB", "promote B, promote A, roll_back g1, propose A ABC, promote A, write A, promote C"
-    ),
+    Rule.READ_SAME_BOOT_ID: parse_schedule("ABC", "promote C, roll_back g1, propose A AB, write A"),
     Rule.ACKNOWLEDGE_AFTER_CHANGE: parse_schedule(
         "ABC", "write A, promote C, roll_back g1, propose A AB"
     ),
     Rule.ADOPT_ONLY_OWN_REPLY: parse_schedule(
-        "ABC", "propose A AB, promote A, roll_back g1 v0, promote A, write A, promote C"
+        "ABC", "propose A AB, roll_back, confirm A ABC, write A, promote C"
     ),
     Rule.ADOPT_ONLY_REQUIRED_MEMBERS: parse_schedule(
-        "AB", "write A, promote A, roll_back g1, promote C, promote A, propose A AB, promote C"
+        "AB",
+        "write A, promote A, roll_back g1, promote C, promote A, "
+        "propose A AB, confirm A AC, promote C",
     ),
-    Rule.TRUST_ONLY_SERVING: parse_schedule(
-        "AB", "write A, roll_back, promote C, promote A, promote C"
+    Rule.CONFIRM_ONLY_WHILE_SERVING: parse_schedule(
+        "AB", "write A, roll_back, promote C, promote A, confirm A AC, promote C"
     ),
-    Rule.TRUST_ONLY_CONFIRMED: parse_schedule(
-        "AB", "promote B, propose B BC, write B, roll_back g1, promote A"
+    Rule.CONFIRM_WITH_STANDBYS: parse_schedule(
+        "AB", "promote B, propose B BC, write B, roll_back g1, confirm A AB, promote A"
     ),
-    Rule.TRUST_ONLY_WITHOUT_PROPOSAL: parse_schedule(
-        "ABC", "propose A AB, roll_back, write A, promote C"
-    ),
-    Rule.TRUST_ONLY_SAME_CONFIGURATION: parse_schedule(
-        "ABC", "propose A AB, propose A AC, roll_back, write A, promote C"
-    ),
-    Rule.TAKEOVER_ENDS_TRUST: parse_schedule(
-        "ABC", "promote C, roll_back g1, propose A AB, write A"
+    Rule.TAKE_OVER_ONLY_EARLIER_BOOTS: parse_schedule(
+        "ABC", "propose A AB, roll_back, confirm A ABC, write A, promote C"
     ),
 }
 

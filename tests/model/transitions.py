@@ -19,6 +19,7 @@ from tests.model.state import (
     Log,
     Member,
     Primary,
+    Proposal,
     Rule,
     Starting,
     State,
@@ -52,11 +53,11 @@ def get_accepting_peers(state: State, member: Member) -> Iterator[Member]:
             yield peer
 
 
-def is_generation_confirmed(state: State, primary: Primary) -> bool:
+def is_generation_confirmed(state: State, generation: int, names: Collection[str]) -> bool:
     return all(
-        member.generation == primary.configuration.generation and member.is_caught_up
+        member.generation == generation and not isinstance(member.role, Starting)
         for member in state.members
-        if member.name in primary.required
+        if member.name in names
     )
 
 
@@ -82,7 +83,6 @@ class Model:
                     yield from self._serve_clients(state, member, primary)
                     yield from self._propose_in_sync(state, member, primary)
                     yield from self._adopt_in_sync(state, member, primary)
-                    yield from self._confirm_catalog(state, member, primary)
             if not isinstance(member.role, Starting):
                 yield from self._accept_promotion(state, member)
 
@@ -95,24 +95,25 @@ class Model:
             generation = current.generation + 1
             generation += (MEMBER_NAMES.index(name) + 1 - generation) % len(MEMBER_NAMES)
             in_sync = "".join(sorted({name, *current.in_sync}))
-            promoted = Configuration(generation, version, name, in_sync)
+            promoted = Configuration(
+                generation, version, name, in_sync, state.boot_id, may_be_stale=not state.is_trusted
+            )
             yield f"promote {name}", write_catalog(state, promoted)
-        for in_sync in IN_SYNC_SETS:
-            if (current, in_sync) in state.proposals:
-                changed = replace(current, version=version, in_sync=in_sync)
-                yield f"apply_proposal {in_sync}", write_catalog(state, changed)
+        for proposal in sorted(state.proposals):
+            if proposal.expected == current:
+                yield (
+                    f"apply_proposal {proposal.result.in_sync}",
+                    write_catalog(state, proposal.result),
+                )
 
     def _restore_catalog(self, state: State) -> Steps:
-        keeps_trust = state.is_trusted and Rule.TAKEOVER_ENDS_TRUST in self._removed
         for known in sorted(state.configurations):
             label = f"g{known.generation} v{known.version} {known.in_sync}"
-            restored = replace(state, catalog=known, is_trusted=False)
-            yield f"roll_back {label}", replace(restored, boot_id=state.boot_id + 1)
-            if known != state.catalog and known.order >= state.catalog.order:
-                yield f"take_over {label}", replace(restored, is_trusted=keeps_trust)
-            if known != state.catalog and known.order == state.catalog.order:
-                successor = replace(known, version=known.version + 1)
-                yield f"resolve_divergence {label}", write_catalog(restored, successor)
+            yield f"roll_back {label}", replace(state, catalog=known, boot_id=state.boot_id + 1)
+            is_lost = known != state.catalog and known.order >= state.catalog.order
+            conditions = {Rule.TAKE_OVER_ONLY_EARLIER_BOOTS: known.boot_id != state.boot_id}
+            if is_lost and self._satisfies_rules(conditions):
+                yield f"take_over {label}", replace(state, catalog=known)
 
     def _fail_member(self, state: State, member: Member) -> Steps:
         name = member.name
@@ -140,7 +141,7 @@ class Model:
             )
             if isinstance(member.role, Starting):
                 role = None if changed.is_verified else member.role
-                generation = max(member.generation, peer.generation)
+                generation = max(member.generation, peer.stored_generation)
                 changed = replace(changed, generation=generation, role=role)
             yield f"probe {member.name} {peer.name}", state.update_member(changed)
 
@@ -148,20 +149,12 @@ class Model:
         stored = member.stored_generation if Rule.DURABLE_FENCE in self._removed else generation
         return replace(member, generation=generation, stored_generation=stored, role=None)
 
-    def _is_in_catalog(self, state: State, known: Configuration) -> bool:
-        if Rule.READ_SAME_CONFIGURATION in self._removed:
-            current = state.catalog
-            return known.generation == current.generation and known.version >= current.version
-        return known == state.catalog
-
     def _accept_promotion(self, state: State, member: Member) -> Steps:
         for known in sorted(state.configurations):
-            if known.primary != member.name or known.generation <= member.generation:
-                continue
-            if self._satisfies_rules({Rule.READ_BEFORE_FENCE: self._is_in_catalog(state, known)}):
+            if known.primary == member.name and known.generation > member.generation:
                 fenced = self._fence_member(member, known.generation)
-                role = Candidate(known, state.boot_id, state.is_trusted)
-                yield f"accept_promotion {member.name}", state.update_member(fenced, role=role)
+                changed = state.update_member(fenced, role=Candidate(known))
+                yield f"accept_promotion {member.name}", changed
 
     def _fence_peers(self, state: State, member: Member, candidate: Candidate) -> Steps:
         for peer in get_accepting_peers(state, member):
@@ -175,20 +168,16 @@ class Model:
             yield f"fence {member.name} {peer.name}", fenced.update_member(member, role=role)
 
     def _may_lead(self, state: State, member: Member, candidate: Candidate) -> bool:
+        """Decide on a read of the catalog after the fencing."""
+        promotion = candidate.configuration
         conditions = {Rule.FENCE_BEFORE_LEADING: candidate.has_fenced}
-        is_trusted = candidate.was_trusted
-        if Rule.READ_AFTER_FENCE not in self._removed:
-            is_trusted = state.is_trusted
-            conditions[Rule.READ_AFTER_FENCE] = self._is_in_catalog(state, candidate.configuration)
-            conditions[Rule.READ_BEFORE_FENCE] = candidate.boot_id == state.boot_id
-        if not is_trusted:
+        conditions[Rule.READ_SAME_BOOT_ID] = promotion.boot_id == state.boot_id
+        if not promotion.may_be_stale:
+            has_log = member.is_caught_up or candidate.has_in_sync_witness
+        else:
+            has_log = member.end >= member.required_end and candidate.has_verified_witness
             conditions[Rule.VERIFIED_CANDIDATE] = member.is_verified
-        has_log = member.is_caught_up or candidate.has_in_sync_witness
-        return (
-            member.end >= member.required_end
-            and (has_log if is_trusted else candidate.has_verified_witness)
-            and self._satisfies_rules(conditions)
-        )
+        return has_log and self._satisfies_rules(conditions)
 
     def _lead_generation(self, state: State, member: Member, candidate: Candidate) -> Steps:
         if self._may_lead(state, member, candidate):
@@ -220,7 +209,7 @@ class Model:
             yield f"commit {name}", serving
         if not primary.is_serving:
             return
-        if not is_current and is_generation_confirmed(state, primary):
+        if not is_current and is_generation_confirmed(state, member.generation, primary.required):
             yield f"read {name}", replace(state, violation="a read misses a committed write")
         log = (*member.log, (member.generation, state.write_count + 1))
         written = replace(state, logs=state.logs | {log}, write_count=state.write_count + 1)
@@ -228,13 +217,25 @@ class Model:
         yield f"write {name}", written.update_member(member, log=log, role=role)
 
     def _propose_in_sync(self, state: State, member: Member, primary: Primary) -> Steps:
-        eligible = primary.required | primary.acknowledged
+        expected, eligible = primary.configuration, primary.required | primary.acknowledged
         for in_sync in IN_SYNC_SETS:
-            if member.name in in_sync and eligible.issuperset(in_sync):
-                proposals = state.proposals | {(primary.configuration, in_sync)}
-                role = replace(primary, proposed=primary.proposed.union(in_sync))
-                changed = replace(state, proposals=proposals).update_member(member, role=role)
-                yield f"propose {member.name} {in_sync}", changed
+            if member.name not in in_sync or not eligible.issuperset(in_sync):
+                continue
+            result = replace(expected, version=expected.version + 1, in_sync=in_sync)
+            results = {"propose": result}
+            conditions = {
+                Rule.CONFIRM_ONLY_WHILE_SERVING: primary.is_serving,
+                Rule.CONFIRM_WITH_STANDBYS: is_generation_confirmed(
+                    state, member.generation, in_sync
+                ),
+            }
+            if self._satisfies_rules(conditions):
+                results["confirm"] = replace(result, boot_id=state.boot_id, may_be_stale=False)
+            role = replace(primary, proposed=primary.proposed.union(in_sync), reply=None)
+            changed = state.update_member(member, role=role)
+            for kind, configuration in results.items():
+                proposals = state.proposals | {Proposal(expected, configuration)}
+                yield f"{kind} {member.name} {in_sync}", replace(changed, proposals=proposals)
 
     def _adopt_in_sync(self, state: State, member: Member, primary: Primary) -> Steps:
         current = primary.configuration
@@ -253,15 +254,3 @@ class Model:
             if self._satisfies_rules(conditions):
                 role = Primary(known, acknowledged, primary.is_serving)
                 yield f"adopt {member.name} {known.in_sync}", state.update_member(member, role=role)
-
-    def _confirm_catalog(self, state: State, member: Member, primary: Primary) -> Steps:
-        if state.is_trusted or primary.configuration.order != state.catalog.order:
-            return
-        conditions = {
-            Rule.TRUST_ONLY_SERVING: primary.is_serving,
-            Rule.TRUST_ONLY_CONFIRMED: is_generation_confirmed(state, primary),
-            Rule.TRUST_ONLY_WITHOUT_PROPOSAL: not primary.proposed,
-            Rule.TRUST_ONLY_SAME_CONFIGURATION: primary.configuration == state.catalog,
-        }
-        if self._satisfies_rules(conditions):
-            yield f"confirm_catalog {member.name}", replace(state, is_trusted=True)
