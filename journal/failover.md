@@ -66,6 +66,46 @@ may now promote such a member, and members report only durable log ends.
 The same schedules showed that a primary which still lacked files was reported as healthy, which
 invited the operator to take down the only member that had them.
 
+## Deriving the rules for an old catalog
+
+Each fix above answered one failed schedule, and the next 100,000 schedules found another. A member was
+emptied while the catalog was intact, so it waited for nobody. The catalog then returned old, and the empty
+member was the witness of a deposed primary. A log end left over from an earlier restart let that primary
+run from outside `in_sync`. The same faults lost a row with real processes.
+
+| Option | Result |
+|---|---|
+| Clear the leftover log end | Would end that schedule, but an empty member would still be a witness. Not built. |
+| Never trust the catalog | A dead primary and one restarted standby would stop a server. Not built. |
+| Ask of each step what happens if the catalog is rolled back right after it (chosen) | The rules in `docs/replication.md`. A failover costs one more round trip, sync and catalog read. |
+
+That question, and then the abstract model in `tests/model`, found gaps that no sweep had reached:
+
+| Gap | Found by | Fix |
+|---|---|---|
+| A caught-up successor fenced nobody, so an old catalog let the deposed primary remove it and commit | Reasoning | Always fence a majority |
+| The deposed primary then committed on an acknowledgement from before the fence | Reasoning | A new reply after each change |
+| A fence that followed the rollback was forgotten in a restart | Reasoning | Read the catalog after fencing |
+| The confirmation of a server's ledger also made its `in_sync` trusted, whatever had been promoted meanwhile | Reasoning | The primary confirms `in_sync` by CAS |
+| One member led the same generation twice, after it and the catalog had lost it | Model | Durable fences |
+| A primary adopted a configuration of a lost boot from a heartbeat | Model | Adopt only the reply to a proposal |
+| Taking over a configuration of equal version restored a trust that had ended | Model, on the first fix | Take over only newer ones |
+
+Fencing before the promotion request was considered, because it needs no second read. A member that loses
+its disk between the two would get the old generation from the catalog. The `assignment` file was considered
+for the fence, but it cannot be replaced on a full disk, and a server's members fill their disks together.
+The fence is an empty WAL frame.
+
+The durable fence caused three liveness bugs. A sync longer than the request timeout would have failed every
+election, so a member now replies that it is still syncing. A candidate then waited forever for a hung disk
+although another member could lead. And a candidate with a hung disk kept a restarted standby from voting, by
+confirming its generation without sending entries. The test of slow syncs also showed that standbys counted as
+lagging before the primary's own generation record was durable, so each new primary was replaced.
+
+The full simulation is a poor detector here. Schedules of the log alone, with about four rollbacks each, find
+the original bug in 27 of 2,000 runs instead of 1 in 100,000, and a missing fence in 66. They found neither
+the second nor the third gap in 2,000 runs; those have directed schedules.
+
 ## A snapshot that replaced the last intact copy
 
 One of 100,000 schedules lost a table. The primary had an undetected corrupt file, one standby lost its

@@ -53,8 +53,7 @@ def _read_server(
     server = transaction.get(SERVERS[name])
     if server is None:
         raise build_unknown_server_error(name)
-    current = server.configuration
-    if server.incarnation == incarnation and known != current and known.order >= current.order:
+    if server.incarnation == incarnation and known.order > server.configuration.order:
         return _put_server(
             transaction, replace(server, configuration=known, quarantine_reason=None)
         )
@@ -71,8 +70,9 @@ def change_in_sync(transaction: RecordTransaction, request: ProposeInSync) -> Se
     server = _read_server(transaction, request.server, request.incarnation, request.expected)
     if server.incarnation != request.incarnation:
         return server
+    boot_id = transaction.boot_id if request.confirmed_boot_id == transaction.boot_id else None
     changed = rules.apply_in_sync_proposal(
-        server.configuration, request.expected, request.in_sync, request.confirmed_boot_id
+        server.configuration, request.expected, request.in_sync, boot_id
     )
     return _put_server(transaction, replace(server, configuration=changed))
 

@@ -40,7 +40,7 @@ def merge_assignment(
         and received.catalog.identity == known.catalog.identity
         and received.catalog.revision < known.catalog.revision
     )
-    configuration = max(known.configuration, received.configuration, key=lambda c: c.order)
+    configuration = max(received.configuration, known.configuration, key=lambda c: c.order)
     if is_stale:
         server_count = max(known.server_count, received.server_count)
         return replace(known, configuration=configuration, server_count=server_count)

@@ -38,7 +38,8 @@ async def probe_members(
             reply = await group.call_member(name, request, PROBE_TIMEOUT_SECONDS)
         except TenantshiftError:
             return None
-        group.observe_configuration(reply.configuration)
+        if reply.configuration.order > group.configuration.order:
+            group.observe_configuration(reply.configuration)
         return reply
 
     replies = await asyncio.gather(*map(probe_member, names))

@@ -34,7 +34,7 @@ class ReplicaGroup:
         return rules.may_be_stale(self.configuration, self.catalog_boot_id)
 
     def observe_configuration(self, configuration: ReplicaConfiguration) -> None:
-        """Two catalog boots can use one version. Then the last observed configuration wins."""
+        """Two catalog boots can use one version. Then the catalog's latest reply wins."""
         if configuration != self.configuration and configuration.order >= self.configuration.order:
             self.configuration = configuration
             self.on_configuration()

@@ -154,7 +154,7 @@ class InSyncTracker:
         for name in configuration.in_sync:
             self._join_indexes.pop(name, None)
         for link in self._links:
-            link.observe_version(configuration.version)
+            link.observe_configuration_change()
         self._update_required_links()
 
     def _select_required_links(self) -> list[StandbyLink]:

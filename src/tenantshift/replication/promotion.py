@@ -3,6 +3,7 @@
 import contextlib
 from collections import deque
 from collections.abc import Collection
+from functools import partial
 
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.membership import ReadAssignment
@@ -37,14 +38,17 @@ async def _fence_members(
     configuration, logs = group.configuration, {group.own.name: own_log}
     peer_names = sorted(group.get_peer_names(), key=suspects.__contains__)
     queued_names = deque(peer_names)
-    while not rules.can_lead(group.own.name, logs, configuration, len(group.members)):
-        if not queued_names:
+    can_lead = partial(
+        rules.can_lead, logs=logs, configuration=configuration, member_count=len(group.members)
+    )
+    while not can_lead(group.own.name):
+        if not queued_names or group.configuration != configuration:
             return False
         name = queued_names.popleft()
         request = FenceMember(group.build_envelope(name), configuration.generation)
         with contextlib.suppress(TenantshiftError):
             if log := await group.call_member(name, request, PROBE_TIMEOUT_SECONDS):
                 logs[name] = log
-            else:  # Its disk may hang, so also retry the members that did not reply.
-                queued_names += [n for n in peer_names if n not in (*logs, *queued_names)]
+            elif not any(map(can_lead, logs)):  # Its disk may hang, so also retry the others.
+                queued_names += [peer for peer in peer_names if peer not in queued_names]
     return True

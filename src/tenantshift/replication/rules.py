@@ -31,13 +31,13 @@ def get_commit_index(durable_indexes: Iterable[int], generation_record_index: in
     return index if index >= generation_record_index else 0
 
 
-def counts_towards_commit(confirmed_version: int, current_version: int) -> bool:
-    """Return whether a standby's acknowledgements count, given the last version it confirmed.
+def counts_towards_commit(confirmed_change_count: int, change_count: int) -> bool:
+    """Return whether a standby has followed its primary since the last change of `in_sync`.
 
     An old catalog lets a deposed primary remove its successor from `in_sync`. The successor may
     since have replaced an entry that this standby had acknowledged.
     """
-    return confirmed_version == current_version
+    return confirmed_change_count == change_count
 
 
 def get_confirmed_read_count(read_count: int, counts_by_peer: Iterable[int]) -> int:

@@ -91,7 +91,7 @@ class StandbyLink:
         self._log = log
         self._state_machine = state_machine
         self._envelope = group.build_envelope(name)
-        self._version = self._confirmed_version = 0  # of the primary's configuration
+        self._change_count = self._confirmed_change_count = 0  # of the primary's configuration
         self._snapshot_count = 0
         self._symptom_ticks: Counter[Symptom] = Counter()
         self._has_replied = False
@@ -101,12 +101,12 @@ class StandbyLink:
     def get_peer(self) -> Peer:
         return Peer(self.name, self._group.addresses.get(self.name, ""), self._get_boot_id())
 
-    def observe_version(self, version: int) -> None:
-        self._version = version
+    def observe_configuration_change(self) -> None:
+        self._change_count += 1
         self.confirmation_wakeup.notify()
 
     def get_committable_index(self) -> int:
-        is_current = rules.counts_towards_commit(self._confirmed_version, self._version)
+        is_current = rules.counts_towards_commit(self._confirmed_change_count, self._change_count)
         return self.acknowledged_index if is_current else 0
 
     def presume_failed(self) -> None:
@@ -233,11 +233,11 @@ class StandbyLink:
     ) -> None:
         """Send `request`. Its reply confirms the reads, configuration and boot known before it."""
         read_count = self._owner.read_count
-        version, catalog_boot_id = self._version, self._group.catalog_boot_id
+        change_count, catalog_boot_id = self._change_count, self._group.catalog_boot_id
         self.state = state = await self._group.call_member(self.name, request, timeout_seconds)
         self._has_replied, self._is_unreachable = True, False
         if state.generation == primary.generation:
-            self._confirmed_version = max(self._confirmed_version, version)
+            self._confirmed_change_count = max(self._confirmed_change_count, change_count)
             self.confirmed_boot_id = catalog_boot_id
             self._record_progress(state)
             if state.is_caught_up and state.applied.index >= primary.committed.index:

@@ -237,6 +237,21 @@ def test_generation_is_not_reused_after_the_catalog_and_its_primary_lose_it():
     run_scenario(scenario)
 
 
+def test_candidate_does_not_wait_for_a_hung_disk_if_another_member_can_lead():
+    async def scenario(server):
+        primary, removed, hung = server.get_roles()
+        old_configuration = server.configuration
+        server.isolate(removed)
+        assert await server.write_record(primary, timeout_seconds=5.0)
+        hung.sync_seconds = 600
+        server.restart_catalog(old_configuration)
+        await promote_member(server, removed)
+        server.network.blocked_links.clear()
+        assert await server.measure_write_outage() < 10.0
+
+    run_scenario(scenario)
+
+
 def test_uncommitted_entry_of_one_member_does_not_block_a_promotion():
     async def scenario(server):
         primary, candidate, _ = server.get_roles()

@@ -111,8 +111,34 @@ def test_empty_disk_and_unconfirmed_catalog_do_not_allow_erasing_the_real_disk()
     assert (refusal, server.incarnation, server.erasable_incarnation) == (None, 2, 0)
 
 
+def test_configuration_of_the_same_version_is_not_taken_over():
+    transaction = create_transaction()
+    other = replace(transaction.get(SERVERS["db"]).configuration, in_sync=MEMBERS)
+    request_promotion(transaction, expected=other, member="db-2")
+    assert transaction.writes == {}
+
+
+@pytest.mark.parametrize(("confirmed_boot_id", "expected"), [("restarted", False), ("boot", True)])
+def test_only_a_confirmation_of_its_own_boot_makes_the_catalog_trust_in_sync(
+    confirmed_boot_id, expected
+):
+    transaction = create_transaction()
+    transaction.boot_id = "restarted"
+    request = ProposeInSync(
+        server="db",
+        incarnation=1,
+        expected=transaction.get(SERVERS["db"]).configuration,
+        in_sync=MEMBERS,
+        confirmed_boot_id=confirmed_boot_id,
+    )
+    configuration = change_in_sync(transaction, request).configuration
+    assert rules.may_be_stale(configuration, transaction.boot_id) == expected
+
+
 def test_promotion_under_a_configuration_that_the_catalog_has_lost_needs_witnesses():
     transaction = create_transaction()
-    lost = replace(transaction.get(SERVERS["db"]).configuration, in_sync=MEMBERS, boot_id="lost")
+    lost = replace(
+        transaction.get(SERVERS["db"]).configuration, in_sync=MEMBERS, version=10, boot_id="lost"
+    )
     promoted, _ = request_promotion(transaction, expected=lost, member="db-2")
     assert promoted.configuration.may_be_stale
