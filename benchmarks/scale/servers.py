@@ -19,6 +19,7 @@ from tenantshift.protocol.membership import (
     AssignmentReply,
     Heartbeat,
     MemberReport,
+    ProposeInSync,
     ReadAssignment,
     RequestPromotion,
     ServerAssignment,
@@ -152,6 +153,15 @@ class LightweightServer:
             member=self._members[0],
         )
         reply = await retry_transient_errors(lambda: clients[0].call(promotion))
+        await retry_transient_errors(lambda: clients[0].call(ReadAssignment(self._name)))
+        confirmation = ProposeInSync(
+            server=self._name,
+            incarnation=assignment.incarnation,
+            expected=reply.assignment.configuration,
+            in_sync=reply.assignment.configuration.in_sync,
+            confirmed_boot_id=reply.boot_id,
+        )
+        await retry_transient_errors(lambda: clients[0].call(confirmation))
         self.driver.generation = reply.assignment.configuration.generation
         self._service.start_primary(self.driver, assignment.incarnation, self.driver.generation)
         for client in clients:

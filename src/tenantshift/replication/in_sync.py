@@ -88,15 +88,11 @@ class InSyncTracker:
         return None if is_settled and not self._can_confirm(in_sync) else in_sync
 
     def _can_confirm(self, in_sync: tuple[str, ...]) -> bool:
-        """Return whether a proposal of `in_sync` should make a restarted catalog trust it.
-
-        An earlier boot may have applied another proposal, whose reply could still arrive.
-        """
+        """Return whether a proposal of `in_sync` should make a restarted catalog trust it."""
         group = self._group
         return (
             self._is_serving
             and rules.may_be_stale(self._configuration, group.catalog_boot_id)
-            and all(proposal == in_sync for proposal in self._proposals)
             and all(
                 link.confirmed_boot_id == group.catalog_boot_id
                 for link in self._links
