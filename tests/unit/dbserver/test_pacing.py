@@ -1,4 +1,5 @@
 import asyncio
+import statistics
 from random import Random
 
 import pytest
@@ -11,93 +12,133 @@ from tenantshift.dbserver.workers.pacing import (
     PacingController,
     assign_shares,
     divide_window,
+    is_member_busy,
 )
 from tenantshift.protocol.types import CopyId
 from tests.simulation.loop import VirtualLoop
 
+COMMITS_PER_SECOND = 500
 
-def run_controller(
-    controller, get_latency_seconds, sample_count, job_count=8, base_write_seconds=0
-):
-    latencies = []
-    for _ in range(sample_count):
-        latencies.append(get_latency_seconds(controller.window if job_count else 0))
-        controller.observe_commit(latencies[-1], job_count, base_write_seconds)
-    return latencies
+
+class SimulatedMember:
+    """A `PacingController` whose clock advances with its commits."""
+
+    def __init__(self):
+        self.commit_count = 0
+        self.controller = PacingController(0.002, lambda: self.commit_count / COMMITS_PER_SECOND)
+
+    def run_commits(
+        self,
+        get_latency_seconds,
+        commit_count,
+        job_count=8,
+        base_write_seconds=0,
+        has_busy_neighbour=False,
+    ):
+        latencies = []
+        for _ in range(commit_count):
+            self.commit_count += 1
+            latencies.append(get_latency_seconds(self.controller.window if job_count else 0))
+            self.controller.observe_commit(
+                latencies[-1], job_count, base_write_seconds, has_busy_neighbour
+            )
+        return latencies
 
 
 @pytest.mark.parametrize("base_seconds", [0.003, 0.03])
 def test_window_settles_where_most_commits_take_under_twice_the_base(base_seconds):
-    random, controller = Random(0), PacingController(0.002)
+    random, member = Random(0), SimulatedMember()
 
     def get_latency_seconds(window):
         return base_seconds * (1 + random.random() * window / 3)
 
-    run_controller(controller, get_latency_seconds, 100, job_count=0)
-    latencies = sorted(run_controller(controller, get_latency_seconds, 50_000))
+    member.run_commits(get_latency_seconds, 100, job_count=0)
+    latencies = sorted(member.run_commits(get_latency_seconds, 50_000))
     assert latencies[len(latencies) * 90 // 100] <= 2 * base_seconds
-    assert 1.5 < controller.window < 5
+    assert 1.5 < member.controller.window < 5
 
 
-def test_window_recovers_when_commits_are_slow_for_another_reason():
-    controller = PacingController(0.002)
-    run_controller(controller, lambda window: 0.001, 10_000, job_count=0)
-    run_controller(controller, lambda window: 0.02, 100)
-    assert controller.window == MIN_WINDOW
-    run_controller(controller, lambda window: 0.02, 1200)
-    assert controller.window > 4
+def test_window_recovers_after_a_lasting_slowdown_and_not_during_a_short_one():
+    member = SimulatedMember()
+    member.run_commits(lambda window: 0.001, 60 * COMMITS_PER_SECOND, job_count=0)
+    member.run_commits(lambda window: 0.02, 10 * COMMITS_PER_SECOND)
+    assert member.controller.window == MIN_WINDOW
+    member.run_commits(lambda window: 0.02, 20 * COMMITS_PER_SECOND)
+    assert member.controller.window > 4
 
 
 def test_noise_that_exists_without_bulk_work_does_not_shrink_the_window():
-    random, controller = Random(0), PacingController(0.002)
+    def measure_window(random):
+        member = SimulatedMember()
+        member.run_commits(lambda window: 0.002 * random.lognormvariate(0, 1), 10_000, job_count=0)
+        member.run_commits(lambda window: 0.002 * random.lognormvariate(0, 1), 2000)
+        return member.controller.window
 
-    def get_latency_seconds(window):
-        return 0.002 * random.lognormvariate(0, 1)
-
-    run_controller(controller, get_latency_seconds, 10_000, job_count=0)
-    run_controller(controller, get_latency_seconds, 2000)
-    assert controller.window > 4
+    assert statistics.median(measure_window(Random(seed)) for seed in range(21)) > 4
 
 
 @pytest.mark.parametrize(("base_write_seconds", "expected_window"), [(0.001, 1), (0.013, 6)])
 def test_allowed_delay_follows_the_replicated_write_latency(base_write_seconds, expected_window):
-    controller = PacingController(0.002)
-    run_controller(controller, lambda window: 0.001, 100, job_count=0)
-    run_controller(controller, lambda window: 0.001 + window * 0.002, 1000, 8, base_write_seconds)
-    assert controller.window == pytest.approx(expected_window, rel=0.2)
+    member = SimulatedMember()
+    member.run_commits(lambda window: 0.001, 100, job_count=0)
+    member.run_commits(lambda window: 0.001 + window * 0.002, 1000, 8, base_write_seconds)
+    assert member.controller.window == pytest.approx(expected_window, rel=0.2)
 
 
-def test_base_write_latency_excludes_writes_during_bulk_work():
-    loop = VirtualLoop()
+def test_latency_does_not_escalate_when_members_use_a_disk_in_turn():
+    members = [SimulatedMember(), SimulatedMember()]
+    for member in members:
+        member.run_commits(lambda window: 0.001, 1000, job_count=0)
+    for busy, idle in [members, members[::-1]] * 2:
+        for _ in range(30 * COMMITS_PER_SECOND):
+            (latency_seconds,) = busy.run_commits(lambda window: 0.001 + window * 0.002, 1)
+            is_busy = is_member_busy(busy.controller.window, job_count=8)
+            idle.run_commits(
+                lambda _, seconds=latency_seconds: seconds,
+                1,
+                job_count=0,
+                has_busy_neighbour=is_busy,
+            )
+        assert latency_seconds < 0.0035
 
-    async def measure_base():
+
+def measure_base_write_latency(phases):
+    """Each phase is (write count, latency in seconds, attributes of the `TrafficMonitor`)."""
+
+    async def time_writes():
         traffic = TrafficMonitor()
-        for latency_seconds in [0.01] * 50 + [0.5] * 1000:
-            traffic.has_bulk_work = latency_seconds > 0.01
-            reply = asyncio.ensure_future(asyncio.sleep(latency_seconds))
-            traffic.time_write(reply)
-            await reply
+        for write_count, latency_seconds, attributes in phases:
+            vars(traffic).update(attributes)
+            for _ in range(write_count):
+                reply = asyncio.ensure_future(asyncio.sleep(latency_seconds))
+                traffic.time_write(reply)
+                await reply
         return traffic.base_write_seconds
 
-    assert loop.run_until_complete(measure_base()) == pytest.approx(0.01, 0.05)
+    return VirtualLoop().run_until_complete(time_writes())
 
 
-async def test_first_write_is_timed_even_during_bulk_work():
-    traffic = TrafficMonitor()
-    traffic.has_bulk_work = True
-    reply = asyncio.ensure_future(asyncio.sleep(0.01))
-    traffic.time_write(reply)
-    await reply
-    assert traffic.base_write_seconds > 0.005
+@pytest.mark.parametrize("attribute", ["has_bulk_work", "has_busy_neighbour"])
+def test_base_write_latency_excludes_writes_during_bulk_work(attribute):
+    phases = [(50, 0.01, {}), (1000, 0.5, {attribute: True})]
+    assert measure_base_write_latency(phases) == pytest.approx(0.01, 0.05)
+
+
+def test_member_that_starts_with_bulk_work_ignores_one_slow_write():
+    phases = [(1, 0.5, {"has_bulk_work": True}), (50, 0.01, {})]
+    assert measure_base_write_latency(phases) == pytest.approx(0.01, 0.05)
 
 
 def test_windows_of_members_that_share_a_disk_converge():
-    small, large = PacingController(0.002), PacingController(0.002)
+    members = [SimulatedMember(), SimulatedMember()]
+    for member in members:
+        member.run_commits(lambda window: 0, 100, job_count=0)
+    small, large = (member.controller for member in members)
     small.window, large.window = 0.5, 4
     for _ in range(2000):
         latency_seconds = (small.window + large.window) * 0.0004
         for controller in (small, large):
-            controller.observe_commit(latency_seconds, 8, 0)
+            controller.observe_commit(latency_seconds, 8, 0, has_busy_neighbour=True)
     assert small.window == pytest.approx(large.window, rel=0.1)
 
 

@@ -23,18 +23,20 @@ pytestmark = [
 ]
 
 
-async def create_writer(disk, share, uses_large_batches):
+async def create_writer(disk, pacer):
     disk.create_directory(TENANTS_DIRECTORY)
     await disk.sync_paths(["."])
-    context = JobContext(disk, Mock(), Pacer(share, uses_large_batches))
+    context = JobContext(disk, Mock(), pacer)
     return TableWriter(context, CopyId("acme", 1))
 
 
-async def test_committed_tables_survive_a_power_loss(share, uses_large_batches):
-    volume = Volume()
+@pytest.mark.parametrize("switch_indexes", [(), (100, 500, 503, 902)])
+async def test_committed_tables_survive_a_power_loss(share, uses_large_batches, switch_indexes):
+    volume, pacer = Volume(), Pacer(share, uses_large_batches)
     disk = VirtualDisk(volume, Mock(), lambda: 0, lambda: None)
-    with await create_writer(disk, share, uses_large_batches) as writer:
-        for table, data in TABLES.items():
+    with await create_writer(disk, pacer) as writer:
+        for index, (table, data) in enumerate(TABLES.items()):
+            pacer.uses_large_batches ^= index in switch_indexes
             await writer.write_table(table, 0, data)
         await writer.commit_manifest(Manifest())
     volume.lose_power(Mock(choice=min, random=lambda: 1))  # drops every unsynced change
@@ -42,7 +44,7 @@ async def test_committed_tables_survive_a_power_loss(share, uses_large_batches):
 
 
 async def test_cancelled_job_leaves_no_open_file(tmp_path, share, uses_large_batches):
-    writer = await create_writer(BlockingDisk(tmp_path), share, uses_large_batches)
+    writer = await create_writer(BlockingDisk(tmp_path), Pacer(share, uses_large_batches))
     with pytest.raises(asyncio.CancelledError), writer:
         for table, data in TABLES.items():
             await writer.write_table(table, 0, data)

@@ -1,6 +1,7 @@
 import asyncio
 import os
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import psutil
@@ -10,6 +11,7 @@ from tenantshift.concurrency.tasks import cancel_tasks
 from tenantshift.dbserver.jobs.messages import DeleteJob, ReadTables, SeedJob, TableRange
 from tenantshift.dbserver.os_disk import OsDisk
 from tenantshift.dbserver.settings import DbServerSettings
+from tenantshift.dbserver.workers.pacing import MIN_WINDOW
 from tenantshift.dbserver.workers.pool import ProcessPool
 from tenantshift.dbserver.workers.priority import AUTOGROUP_PATH, WORKER_NICENESS
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, InvalidRequestError, UnreachableError
@@ -37,7 +39,8 @@ async def network():
 
 
 @pytest.fixture
-async def pool(tmp_path, network):
+async def create_pool(tmp_path, network, monkeypatch):
+    monkeypatch.setattr(f"{ProcessPool.__module__}.ACTIVITY_LOCK_DIRECTORY", str(tmp_path))
     credentials = Credentials(
         cluster_tokens=("cluster",),
         admin_tokens=("admin",),
@@ -56,13 +59,29 @@ async def pool(tmp_path, network):
         orchestrator_addresses=(),
     )
     lock_descriptor = os.open(tmp_path, os.O_RDONLY)
-    yield ProcessPool(settings, network, OsDisk(tmp_path), lock_descriptor)
+    yield lambda disk: ProcessPool(settings, network, disk, lock_descriptor)
     os.close(lock_descriptor)
     workers = list_workers(tmp_path)
     for worker in workers:
         worker.kill()
     await wait_until(lambda: not any(worker.is_running() for worker in workers))
     await asyncio.sleep(0.05)  # Lets the event loop close the workers' pipes.
+
+
+@pytest.fixture
+def disk(tmp_path):
+    return OsDisk(tmp_path)
+
+
+@pytest.fixture
+async def pool(create_pool, disk):
+    return create_pool(disk)
+
+
+def observe_commits(pool, disk, latency_seconds, commit_count):
+    pool.traffic.observe_request()
+    for _ in range(commit_count):
+        disk.observe_commit(latency_seconds)
 
 
 async def start_endless_job(pool, tmp_path):
@@ -103,6 +122,46 @@ async def test_killed_worker_fails_its_job_and_is_replaced(pool, tmp_path):
         await task
     await pool.run_job(DeleteJob(FIRST_COPY))
     assert os.listdir(tmp_path / "tenants") == []
+
+
+async def test_neighbours_job_does_not_raise_the_base_latency(pool, disk, create_pool, tmp_path):
+    observe_commits(pool, disk, 0.001, 20)
+    neighbour_job = await start_endless_job(create_pool(OsDisk(tmp_path)), tmp_path)
+    observe_commits(pool, disk, 0.005, 2000)
+    await cancel_tasks(neighbour_job)
+    assert await measure_window(pool, disk, 0.005) == MIN_WINDOW
+
+
+async def test_base_latency_is_sampled_after_a_neighbours_job(pool, disk, create_pool, tmp_path):
+    observe_commits(pool, disk, 0.001, 20)
+    await cancel_tasks(await start_endless_job(create_pool(OsDisk(tmp_path)), tmp_path))
+    observe_commits(pool, disk, 0.005, 2000)
+    assert await measure_window(pool, disk, 0.005) > 1
+
+
+async def test_running_job_stops_using_large_batches_when_traffic_starts(
+    pool, network, tmp_path, monkeypatch
+):
+    call = Mock(wraps=network.call)
+    monkeypatch.setattr(network, "call", call)
+    monkeypatch.setattr(OsDisk, "write_durably", AsyncMock())  # A slow disk allows large batches.
+    job = await start_endless_job(pool, tmp_path)
+    try:
+        assert call.call_args.args[1].uses_large_batches
+        pool.traffic.observe_request()
+        await wait_until(lambda: not call.call_args.args[1].uses_large_batches)
+    finally:
+        await cancel_tasks(job)
+
+
+async def measure_window(pool, disk, latency_seconds):
+    """Return the window after 10 commits of `latency_seconds` during a job."""
+    job = asyncio.create_task(pool.run_job(SeedJob(FIRST_COPY, 1, 0)))
+    await asyncio.sleep(0)
+    observe_commits(pool, disk, latency_seconds, 10)
+    window = pool.get_window()
+    await job
+    return window
 
 
 @pytest.mark.parametrize(

@@ -69,9 +69,10 @@ class JobRunner:
         finally:
             del self._contexts[job.copy]
 
-    def set_share(self, copy: CopyId, share: float) -> None:
-        if copy in self._contexts:
-            self._contexts[copy].pacer.set_share(share)
+    def set_share(self, copy: CopyId, share: float, uses_large_batches: bool) -> None:
+        if context := self._contexts.get(copy):
+            context.pacer.uses_large_batches = uses_large_batches
+            context.pacer.set_share(share)
 
     async def read_tables(self, request: ReadTables) -> list[bytes]:
         async with self._read_lock:

@@ -3,30 +3,42 @@
 import asyncio
 import math
 from collections import deque
+from collections.abc import Callable
 from typing import Any
 
 _TRAFFIC_TIMEOUT_SECONDS = 60.0
 _SAMPLES_PER_TAIL = 32
+_INITIAL_SAMPLE_COUNT = 15
 _RETAINED_TAIL_COUNT = 32  # A lasting rise becomes the base after three quarters of these.
+_MIN_TAIL_INTERVAL_SECONDS = 1.0  # A short disturbance yields few tails, at any commit rate.
 
 
 class BaseLatency:
     """Estimates the tail latency without bulk work, in `seconds`.
 
-    It is the lower quartile of many estimates of the 95th percentile, so that the bulk work of
-    other members on the same machine does not raise it.
+    It is the lower quartile of recent estimates of the 95th percentile, or a median until the first
+    of those exists.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, get_time: Callable[[], float]) -> None:
         self.seconds = 0.0
+        self._get_time = get_time
         self._samples: list[float] = []
         self._tails: deque[float] = deque(maxlen=_RETAINED_TAIL_COUNT)
+        self._resume_at = -math.inf
+
+    def needs_sample(self, has_bulk_work: bool) -> bool:
+        """Samples during bulk work would let that work raise its own limit."""
+        if has_bulk_work:
+            return not self._tails and len(self._samples) < _INITIAL_SAMPLE_COUNT
+        return self._get_time() >= self._resume_at
 
     def add_sample(self, latency_seconds: float) -> None:
         self._samples.append(latency_seconds)
         if len(self._samples) == _SAMPLES_PER_TAIL:
             self._tails.append(sorted(self._samples)[-2])
             self._samples.clear()
+            self._resume_at = self._get_time() + _MIN_TAIL_INTERVAL_SECONDS
             self.seconds = sorted(self._tails)[len(self._tails) // 4]
         elif not self._tails:
             self.seconds = sorted(self._samples)[len(self._samples) // 2]
@@ -36,8 +48,9 @@ class TrafficMonitor:
     def __init__(self) -> None:
         self.base_write_seconds = 0.0  # The primary measures it, and sends it to the standbys.
         self.has_bulk_work = False
-        self._write_latency = BaseLatency()
+        self.has_busy_neighbour = False  # Another member on this machine does bulk work.
         self._get_time = asyncio.get_running_loop().time
+        self._write_latency = BaseLatency(self._get_time)
         self._requested_at = -math.inf
         self._is_timing_write = False
 
@@ -49,8 +62,8 @@ class TrafficMonitor:
 
     def time_write(self, reply: asyncio.Future[Any]) -> None:
         """Sample the time to a replicated commit. One sample at a time bounds the cost."""
-        has_estimate = self._write_latency.seconds > 0
-        if self._is_timing_write or (self.has_bulk_work and has_estimate):
+        has_bulk_work = self.has_bulk_work or self.has_busy_neighbour
+        if self._is_timing_write or not self._write_latency.needs_sample(has_bulk_work):
             return
         self._is_timing_write, started_at = True, self._get_time()
 

@@ -35,7 +35,6 @@ class TableWriter:
         self.disk = context.disk
         self._pacer = context.pacer
         self._directory = get_copy_directory(copy)
-        self._limit = _LARGE_BATCH if context.pacer.uses_large_batches else _SMALL_BATCH
         self._pending_writes: dict[int, tuple[int, bytes]] = {}  # offset and data, by descriptor
         self._batch_cost = 0
         self._descriptors_in_flight: list[int] = []  # of the previous small batch
@@ -58,8 +57,9 @@ class TableWriter:
             chunk = data[start : start + _MAX_CHUNK_BYTES]
             self._unsynced_paths[path] = None
             self._pending_writes[self.disk.open_file(path, create=True)] = (offset + start, chunk)
-            self._batch_cost += self._limit.file_cost_bytes + len(chunk)
-            if self._batch_cost >= self._limit.cost_bytes * max(1.0, self._pacer.share):
+            limit = _LARGE_BATCH if self._pacer.uses_large_batches else _SMALL_BATCH
+            self._batch_cost += limit.file_cost_bytes + len(chunk)
+            if self._batch_cost >= limit.cost_bytes * max(1.0, self._pacer.share):
                 await self._finish_batch()
             elif len(self._pending_writes) == _MAX_OPEN_FILE_COUNT:
                 self._write_pending_data()

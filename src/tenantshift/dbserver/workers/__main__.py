@@ -58,7 +58,7 @@ class Worker:
             await cancel_tasks(task)
 
     async def _set_share(self, request: SetShare) -> int:
-        self._runner.set_share(request.copy, request.share)
+        self._runner.set_share(request.copy, request.share, request.uses_large_batches)
         return self._runner.get_copied_bytes(request.copy)
 
     async def _read_tables(self, request: ReadTables) -> list[bytes]:

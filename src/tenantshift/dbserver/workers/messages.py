@@ -33,3 +33,4 @@ class SetShare(Request[int], frozen=True):
 
     copy: CopyId
     share: float
+    uses_large_batches: bool

@@ -1,7 +1,7 @@
 """Adapts a member's bulk disk work to the latency of its commits. See journal/bulk-io.md."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from tenantshift.dbserver.jobs.messages import DeleteJob, FlushJob, Job
 from tenantshift.dbserver.jobs.pacer import MAX_SHARE
@@ -26,14 +26,14 @@ class PacingController:
 
     Bulk work may double the latency of a write, which includes the network and the standbys. A
     write waits for up to two commits, so a commit is slow if it exceeds its own base latency by
-    half that of a write. The base is measured while this member does no bulk work, or the minimum,
-    so a machine that is slow anyway does not starve its moves.
+    half that of a write. The base is measured while no member on this machine is busy, so a machine
+    that is slow anyway does not starve its moves.
     """
 
-    def __init__(self, min_delay_seconds: float) -> None:
+    def __init__(self, min_delay_seconds: float, get_time: Callable[[], float]) -> None:
         self.window = _INITIAL_WINDOW
         self._min_delay_seconds = min_delay_seconds
-        self._base = BaseLatency()
+        self._base = BaseLatency(get_time)
 
     def compute_allowed_delay(self, base_write_seconds: float) -> float:
         """The app server's round trip is assumed to last as long as that to the standbys."""
@@ -42,15 +42,24 @@ class PacingController:
         return max(self._min_delay_seconds, self._base.seconds, request_seconds / 2)
 
     def observe_commit(
-        self, latency_seconds: float, job_count: int, base_write_seconds: float
+        self,
+        latency_seconds: float,
+        job_count: int,
+        base_write_seconds: float,
+        has_busy_neighbour: bool,
     ) -> None:
-        if job_count == 0 or self.window * _DECREASE_FACTOR < MIN_WINDOW:
+        if self._base.needs_sample(has_busy_neighbour or is_member_busy(self.window, job_count)):
             self._base.add_sample(latency_seconds)
         allowed_delay_seconds = self.compute_allowed_delay(base_write_seconds)
         if job_count and latency_seconds > self._base.seconds + allowed_delay_seconds:
             self.window = max(MIN_WINDOW, self.window * _DECREASE_FACTOR)
         elif self.window < min(_MAX_WINDOW_WITH_TRAFFIC, job_count * MAX_SHARE):
             self.window += _INCREASE_FACTOR * math.sqrt(self.window)
+
+
+def is_member_busy(window: float, job_count: int) -> bool:
+    """Return whether a member does more than the minimum of bulk work."""
+    return job_count > 0 and window * _DECREASE_FACTOR >= MIN_WINDOW
 
 
 def assign_shares(window: float, jobs: Sequence[Job]) -> dict[CopyId, float]:

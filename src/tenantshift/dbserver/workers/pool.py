@@ -18,13 +18,20 @@ from tenantshift.dbserver.jobs.traffic import TrafficMonitor
 from tenantshift.dbserver.os_disk import OsDisk
 from tenantshift.dbserver.settings import MAX_WORKER_COUNT, DbServerSettings
 from tenantshift.dbserver.tables.manifest import CopySummary
+from tenantshift.dbserver.workers.activity_lock import ActivityLock
 from tenantshift.dbserver.workers.messages import CancelJob, RunJob, SetShare, WorkerSettings
-from tenantshift.dbserver.workers.pacing import MAX_WINDOW, PacingController, assign_shares
+from tenantshift.dbserver.workers.pacing import (
+    MAX_WINDOW,
+    PacingController,
+    assign_shares,
+    is_member_busy,
+)
 from tenantshift.dbserver.workers.process import WorkerProcess
 from tenantshift.protocol.errors import OutcomeUnknownError, TenantshiftError, UnreachableError
 from tenantshift.protocol.network import Network
 from tenantshift.protocol.types import CopyId
 
+ACTIVITY_LOCK_DIRECTORY = "/"  # All members on a machine can open it, without configuration.
 _FULL_LOAD = 16  # of a job that keeps a worker's interpreter busy
 _READ_LOAD = 4
 _FLUSH_LOAD = 4
@@ -62,7 +69,8 @@ class ProcessPool:
         self._ports = settings.worker_ports[:worker_count] or (0,) * worker_count
         self._workers: dict[int, WorkerProcess] = {}  # by index in `_ports`
         self._jobs: dict[CopyId, _RunningJob] = {}
-        self._controller = PacingController(settings.pacing_delay_ms / 1000)
+        self._controller = PacingController(settings.pacing_delay_ms / 1000, time.monotonic)
+        self._activity_lock = ActivityLock(ACTIVITY_LOCK_DIRECTORY)
         self._assigned_window = 0.0
         self._probe: asyncio.Task[None] | None = None
         self._committed_at = -math.inf
@@ -111,6 +119,7 @@ class ProcessPool:
     def _assign_shares(self) -> None:
         self._assigned_window = self.get_window()
         self.traffic.has_bulk_work = bool(self._jobs)
+        self._activity_lock.set_held(is_member_busy(self._assigned_window, len(self._jobs)))
         jobs = [running.job for running in self._jobs.values()]
         for copy, share in assign_shares(self._assigned_window, jobs).items():
             running = self._jobs[copy]
@@ -128,7 +137,7 @@ class ProcessPool:
                 await running.wakeup.wait(_POLL_INTERVAL_SECONDS)
                 if result.done():
                     return result.result()
-                request = SetShare(job.copy, running.share)
+                request = SetShare(job.copy, running.share, self._allows_large_batches())
                 running.copied_bytes = await call(address, request, _RESPONSE_TIMEOUT_SECONDS)
         except (asyncio.CancelledError, OutcomeUnknownError, UnreachableError):
             discard_future(result)
@@ -162,14 +171,15 @@ class ProcessPool:
 
     def _observe_commit(self, latency_seconds: float) -> None:
         self._committed_at = time.monotonic()
-        if self.traffic.has_traffic():
-            self._controller.observe_commit(
-                latency_seconds, len(self._jobs), self.traffic.base_write_seconds
-            )
-            if not math.isclose(
-                self.get_window(), self._assigned_window, rel_tol=_WINDOW_TOLERANCE
-            ):
-                self._assign_shares()
+        traffic = self.traffic
+        if not traffic.has_traffic():
+            return
+        traffic.has_busy_neighbour = self._activity_lock.has_other_holder()
+        self._controller.observe_commit(
+            latency_seconds, len(self._jobs), traffic.base_write_seconds, traffic.has_busy_neighbour
+        )
+        if not math.isclose(self.get_window(), self._assigned_window, rel_tol=_WINDOW_TOLERANCE):
+            self._assign_shares()
 
     async def _probe_disk(self) -> None:
         """While jobs run, imitate commits whenever the WAL has too few to measure."""
