@@ -26,7 +26,7 @@ class Rule(Enum):
     ADOPT_ONLY_REQUIRED_MEMBERS = auto()
     CONFIRM_ONLY_WHILE_SERVING = auto()
     CONFIRM_WITH_STANDBYS = auto()
-    TAKE_OVER_ONLY_EARLIER_BOOTS = auto()
+    TAKE_OVER_ONLY_NEWER = auto()
 
 
 class Record(Struct, frozen=True, cache_hash=True, gc=False):

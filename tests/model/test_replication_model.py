@@ -43,7 +43,7 @@ SCHEDULES = {
     Rule.CONFIRM_WITH_STANDBYS: parse_schedule(
         "AB", "promote B, propose B BC, write B, roll_back g1, confirm A AB, promote A"
     ),
-    Rule.TAKE_OVER_ONLY_EARLIER_BOOTS: parse_schedule(
+    Rule.TAKE_OVER_ONLY_NEWER: parse_schedule(
         "ABC", "propose A AB, roll_back, confirm A ABC, write A, promote C"
     ),
 }

@@ -111,7 +111,7 @@ class Model:
             label = f"g{known.generation} v{known.version} {known.in_sync}"
             yield f"roll_back {label}", replace(state, catalog=known, boot_id=state.boot_id + 1)
             is_lost = known != state.catalog and known.order >= state.catalog.order
-            conditions = {Rule.TAKE_OVER_ONLY_EARLIER_BOOTS: known.boot_id != state.boot_id}
+            conditions = {Rule.TAKE_OVER_ONLY_NEWER: known.order > state.catalog.order}
             if is_lost and self._satisfies_rules(conditions):
                 yield f"take_over {label}", replace(state, catalog=known)
 
@@ -241,8 +241,8 @@ class Model:
         current = primary.configuration
         keeps_acknowledgements = Rule.ACKNOWLEDGE_AFTER_CHANGE in self._removed
         acknowledged = primary.acknowledged if keeps_acknowledgements else frozenset(member.name)
-        for known in sorted(state.configurations):
-            if known.generation != current.generation or known.version <= current.version:
+        for known in sorted(state.configurations - {current}):
+            if known.generation != current.generation or known.version < current.version:
                 continue
             if primary.proposed and known == state.catalog:
                 role = replace(primary, reply=known)
