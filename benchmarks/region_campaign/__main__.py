@@ -5,30 +5,29 @@ Run it on a host of the fleet that gets no faults. docs/fleet.md has the steps.
 
 import contextlib
 import random
-import signal
-import threading
 import time
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from benchmarks.region_campaign.campaign import Campaign, handle_termination, record_campaign
 from benchmarks.region_campaign.timeline import Timeline, print_timeline
 from tenantshift.verification.admin_client import AdminClient
 from tenantshift.verification.checks.limits import check_limits
+from tenantshift.verification.checks.violation import Violation
 from tenantshift.verification.cluster import read_seed_file
 from tenantshift.verification.contents import check_seeded_rows
 from tenantshift.verification.endpoints import read_endpoints
-from tenantshift.verification.faults.rolling_rebuild import RollingRebuild
 from tenantshift.verification.history import History, HistoryWriter, read_records
 from tenantshift.verification.polling import retry_while_unavailable
-from tenantshift.verification.recording import Recording
 from tenantshift.verification.routes import check_cached_routes
 from tenantshift.verification.sampling import LimitSampler
 from tenantshift.verification.workload import Workload
 
 ZIPF_EXPONENT = 0.8
 POLL_INTERVAL_SECONDS = 0.25
+ADMIN_TIMEOUT_SECONDS = 5
 
 app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
 
@@ -54,7 +53,7 @@ def run_campaigns(
 ) -> None:
     """Record and check a history."""
     endpoints = read_endpoints(state_dir)
-    admin = AdminClient(endpoints, timeout_seconds=5)
+    admin = AdminClient(endpoints, ADMIN_TIMEOUT_SECONDS)
     generator = random.Random(seed)
     tenants = read_seed_file(seed_file)
     generator.shuffle(tenants)
@@ -70,26 +69,20 @@ def run_campaigns(
         seed=seed,
     )
     servers = [server["name"] for server in retry_while_unavailable(admin.list_servers)]
-    selection = {"pool": pool} if pool else servers
-    rebuild = RollingRebuild(admin, selection, max_unavailable, POLL_INTERVAL_SECONDS)
-    is_terminated = _handle_termination()
-    with Recording(endpoints, workload, history_directory) as recording:
-        time.sleep(idle_seconds)
-        started_at = time.time()
-        with rebuild.keep_running():
-            is_terminated.wait(duration_seconds)
-        stopped_at = time.time()
-        violations = rebuild.wait_for_completion() if finish else rebuild.cancel_operations()
-    violations += check_cached_routes(endpoints)
-    checked_tenants = generator.sample(tenants, min(len(tenants), checked_tenant_count))
-    violations += check_seeded_rows(endpoints, checked_tenants)
-    timeline = Timeline.fetch(admin, started_at, stopped_at)
-    timeline.save(history_directory)
-    report = recording.verify()
-    report.violations.extend(violations)
-    print(report.format_summary())
-    print(f"pauses for an operator after a catalog recovery: {rebuild.catalog_recovery_count}")
-    print_timeline(timeline, recording.history, [])
+    campaign = Campaign(
+        servers={"pool": pool} if pool else servers,
+        max_unavailable=max_unavailable,
+        idle_seconds=idle_seconds,
+        duration_seconds=duration_seconds,
+        admin_timeout_seconds=ADMIN_TIMEOUT_SECONDS,
+        finishes_last_rebuild=finish,
+    )
+
+    def check_fleet(_timeline: Timeline) -> list[Violation]:
+        checked_tenants = generator.sample(tenants, min(len(tenants), checked_tenant_count))
+        return check_cached_routes(endpoints) + check_seeded_rows(endpoints, checked_tenants)
+
+    report = record_campaign(campaign, endpoints, workload, history_directory, check_fleet)
     raise typer.Exit(1 if report.violations else 0)
 
 
@@ -101,7 +94,7 @@ def sample_disks(
 
     Unlike `verification record`, this reads the budgets once, so many hosts can run it together.
     """
-    is_terminated = _handle_termination()
+    is_terminated = handle_termination()
     sampler = LimitSampler(read_endpoints(state_dir))
     records = retry_while_unavailable(lambda: list(sampler.sample_reports()))
     with contextlib.closing(HistoryWriter(history_directory, f"disks-{time.time_ns()}")) as writer:
@@ -119,12 +112,6 @@ def sample_disks(
     violations = list(check_limits(history))
     print(f"fullest member: {peak.inode_count} of {budgets[peak.server]} inodes", *violations)
     raise typer.Exit(1 if violations else 0)
-
-
-def _handle_termination() -> threading.Event:
-    is_terminated = threading.Event()
-    signal.signal(signal.SIGTERM, lambda *_: is_terminated.set())
-    return is_terminated
 
 
 @app.command("report")

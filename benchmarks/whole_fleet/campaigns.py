@@ -1,16 +1,15 @@
 """Rebuilds one region's large pool repeatedly under checked traffic."""
 
-import time
+import functools
 from pathlib import Path
 
-from benchmarks.region_campaign.timeline import Timeline, print_timeline
+from benchmarks.region_campaign.campaign import Campaign, record_campaign
+from benchmarks.region_campaign.timeline import Timeline
 from benchmarks.whole_fleet.tenants import LARGE_CONTENTS, RegionTenants
-from tenantshift.verification.admin_client import AdminClient
+from tenantshift.verification.checks.violation import Violation
 from tenantshift.verification.cluster import SeededTenant
 from tenantshift.verification.contents import check_seeded_rows
 from tenantshift.verification.endpoints import Endpoints
-from tenantshift.verification.faults.rolling_rebuild import RollingRebuild
-from tenantshift.verification.recording import Recording
 from tenantshift.verification.report import Report
 from tenantshift.verification.routes import check_cached_epochs
 from tenantshift.verification.workload import Workload
@@ -39,32 +38,26 @@ def run_campaigns(
         sample_interval_seconds=2,
         move_poll_interval_seconds=POLL_INTERVAL_SECONDS,
     )
-    admin = AdminClient(endpoints, timeout_seconds=10)
-    max_unavailable = max(1, round(unavailable_fraction * len(tenants.servers["large"])))
-    rebuild = RollingRebuild(admin, {"pool": "large"}, max_unavailable, POLL_INTERVAL_SECONDS)
-    with Recording(endpoints, workload, history_directory) as recording:
-        time.sleep(IDLE_SECONDS)
-        started_at = time.time()
-        with rebuild.keep_running():
-            time.sleep(duration_seconds)
-        stopped_at = time.time()
-        violations = rebuild.cancel_operations()
-    timeline = Timeline.fetch(admin, started_at, stopped_at)
-    # A refill may also move small tenants, which must not count toward the rate.
-    timeline.moves = [
-        move for move in timeline.moves if move.file_count >= LARGE_CONTENTS["file_count"]
-    ]
-    timeline.save(history_directory)
+    campaign = Campaign(
+        servers={"pool": "large"},
+        max_unavailable=max(1, round(unavailable_fraction * len(tenants.servers["large"]))),
+        idle_seconds=IDLE_SECONDS,
+        duration_seconds=duration_seconds,
+        admin_timeout_seconds=10,
+        finishes_last_rebuild=False,
+        # A refill may also move small tenants, which must not count toward the rate.
+        min_file_count=LARGE_CONTENTS["file_count"],
+    )
+    check_fleet = functools.partial(_check_last_moves, endpoints)
+    return record_campaign(campaign, endpoints, workload, history_directory, check_fleet)
+
+
+def _check_last_moves(endpoints: Endpoints, timeline: Timeline) -> list[Violation]:
     moves = sorted(timeline.moves, key=lambda move: move.finished_at)
     last_moves = [move for move in moves if move.phase == "succeeded"][-CHECKED_ROUTE_COUNT:]
-    violations += check_cached_epochs(endpoints, {move.tenant: move.epoch for move in last_moves})
+    violations = check_cached_epochs(endpoints, {move.tenant: move.epoch for move in last_moves})
     checked_tenants = [
         SeededTenant(move.tenant, move.target, **LARGE_CONTENTS)
         for move in last_moves[-CHECKED_TENANT_COUNT:]
     ]
-    violations += check_seeded_rows(endpoints, checked_tenants)
-    report = recording.verify()
-    report.violations.extend(violations)
-    print(report.format_summary())
-    print_timeline(timeline, recording.history, [])
-    return report
+    return violations + check_seeded_rows(endpoints, checked_tenants)
