@@ -48,6 +48,7 @@ def run_campaigns(
     request_timeout_seconds: float = 2,
     max_probed_moves: int = 2,
     checked_tenant_count: Annotated[int, typer.Option(help="Read all seeded rows of these.")] = 20,
+    sql_tenant_count: Annotated[int, typer.Option(help="PostgreSQL tenants with SQL clients.")] = 0,
     finish: Annotated[bool, typer.Option(help="Finish the last campaign, or cancel it.")] = True,
     seed: int = 0,
 ) -> None:
@@ -59,6 +60,7 @@ def run_campaigns(
     generator.shuffle(tenants)
     workload = Workload(
         tenants=[tenant.name for tenant in tenants],
+        sql_tenants=[tenant.name for tenant in tenants[:sql_tenant_count]],
         requests_per_second=requests_per_second,
         zipf_exponent=ZIPF_EXPONENT,
         key_count=100,

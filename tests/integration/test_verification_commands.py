@@ -9,11 +9,12 @@ import pytest
 from tenantshift.verification.checks.violation import Promise
 from tenantshift.verification.cluster import SeededTenant
 from tenantshift.verification.contents import check_seeded_rows
-from tenantshift.verification.history import History, read_records
+from tenantshift.verification.history import History, Origin, read_records
 from tenantshift.verification.polling import wait_until
 from tenantshift.verification.recording import Recording
 from tenantshift.verification.routes import check_cached_routes
 from tenantshift.verification.workload import Workload
+from tests.postgres.support import connect_to_tenant, create_postgres_cluster, fetch_value
 
 
 @pytest.fixture
@@ -56,6 +57,31 @@ def test_damage_to_a_real_cluster_is_reported(create_cluster):
     assert {item.promise for item in report.violations} == {Promise.DURABILITY, Promise.LIMITS}
     assert report.lost_write_count == 1
     assert len(check_seeded_rows(cluster.get_endpoints(), [tenant])) == 1
+
+
+def test_lost_sql_writes_are_reported(create_cluster):
+    cluster = create_postgres_cluster(create_cluster)
+    (tenant,) = cluster.create_tenants("db-0")
+    workload = Workload(tenants=[], requests_per_second=0, sql_tenants=[tenant])
+    with connect_to_tenant(cluster, tenant) as connection:
+        with Recording(
+            cluster.get_endpoints(), workload, cluster.directory / "history"
+        ) as recording:
+            cluster.run_json("move", tenant, "--to", "db-1")
+            wait_until(
+                lambda: fetch_value(connection, 'SELECT count(*) FROM "load-0"') > 100,
+                "both SQL clients have written",
+            )
+        assert recording.verify().violations == []
+        connection.execute('TRUNCATE "load-0"')
+
+    lost_origins = {
+        operation.origin
+        for violation in recording.verify().violations
+        if violation.promise is Promise.DURABILITY
+        for operation in violation.evidence
+    }
+    assert lost_origins >= {Origin.POOLED_SQL, Origin.DIRECT_SQL}
 
 
 def test_stale_cached_route_is_reported(create_cluster):

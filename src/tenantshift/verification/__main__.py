@@ -15,6 +15,7 @@ from tenantshift.verification.cluster import create_cluster_directory
 from tenantshift.verification.endpoints import read_endpoints
 from tenantshift.verification.faults.harness import FaultHarness, HarnessSettings
 from tenantshift.verification.faults.injector import Fault, Role
+from tenantshift.verification.faults.results import FaultResult
 from tenantshift.verification.history import History, read_records
 from tenantshift.verification.polling import retry_while_unavailable
 from tenantshift.verification.recording import Recording
@@ -30,6 +31,20 @@ Count = Annotated[int, typer.Option(min=1)]
 def exit_with_report(report: Report) -> NoReturn:
     typer.echo(report.format_summary())
     raise typer.Exit(1 if report.violations else 0)
+
+
+def print_results(results: list[FaultResult]) -> None:
+    format_row = "{:18} {:13} {:32} {:>12} {:>16} {:>16}".format
+    headings = ("write outage", "PgBouncer outage", "longest response")
+    typer.echo(format_row("fault", "role", "process", *headings))
+    for result in results:
+        seconds = (
+            result.longest_write_outage_seconds,
+            result.longest_pooled_outage_seconds,
+            result.longest_response_seconds,
+        )
+        cells = (f"{item:.2f} s" if item else "-" for item in seconds)
+        typer.echo(format_row(result.fault, result.role, result.process, *cells))
 
 
 @app.command("faults")
@@ -73,10 +88,7 @@ def inject_faults(
     report, results = FaultHarness(
         settings, directory, lambda line: typer.echo(line, err=True)
     ).run()
-    typer.echo(f"{'fault':18} {'role':13} {'process':24} longest write outage")
-    for result in results:
-        outage_seconds = result.longest_write_outage_seconds
-        typer.echo(f"{result.fault:18} {result.role:13} {result.process:24} {outage_seconds:.2f} s")
+    print_results(results)
     if not report.violations:
         shutil.rmtree(directory)
     exit_with_report(report)

@@ -25,6 +25,7 @@ class ClusterFile(msgspec.Struct, frozen=True):
     processes: list[ProcessEntry]
     remote_processes: list[ProcessEntry] = []
     ca_file: str | None = None
+    postgres_password: str | None = None
 
 
 class Endpoints(msgspec.Struct, frozen=True):
@@ -36,6 +37,7 @@ class Endpoints(msgspec.Struct, frozen=True):
     app_server_urls: list[str]
     local_members: list[ProcessEntry] = []
     ca_file: str | None = None
+    postgres_password: str | None = None
 
     def create_tls_context(self) -> ssl.SSLContext | None:
         return ssl.create_default_context(cafile=self.ca_file) if self.ca_file else None
@@ -64,4 +66,5 @@ def read_endpoints(state_directory: Path, region: str | None = None) -> Endpoint
             process for process in processes if process.role == "db_server" and process.data_dir
         ],
         ca_file=cluster.ca_file,
+        postgres_password=cluster.postgres_password,
     )

@@ -19,6 +19,9 @@ class Origin(StrEnum):
     LOAD = "load"
     PAUSE_PROBE = "pause_probe"
     OLD_COPY_PROBE = "old_copy_probe"
+    RESPONSE_PROBE = "response_probe"
+    POOLED_SQL = "pooled_sql"
+    DIRECT_SQL = "direct_sql"
     FINAL_CHECK = "final_check"
 
 
@@ -36,7 +39,7 @@ class Outcome(StrEnum):
     PRECONDITION_FAILED = "precondition_failed"
     UNKNOWN = "unknown"
     INVALID = "invalid"
-    """A response that the data API must never give to a valid request for an existing tenant."""
+    """A response that a valid request for an existing tenant must never get."""
 
 
 class _Record(msgspec.Struct, tag=True, array_like=True, gc=False):
@@ -48,7 +51,7 @@ class Header(_Record):
 
 
 class Operation(_Record):
-    """One HTTP request. A retry is a new operation with a new `value` and the same `due_at`.
+    """One request. A retry is a new operation with a new `value` and the same `due_at`.
 
     `value` is the unique ID of the body that was written or read, and None for an absent row.
     `expected_value` is the value whose ETag a conditional write sent in `If-Match`.

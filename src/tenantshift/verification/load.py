@@ -25,6 +25,8 @@ class ZipfDistribution:
 class LoadGenerator:
     """Starts each request when it is due, however many earlier requests are unanswered."""
 
+    origin = Origin.LOAD
+
     def __init__(self, session: Session) -> None:
         self._session = session
         self._workload = workload = session.settings.workload
@@ -48,7 +50,7 @@ class LoadGenerator:
             is_delete = self._random.random() < workload.delete_fraction
             method = Method.DELETE if is_delete else Method.PUT
         return Operation(
-            Origin.LOAD,
+            self.origin,
             method,
             tenant=workload.tenants[self._tenant_distribution.draw_index(self._random)],
             table=format_table_name(key_index % workload.table_count),
@@ -67,3 +69,9 @@ class LoadGenerator:
         etag = await self._session.execute_operation(operation, headers, value_bytes)
         if etag and operation.value and operation.outcome is Outcome.SUCCEEDED:
             self._latest_versions[row] = (operation.value, etag)
+
+
+class ResponseProbe(LoadGenerator):
+    """Sees the late acknowledgements and refusals that a client with a short timeout misses."""
+
+    origin = Origin.RESPONSE_PROBE

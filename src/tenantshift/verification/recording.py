@@ -12,7 +12,7 @@ import signal
 from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
 from pathlib import Path
-from typing import Self
+from typing import Protocol, Self
 
 import msgspec
 import uvloop
@@ -21,7 +21,7 @@ from tenantshift.verification.admin_client import AdminClient
 from tenantshift.verification.batches import create_tables, run_final_check
 from tenantshift.verification.endpoints import Endpoints
 from tenantshift.verification.history import History, HistoryWriter, Move, MoveResult, read_records
-from tenantshift.verification.load import LoadGenerator
+from tenantshift.verification.load import LoadGenerator, ResponseProbe
 from tenantshift.verification.pause_probe import PauseProbe
 from tenantshift.verification.polling import (
     DEFAULT_TIMEOUT_SECONDS,
@@ -38,8 +38,13 @@ _REQUESTS_PER_SECOND_PER_PROCESS = 1000
 # Lets the first requests start, so that even an empty `with` block records some.
 _START_DELAY_SECONDS = 0.05
 _DESCRIPTOR_TABLE_SIZE = 4096
+_RESPONSE_PROBE_TIMEOUT_SECONDS = 10.0
 
-_Activity = type[LoadGenerator | PauseProbe | SamplingLoop]
+
+class _Activity(Protocol):
+    def __init__(self, session: Session) -> None: ...
+
+    async def run(self) -> None: ...
 
 
 class Recording:
@@ -74,6 +79,18 @@ class Recording:
             rate = workload.requests_per_second / process_count
             share = msgspec.structs.replace(workload, requests_per_second=rate)
             self._start_worker(f"load{index}", LoadGenerator, share)
+        if workload.response_probes_per_second:
+            probes = msgspec.structs.replace(
+                workload,
+                requests_per_second=workload.response_probes_per_second,
+                request_timeout_seconds=_RESPONSE_PROBE_TIMEOUT_SECONDS,
+            )
+            self._start_worker("responses", ResponseProbe, probes)
+        if workload.sql_tenants:
+            # Importing psycopg would slow the start of every other worker.
+            from tenantshift.verification.sql_probe import SqlProbe
+
+            self._start_worker("sql", SqlProbe, workload)
         if workload.list_all_tenants():
             self._start_worker("probe", PauseProbe, workload)
         self._start_worker("sampler", SamplingLoop, workload)
@@ -99,7 +116,7 @@ class Recording:
         run_final_check(self.history, self._directory, self._settings, timeout_seconds)
         return build_report(self.history)
 
-    def _start_worker(self, name: str, activity: _Activity, workload: Workload) -> None:
+    def _start_worker(self, name: str, activity: type[_Activity], workload: Workload) -> None:
         context = multiprocessing.get_context("spawn")
         connection, child_connection = context.Pipe()
         settings = msgspec.structs.replace(self._settings, workload=workload)
@@ -129,7 +146,11 @@ class Recording:
 
 
 def _run_worker(
-    name: str, activity: _Activity, settings: SessionSettings, directory: Path, parent: Connection
+    name: str,
+    activity: type[_Activity],
+    settings: SessionSettings,
+    directory: Path,
+    parent: Connection,
 ) -> None:
     """Runs `activity` until the parent closes its end of the pipe, or dies."""
 

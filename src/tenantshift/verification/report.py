@@ -36,6 +36,18 @@ _CHECKS = (
 _MAX_PRINTED_VIOLATIONS = 10
 
 
+class SqlSummary(msgspec.Struct, frozen=True):
+    pooled_write_count: int
+    direct_write_count: int
+    longest_pooled_outage_seconds: float
+
+    def __str__(self) -> str:
+        return (
+            f"{self.direct_write_count} direct, {self.pooled_write_count} through PgBouncer, "
+            f"whose longest outage was {self.longest_pooled_outage_seconds:.3f} s"
+        )
+
+
 class Report(msgspec.Struct, frozen=True, kw_only=True):
     """`request_count` and `errors` cover the load and the pause probe.
 
@@ -54,6 +66,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     min_goodput: float | None
     worst_server_latency: ServerLatency | None
     longest_write_outage_seconds: float
+    sql: SqlSummary | None
 
     @property
     def error_count(self) -> int:
@@ -71,6 +84,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
             f"moves: {self.move_count} succeeded, {self.rolled_back_move_count} rolled back",
             f"longest write outage of a tenant: {self.longest_write_outage_seconds:.3f} s",
         ]
+        if self.sql:
+            lines.append(f"acknowledged SQL writes: {self.sql}")
         if self.latency:
             lines.append(f"latency: {self.latency}")
         lines += [f"write pause, {name}: {pauses}" for name, pauses in self.write_pauses.items()]
@@ -113,4 +128,11 @@ def build_report(history: History) -> Report:
             measure_server_latencies(history), key=lambda item: item.p99_ratio, default=None
         ),
         longest_write_outage_seconds=measure_longest_outage(requests),
+        sql=_summarize_sql(history) if Origin.POOLED_SQL in by_origin else None,
     )
+
+
+def _summarize_sql(history: History) -> SqlSummary:
+    counts = Counter(item.origin for item in history.operations if item.is_acknowledged_write)
+    outage_seconds = measure_longest_outage(history.operations, [Origin.POOLED_SQL])
+    return SqlSummary(counts[Origin.POOLED_SQL], counts[Origin.DIRECT_SQL], outage_seconds)

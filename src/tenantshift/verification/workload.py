@@ -12,6 +12,8 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     up to `table_count` files in each tenant. The pause probe writes every 5 ms to each of
     `probed_tenants` throughout, and to at most `max_probed_moves` of `tenants` around a cutover.
     The sizes of the load's values are log-uniform from `MIN_VALUE_BYTES` to `max_value_bytes`.
+    The response probe sends more of the same load, and waits for answers that come after
+    `request_timeout_seconds`. The PostgreSQL tenants `sql_tenants` also get SQL clients.
     """
 
     tenants: list[str]
@@ -24,6 +26,8 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     key_count: int = 1000
     table_count: int = 4
     probed_tenants: list[str] = []
+    sql_tenants: list[str] = []
+    response_probes_per_second: float = 0.0
     max_probed_moves: int = 16
     request_timeout_seconds: float = 60.0
     sample_interval_seconds: float = 0.1
@@ -31,7 +35,7 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     seed: int = 0
 
     def list_all_tenants(self) -> list[str]:
-        return sorted({*self.tenants, *self.probed_tenants})
+        return sorted({*self.tenants, *self.probed_tenants, *self.sql_tenants})
 
 
 def format_table_name(table_index: int) -> str:

@@ -5,9 +5,12 @@ from tenantshift.verification.faults.injector import Fault, Role
 from tenantshift.verification.faults.results import (
     FaultResult,
     assign_outages,
+    assign_slowest_requests,
+    check_response_time,
     check_single_fault,
     list_failovers,
 )
+from tenantshift.verification.history import Origin
 from tests.unit.verification.builders import create_write
 
 
@@ -30,10 +33,42 @@ def test_outage_of_a_postgres_primary_is_not_bounded():
     assert list(check_single_fault(result)) == []
 
 
+@pytest.mark.parametrize(("role", "expected_count"), [(Role.SIDECAR, 1), (Role.PGBOUNCER, 0)])
+def test_outage_through_a_working_pgbouncer_is_bounded(role, expected_count):
+    result = FaultResult(Fault.KILL, role, "process", 10, [])
+    writes = [create_write("a", 1, 7, origin=Origin.POOLED_SQL), create_write("b", 2, 3)]
+    assign_outages([result], writes)
+    assert len(list(check_single_fault(result))) == expected_count
+
+
 def test_outage_belongs_to_the_fault_during_which_it_began():
     results = [FaultResult(Fault.KILL, Role.PRIMARY, "process", end, []) for end in (10, 20)]
     assign_outages(results, [create_write("a", 8, 15), create_write("b", 16, 17)])
     assert [result.longest_write_outage_seconds for result in results] == [7, 1]
+
+
+@pytest.mark.parametrize(
+    ("sent_at", "completed_at", "expected_promises"),
+    [
+        (1, 5.5, []),
+        (1, 6, [Promise.AVAILABILITY]),
+        (8, 14, []),
+        (12, 18, []),
+        (18, 24, []),
+        (28, 34, [Promise.AVAILABILITY]),
+    ],
+)
+def test_response_time_is_bounded_unless_an_app_server_failed(
+    sent_at, completed_at, expected_promises
+):
+    results = [
+        FaultResult(Fault.PAUSE, Role.PRIMARY, "process", end, [], affects_app_server=end == 20)
+        for end in (10, 20, 30)
+    ]
+    request = create_write("a", sent_at, completed_at, origin=Origin.RESPONSE_PROBE)
+    assign_slowest_requests(results, [request])
+    violations = [violation for result in results for violation in check_response_time(result)]
+    assert [violation.promise for violation in violations] == expected_promises
 
 
 def test_conversion_is_not_a_failover():

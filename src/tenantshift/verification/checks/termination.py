@@ -1,16 +1,19 @@
 """Checks that every move ends, that its tenant is then live, and the bound on write outages."""
 
 import itertools
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 
 from tenantshift.verification.checks.violation import Promise, Violation, group_by
 from tenantshift.verification.history import History, Method, Operation, Origin
 
 MAX_WRITE_OUTAGE_SECONDS = 180.0
 MAX_SINGLE_FAULT_OUTAGE_SECONDS = 5.0
+_DATA_API_ORIGINS = (Origin.LOAD, Origin.PAUSE_PROBE)
 
 
-def list_outages(operations: Iterable[Operation]) -> Iterator[tuple[float, Operation]]:
+def list_outages(
+    operations: Iterable[Operation], origins: Container[Origin] = _DATA_API_ORIGINS
+) -> Iterator[tuple[float, Operation]]:
     """Yields, tenant by tenant, the outage in seconds that each write saw, with that write.
 
     An outage lasts from the time at which a write was due until that write, or any other sent
@@ -21,21 +24,27 @@ def list_outages(operations: Iterable[Operation]) -> Iterator[tuple[float, Opera
         operation
         for operation in operations
         if operation.method is Method.PUT
-        and operation.origin in (Origin.LOAD, Origin.PAUSE_PROBE)
+        and operation.origin in origins
         and not operation.is_over_budget
     )
     for tenant_writes in group_by(writes, lambda write: write.tenant).values():
         yield from _measure_outages(tenant_writes)
 
 
-def find_longest_outages(operations: Iterable[Operation]) -> list[tuple[float, Operation]]:
+def find_longest_outages(
+    operations: Iterable[Operation], origins: Container[Origin] = _DATA_API_ORIGINS
+) -> list[tuple[float, Operation]]:
     """Returns each tenant's longest write outage in seconds, with the write that began it."""
-    by_tenant = itertools.groupby(list_outages(operations), lambda outage: outage[1].tenant)
+    by_tenant = itertools.groupby(
+        list_outages(operations, origins), lambda outage: outage[1].tenant
+    )
     return [max(outages, key=lambda outage: outage[0]) for _, outages in by_tenant]
 
 
-def measure_longest_outage(operations: Iterable[Operation]) -> float:
-    return max((duration for duration, _ in find_longest_outages(operations)), default=0.0)
+def measure_longest_outage(
+    operations: Iterable[Operation], origins: Container[Origin] = _DATA_API_ORIGINS
+) -> float:
+    return max((duration for duration, _ in find_longest_outages(operations, origins)), default=0.0)
 
 
 def _measure_outages(writes: list[Operation]) -> Iterator[tuple[float, Operation]]:
@@ -49,10 +58,11 @@ def _measure_outages(writes: list[Operation]) -> Iterator[tuple[float, Operation
 
 
 def check_outages(history: History) -> Iterator[Violation]:
-    for duration_seconds, write in find_longest_outages(history.operations):
-        if duration_seconds > MAX_WRITE_OUTAGE_SECONDS:
-            message = f"tenant={write.tenant} did not accept a write for {duration_seconds:.0f} s"
-            yield Violation(Promise.TERMINATION, message, (write,))
+    for origins in (_DATA_API_ORIGINS, (Origin.POOLED_SQL,)):
+        for seconds, write in find_longest_outages(history.operations, origins):
+            if seconds > MAX_WRITE_OUTAGE_SECONDS:
+                message = f"tenant={write.tenant} did not accept a write for {seconds:.0f} s"
+                yield Violation(Promise.TERMINATION, message, (write,))
 
 
 def check_final_availability(history: History) -> Iterator[Violation]:

@@ -17,6 +17,8 @@ from tenantshift.verification.faults.isolation import Isolation, enter_private_n
 from tenantshift.verification.faults.results import (
     FaultResult,
     assign_outages,
+    assign_slowest_requests,
+    check_response_time,
     check_single_fault,
     list_failovers,
 )
@@ -34,6 +36,7 @@ _MEAN_OVERLAP_DELAY_SECONDS = 0.5
 _MAX_VALUE_BYTES = 1_000_000
 # Like a load balancer, a client retries on another app server after this time.
 _REQUEST_TIMEOUT_SECONDS = 1.0
+_RESPONSE_PROBE_FRACTION = 0.2
 
 
 class HarnessSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -94,7 +97,9 @@ class FaultHarness:
                 self._violations.append(Violation(Promise.TERMINATION, message))
         report.violations.extend(self._violations + injector.violations)
         assign_outages(results, recording.history.operations)
+        assign_slowest_requests(results, recording.history.operations)
         for result in results:
+            report.violations.extend(check_response_time(result))
             if self._settings.catalog == "etcd" and not self._settings.overlap_count:
                 report.violations.extend(check_single_fault(result))
         return report, results
@@ -122,9 +127,12 @@ class FaultHarness:
 
     def _record_faults(self, injector: FaultInjector) -> tuple[Recording, list[FaultResult]]:
         settings, cluster = self._settings, self._cluster
+        names = [tenant.name for tenant in self._tenants]
         workload = Workload(
-            tenants=[tenant.name for tenant in self._tenants],
+            tenants=names,
+            sql_tenants=names if settings.driver == "postgres" else [],
             requests_per_second=settings.requests_per_second,
+            response_probes_per_second=settings.requests_per_second * _RESPONSE_PROBE_FRACTION,
             max_value_bytes=_MAX_VALUE_BYTES,
             key_count=100,
             max_probed_moves=2,
@@ -164,9 +172,10 @@ class FaultHarness:
         self._cluster.wait_until_in_sync()
         rebuild.wait_for_move(process.server)
         initial_servers = self._cluster.get_servers()
+        overlapping_faults = self._choose_overlapping_faults(process)
         with contextlib.ExitStack() as active_faults:
             active_faults.enter_context(injector.inject_fault(fault, process))
-            for overlapping in self._choose_overlapping_faults(process):
+            for overlapping in overlapping_faults:
                 time.sleep(self._random.expovariate(1 / _MEAN_OVERLAP_DELAY_SECONDS))
                 self._print_progress("  overlapping: {} {}".format(*overlapping))
                 active_faults.enter_context(injector.inject_fault(*overlapping))
@@ -181,6 +190,8 @@ class FaultHarness:
         failovers = list_failovers(initial_servers, self._cluster.get_servers())
         unrelated = [server for server in failovers if server != process.server]
         result = FaultResult(fault, role, process.name, time.monotonic(), unrelated)
+        failed_roles = {process.role, *(other.role for _, other in overlapping_faults)}
+        result.affects_app_server = Role.APP_SERVER in failed_roles
         if role is Role.POSTGRES:
             standby_signal = process.data_directory / "pgdata/standby.signal"
             result.is_postgres_primary = not standby_signal.exists()

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 from enum import StrEnum
 from pathlib import Path
 
-from tenantshift.verification.checks.violation import Violation
+from tenantshift.verification.checks.violation import Violation, group_by
 from tenantshift.verification.cluster import LocalCluster, SeededTenant
 from tenantshift.verification.contents import check_seeded_rows
 from tenantshift.verification.faults.isolation import Isolation
@@ -42,6 +42,7 @@ class Role(StrEnum):
     APP_SERVER = "app_server"
     POSTGRES = "postgres"
     PGBOUNCER = "pgbouncer"
+    SIDECAR = "sidecar"
 
 
 _SERVER_ROLES = (Role.PRIMARY, Role.STANDBY, Role.POSTGRES)
@@ -49,7 +50,7 @@ _SERVER_ROLES = (Role.PRIMARY, Role.STANDBY, Role.POSTGRES)
 
 def is_applicable(fault: Fault, role: Role, driver: str) -> bool:
     """Recovering a PostgreSQL server's disk is the job of PostgreSQL's own tools."""
-    if role in (Role.POSTGRES, Role.PGBOUNCER) and driver != "postgres":
+    if role in (Role.POSTGRES, Role.PGBOUNCER, Role.SIDECAR) and driver != "postgres":
         return False
     is_standin_member = driver == "standin" and role in _SERVER_ROLES
     if fault is Fault.CORRUPT_FILE:
@@ -78,7 +79,11 @@ class FaultInjector:
 
     def choose_process(self, role: Role) -> ClusterProcess:
         if role not in _SERVER_ROLES:
-            return self._random.choice(self._cluster.get_processes(role))
+            by_role = group_by(
+                self._cluster.get_processes(),
+                lambda item: Role.SIDECAR if "-sidecar-" in item.name else item.role,
+            )
+            return self._random.choice(by_role[role])
         server = self._random.choice(list(self._cluster.get_servers().values()))
         primary = self._cluster.get_primary(server["name"])
         member_names = {member["name"] for member in server["members"]}
