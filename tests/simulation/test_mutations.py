@@ -132,6 +132,7 @@ def test_reply_to_an_earlier_freeze_does_not_commit(is_mutated, monkeypatch):
         await move.measure_longest_gap(6, interval_seconds=0.001)
         await check_convergence(fleet)
 
+    expected_reply_count = 2 if is_mutated else 3
     monkeypatch.setattr(Target, "prepare_import", repeat_first_reply)
     if is_mutated:
         monkeypatch.setattr(cutover, "check_prepared_lsn", lambda *_: None)
@@ -139,4 +140,5 @@ def test_reply_to_an_earlier_freeze_does_not_commit(is_mutated, monkeypatch):
         for seed in range(4):
             replies.clear()
             Fleet(seed, replica_count=1).run_scenario(run_scenario)
-            assert len(replies) == (2 if is_mutated else 3)
+            assert len(replies) == expected_reply_count
+    assert len(replies) == expected_reply_count

@@ -53,7 +53,7 @@ def _read_server(
     server = transaction.get(SERVERS[name])
     if server is None:
         raise build_unknown_server_error(name)
-    if server.incarnation == incarnation and known.order > server.configuration.order:
+    if server.incarnation == incarnation and rules.can_take_over(server.configuration, known):
         return _put_server(
             transaction, replace(server, configuration=known, quarantine_reason=None)
         )

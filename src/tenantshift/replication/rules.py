@@ -76,13 +76,13 @@ def get_restart_generation(catalog_generation: int, disk_generation: int) -> int
     return max(catalog_generation, disk_generation)
 
 
-def needs_every_peer(is_unconfirmed: bool) -> bool:
+def needs_every_peer(catalog_may_be_stale: bool) -> bool:
     """Return whether a restarted member must read the log end of all others before it votes.
 
     If both the catalog and this member have lost data, any one other member may be the only one
     that holds a committed entry. Two members cannot distinguish that from a power loss.
     """
-    return is_unconfirmed
+    return catalog_may_be_stale
 
 
 def can_lead(
@@ -140,6 +140,14 @@ def get_fenced_generation(own_generation: int, candidate_generation: int) -> int
 def is_log_current(own_end: LogPosition, peer_end: LogPosition) -> bool:
     """Return whether a log has every committed entry of a peer's log."""
     return (own_end.generation, own_end.index) >= (peer_end.generation, peer_end.index)
+
+
+def can_take_over(current: ReplicaConfiguration, known: ReplicaConfiguration) -> bool:
+    """Return whether the catalog replaces its configuration with one that a member knows.
+
+    One of equal order could be from the catalog's own boot, and would then be trusted again.
+    """
+    return known.order > current.order
 
 
 def apply_in_sync_proposal(

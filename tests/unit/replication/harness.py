@@ -185,7 +185,7 @@ class Server:
 
     async def _handle_request(self, request):
         expected = getattr(request, "expected", None)
-        if expected and expected.order > self.configuration.order:
+        if expected and rules.can_take_over(self.configuration, expected):
             self.configuration = expected
         if isinstance(request, membership.ProposeInSync):
             self.configuration = rules.apply_in_sync_proposal(
