@@ -31,6 +31,26 @@ All processes share the loopback address, so addresses cannot select one. Each p
 group ID, and an nftables rule sets that group's bit in the connection mark. A network namespace for
 each process would also work, but only with a multi-host fleet file; it was not built.
 
+## Promises that had no check
+
+A comparison of every promise in the docs with the harness found these gaps.
+
+| Promise | Gap | Check | How it was made to fail |
+|---|---|---|---|
+| A router answers within 4.5 s; a write that got 503 is never applied | The load's timeout of 1 s is shorter than the router's retries. A run with 8,495 failed requests saw no 503 at all, and recorded every late acknowledgement as unknown. | The response probe | A router timeout of 5.5 s: a violation in each of the 4 faults that spared the app servers |
+| Durability and a single writer for every PostgreSQL client | Only the data API had traffic | The SQL clients | A fence that does nothing: 16 direct writes lost, besides 304 of the data API |
+| One failure blocks no tenant for 5 s | PgBouncer had no traffic, and a sidecar got two thirds of its faults | A role of its own for sidecars, and the outage of the pooled clients | Only by a constructed history |
+| No write is lost with the disks of the catalog and one member | Only simulated | `tests/faults/test_catalog_and_member_disks.py` | At `49e4f404`, an acknowledged row answers 404 |
+
+Raising the load's timeout instead would have hidden how fast a client recovers on another app server.
+
+The first version of the disk test passed all 32 cases on the faulty code. The bug also needs an
+earlier restart of the region, and the member's loss before the catalog's.
+
+These promises have directed tests but no check in a recorded history: `max_write_pause_ms`,
+`If-None-Match`, the creation and deletion of tenants, repeated admin requests, webhook delivery, the
+isolation of regions, and what a PostgreSQL move carries besides rows.
+
 ## Measurement mistakes
 
 | Symptom | Cause | Fix |
@@ -42,6 +62,8 @@ each process would also work, but only with a multi-host fleet file; it was not 
 | Goodput of a short move was 34% | Writes due just before the probe stopped had no time to be answered | Only writes due before the cutover count |
 | The harness blamed a 12 s outage on an old etcd disk | It selected each fault's operations before measuring, so a retry from the previous fault lost the writes that had ended its tenant's outage. That retry was real: one row was blocked, which a measurement by tenant cannot see. | Measure over the whole history, attribute by start time, and let a failing retry extend an outage |
 | With TLS, stationary tenants seemed 3 to 6 times faster during moves | Opening the first connections took up to 1.5 s, which set the p99 of the 15 idle seconds | `benchmarks.region_campaign` ignores the first 10 s: 1.88× instead of 0.16× |
+| A partition blocked the data API for 4.7 s, and PgBouncer's client for 0.02 s | That client is closed-loop, and was blocked in a read | Its next write is due before the read |
+| With TLS, responses took up to 8.8 s after a restart of the region, although a probe on open connections saw at most 3.5 s | Blocked requests need new connections, and the load generator starts only 125 handshakes a second | None. The harness, which checks the bound, has no TLS. |
 | A full disk had no effect | A rebuild of small tenants took 2 s, so most faults hit an idle fleet, and 200-byte values rarely left the preallocated log | Inject only while the server has an open move; values of up to 1 MB |
 
 A probe of 200 writes/s for a whole move would make the tenant nearly as busy as an average server
