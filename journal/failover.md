@@ -126,6 +126,11 @@ of 800 further schedules still lost a table: an unacknowledged write was flushed
 while the intact member was down. The server then never committed again, and reported itself healthy. It
 is now unhealthy in that state, and `server force-start` resumes its other tenants.
 
+That loss remained in 3 of 1,000 such schedules. Refusing writes after the corruption is found would not
+help, because the write is in the log by then, and the next generation record commits it. The periodic flush
+now waits for an ordinary commit in the current generation, which needs a second member with its files. None
+of 2,000 schedules failed after that.
+
 ## Detection
 
 Members detect failures, not orchestrators: they already exchange messages, and it is their links

@@ -33,6 +33,7 @@ begin at failpoints, and clients send a burst after each operation starts.
 | A delayed command applied a decision that an old catalog had lost | 2 in several thousand |
 | An orchestrator with a lagging watch ran moves that a recovery had removed | 2 in several thousand |
 | Lost writes after the catalog and a member lost their disks together; see failover.md | 2 in 10,000 |
+| The same with the member's disk lost first | 1 in 100,000 |
 | A tenant with writes was reported as not found, after an old catalog lost the end of its creation | 1 in about 10,000 with a lost catalog |
 | The same, after a stopped server was added again to a catalog that had been rebuilt without it | 1 in several thousand |
 | A member lost power between erasing its directory and storing its new incarnation, and an old catalog then waited for the previous one | 1 in 100,000 |

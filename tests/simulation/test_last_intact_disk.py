@@ -9,7 +9,7 @@ from tenantshift.orchestrator.recovery.forced_start import force_server_start
 from tenantshift.protocol import admin
 from tests.simulation.faults import FaultInjector
 from tests.simulation.fleet import TENANT_NAMES, Fleet
-from tests.simulation.scenario import check_convergence, send_requests
+from tests.simulation.scenario import check_convergence, ignore_product_errors, send_requests
 
 
 async def damage_two_disks(fleet):
@@ -43,6 +43,41 @@ def test_server_recovers_from_its_last_intact_disk(seed):
     fleet = Fleet(seed, replica_count=3)
     fleet.storage_limits = replace(fleet.storage_limits, flush_interval_seconds=2)
     fleet.run_scenario(damage_two_disks)
+
+
+def test_write_that_a_restart_commits_is_not_flushed_into_the_only_corrupt_copy():
+    def corrupt_table(node):
+        table = node.volume.find_inode("tenants/damaged.1/notes")
+        table.change((0, bytes(len(table.contents))))
+
+    async def commit_without_intact_member(fleet):
+        members = fleet.members[:3]
+        emptied, intact, primary = sorted(members, key=lambda n: n.member.build_report().is_serving)
+        spec = admin.TenantSpec(name="damaged", server="db-0")
+        await fleet.call_admin(lambda api: api.tenants.create_tenants([spec]))
+        await fleet.write_row(("damaged", "notes", b"acknowledged"))
+        await asyncio.sleep(3)
+        intact.kill()
+        emptied.kill()
+        await ignore_product_errors(fleet.write_row(("damaged", "notes", b"unacknowledged")))
+        corrupt_table(primary)
+        emptied.replace_disk(None)
+        emptied.start()
+        await asyncio.sleep(2)
+        primary.kill()
+        primary.start()
+        await asyncio.sleep(10)
+        corrupt_table(primary)
+        # The log no longer has the write after this, so the intact member needs a snapshot.
+        await primary.process.create_task(primary.member.incarnation.engine.write_checkpoint())
+        primary.kill()
+        primary.start()
+        intact.start()
+        await fleet.wait_until_passing(lambda: fleet.write_row(("damaged", "notes", b"later")))
+
+    fleet = Fleet(0, replica_count=3)
+    fleet.storage_limits = replace(fleet.storage_limits, flush_interval_seconds=2)
+    fleet.run_scenario(commit_without_intact_member)
 
 
 @pytest.mark.parametrize("replica_count", [2, 3])
