@@ -40,6 +40,7 @@ A comparison of every promise in the docs with the harness found these gaps.
 | A router answers within 4.5 s; a write that got 503 is never applied | The load's timeout of 1 s is shorter than the router's retries. A run with 8,495 failed requests saw no 503 at all, and recorded every late acknowledgement as unknown. | The response probe | A router timeout of 5.5 s: a violation in each of the 4 faults that spared the app servers |
 | Durability and a single writer for every PostgreSQL client | Only the data API had traffic | The SQL clients | A fence that does nothing: 16 direct writes lost, besides 304 of the data API |
 | One failure blocks no tenant for 5 s | PgBouncer had no traffic, and a sidecar got two thirds of its faults | A role of its own for sidecars, and the outage of the pooled clients | Only by a constructed history |
+| Durability when PostgreSQL fails | Its faults went to a random instance, and one run hit no primary | A role each for the primary and the standbys | |
 | No write is lost with the disks of the catalog and one member | Only simulated | `tests/faults/test_catalog_and_member_disks.py` | At `49e4f404`, an acknowledged row answers 404 |
 
 Raising the load's timeout instead would have hidden how fast a client recovers on another app server.

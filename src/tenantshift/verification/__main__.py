@@ -34,7 +34,7 @@ def exit_with_report(report: Report) -> NoReturn:
 
 
 def print_results(results: list[FaultResult]) -> None:
-    format_row = "{:18} {:13} {:32} {:>12} {:>16} {:>16}".format
+    format_row = "{:18} {:17} {:32} {:>12} {:>16} {:>16}".format
     headings = ("write outage", "PgBouncer outage", "longest response")
     typer.echo(format_row("fault", "role", "process", *headings))
     for result in results:

@@ -19,7 +19,7 @@ from tests.unit.verification.builders import create_write
     [
         (Role.PRIMARY, [], 5.0, []),
         (Role.PRIMARY, [], 5.1, [Promise.AVAILABILITY]),
-        (Role.POSTGRES, [], 9.0, [Promise.AVAILABILITY]),
+        (Role.POSTGRES_STANDBY, [], 9.0, [Promise.AVAILABILITY]),
         (Role.CATALOG, ["db-0"], 0.0, [Promise.AVAILABILITY]),
     ],
 )
@@ -29,7 +29,7 @@ def test_cost_of_a_single_fault_is_bounded(role, failovers, outage_seconds, expe
 
 
 def test_outage_of_a_postgres_primary_is_not_bounded():
-    result = FaultResult(Fault.KILL, Role.POSTGRES, "db", 10, [], 9.0, is_postgres_primary=True)
+    result = FaultResult(Fault.KILL, Role.POSTGRES_PRIMARY, "db", 10, [], 9.0)
     assert list(check_single_fault(result)) == []
 
 

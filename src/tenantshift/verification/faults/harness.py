@@ -192,9 +192,6 @@ class FaultHarness:
         result = FaultResult(fault, role, process.name, time.monotonic(), unrelated)
         failed_roles = {process.role, *(other.role for _, other in overlapping_faults)}
         result.affects_app_server = Role.APP_SERVER in failed_roles
-        if role is Role.POSTGRES:
-            standby_signal = process.data_directory / "pgdata/standby.signal"
-            result.is_postgres_primary = not standby_signal.exists()
         return result
 
     def _choose_overlapping_faults(

@@ -40,17 +40,19 @@ class Role(StrEnum):
     CATALOG = "catalog"
     ORCHESTRATOR = "orchestrator"
     APP_SERVER = "app_server"
-    POSTGRES = "postgres"
+    POSTGRES_PRIMARY = "postgres_primary"
+    POSTGRES_STANDBY = "postgres_standby"
     PGBOUNCER = "pgbouncer"
     SIDECAR = "sidecar"
 
 
-_SERVER_ROLES = (Role.PRIMARY, Role.STANDBY, Role.POSTGRES)
+_INSTANCE_ROLES = (Role.POSTGRES_PRIMARY, Role.POSTGRES_STANDBY)
+_SERVER_ROLES = (Role.PRIMARY, Role.STANDBY, *_INSTANCE_ROLES)
 
 
 def is_applicable(fault: Fault, role: Role, driver: str) -> bool:
     """Recovering a PostgreSQL server's disk is the job of PostgreSQL's own tools."""
-    if role in (Role.POSTGRES, Role.PGBOUNCER, Role.SIDECAR) and driver != "postgres":
+    if role in (*_INSTANCE_ROLES, Role.PGBOUNCER, Role.SIDECAR) and driver != "postgres":
         return False
     is_standin_member = driver == "standin" and role in _SERVER_ROLES
     if fault is Fault.CORRUPT_FILE:
@@ -90,7 +92,8 @@ class FaultInjector:
 
         def get_role(process: ClusterProcess) -> Role:
             if process.name not in member_names:
-                return Role.POSTGRES
+                is_standby = (process.data_directory / "pgdata/standby.signal").exists()
+                return Role.POSTGRES_STANDBY if is_standby else Role.POSTGRES_PRIMARY
             return Role.PRIMARY if process is primary else Role.STANDBY
 
         processes = self._cluster.get_processes(server=server["name"])

@@ -35,7 +35,6 @@ class FaultResult(msgspec.Struct):
     unrelated_failovers: list[str]
     longest_write_outage_seconds: float = 0.0
     longest_pooled_outage_seconds: float = 0.0
-    is_postgres_primary: bool = False
     affects_app_server: bool = False
     slowest_request: Operation | None = None
 
@@ -103,7 +102,7 @@ def check_single_fault(result: FaultResult) -> Iterator[Violation]:
     if result.role is not Role.PGBOUNCER:  # The fleet has only one.
         seconds = max(seconds, result.longest_pooled_outage_seconds)
     # tenantshift does not promote a PostgreSQL standby, so that outage lasts until the repair.
-    if seconds > MAX_SINGLE_FAULT_OUTAGE_SECONDS and not result.is_postgres_primary:
+    if seconds > MAX_SINGLE_FAULT_OUTAGE_SECONDS and result.role is not Role.POSTGRES_PRIMARY:
         yield Violation(Promise.AVAILABILITY, f"{cause} interrupted writes for {seconds:.1f} s")
     for server in result.unrelated_failovers:
         yield Violation(Promise.AVAILABILITY, f"{server=} had a failover during {cause}")
