@@ -129,7 +129,8 @@ is now unhealthy in that state, and `server force-start` resumes its other tenan
 That loss remained in 3 of 1,000 such schedules. Refusing writes after the corruption is found would not
 help, because the write is in the log by then, and the next generation record commits it. The periodic flush
 now waits for an ordinary commit in the current generation, which needs a second member with its files. None
-of 2,000 schedules failed after that.
+of 2,000 schedules failed after that. A directed test then lost the table through a second path: another
+member's request for an older LSN flushed all changes. In that state it now flushes only those requested.
 
 ## Detection
 

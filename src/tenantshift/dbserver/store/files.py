@@ -128,9 +128,11 @@ class FileManager:
         if task.done() and not task.cancelled():
             task.result()
 
-    async def flush_changes(self, copy: TenantCopy) -> None:
+    async def flush_changes(self, copy: TenantCopy, max_count: int | None = None) -> None:
         """Write the oldest changes of `copy`, which has some, to its files. See `join_job`."""
-        changes = next(split_batches(copy.changes, _MAX_FLUSH_BYTES, estimate_change_bytes))
+        changes = next(split_batches(copy.changes, _MAX_FLUSH_BYTES, estimate_change_bytes))[
+            :max_count
+        ]
         state = self._store.ledger.state
         is_moving = copy.id.tenant in state.exports or state.get_role(copy.id) in IMPORT_ROLES
         await self.join_job(FlushJob(copy.id, changes, may_compact=not is_moving))
@@ -142,7 +144,8 @@ class FileManager:
                 return
             if copy.summary.lsn < lsn:
                 break
-            await self.flush_changes(copy)
+            max_count = None if self._store.has_replicated_changes() else lsn - copy.base_lsn
+            await self.flush_changes(copy, max_count)
         raise UnavailableError(f"this member lacks copy {copy_id} at lsn={lsn}")
 
     async def _run_job(self, job: Job) -> None:

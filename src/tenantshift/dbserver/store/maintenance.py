@@ -34,7 +34,7 @@ class Flusher:
         while True:
             await asyncio.sleep(self._store.limits.flush_interval_seconds)
             for copy in list(self._store.copies.values()):
-                if self._has_replicated_changes() and not self._is_leaving(copy):
+                if self._store.has_replicated_changes() and not self._is_leaving(copy):
                     await self._flush_copy(copy)
 
     async def _flush_above_threshold(self) -> None:
@@ -44,14 +44,6 @@ class Flusher:
             largest = heapq.nlargest(_CONCURRENT_JOB_COUNT, candidates, self._get_priority)
             if not any(await asyncio.gather(*map(self._flush_copy, largest))):
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
-
-    def _has_replicated_changes(self) -> bool:
-        """Return whether a majority held its files when the latest entry committed.
-
-        A generation record commits without that, and a flush could then move the last copy of a
-        change into a corrupt file.
-        """
-        return self._store.applied.generation in self._store.committed_indexes
 
     def _is_leaving(self, copy: TenantCopy) -> bool:
         state = self._store.ledger.state

@@ -99,6 +99,14 @@ class Store:
     def release_usage(self, copy_id: CopyId) -> None:
         self.total_usage -= self._usage.pop(copy_id, Footprint())
 
+    def has_replicated_changes(self) -> bool:
+        """Return whether a majority held its files when the latest entry committed.
+
+        A generation record commits without that, and a flush could then move the last copy of a
+        change into a corrupt file.
+        """
+        return self.applied.generation in self.committed_indexes
+
     def apply_change(self, copy: TenantCopy, change: Change) -> None:
         """Apply `change` if it continues the copy. A transfer may repeat earlier changes."""
         if change.lsn == copy.summary.lsn + 1:
