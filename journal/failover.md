@@ -131,6 +131,8 @@ help, because the write is in the log by then, and the next generation record co
 now waits for an ordinary commit in the current generation, which needs a second member with its files. None
 of 2,000 schedules failed after that. A directed test then lost the table through a second path: another
 member's request for an older LSN flushed all changes. In that state it now flushes only those requested.
+One of 2,000 schedules with more traffic took the third path, a flush above the memory threshold after a log
+replay. That flush waits too, and writes do not wait for memory meanwhile, or each would block the other.
 
 ## Detection
 

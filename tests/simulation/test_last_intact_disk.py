@@ -45,7 +45,8 @@ def test_server_recovers_from_its_last_intact_disk(seed):
     fleet.run_scenario(damage_two_disks)
 
 
-def test_write_that_a_restart_commits_is_not_flushed_into_the_only_corrupt_copy():
+@pytest.mark.parametrize("flush_threshold_bytes", [1, 1 << 24])
+def test_write_that_a_restart_commits_is_not_flushed_into_a_corrupt_file(flush_threshold_bytes):
     def corrupt_table(node):
         table = node.volume.find_inode("tenants/damaged.1/notes")
         table.change((0, bytes(len(table.contents))))
@@ -76,7 +77,9 @@ def test_write_that_a_restart_commits_is_not_flushed_into_the_only_corrupt_copy(
         await fleet.wait_until_passing(lambda: fleet.write_row(("damaged", "notes", b"later")))
 
     fleet = Fleet(0, replica_count=3)
-    fleet.storage_limits = replace(fleet.storage_limits, flush_interval_seconds=2)
+    fleet.storage_limits = replace(
+        fleet.storage_limits, flush_interval_seconds=2, flush_threshold_bytes=flush_threshold_bytes
+    )
     fleet.run_scenario(commit_without_intact_member)
 
 

@@ -106,8 +106,7 @@ class StorageEngine:
         self._checkpoint_needed = Wakeup()
         self._checkpoint = CheckpointFile(disk)
         if snapshot := self._checkpoint.load_snapshot():
-            store.restore_snapshot(snapshot)
-        self.store.applied = self._checkpoint.position
+            store.restore_snapshot(self._checkpoint.position, snapshot)
         disk.create_directory(TENANTS_DIRECTORY)
 
     def register_handlers(self, dispatcher: Dispatcher) -> None:
@@ -158,9 +157,7 @@ class StorageEngine:
                     self._checkpoint_needed.notify()
         if has_writes:
             self._traffic.observe_request()
-        if records:
-            self.store.committed_indexes[position.generation] = position.index
-        self.store.applied = position
+        self.store.record_applied(position, has_records=bool(records))
 
     async def write_checkpoint(self) -> None:
         async with self._checkpoint.lock:
@@ -197,8 +194,7 @@ class StorageEngine:
         await flush_before_snapshot(flush_jobs, local, self._disk, self._runner)
         async with self._checkpoint.lock:
             await self._checkpoint.write_snapshot(position, local)
-            self.store.restore_snapshot(local)
-            self.store.applied = position
+            self.store.restore_snapshot(position, local)
 
     def notify_caught_up(self) -> None:
         self._files.resume()

@@ -34,7 +34,7 @@ class Flusher:
         while True:
             await asyncio.sleep(self._store.limits.flush_interval_seconds)
             for copy in list(self._store.copies.values()):
-                if self._store.has_replicated_changes() and not self._is_leaving(copy):
+                if not self._is_leaving(copy):
                     await self._flush_copy(copy)
 
     async def _flush_above_threshold(self) -> None:
@@ -57,6 +57,7 @@ class Flusher:
         return (
             bool(copy.changes)
             and copy.has_manifest()
+            and self._store.has_replicated_changes()
             and self._store.copies.get(copy.id) is copy
             and not self._files.get_running_job(copy.id)
         )

@@ -14,7 +14,7 @@ from tenantshift.dbserver.tables.records import Change
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.handoff.state import LedgerState
 from tenantshift.protocol.errors import UnavailableError
-from tenantshift.protocol.types import EMPTY_LOG_POSITION, CopyId, Footprint
+from tenantshift.protocol.types import EMPTY_LOG_POSITION, CopyId, Footprint, LogPosition
 
 SERVER_FOOTPRINT = Footprint(file_count=8)
 """The WAL, the checkpoint, the identity, their replacements and the tenants' directory."""
@@ -65,7 +65,8 @@ class Store:
         indexes = dict(sorted(self.committed_indexes.items())[-_SNAPSHOT_GENERATION_COUNT:])
         return Snapshot(self.ledger.state, copies, self._usage, indexes)
 
-    def restore_snapshot(self, snapshot: Snapshot) -> None:
+    def restore_snapshot(self, position: LogPosition, snapshot: Snapshot) -> None:
+        self.applied = position
         for copy_id in list(self.copies):
             self.remove_copy(copy_id)
         self.ledger.state = snapshot.ledger
@@ -98,6 +99,13 @@ class Store:
 
     def release_usage(self, copy_id: CopyId) -> None:
         self.total_usage -= self._usage.pop(copy_id, Footprint())
+
+    def record_applied(self, position: LogPosition, *, has_records: bool) -> None:
+        was_replicated, self.applied = self.has_replicated_changes(), position
+        if has_records:
+            self.committed_indexes[position.generation] = position.index
+        if was_replicated != has_records:
+            self._update_memory_events()
 
     def has_replicated_changes(self) -> bool:
         """Return whether a majority held its files when the latest entry committed.
@@ -151,7 +159,9 @@ class Store:
     def _update_memory_events(self) -> None:
         threshold = self.limits.flush_threshold_bytes
         _assign_event(self.flush_needed, self.change_bytes > threshold)
-        _assign_event(self.memory_available, self.change_bytes <= 2 * threshold)
+        # If the flush waits for a write, that write must not wait for the flush.
+        is_full = self.change_bytes > 2 * threshold and self.has_replicated_changes()
+        _assign_event(self.memory_available, not is_full)
 
     def _update_completeness(self, copy: TenantCopy) -> None:
         if copy.is_complete():
