@@ -7,6 +7,7 @@ from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 
 from tenantshift.handoff.load import RateMeter
+from tenantshift.postgres.catchup_counter import CatchupCounter
 from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session
@@ -36,7 +37,7 @@ _DATABASES_QUERY = """
 WITH dropped AS (
     DELETE FROM tenantshift.footprints WHERE database_oid NOT IN (SELECT oid FROM pg_database))
 SELECT datname, xact_commit + xact_rollback, tup_inserted + tup_updated + tup_deleted,
-    coalesce(file_count, 0), coalesce(size_bytes, 0)
+    numbackends * %s::bigint, coalesce(file_count, 0), coalesce(size_bytes, 0)
 FROM pg_stat_database LEFT JOIN tenantshift.footprints ON database_oid = datid
 WHERE datname IS NOT NULL
 """
@@ -52,6 +53,7 @@ class _Database:
     writes: RateMeter
     footprint: Footprint
     counters: tuple[int, int] | None = None  # transactions and written rows
+    catchup_count: int = 0  # not yet subtracted, because backends report their counters late
 
 
 class UsageTracker:
@@ -59,6 +61,7 @@ class UsageTracker:
 
     def __init__(self, server: PostgresServer) -> None:
         self._server = server
+        self._catchup_counter = CatchupCounter(server)
         self._get_time = asyncio.get_running_loop().time
         self._databases: dict[str, _Database] = {}
         self._total = self._overhead = self._pending = Footprint()
@@ -126,8 +129,10 @@ class UsageTracker:
 
     async def refresh(self) -> None:
         """Update the load, then measure new databases and some of those that were written to."""
+        catchup_count = await self._catchup_counter.count_new_transactions()
         self._changed_during_refresh.clear()
-        rows = {row[0]: row[1:] for row in await self._server.fetch_rows(_DATABASES_QUERY)}
+        result = await self._server.fetch_rows(_DATABASES_QUERY, catchup_count)
+        rows = {row[0]: row[1:] for row in result}
         for name in self._databases.keys() - rows.keys() - self._changed_during_refresh:
             self._remove_database(name)
         for name in rows.keys() - self._changed_during_refresh:
@@ -152,12 +157,21 @@ class UsageTracker:
             await self.measure_database(next(iter(self._outdated)))
 
     def _update_database(
-        self, name: str, transaction_count: int, row_count: int, file_count: int, size_bytes: int
+        self,
+        name: str,
+        transaction_count: int,
+        row_count: int,
+        catchup_count: int,
+        file_count: int,
+        size_bytes: int,
     ) -> None:
         self._set_footprint(name, Footprint(file_count, size_bytes))
         database = self._databases[name]
         if database.counters:
-            database.requests.count += max(0, transaction_count - database.counters[0])
+            new_count = max(0, transaction_count - database.counters[0])
+            request_count = new_count - catchup_count - database.catchup_count
+            database.requests.count += max(0, request_count)
+            database.catchup_count = max(0, -request_count)
             database.writes.count += max(0, row_count - database.counters[1])
             if row_count != database.counters[1]:
                 self._outdated[name] = None
