@@ -151,10 +151,14 @@ async def open_library_client(cluster):
             yield client
 
 
-def list_pooler_routes(cluster):
-    """Returns the rows of the first PgBouncer's SHOW DATABASES, by tenant."""
+def connect_to_pooler_console(cluster):
     role, port = "tenantshift_sidecar", min(get_sql_ports(cluster, "pgbouncer").values())
     url = f"postgresql://{role}@127.0.0.1:{port}/pgbouncer"
     parameters = {"password": get_password(cluster, role), "row_factory": psycopg.rows.dict_row}
-    with connect_to_url(url, **parameters) as connection:
+    return connect_to_url(url, **parameters)
+
+
+def list_pooler_routes(cluster):
+    """Returns the rows of the first PgBouncer's SHOW DATABASES, by tenant."""
+    with connect_to_pooler_console(cluster) as connection:
         return {row["name"]: row for row in connection.execute("SHOW DATABASES")}

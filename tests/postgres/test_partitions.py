@@ -29,6 +29,7 @@ from tests.postgres.cutover_steps import (
 from tests.postgres.support import (
     assert_nothing_leaked,
     connect_to_instance,
+    connect_to_pooler_console,
     connect_to_tenant,
     connect_to_url,
     create_postgres_cluster,
@@ -287,6 +288,30 @@ async def test_superseded_primary_answers_no_client_that_has_not_heard_of_the_pr
     await asyncio.to_thread(
         wait_until, lambda: requests["updated row"]().body == b"new", "the new primary is used"
     )
+
+
+def test_pgbouncer_cannot_use_a_check_from_before_the_promotion(cluster, packet_filter, tenant):
+    """The two settings model a PgBouncer whose maintenance pass is late, as after a pause."""
+    old_primary, pooler = get_primary_instance(cluster, "db-0"), cluster.get_process(POOLER)
+    others = [process for process in cluster.get_processes() if process != pooler]
+    api, row = cluster.get_data_api(), (tenant, "load-0", "marker")
+    wait_until(lambda: api.put_row(*row, b"old").status == 204, "the old primary commits")
+
+    with contextlib.ExitStack() as cleanup:
+        pooled = cleanup.enter_context(connect_to_tenant(cluster, tenant))
+        for sidecar in find_processes(cluster, "sidecars"):
+            sidecar.kill()
+        cleanup.callback(pooler.kill)
+        with connect_to_pooler_console(cluster) as console:
+            console.execute("SET server_check_delay = 3600")
+            console.execute("SET server_idle_timeout = 3600")
+        assert fetch_value(pooled, MARKER_QUERY) == b"old"
+        cleanup.enter_context(partition_processes(packet_filter, [old_primary], others))
+        cleanup.callback(old_primary.kill)
+        promote_standby(cluster, old_primary)
+        wait_until(lambda: api.put_row(*row, b"new").status == 204, "the new primary commits")
+
+        assert execute_with_timeout(pooled, MARKER_QUERY, timeout_seconds=3) is None
 
 
 def test_query_that_pgbouncer_sends_to_an_unreachable_primary_fails(cluster, packet_filter, tenant):

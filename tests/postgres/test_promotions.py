@@ -11,6 +11,7 @@ import psycopg
 import pytest
 
 from tenantshift.postgres.programs import find_client_program
+from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS
 from tenantshift.verification.polling import wait_until
 from tests.postgres.cutover_steps import pause_move_at
 from tests.postgres.support import (
@@ -27,10 +28,9 @@ from tests.postgres.support import (
     wait_for_standbys,
 )
 
-CANCEL_WAITS_QUERY = """
-SELECT count(pg_cancel_backend(pid)) FROM pg_stat_activity
-WHERE wait_event = 'SyncRep' AND datname = %s
-"""
+WAITING_SESSIONS = "pg_stat_activity WHERE wait_event = 'SyncRep' AND datname = %s"
+COUNT_WAITS_QUERY = f"SELECT count(*) FROM {WAITING_SESSIONS}"
+CANCEL_WAITS_QUERY = f"SELECT count(pg_cancel_backend(pid)) FROM {WAITING_SESSIONS}"
 
 
 @pytest.fixture(scope="module")
@@ -93,6 +93,42 @@ def test_write_whose_replication_wait_is_cancelled_is_not_acknowledged(cluster, 
         write = executor.submit(api.put_row, *row)
         wait_until(lambda: fetch_value(connection, CANCEL_WAITS_QUERY, f"{tenant}_e1"), "it waits")
     assert write.result().status == 504
+
+
+@pytest.mark.parametrize("delays_seconds", [[0.1], [0.1, PRIMARY_LEASE_SECONDS]])
+def test_pgbouncer_does_not_read_after_a_cancelled_check(cluster, tenant, delays_seconds):
+    standby, database = get_standby(cluster), f"{tenant}_e1"
+    with (
+        connect_to_server(cluster, "db-0") as monitor,
+        connect_to_tenant(cluster, tenant) as pooled,
+        ThreadPoolExecutor() as executor,
+    ):
+        pooled.execute("SELECT")  # Uses the check of the login.
+        standby.kill(signal.SIGTERM)
+        read = executor.submit(fetch_value, pooled, "SELECT 1")
+        for delay_seconds in delays_seconds:
+            wait_until(
+                lambda: read.done() or fetch_value(monitor, COUNT_WAITS_QUERY, database),
+                "the check waits",
+            )
+            time.sleep(delay_seconds)
+            fetch_value(monitor, CANCEL_WAITS_QUERY, database)
+        time.sleep(1)
+        was_answered = read.done()
+        standby.start()
+    assert not was_answered
+    assert read.result() == 1
+
+
+def test_promoted_standby_is_served_only_after_the_leases_have_expired(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, 1, {"replica_count": 3}, app_server_count=1)
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    old_primary = get_primary_instance(cluster, "db-0")
+    old_primary.kill(signal.SIGTERM)
+    stop_time = time.monotonic()
+    promote_standby(cluster, old_primary)
+    cluster.wait_for_write(tenant, "db-0")
+    assert time.monotonic() - stop_time > PRIMARY_LEASE_SECONDS
 
 
 def test_promoted_primary_keeps_its_data_if_it_restarts_beside_the_old_one(create_cluster):

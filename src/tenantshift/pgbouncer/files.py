@@ -8,9 +8,9 @@ from pathlib import Path
 
 import msgspec
 
+from tenantshift.pgbouncer.primary_check import PRIMARY_CHECK
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.postgres import (
-    CONFIRM_PRIMARY,
     OWNER_ROLE,
     SUPERUSER_ROLE,
     DatabaseLocation,
@@ -24,8 +24,6 @@ USERS_FILE_NAME = "users.txt"
 LOCK_TIMEOUT_SECONDS = 1.0
 LOCK_POLL_SECONDS = 0.001
 
-PRIMARY_CHECK = f"SET LOCAL exit_on_error = on; SET TRANSACTION READ WRITE; {CONFIRM_PRIMARY}"
-"""Waits on a superseded primary, and ends the session on a standby: PgBouncer ignores an error."""
 _UNUSABLE_VERIFIER = f"SCRAM-SHA-256$4096:{'A' * 22}==${'A' * 43}=:{'A' * 43}="
 """No password has these zero keys. PgBouncer would give an omitted role an empty password."""
 

@@ -217,6 +217,7 @@ class Agent:
             self._is_leading = True
             if not await self._request_approval(assignment, log_end):
                 return None
+            await takeover.wait_for_lease_expiry(host, stored)
             generation = takeover.choose_generation(stored_generation, assignment, host.timeline)
             await start_generation(session, stored, assignment, generation)
             return PostgresServer(host.parameters, session.major_version, generation)

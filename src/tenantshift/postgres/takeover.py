@@ -1,11 +1,14 @@
 """Decides from a server's stored state whether an agent may become its primary."""
 
+import asyncio
+
 from tenantshift.postgres.hosts import PrimaryHost, describe_superseded_primary
 from tenantshift.postgres.ledger_store import StoredIdentity, read_ledger
 from tenantshift.postgres.server import APPLICATION_NAME
 from tenantshift.postgres.session import Session
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.membership import ServerAssignment
+from tenantshift.protocol.postgres import CONFIRM_PRIMARY, PRIMARY_LEASE_SECONDS
 from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition
 
 GENERATIONS_PER_TIMELINE = 10**6
@@ -27,12 +30,26 @@ def choose_generation(stored_generation: int, assignment: ServerAssignment, time
     return max(stored_generation, floor + assignment.configuration.generation) + 1
 
 
+def _is_newly_promoted(host: PrimaryHost, stored: StoredIdentity | None) -> bool:
+    """Whether agents have served this server, but not on the timeline of `host`."""
+    if stored is None:
+        return False
+    floor = _compute_generation_floor(stored.assignment.incarnation, host.timeline)
+    return stored.position.generation <= floor
+
+
 def check_single_primary(primaries: list[PrimaryHost], stored: StoredIdentity | None) -> None:
     """Of two primaries, the older one has the clients until an agent has served the newer one."""
-    if stored and (problem := describe_superseded_primary(primaries)):
-        floor = _compute_generation_floor(stored.assignment.incarnation, primaries[0].timeline)
-        if stored.position.generation <= floor:
-            raise RefusedError(f"{problem}: stop one of them")
+    problem = describe_superseded_primary(primaries)
+    if problem and _is_newly_promoted(primaries[0], stored):
+        raise RefusedError(f"{problem}: stop one of them")
+
+
+async def wait_for_lease_expiry(host: PrimaryHost, stored: StoredIdentity | None) -> None:
+    """Once `host` has committed, the primary that it superseded can grant no further lease."""
+    if _is_newly_promoted(host, stored):
+        await host.session.commit_durably(CONFIRM_PRIMARY)
+        await asyncio.sleep(PRIMARY_LEASE_SECONDS)
 
 
 async def is_generation_active(session: Session, generation: int) -> bool:

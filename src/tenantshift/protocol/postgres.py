@@ -33,6 +33,8 @@ CONFIRM_PRIMARY = (
 
 A promoted standby commits only once they follow it, and then the old primary waits forever.
 """
+PRIMARY_LEASE_SECONDS = 3
+"""How long PgBouncer can use a confirmation. After a promotion, agents wait this long."""
 LSN_SEQUENCE = 'public."tenantshift.lsn"'
 """Numbers the data API's writes. No table name of that API contains a dot."""
 

@@ -3,8 +3,9 @@
 from collections.abc import Mapping
 
 from tenantshift.pgbouncer.console import format_socket_directory
-from tenantshift.pgbouncer.files import DATABASES_FILE_NAME, PRIMARY_CHECK, USERS_FILE_NAME
+from tenantshift.pgbouncer.files import DATABASES_FILE_NAME, USERS_FILE_NAME
 from tenantshift.pgbouncer.instance.settings import PoolerSettings
+from tenantshift.pgbouncer.primary_check import MAX_CHECK_AGE_SECONDS, PRIMARY_CHECK
 from tenantshift.protocol.postgres import POOLER_ADMIN_ROLE
 from tenantshift.runtime.tls import CERTIFICATE_FILE_NAME, KEY_FILE_NAME
 
@@ -14,7 +15,7 @@ _PARAMETERS = {
     "auth_file": USERS_FILE_NAME,
     "admin_users": POOLER_ADMIN_ROLE,
     "max_client_conn": "10000",
-    "server_idle_timeout": "60",
+    "server_idle_timeout": str(MAX_CHECK_AGE_SECONDS),
     # After a failed or interrupted login, a pool disconnects clients until it has tried again.
     "server_login_retry": "0.05",
     "server_tls_sslmode": "prefer",
