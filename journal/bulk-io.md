@@ -312,8 +312,89 @@ commit logged, and the miss did not recur:
 So the first VM's disk may have been slower, but that is not shown. The log does show a weakness: a
 member without jobs samples its base while its neighbours copy, and the shorter history lets that
 raise the base within seconds. At about 4 ms it would switch to large batches, which raise the
-latency further. The default stayed, because the runs on separate machines used it and the link to the
-miss is unproven. If the miss recurs, first try the long history for samples taken without jobs.
+latency further. The next section confirms that weakness.
+
+## A base latency that raised itself
+
+This section's figures are from an 8-vCPU VM with the same kind of disk, at scale 0.4 unless stated.
+
+The first traced run showed the drift in full. The members' bases rose from 2.2 ms to at most 5.9, the
+last 17 of 53 pulls used large batches, and the commits' p95 went from 5 to 12 ms. The limit is about
+twice the base, a busy member keeps the disk at its limit, and an idle neighbour takes that as its
+base. Two simulated members that used a disk in turn went from 2.9 ms to 5.3, 10.2 and 17.1, which was
+the largest window. Tests with synthetic latencies found three related faults.
+
+| Fault | Fix |
+|---|---|
+| A member sampled its base during its neighbours' jobs | Busy members hold a shared lock on `/`, and the others then take no samples |
+| 768 slow commits, under 2 s on a busy member, became the base until its jobs ended | At most one tail estimate a second, so a rise takes 24 s |
+| A member whose first write came during bulk work kept that one sample as its base | The median of 15 |
+| A job that began without traffic kept its large batches | Each share update carries the batch kind |
+
+A longer history and a windowed minimum were rejected without a run: they delay each doubling, and a
+real drain lasts hours. The lock removes the feedback.
+
+| Seeds 91, 92, 93; not alternated | Time, s | p99 / idle | Longest pause, ms | Highest base, ms |
+|---|---|---|---|---|
+| Before | 14.4, 25.8, 18.0 | 2.07, 2.31, 2.53 | 37, 66, 23 | 2.4, 5.9, 2.2 |
+| All four fixes | 29.3, 24.2, 22.0 | 1.73, 2.41, 2.25 | 27, 26, 24 | 1.9, 1.0, 1.5 |
+
+**The fix costs time, and did not lower the p99 ratio of these short runs.** Some of the earlier speed
+came from the raised limit. The base also no longer follows a host that becomes mildly slower: windows
+stay near 0.5, so some member is always busy. That probably explains a full-size run of 109.8 s, at
+4.2% steal; it was not traced. The old code took 47.1 s on that seed, at 0.2% steal, with a pause of
+86 ms and a ratio of 2.66. Under synthetic noise, the window ended above 4 for 142 of 200 seeds,
+against 160 before, so that test now takes a median of seeds. The fix stayed, because the old limit
+had no bound. The next thing to try is a short, periodic suspension of all bulk work on a machine, to
+measure the base again.
+
+### Slow discards
+
+The drift does not explain every miss. Nearly every traced run has about 2 s in which the commits' p95
+is 5 to 11 ms although the windows are near the minimum, always during a deletion, and not of a
+particular tenant. A test that alternated phases of about 20 ms caught one such period. A probe's p95
+was 0.7 ms without bulk work, 0.9 during writes, and 3.9, 3.7 and 10.7 during unlinks by 1, 4 and 16
+threads. The timing suggests that discards wait for the host's periodic writeback, which a guest
+cannot confirm. Fewer threads after a slow batch did not help on a busy machine: 13% of the commits
+took over 5 ms with 4 threads and 15% with 16, at a third of the rate (37 batches each).
+
+A ratio of 5.1 also appeared once on the 32-vCPU machine, while other programs raised its load average
+from 2 to 22. Which of these three causes produced the two earlier ratios above 5 is not known.
+
+### Tuning that gained nothing
+
+Alone on the disk, continuous small batches beat a share of the time: 2 files per batch wrote 7,900
+files/s and a share of 0.4 wrote 2,100, both at a probe p95 of 1.1 ms. In the fleet that did not
+carry over. During a rebuild on 8 cores, the members and app servers waited for a CPU 0.9 s per second
+in total, against 0.14 without moves. Repeated rebuilds of one fleet, with the variants in turn:
+
+| `VARIANT` in `experiments/pacing_variants` | Runs | Files/s | p99 / idle |
+|---|---|---|---|
+| None | 3 | 4,300 (4,000-5,800) | 2.05 (1.91-2.52) |
+| `three_files` per batch | 3 | 2,900 (2,700-6,300) | 1.57 (1.57-2.20) |
+| `continuous_deletion` | 3 | 5,500 (4,600-5,900) | 2.10 (2.04-2.57) |
+| Both | 3 | 4,100 (3,300-5,600) | 2.76 (2.22-4.52) |
+| None, on another fleet | 4 | 4,900 (4,400-5,600) | 1.98 (1.89-2.24) |
+| `slow_start` | 4 | 4,400 (2,700-5,100) | 2.20 (2.06-2.33) |
+| The same, with half the minimum window and 18% slower growth | 4 | 3,800 (3,000-4,100) | 2.07 (1.57-2.57) |
+
+Sixteen more rebuilds varied six factors at once. Each effect is from a regression that includes the
+steal time, with its standard error:
+
+| Factor | Files/s | p99 of all requests |
+|---|---|---|
+| `continuous_deletion` | -7% ± 12 | +5% ± 9 |
+| `slow_growth`, with half the minimum window | -23% ± 9 | -14% ± 6 |
+| `one_mebibyte` batches of large tables | +11% ± 9 | -2% ± 7 |
+| Unlink threads not pinned | +3% ± 9 | +5% ± 6 |
+| Workers in `SCHED_IDLE` (`experiments/worker_scheduling`) | -9% ± 11 | -6% ± 8 |
+| Workers with 10 ms time slices | -2% ± 9 | +4% ± 6 |
+| 1% of steal time, against none | -27% ± 10 | +14% ± 8 |
+
+Only `slow_growth` is above the noise, and it still missed the guard in 3 of its 8 runs. So the
+constants stayed. Limiting the worker count to the window changed nothing either: the workers that
+seed the tenants are still running when the rebuild starts. `short_history` restores the first two
+faults, for comparison.
 
 ## Changes that gained nothing, and were removed
 
