@@ -2,7 +2,8 @@
 
 A model that had written none of the driver read it against the sources of PgBouncer 1.18.0 and
 1.26.2, PostgreSQL 15's `syncrep.c` and psycopg 3.3's connection code, and then partitioned the real
-programs. The copy engine has [its own entry](postgres-copy-engine.md). Test paths are under
+programs. [The copy engine](postgres-copy-engine.md) and [reads on a superseded
+primary](postgres-reads.md) have their own entries. Test paths are under
 `tests/postgres/`. A fault was reproduced before its fix, unless the row says "read".
 
 ## PostgreSQL and libpq
@@ -75,25 +76,6 @@ Clients that connect for each query still failed, with default settings. Three t
 The first cause was the wrong guess for these errors, but a test reproduces each of the two. The limit
 costs a second `RELOAD`. `pool_size=0` would replace `PAUSE` altogether, but later versions read it as
 no limit. A global `SET` needs no `RELOAD`, but a paused sidecar would leave every tenant limited.
-
-## Reads on a superseded primary
-
-With only the standbys cut off and one of them promoted, all three kinds of client read old data
-without limit, and the data API also gave wrong 404 answers (`test_partitions.py`).
-
-| Option | Drawback |
-|---|---|
-| Leases on routes | Depends on clocks, stops all traffic while both agents are down, and misses direct writes |
-| The agent confirms reads in batches | Reads need an agent, and PgBouncer cannot ask one |
-| Publish the new primary only once every client has left the old one | One unreachable client blocks the failover |
-| **Commit an empty logical message with or before the read** | A transaction ID and a synchronous commit for each read |
-
-Only the last was built. The standby that acknowledges the message does not follow a new primary yet,
-so that one cannot have committed. A transaction ID alone is not enough, because a commit without WAL
-does not wait. This needs overlapping quorums: with `ANY 1` and four instances, two primaries could both
-commit, so `up` now configures a majority. PgBouncer runs the statement as its `server_check_query` with
-a delay of 0. As a side effect, a query waits in PgBouncer for the new route, instead of being sent to a
-lost primary.
 
 ## A paused standby
 
