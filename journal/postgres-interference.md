@@ -69,4 +69,5 @@ The limits are fixed, not adapted to latency: an agent does not see its tenants'
 - `nice` changed nothing at first. Each process has its own session, so its autogroup sets its weight.
 - One run of seed 882 had 67 unknown outcomes and six rollbacks, and its logs were not kept. Minutes
   earlier, unrelated processes on the machine had received SIGKILL, probably from a `down` that signalled
-  reused process IDs. That would explain it, but is not proven.
+  reused process IDs. That would explain it, but is not proven. After that fix, eleven runs on seven seeds
+  had no rollback and no unknown outcome.

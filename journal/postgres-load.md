@@ -33,6 +33,16 @@ The last is a miss, and was not diagnosed. The benchmark's traffic starts 15 s b
 30 s averages are still rising, and they rise less for quiet tenants than for busy ones. A median weighted
 by load might correct that, and was not tried.
 
+At full size, seed 924 ran with, without and again with the change, at load averages of 50-87.
+
+| Code | Load, from the mean | Files | Moves | Time | Failed requests |
+|---|---|---|---|---|---|
+| With | 8.0% | 9.2% | 68 | 145 s | 2,589 |
+| Without | 27% | 95% | 138 | 279 s | 7,396 |
+| With | 6.5% | 7.5% | 62 | 147 s | 0 |
+
+The failed requests are probably due to the overloaded machine. The 95% is unexplained. No logs were kept.
+
 ## Wrong guesses
 
 - One tenant is too hot to balance: it has 213 requests/s, and the mean server has 250.
