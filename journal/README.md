@@ -47,6 +47,8 @@ as it is now, read [docs/](../docs).
 - [How a PostgreSQL database is copied](postgres-copy-engine.md)
 - [The speed of a PostgreSQL drain](postgres-drain-speed.md)
 - [PostgreSQL moves and the other tenants](postgres-interference.md)
+- [Measuring a PostgreSQL tenant's load](postgres-load.md)
+- [Reads on a superseded PostgreSQL primary](postgres-reads.md)
 - [Assumptions about PostgreSQL, libpq and PgBouncer](postgres-assumptions.md)
 
 ## Verification
