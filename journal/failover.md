@@ -133,6 +133,7 @@ of 2,000 schedules failed after that. A directed test then lost the table throug
 member's request for an older LSN flushed all changes. In that state it now flushes only those requested.
 One of 2,000 schedules with more traffic took the third path, a flush above the memory threshold after a log
 replay. That flush waits too, and writes do not wait for memory meanwhile, or each would block the other.
+Review found a fourth path: a resumed move flushed its backlog. It now streams those changes.
 
 ## Detection
 

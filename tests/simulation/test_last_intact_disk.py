@@ -5,11 +5,18 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from tenantshift.dbserver.serving import exports
 from tenantshift.orchestrator.recovery.forced_start import force_server_start
 from tenantshift.protocol import admin
+from tenantshift.protocol.types import Strategy
 from tests.simulation.faults import FaultInjector
 from tests.simulation.fleet import TENANT_NAMES, Fleet
-from tests.simulation.scenario import check_convergence, ignore_product_errors, send_requests
+from tests.simulation.scenario import (
+    check_convergence,
+    ignore_product_errors,
+    send_requests,
+    submit_operation,
+)
 
 
 async def damage_two_disks(fleet):
@@ -45,8 +52,12 @@ def test_server_recovers_from_its_last_intact_disk(seed):
     fleet.run_scenario(damage_two_disks)
 
 
-@pytest.mark.parametrize("flush_threshold_bytes", [1, 1 << 24])
-def test_write_that_a_restart_commits_is_not_flushed_into_a_corrupt_file(flush_threshold_bytes):
+@pytest.mark.parametrize(
+    ("flush_threshold_bytes", "is_moving"), [(1, False), (1 << 24, False), (1 << 24, True)]
+)
+def test_write_that_a_restart_commits_is_not_flushed_into_a_corrupt_file(
+    flush_threshold_bytes, is_moving, monkeypatch
+):
     def corrupt_table(node):
         table = node.volume.find_inode("tenants/damaged.1/notes")
         table.change((0, bytes(len(table.contents))))
@@ -57,6 +68,13 @@ def test_write_that_a_restart_commits_is_not_flushed_into_a_corrupt_file(flush_t
         spec = admin.TenantSpec(name="damaged", server="db-0")
         await fleet.call_admin(lambda api: api.tenants.create_tenants([spec]))
         await fleet.write_row(("damaged", "notes", b"acknowledged"))
+        if is_moving:
+            monkeypatch.setattr(exports, "_MAX_UNDUMPED_BYTES", 0)
+            fleet.network.blocked_links |= {
+                (a.name, b.name) for a in members for b in fleet.members[3:]
+            }
+            move = admin.MoveSpec(tenant="damaged", target="db-1", strategy=Strategy.DUMP)
+            await submit_operation(fleet, move)
         await asyncio.sleep(3)
         intact.kill()
         emptied.kill()

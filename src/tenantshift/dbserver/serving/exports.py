@@ -110,7 +110,7 @@ class Export:
         if copy.change_bytes <= limit_bytes or self._has_flush_failed:
             return
         try:
-            await self._files.flush_through(copy.id, copy.summary.lsn)
+            await self._files.flush_backlog(copy)
         except TRANSIENT_ERRORS:
             self._has_flush_failed = True
 

@@ -137,6 +137,11 @@ class FileManager:
         is_moving = copy.id.tenant in state.exports or state.get_role(copy.id) in IMPORT_ROLES
         await self.join_job(FlushJob(copy.id, changes, may_compact=not is_moving))
 
+    async def flush_backlog(self, copy: TenantCopy) -> None:
+        """Flush all changes of `copy`, unless memory may hold the only intact copy of one."""
+        if self._store.has_replicated_changes():
+            await self.flush_through(copy.id, copy.summary.lsn)
+
     async def flush_through(self, copy_id: CopyId, lsn: int) -> None:
         """Return once the copy's durable manifest has reached `lsn`."""
         while (copy := self._store.get_copy(copy_id)).has_manifest():
