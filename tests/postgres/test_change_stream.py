@@ -15,7 +15,11 @@ SELECT sync_state, flush_lsn IS NOT NULL FROM pg_stat_replication WHERE write_ls
 
 @pytest.fixture(scope="module")
 def cluster(create_shared_cluster):
-    return create_postgres_cluster(create_shared_cluster, 1, app_server_count=0)
+    """An agent's commit would wait for the absent standby, and block the creation of a slot."""
+    cluster = create_postgres_cluster(create_shared_cluster, 1, app_server_count=0)
+    for agent in ("db-0-0", "db-0-1"):
+        cluster.get_process(agent).kill()
+    return cluster
 
 
 async def read_receiver_state(connection):
