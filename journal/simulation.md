@@ -41,6 +41,10 @@ begin at failpoints, and clients send a burst after each operation starts.
 | A corrupt manifest stayed marked after the move had rewritten it. Its repair then asked the only other member for an LSN that it lacked, and the server stopped committing | 1 in about 3,000 with disk faults |
 | After two rollbacks the catalog and the primary had different `in_sync` sets under one version, forever | 1 in about 4,000 with disk faults |
 
+One of about 170,000 later schedules left a prepared copy of a deleted tenant, after its source was rebuilt
+and the catalog was emptied. Recovery keeps a copy unless it has proof that it is obsolete. The source's
+`erasable_incarnation` may be such a proof; that has not been tried.
+
 ## Mistakes in the simulation itself
 
 - The WAL was scaled down to 256 KiB but the change batch was not, so a move failed on a record
