@@ -18,11 +18,17 @@ from tests.unit.replication.test_rules import (
 )
 
 
+async def commit_without_member(server, member):
+    """Return the last configuration that has `member` in `in_sync`."""
+    old_configuration = server.configuration
+    server.isolate(member)
+    assert await server.write_record(server.get_roles()[0], timeout_seconds=5.0)
+    return old_configuration
+
+
 async def promote_removed_member(server):
     primary, removed, remaining = server.get_roles()
-    old_configuration = server.configuration
-    server.isolate(removed)
-    await server.write_record(primary, timeout_seconds=5.0)
+    old_configuration = await commit_without_member(server, removed)
     primary.kill()
 
     server.restart_catalog(old_configuration)
@@ -34,10 +40,8 @@ async def promote_removed_member(server):
 
 async def lose_disk_after_catalog(server, is_empty):
     primary, removed, remaining = server.get_roles()
-    old_configuration = server.configuration
     old_volume = remaining.volume.take_snapshot(server.random)
-    server.isolate(removed)
-    assert await server.write_record(primary, timeout_seconds=5.0)
+    old_configuration = await commit_without_member(server, removed)
     primary.kill()
 
     server.restart_catalog(old_configuration)
@@ -57,10 +61,8 @@ async def lose_disk_after_catalog(server, is_empty):
 
 async def lose_disk_before_catalog(server, is_empty):
     primary, removed, remaining = server.get_roles()
-    old_configuration = server.configuration
     old_volume = remaining.volume.take_snapshot(server.random)
-    server.isolate(removed)
-    assert await server.write_record(primary, timeout_seconds=5.0)
+    old_configuration = await commit_without_member(server, removed)
     primary.process.pause()
     remaining.restart(Volume() if is_empty else old_volume)
     await asyncio.sleep(0.1)
@@ -239,10 +241,8 @@ def test_generation_is_not_reused_after_the_catalog_and_its_primary_lose_it():
 
 def test_candidate_does_not_wait_for_a_hung_disk_if_another_member_can_lead():
     async def scenario(server):
-        primary, removed, hung = server.get_roles()
-        old_configuration = server.configuration
-        server.isolate(removed)
-        assert await server.write_record(primary, timeout_seconds=5.0)
+        _, removed, hung = server.get_roles()
+        old_configuration = await commit_without_member(server, removed)
         hung.sync_seconds = 600
         server.restart_catalog(old_configuration)
         await promote_member(server, removed)
