@@ -20,6 +20,12 @@ groups:
           summary: "Region {{ $labels.region }} has no orchestrator with a usable catalog."
           runbook: docs/runbooks.md#lost-catalog
 
+      - alert: TenantshiftProblem
+        expr: max by (region, server, kind, severity) (tenantshift_problems) > 0
+        for: 2m
+        annotations:
+          summary: "{{ $labels.kind }} {{ $labels.server }}: `tenantshift status` gives the next step."
+
       - alert: TenantshiftServerUnavailable
         expr: >
           max by (region, server) (tenantshift_server_healthy) == 0

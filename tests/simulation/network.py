@@ -109,7 +109,7 @@ class VirtualNetwork:
                 f"{self._loop.time():.4f} {caller.name} > {receiver.name} {request} = {outcome!r}"
             )
         if isinstance(outcome, TenantshiftError):
-            outcome = build_error(outcome.code, str(outcome))
+            outcome = build_error(outcome.wire_code, str(outcome))
         else:
             outcome = get_reply_decoder(type(request)).decode(msgspec.msgpack.encode(outcome))
         self._transmit(receiver, caller, self._complete_call, future, timer, outcome)

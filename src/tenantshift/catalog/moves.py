@@ -29,6 +29,7 @@ from tenantshift.catalog.servers import (
 )
 from tenantshift.catalog.tables import AnyKey, Key
 from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.protocol.errors import FailureCause
 from tenantshift.protocol.types import MovePhase, PauseState, UsageReport
 
 _PREVIOUS_PHASES = {
@@ -64,9 +65,10 @@ class MoveTransitions:
         self._transaction = transaction
         self.move = move
 
-    def request_abort(self, reason: str) -> None:
+    def request_abort(self, reason: str, cause: FailureCause | None = None) -> None:
         if self.move.phase is MovePhase.COPYING and self.move.abort_reason is None:
-            self._save(replace(self.move, abort_reason=reason), "abort_requested", reason)
+            move = replace(self.move, abort_reason=reason, failure_cause=cause)
+            self._save(move, "abort_requested", reason)
 
     def set_paused(self, is_paused: bool) -> None:
         move = self.move
@@ -77,7 +79,7 @@ class MoveTransitions:
     def record_handoff(self, token: bytes, write_pause_ms: float | None) -> None:
         """The source committed its handoff. `token` may be empty if the target is active."""
         move = replace(self.move, token=token, write_pause_ms=write_pause_ms, abort_reason=None)
-        self._enter_phase(move, MovePhase.HANDED_OFF)
+        self._enter_phase(replace(move, failure_cause=None), MovePhase.HANDED_OFF)
 
     def publish_route(self, target_report: UsageReport) -> None:
         """The target committed its activation."""
@@ -85,10 +87,12 @@ class MoveTransitions:
             self._close_placement(self.move.target, self.move.epoch)
             self.release_target(target_report)
 
-    def record_abort(self, reason: str) -> None:
+    def record_abort(self, reason: str, cause: FailureCause | None = None) -> None:
         """Either server proved that the handoff can never commit."""
-        reason = self.move.abort_reason or reason
-        if self._enter_phase(replace(self.move, abort_reason=reason), MovePhase.ABORTED, reason):
+        move = self.move
+        if move.abort_reason is None:
+            move = replace(move, abort_reason=reason, failure_cause=cause)
+        if self._enter_phase(move, MovePhase.ABORTED, move.abort_reason or reason):
             self._close_placement(self.move.source, self.move.source_epoch)
 
     def release_target(self, report: UsageReport | None) -> None:

@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from tenantshift.protocol.errors import FailureCause
 from tenantshift.protocol.membership import ReplicaConfiguration
 from tenantshift.protocol.types import (
     EMPTY_LOG_POSITION,
@@ -160,6 +161,7 @@ class MoveRecord(Record, frozen=True, kw_only=True):
     events: tuple[MoveEvent, ...]
     operation_id: str | None = None
     abort_reason: str | None = None  # in `copying`: an abort was requested, and may be too late
+    failure_cause: FailureCause | None = None  # of `abort_reason`; None: unknown, or cancelled
     token: bytes = b""  # only in `handed_off`
     write_pause_ms: float | None = None
     pause: PauseState = PauseState()  # set by an operator; matters only in `copying`

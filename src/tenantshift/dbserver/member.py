@@ -112,6 +112,7 @@ class Member:
             report,
             assignment=self._stored_assignment,
             usage=usage,
+            problems=(*report.problems, *self.incarnation.service.list_problems()),
             is_repairing=report.is_repairing or self.incarnation.engine.is_repairing(),
         )
 

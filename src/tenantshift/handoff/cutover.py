@@ -8,9 +8,16 @@ import structlog
 from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.handoff.primary import Primary
 from tenantshift.handoff.records import HandoffCommitted
+from tenantshift.handoff.stall import StallTracker
 from tenantshift.handoff.tokens import compute_token, hash_token
 from tenantshift.protocol.commands import ActivateImport, FreezePoint, PrepareImport
-from tenantshift.protocol.errors import TRANSIENT_ERRORS, RefusedError, UnavailableError
+from tenantshift.protocol.errors import (
+    TRANSIENT_ERRORS,
+    FailureCause,
+    RefusedError,
+    TenantshiftError,
+    UnavailableError,
+)
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import MoveSpec, UsageReport
@@ -42,7 +49,9 @@ class Cutover:
         self._is_token_delivered = False
         self.move = move
         self.copied_bytes = 0
-        self.last_error = ""
+        self.stall = StallTracker()
+        self.abort_reason = ""
+        self.failure_cause: FailureCause | None = None
         self.write_pause_ms: float | None = None
         self.activation_report: UsageReport | None = None
 
@@ -71,7 +80,8 @@ class Cutover:
             frozen_seconds = self._get_time() - frozen_at
             await asyncio.sleep(max(delay_seconds, frozen_seconds * UNFROZEN_TO_FROZEN_RATIO))
         raise RefusedError(
-            f"{len(RETRY_DELAYS_SECONDS)} cutover attempts failed: {self.last_error}"
+            f"{len(RETRY_DELAYS_SECONDS)} cutover attempts failed: {self.stall.last_error}",
+            cause=self.stall.last_cause,
         )
 
     def _is_paused(self) -> bool:
@@ -82,13 +92,12 @@ class Cutover:
         await retry_transient_errors(lambda: self._driver.unfreeze(self.move), self._record_error)
 
     async def _catch_up(self) -> None:
-        timeout_seconds = self.move.progress_timeout_seconds
-        progressed_at = self._get_time()
+        timeout_seconds, stall = self.move.progress_timeout_seconds, self.stall
+        stall.record_progress()
 
         def report_progress(byte_count: int) -> None:
-            nonlocal progressed_at
             self.copied_bytes += byte_count
-            progressed_at = self._get_time()
+            stall.record_progress()
 
         copying = asyncio.ensure_future(
             retry_transient_errors(
@@ -98,11 +107,12 @@ class Cutover:
         )
         try:
             while not copying.done():
-                remaining_seconds = progressed_at + timeout_seconds - self._get_time()
+                remaining_seconds = stall.progressed_at + timeout_seconds - self._get_time()
                 if remaining_seconds <= 0:
-                    cause = f": {self.last_error}" if self.last_error else ""
+                    detail = f": {stall.last_error}" if stall.last_error else ""
                     raise RefusedError(
-                        f"the copy made no progress for {timeout_seconds:g} s{cause}"
+                        f"the copy made no progress for {timeout_seconds:g} s{detail}",
+                        cause=stall.last_cause,
                     )
                 await asyncio.wait([copying], timeout=remaining_seconds)
             copying.result()
@@ -128,7 +138,8 @@ class Cutover:
                 prepared_lsn = await self._client.call(move.target, request, timeout_seconds)
             check_prepared_lsn(point, prepared_lsn)
         except TimeoutError:
-            self._record_error(f"not prepared within max_write_pause_ms={move.max_write_pause_ms}")
+            message = f"not prepared within max_write_pause_ms={move.max_write_pause_ms}"
+            self._record_error(UnavailableError(message))
         except TRANSIENT_ERRORS as error:
             self._record_error(error)
         else:
@@ -155,7 +166,7 @@ class Cutover:
     def _record_pause(self, frozen_at: float) -> None:
         self.write_pause_ms = (self._get_time() - frozen_at) * 1000
 
-    def _record_error(self, error: Exception | str) -> None:
-        if str(error) != self.last_error:
-            self.last_error = str(error)
-            logger.info("export_retrying", move_id=self.move.move_id, error=self.last_error)
+    def _record_error(self, error: TenantshiftError) -> None:
+        if str(error) != self.stall.last_error:
+            logger.info("export_retrying", move_id=self.move.move_id, error=str(error))
+        self.stall.record_error(error)

@@ -24,7 +24,8 @@ class Driver(Protocol):
     """Called only on the primary, between `ServerService.start_primary` and `stop_primary`.
 
     Any call may be cancelled. After `UnavailableError` or `OutcomeUnknownError` it is repeated, so
-    each must be idempotent; a `RefusedError` aborts the move with its message. When a member stops
+    each must be idempotent; a `RefusedError` aborts the move with its message and `cause`.
+    `MoveWaitingError` is repeated without a timeout, and shown to the operator. When a member stops
     being the primary, no clean-up call is made: the driver drops its volatile state itself, and
     the next primary resumes from the ledger.
     """

@@ -8,6 +8,7 @@ import re
 from tenantshift.handoff.activations import RecentActivations
 from tenantshift.handoff.driver import Driver
 from tenantshift.handoff.jobs import Jobs
+from tenantshift.handoff.problems import ProblemBoard
 from tenantshift.handoff.records import AlreadyAppliedError, Record
 from tenantshift.handoff.state import LedgerState
 from tenantshift.protocol.commands import CopyStatus
@@ -24,7 +25,10 @@ def get_failpoint_names(record_type: type) -> tuple[str, str]:
 
 
 class Primary:
-    def __init__(self, driver: Driver, incarnation: int, generation: int) -> None:
+    def __init__(
+        self, driver: Driver, incarnation: int, generation: int, problems: ProblemBoard
+    ) -> None:
+        self.problems = problems
         self.driver = driver
         self.incarnation = incarnation
         self.generation = generation

@@ -7,12 +7,14 @@ from tenantshift.handoff.administration import Administration, RunHook
 from tenantshift.handoff.copies import CopyLifecycle
 from tenantshift.handoff.driver import Driver
 from tenantshift.handoff.primary import Primary
+from tenantshift.handoff.problems import ProblemBoard
 from tenantshift.handoff.source import Source
 from tenantshift.handoff.target import Target
 from tenantshift.protocol import commands
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import NotPrimaryError, OutcomeUnknownError, StaleIncarnationError
 from tenantshift.protocol.network import Dispatcher
+from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import CatalogVersion, CopyId, Footprint, ServerLimits, UsageReport
 
 
@@ -56,6 +58,7 @@ class ServerService:
         self._environment = environment
         self._run_hook = run_hook
         self._handlers: _Handlers | None = None
+        self.problems = ProblemBoard()
 
     def register_handlers(self, dispatcher: Dispatcher) -> None:
         for request_type in _ROUTES:
@@ -64,7 +67,7 @@ class ServerService:
     def start_primary(self, driver: Driver, incarnation: int, generation: int) -> None:
         """Serve commands and resume open work. `driver.ledger` must hold all committed records."""
         self.stop_primary()
-        primary = Primary(driver, incarnation, generation)
+        primary = Primary(driver, incarnation, generation, self.problems)
         self._handlers = _Handlers(primary, self._environment, self._run_hook)
         self._handlers.source.resume_exports()
         self._handlers.copies.resume_deletions()
@@ -74,6 +77,7 @@ class ServerService:
         if self._handlers:
             self._handlers.primary.close()
             self._handlers = None
+            self.problems.clear_problems()
 
     def _get_handlers(self) -> _Handlers:
         if self._handlers is None:
@@ -105,6 +109,11 @@ class ServerService:
     def build_report(self) -> UsageReport | None:
         """Return the report for a heartbeat, or None on a standby."""
         return self._handlers.primary.build_report() if self._handlers else None
+
+    def list_problems(self) -> tuple[Problem, ...]:
+        """Return the problems for a heartbeat: those in `problems`, and stalled exports."""
+        stalls = self._handlers.source.list_stalls() if self._handlers else []
+        return *self.problems.list_problems(), *stalls
 
     async def apply_assignment(self, limits: ServerLimits, catalog: CatalogVersion) -> None:
         """Persist the limits and catalog version of a heartbeat reply, if they are new."""

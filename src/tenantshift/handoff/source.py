@@ -16,6 +16,7 @@ from tenantshift.handoff.tokens import SERVER_KEY_BYTES
 from tenantshift.protocol.commands import AbortExport, ExportState, ExportStatus, RunExport
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import CatalogVersion, CopyId, CopyRole, MoveSpec
 
@@ -40,6 +41,11 @@ class Source:
         for entry in state.copies.values():
             if entry.role is CopyRole.RETIRED and entry.move:
                 self._start_jobs(entry.move)
+
+    def list_stalls(self) -> list[Problem]:
+        moves = [export.move for export in self._primary.state.exports.values()]
+        problems = (self._get_cutover(move).stall.find_problem(move) for move in moves)
+        return [problem for problem in problems if problem]
 
     async def run_export(self, command: RunExport) -> ExportStatus:
         move, primary = command.move, self._primary
@@ -83,7 +89,9 @@ class Source:
             try:
                 await cutover.hand_off()
             except Exception as error:
-                if not isinstance(error, TenantshiftError):
+                if isinstance(error, TenantshiftError):
+                    cutover.failure_cause = error.cause
+                else:
                     logger.exception("export_failed", move_id=move.move_id)
                 await self._abort(move, str(error) or repr(error), None)
         if self._primary.state.is_handed_off(move):
@@ -105,7 +113,7 @@ class Source:
         await primary.jobs.cancel(("export", move.target_copy))
         await cutover.unfreeze()
         await retry_transient_errors(lambda: primary.driver.close_export(move))
-        cutover.last_error = reason
+        cutover.abort_reason = reason
         await primary.commit(ExportClosed(move))
 
     async def _wait_for_status(self, move: MoveSpec, wait_seconds: float) -> ExportStatus:
@@ -124,6 +132,7 @@ class Source:
         is_open = self._primary.state.find_export(move) is not None
         return ExportStatus(
             ExportState.RUNNING if is_open else ExportState.ABORTED,
-            reason=cutover.last_error,
+            reason=cutover.abort_reason or cutover.stall.last_error,
+            failure_cause=cutover.failure_cause,
             copied_bytes=cutover.copied_bytes,
         )

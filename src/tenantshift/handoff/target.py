@@ -13,7 +13,7 @@ from tenantshift.protocol.commands import (
     PrepareImport,
     StartImport,
 )
-from tenantshift.protocol.errors import StaleEpochError
+from tenantshift.protocol.errors import FailureCause, StaleEpochError, attribute_errors
 from tenantshift.protocol.types import CopyId, Footprint
 
 
@@ -25,7 +25,10 @@ class Target:
 
     async def start_import(self, command: StartImport) -> CopyStatus:
         record = records.ImportStarted(command.move, catalog=command.catalog)
-        await self._primary.commit_reservation(record, command.move.footprint)
+        if not self._primary.is_applied(record):
+            self._primary.problems.check_accepts_imports()
+        with attribute_errors(FailureCause.TARGET):
+            await self._primary.commit_reservation(record, command.move.footprint)
         return self._primary.get_copy_status(command.move.target_copy)
 
     async def extend_reservation(self, copy: CopyId, required: Footprint) -> None:
@@ -35,7 +38,8 @@ class Target:
         increase = (required | entry.reservation) - entry.reservation
         if increase != Footprint():
             record = records.ReservationExtended(copy, required)
-            await self._primary.commit_reservation(record, increase)
+            with attribute_errors(FailureCause.TARGET):
+                await self._primary.commit_reservation(record, increase)
 
     async def prepare_import(self, request: PrepareImport) -> int:
         copy, point, primary = request.copy, request.point, self._primary

@@ -12,6 +12,7 @@ from tenantshift.orchestrator.fleet import Fleet
 from tenantshift.orchestrator.heartbeats import HeartbeatTable
 from tenantshift.orchestrator.leases import Leases
 from tenantshift.orchestrator.pending_releases import PendingReleases
+from tenantshift.orchestrator.problems import ProblemRegistry
 from tenantshift.orchestrator.retention import Retention
 from tenantshift.orchestrator.settings import OrchestratorSettings
 from tenantshift.protocol.environment import Environment
@@ -35,6 +36,7 @@ class Core:
         self.engine = WorkflowEngine(environment, catalog.mirror, self.fleet, self.leases)
         self.commands = CommandSender(environment.network, self.fleet)
         self.pending_releases = PendingReleases()
+        self.problems = ProblemRegistry(self.fleet)
 
     def generate_id(self, kind: str) -> str:
         return generate_id(kind, self.environment.get_wall_time(), self.environment.random)

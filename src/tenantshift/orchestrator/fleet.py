@@ -1,5 +1,7 @@
 """The in-memory view of a region: mirrored records joined with heartbeats."""
 
+from msgspec.structs import replace
+
 from tenantshift.catalog.keys import LEDGERS, MOVE_TOTALS, OPEN_MOVES, REGION, REGION_NAME, SERVERS
 from tenantshift.catalog.mirror import Mirror
 from tenantshift.catalog.records import Ledger, MoveTotals, RegionRecord, ServerRecord
@@ -11,6 +13,7 @@ from tenantshift.catalog.servers import (
 from tenantshift.orchestrator.heartbeats import HeartbeatTable, get_heartbeat_timeout
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.membership import AssignmentReply, ServerAssignment
+from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import CatalogVersion, ServerEndpoint, ServerState
 
 
@@ -73,6 +76,21 @@ class Fleet:
     def accepts_tenants(self, server: ServerRecord) -> bool:
         is_open = server.state is ServerState.ACTIVE and not server.needs_unseal
         return is_open and self.is_available(server)
+
+    def accepts_moves(self, server: ServerRecord) -> bool:
+        return self.accepts_tenants(server) and self.find_import_blocker(server) is None
+
+    def find_import_blocker(self, server: ServerRecord) -> Problem | None:
+        """Return a reported problem that keeps the server from being the target of a move."""
+        return next((p for p in self.list_reported_problems(server) if p.blocks_imports), None)
+
+    def list_reported_problems(self, server: ServerRecord) -> list[Problem]:
+        """Return the problems in the members' unexpired heartbeats."""
+        return [
+            replace(problem, server=server.name)
+            for heartbeat in self.heartbeats.get_recent_heartbeats(server.name)
+            for problem in heartbeat.report.problems
+        ]
 
     def get_load(self, server: ServerRecord) -> float:
         """Return the smoothed request rate, or 0 if the server is not serving."""

@@ -14,6 +14,7 @@ from tenantshift.catalog.tables import AnyKey
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.metrics import observe_finished_move
+from tenantshift.protocol.errors import FailureCause
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.types import Strategy
 
@@ -54,9 +55,13 @@ def _restrict_strategy(core: Core, request: MoveRequest) -> MoveRequest:
     return request
 
 
-async def cancel_move(core: Core, move: MoveRecord, reason: str) -> None:
+async def cancel_move(
+    core: Core, move: MoveRecord, reason: str, cause: FailureCause | None = None
+) -> None:
     """Request a rollback. The move still succeeds if its source has committed the handoff."""
-    await advance_move(core, move, "request_abort", lambda change: change.request_abort(reason))
+    await advance_move(
+        core, move, "request_abort", lambda change: change.request_abort(reason, cause)
+    )
 
 
 async def advance_move(
@@ -87,4 +92,5 @@ async def advance_move(
             phase=result.phase,
             write_pause_ms=result.write_pause_ms,
             reason=result.abort_reason,
+            cause=result.failure_cause,
         )

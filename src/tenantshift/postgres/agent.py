@@ -98,6 +98,7 @@ class Agent:
             committed=self._get_known_position(),
             usage=self._service.build_report(),
             problem=self._problem,
+            problems=self._service.list_problems(),
             can_stream=self._primary is None or self._primary.driver.can_stream,
         )
 

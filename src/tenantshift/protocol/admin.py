@@ -11,7 +11,9 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from tenantshift.protocol.errors import FailureCause
 from tenantshift.protocol.names import NAME_PATTERN
+from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import DriverName, MovePhase, ServerState, Strategy
 
 ACTOR_HEADER = "Tenantshift-Actor"
@@ -278,6 +280,8 @@ class MoveView(View, frozen=True, kw_only=True):
     operation_id: str | None = None
     paused: bool = False
     error: str | None = None
+    failure_cause: FailureCause | None = None
+    waiting_for: str | None = None
     timeline: list[TimelineEntry] = []
 
 
@@ -418,6 +422,7 @@ class RegionView(View, frozen=True, kw_only=True):
     app_servers: list[AppServerView] = []
     recent_moves: list[MoveView] = []
     unavailable_poolers: list[str] = []
+    problems: list[Problem] = []
 
 
 class RegionDirectory(View, frozen=True, kw_only=True):

@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from tenantshift.protocol.errors import (
     CatalogMismatchError,
+    FailureCause,
     MoveLimitError,
     RefusedError,
     StaleIncarnationError,
@@ -73,6 +74,7 @@ class ExportStatus(Struct, frozen=True):
     copied_bytes: int = 0
     write_pause_ms: float | None = None  # None: no cutover yet, or measured by an earlier primary
     activation_report: UsageReport | None = None  # from the target's reply to `ActivateImport`
+    failure_cause: FailureCause | None = None  # ABORTED only; None: unknown
 
 
 class StartImport(Command[CopyStatus], frozen=True):

@@ -1,8 +1,20 @@
 """Errors that cross process boundaries. The `code` identifies the class on the wire."""
 
+import contextlib
+from collections.abc import Iterator
+from enum import StrEnum
 from typing import ClassVar
 
 _ERROR_TYPES: dict[str, type["TenantshiftError"]] = {}
+
+
+class FailureCause(StrEnum):
+    """What must change for a failed move to succeed."""
+
+    TARGET = "target"  # other tenants would fail there too; another target would work
+    SOURCE = "source"  # every move from this source would fail now
+    STRATEGY = "strategy"  # the other strategy would work for this tenant
+    TENANT = "tenant"  # this tenant would fail with any target and strategy
 
 
 class TenantshiftError(Exception):
@@ -12,13 +24,35 @@ class TenantshiftError(Exception):
     http_status: ClassVar[int] = 500
     retryable: ClassVar[bool] = False
 
+    def __init__(self, *args: object, cause: FailureCause | None = None) -> None:
+        """`cause` classifies a move that this error ends. It crosses RPC calls."""
+        super().__init__(*args)
+        self.cause = cause
+
     def __init_subclass__(cls) -> None:
         _ERROR_TYPES.setdefault(cls.code, cls)
 
+    @property
+    def wire_code(self) -> str:
+        return f"{self.code}:{self.cause}" if self.cause else self.code
 
-def build_error(code: str, message: str) -> TenantshiftError:
+
+@contextlib.contextmanager
+def attribute_errors(cause: FailureCause) -> Iterator[None]:
+    """Set `cause` on an error of the block that has none."""
+    try:
+        yield
+    except TenantshiftError as error:
+        error.cause = error.cause or cause
+        raise
+
+
+def build_error(wire_code: str, message: str) -> TenantshiftError:
     """Rebuild an error that a peer sent."""
-    return _ERROR_TYPES.get(code, TenantshiftError)(message)
+    code, _, cause = wire_code.partition(":")
+    error = _ERROR_TYPES.get(code, TenantshiftError)(message)
+    error.cause = next((member for member in FailureCause if member == cause), None)
+    return error
 
 
 class OutcomeUnknownError(TenantshiftError):
@@ -38,6 +72,12 @@ class UnavailableError(TenantshiftError):
 
 class UnreachableError(UnavailableError):
     """The request was never sent, because no connection could be established."""
+
+
+class MoveWaitingError(UnavailableError):
+    """A move waits for the condition in the message. Waiting does not count toward its timeout."""
+
+    code = "move_waiting"
 
 
 class NotPrimaryError(UnavailableError):

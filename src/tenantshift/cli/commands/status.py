@@ -66,6 +66,7 @@ def _read_region_status(client: AdminClient) -> RegionStatus:
     region, servers = client.get("/v1/region", admin.RegionView), servers_reply.result()
     problems = [
         *(f"the orchestrator at {url} does not answer" for url in probe.result()),
+        *(f"{problem.message}. Next: {problem.next_step}" for problem in region.problems),
         *_list_region_problems(region, operations),
         *filter(None, map(describe_server_problem, servers)),
     ]

@@ -40,6 +40,7 @@ class RegionAdmin:
             app_servers=await self._routing.list_app_servers(),
             recent_moves=list(map(self._moves.build_view, moves[:RECENT_MOVE_COUNT])),
             unavailable_poolers=await list_unavailable_poolers(self._core),
+            problems=await self._core.problems.list_problems(),
         )
 
     async def update_region(

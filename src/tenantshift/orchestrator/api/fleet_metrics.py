@@ -67,6 +67,16 @@ class FleetCollector(Collector):
             ["app_server"],
             [([app.name], app.lag_seconds) for app in self.region.app_servers],
         )
+        problem_counts = Counter(
+            (problem.kind, problem.server or "", "critical" if problem.is_critical else "warning")
+            for problem in self.region.problems
+        )
+        yield self._build_gauge(
+            "problems",
+            "Problems that `tenantshift status` lists.",
+            ["kind", "server", "severity"],
+            problem_counts.items(),
+        )
         if self.region.write_pause:
             yield self._build_gauge(
                 "recent_write_pause_p99_seconds",

@@ -133,6 +133,8 @@ class MoveScheduler:
         for name in (source, target):
             if name not in view.servers or not view.is_available(view.servers[name]):
                 return f"server {name} is unavailable"
+        if blocker := view.find_import_blocker(view.servers[target]):
+            return blocker.message
         if self._count_slots(source).free_outbound_count <= 0:
             return (
                 f"max_outbound_moves={view.servers[source].limits.max_outbound_moves} on {source}"
@@ -171,9 +173,10 @@ class MoveScheduler:
             return ServerSlots(0, 0, 0)
         ledger, limits = view.get_ledger(name), server.limits
         outbound_count = len(set(ledger.outbound_move_ids) - self._core.pending_releases.move_ids)
+        inbound_count = ledger.inbound_move_count + self._admitting_inbound[name]
         return ServerSlots(
             limits.max_inbound_moves,
-            limits.max_inbound_moves - ledger.inbound_move_count - self._admitting_inbound[name],
+            0 if view.find_import_blocker(server) else limits.max_inbound_moves - inbound_count,
             limits.max_outbound_moves - outbound_count - self._admitting_outbound[name],
         )
 

@@ -61,7 +61,7 @@ def describe_server(
         max_outbound_moves=limits.max_outbound_moves,
         labels=server.labels,
         hosts={address.rpartition(":")[0] for address in server.member_addresses.values()},
-        is_active=view.accepts_tenants(server),
+        is_active=view.accepts_moves(server),
         is_draining=server.state is ServerState.DRAINING,
         request_rate=view.get_load(server),
         file_count=max(footprint.file_count - own_file_count, 0),
@@ -73,6 +73,7 @@ def describe_server(
 def choose_servers(view: FleetView, requests: Sequence[CreationRequest]) -> list[str | None]:
     """Choose a server for each new tenant; None means that no server has capacity for it."""
     fleet = Fleet(describe_server(view, server) for server in view.servers.values())
+    fleet.is_active[:] = [view.accepts_tenants(view.servers[name]) for name in fleet.names]
     tenants = [(r.footprint.file_count, r.footprint.size_bytes, r.selector) for r in requests]
     return place_new_tenants(fleet, tenants)
 

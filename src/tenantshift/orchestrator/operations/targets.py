@@ -32,7 +32,7 @@ class TargetCache:
             targets = {
                 server.name: (server.limits, server.labels)
                 for server in self._fleet.servers.values()
-                if self._fleet.accepts_tenants(server)
+                if self._fleet.accepts_moves(server)
             }
             if targets != self._targets:
                 self._targets = targets

@@ -13,6 +13,7 @@ from tenantshift.orchestrator.moves import advance_move, cancel_move
 from tenantshift.orchestrator.workflows.lost_move import resolve_lost_move
 from tenantshift.orchestrator.workflows.move_steps import MoveSteps
 from tenantshift.protocol.commands import is_final_refusal
+from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.types import MovePhase
 
 
@@ -54,10 +55,13 @@ class MoveWorkflow(Workflow[MoveRecord]):
         """Only the copy can be abandoned. Every later step is retried until it succeeds."""
         if record.phase is not MovePhase.COPYING or record.abort_reason is not None:
             return
+        cause = error.cause if isinstance(error, TenantshiftError) else None
         if is_final_refusal(error):
-            await cancel_move(self._core, record, str(error))
+            await cancel_move(self._core, record, str(error), cause)
         elif seconds > self._core.settings.move_progress_timeout_seconds:
-            await cancel_move(self._core, record, f"no progress for {seconds:.0f} s: {error}")
+            await cancel_move(
+                self._core, record, f"no progress for {seconds:.0f} s: {error}", cause
+            )
 
     async def _release_servers(self, move: MoveRecord, steps: MoveSteps) -> None:
         """Release each side on its own confirmation, so a dead server holds only its own slot."""

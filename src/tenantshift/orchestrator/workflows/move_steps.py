@@ -24,7 +24,12 @@ from tenantshift.protocol.commands import (
     RunExport,
     StartImport,
 )
-from tenantshift.protocol.errors import TRANSIENT_ERRORS, TenantshiftError
+from tenantshift.protocol.errors import (
+    TRANSIENT_ERRORS,
+    FailureCause,
+    TenantshiftError,
+    attribute_errors,
+)
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.types import (
     CopyRole,
@@ -50,10 +55,12 @@ class MoveSteps:
     async def copy_tenant(self) -> None:
         """Start both sides, and learn of the handoff from whichever server answers."""
         spec = self._build_spec()
-        target_status = await self._send(StartImport(spec, **self._get_target_header()))
+        with attribute_errors(FailureCause.TARGET):
+            target_status = await self._send(StartImport(spec, **self._get_target_header()))
         try:
             export = RunExport(spec, LONG_POLL_SECONDS, **self._get_source_header())
-            status = await self._send(export)
+            with attribute_errors(FailureCause.SOURCE):
+                status = await self._send(export)
         except TRANSIENT_ERRORS:
             if target_status.role is not CopyRole.ACTIVE:
                 raise
@@ -130,7 +137,9 @@ class MoveSteps:
             change.record_handoff(status.token, status.write_pause_ms)
 
         def record_abort(change: MoveTransitions) -> None:
-            change.record_abort(status.reason or "the source aborted the export")
+            change.record_abort(
+                status.reason or "the source aborted the export", status.failure_cause
+            )
             if change.move.phase is MovePhase.ABORTED:
                 change.release_source(None)
 

@@ -153,7 +153,7 @@ class _Connection(FrameProtocol):
 
     def _send_error(self, request_id: int, error: BaseException) -> None:
         if isinstance(error, TenantshiftError):
-            self._send_message(request_id, error.code, str(error))
+            self._send_message(request_id, error.wire_code, str(error))
         else:
             structlog.get_logger().error("rpc_handler_failed", exc_info=error)
             self._send_message(request_id, OutcomeUnknownError.code, f"internal error: {error!r}")
