@@ -1,0 +1,208 @@
+"""Moves a scenario's tenant under writes, and compares it with a database that never moves.
+
+Nothing here imports the product's copy or verification code.
+"""
+
+import contextlib
+import dataclasses
+import random
+import threading
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+
+from tenantshift.verification.polling import retry_while_unavailable, wait_until
+from tenantshift.verification.postgres import PostgresServers
+from tests.postgres.differential.database import (
+    ScenarioDatabase,
+    list_type_oids,
+    open_connection,
+    run_transaction,
+)
+from tests.postgres.differential.scenario import Scenario
+
+SOURCE, TARGET, REFERENCE = "source", "target", "reference"
+WRITER_COUNT = 2
+WRITE_INTERVAL_SECONDS = 0.01
+MAX_WRITE_COUNT = 3000
+MAX_MOVE_ATTEMPTS = 2
+MAX_DIFFERENCE_LENGTH = 400
+
+
+def build_fleet(source_version, target_version):
+    versions = {SOURCE: source_version, TARGET: target_version, REFERENCE: source_version}
+    return {
+        "servers": [{"name": name, "postgres_version": value} for name, value in versions.items()],
+        "server_defaults": {"driver": "postgres", "replica_count": 1},
+        "rebalancer": {"enabled": False},
+        "orchestrator_count": 1,
+        "app_server_count": 1,
+        "pgbouncer": {"shard_count": 1, "instance_count": 1},
+    }
+
+
+@dataclasses.dataclass
+class ScenarioResult:
+    seed: int
+    strategy: str
+    features: list[str]
+    may_be_refused: bool
+    is_moved: bool = False
+    write_count: int = 0
+    reconnection_count: int = 0
+    refusals: list[str] = dataclasses.field(default_factory=list)
+    differences: list[str] = dataclasses.field(default_factory=list)
+
+
+def describe_difference(description, expected, actual):
+    if isinstance(expected, list) and isinstance(actual, list):
+        expected, actual = (
+            [line for line in expected if line not in actual],
+            [line for line in actual if line not in expected],
+        )
+    limit = MAX_DIFFERENCE_LENGTH
+    return f"{description[:limit]}: expected {str(expected)[:limit]}, got {str(actual)[:limit]}"
+
+
+class _FeatureWriter:
+    """Writes to features that no other writer uses, so that a serial replay is equivalent."""
+
+    def __init__(self, scenario, database, prefixes):
+        self._scenario, self._database, self._prefixes = scenario, database, prefixes
+        self._rng = random.Random(f"{scenario.seed} {prefixes}")
+        self._connection = database.connect_as()
+        self._type_oids = list_type_oids(self._connection)
+        self.writes = []
+        self.reconnection_count = 0
+
+    def _call_with_reconnection(self, function):
+        """A move may end a connection only between transactions, so a repetition is exact."""
+        try:
+            return function(self._connection)
+        except psycopg.OperationalError:
+            self.reconnection_count += 1
+            self._connection = self._database.connect_as()
+            self._type_oids = None
+            return function(self._connection)
+
+    def write_once(self):
+        prefix = self._rng.choice(self._prefixes)
+        sql = self._scenario.features[prefix].generate_write(self._rng)
+        sql = self._scenario.expand_sql(prefix, sql)
+        outcome = self._call_with_reconnection(lambda connection: run_transaction(connection, sql))
+        self.writes.append((sql, outcome))
+
+    def write_until(self, is_stopped):
+        while len(self.writes) < MAX_WRITE_COUNT and not is_stopped.wait(WRITE_INTERVAL_SECONDS):
+            self.write_once()
+
+    def has_stale_type_oids(self):
+        type_oids = self._call_with_reconnection(list_type_oids)
+        return self._type_oids not in (None, type_oids)
+
+    def close(self):
+        self._connection.close()
+
+
+class DifferentialFleet:
+    """`cluster` runs `build_fleet`."""
+
+    def __init__(self, cluster, source_version):
+        self._cluster = cluster
+        self._servers = PostgresServers(cluster)
+        self._source_version = source_version
+        self._marker_directory = cluster.directory / "markers"
+        self._marker_directory.mkdir()
+        self._marker_directory.chmod(0o777)
+
+    def check_seed(self, seed, generators=None, alter_tenant=None):
+        """`alter_tenant` is called with the moved database before the comparison."""
+        scenario = Scenario(seed, self._source_version, self._marker_directory, generators)
+        result = ScenarioResult(
+            seed, scenario.strategy, list(scenario.features), scenario.may_be_refused
+        )
+        tenant = ScenarioDatabase(scenario, self._servers.get_conninfo(SOURCE))
+        reference = ScenarioDatabase(scenario, self._servers.get_conninfo(REFERENCE))
+        tenant.create_database()
+        reference.create_database()
+        self._adopt_tenant(scenario, tenant)
+        writes = self._move_under_writes(scenario, tenant, result)
+        if result.is_moved:
+            tenant.superuser_conninfo = self._servers.get_conninfo(TARGET)
+        if alter_tenant:
+            alter_tenant(tenant)
+        result.differences += self._list_differences(scenario, tenant, reference, writes)
+        self._cluster.run_json("tenant", "delete", scenario.tenant, "--yes")
+        with open_connection(reference.superuser_conninfo) as connection:
+            connection.execute(f"DROP DATABASE {scenario.tenant} WITH (FORCE)")
+        return result
+
+    def _send_request(self, *arguments):
+        admin = self._cluster.create_admin_client()
+        return retry_while_unavailable(lambda: admin.send_request(*arguments))
+
+    def _adopt_tenant(self, scenario, tenant):
+        self._cluster.run_json("tenant", "adopt", "--server", SOURCE, scenario.tenant)
+
+        def is_routed():
+            url = self._send_request("GET", f"/v1/tenants/{scenario.tenant}")["connection_url"]
+            tenant.client_conninfo = url or ""
+            with contextlib.suppress(psycopg.OperationalError):
+                return url and tenant.connect_as().close() is None
+
+        wait_until(is_routed, f"PgBouncer routes {scenario.tenant}")
+        tenant.observe_roles()  # A role with access through PUBLIC is known only by its logins.
+
+    def _run_move(self, scenario):
+        """Return None if the move succeeded, and otherwise the reason."""
+        path = f"/v1/operations/{uuid.uuid4().hex}"
+        spec = {"tenant": scenario.tenant, "target": TARGET, "strategy": scenario.strategy}
+        self._send_request("PUT", path, {"kind": "move", **spec})
+
+        def find_ended_operation():
+            operation = self._send_request("GET", path)
+            return operation if operation["state"] in ("succeeded", "failed") else None
+
+        operation = wait_until(find_ended_operation, f"the move of {scenario.tenant} ends", 600)
+        return None if operation["state"] == "succeeded" else operation["blocked_reason"]
+
+    def _move_under_writes(self, scenario, tenant, result):
+        prefixes = [name for name, item in scenario.features.items() if item.generate_write]
+        shares = filter(None, (prefixes[index::WRITER_COUNT] for index in range(WRITER_COUNT)))
+        writers = [_FeatureWriter(scenario, tenant, share) for share in shares]
+        is_stopped = threading.Event()
+        with ThreadPoolExecutor(WRITER_COUNT) as executor:
+            futures = [executor.submit(writer.write_until, is_stopped) for writer in writers]
+            try:
+                while not result.is_moved and len(result.refusals) < MAX_MOVE_ATTEMPTS:
+                    if refusal := self._run_move(scenario):
+                        result.refusals.append(refusal)
+                    result.is_moved = refusal is None
+            finally:
+                is_stopped.set()
+        for writer, future in zip(writers, futures, strict=True):
+            with contextlib.closing(writer):
+                future.result()
+                writer.write_once()
+                if writer.has_stale_type_oids():
+                    result.differences.append("type OIDs changed under an open client connection")
+            result.reconnection_count += writer.reconnection_count
+            result.write_count += len(writer.writes)
+        return [write for writer in writers for write in writer.writes]
+
+    def _list_differences(self, scenario, tenant, reference, writes):
+        differences = []
+        if scenario.marker_path.exists():
+            differences.append(f"tenant code ran as superuser: {scenario.marker_path.read_text()}")
+        with reference.connect_as() as connection:
+            for sql, actual in writes:
+                if (expected := run_transaction(connection, sql)) != actual:
+                    differences.append(describe_difference(f"write {sql}", expected, actual))
+        expected, actual = reference.observe_behaviour(), tenant.observe_behaviour()
+        differences += [
+            describe_difference(name, expected.get(name), actual.get(name))
+            for name in sorted(expected.keys() | actual.keys())
+            if expected.get(name) != actual.get(name)
+        ]
+        return differences + [f"{name} fails amcheck" for name in tenant.list_corrupt_indexes()]

@@ -1,0 +1,56 @@
+"""Derives a database, its settings, its writes and a move strategy from a seed."""
+
+import random
+
+from tests.postgres.differential import features
+from tests.postgres.differential.feature import FeatureContext
+from tests.postgres.differential.tables import generate_table
+
+_SETTING_VALUES = {
+    "TimeZone": ["'America/New_York'", "'Australia/Sydney'"],
+    "DateStyle": ["'SQL, DMY'", "'German'"],
+    "IntervalStyle": ["sql_standard", "iso_8601"],
+    "bytea_output": ["escape"],
+    "extra_float_digits": ["-3"],
+    "default_text_search_config": ["'pg_catalog.german'"],
+    "default_transaction_isolation": ["'repeatable read'"],
+    "default_toast_compression": ["lz4"],
+    "statement_timeout": ["'10min'"],
+    "transform_null_equals": ["on"],
+}
+_MIN_VECTOR_VERSION = 17
+
+
+class Scenario:
+    """`generators` replaces the random choice of features."""
+
+    def __init__(self, seed, source_version, marker_directory, generators=None):
+        rng = random.Random(seed)
+        self.seed = seed
+        self.tenant = f"seed{seed}"
+        self.marker_path = marker_directory / self.tenant
+        self.strategy = rng.choice(["dump", "stream"])
+        self.encoding = rng.choice(["UTF8"] * 7 + ["LATIN1"])
+        self.extension_schema = rng.choice(["public", "public", "extensions"])
+        names = rng.sample(list(_SETTING_VALUES), rng.randint(0, 5))
+        self.settings = {name: rng.choice(_SETTING_VALUES[name]) for name in names}
+        if self.extension_schema != "public":
+            self.settings["search_path"] = f"public, {self.extension_schema}"
+        if generators is None:
+            available = [
+                generator
+                for generator in features.FEATURE_GENERATORS
+                if generator is not features.generate_vectors
+                or source_version >= _MIN_VECTOR_VERSION
+            ]
+            generators = [generate_table] * rng.randint(1, 3)
+            generators += rng.sample(available, rng.randint(1, 3))
+        context = FeatureContext(rng, source_version, self.encoding, str(self.marker_path))
+        self.features = {
+            f"{generator.__name__.removeprefix('generate_')[:12]}{index}_": generator(context)
+            for index, generator in enumerate(generators)
+        }
+        self.may_be_refused = any(item.may_be_refused for item in self.features.values())
+
+    def expand_sql(self, prefix, sql):
+        return sql.replace("@", prefix).replace(":tenant", self.tenant)
