@@ -126,8 +126,9 @@ _RELATION_KINDS = (
     _describe_relation_part(
         "pg_index",
         "indexrelid",
-        """'index', name, indisunique, indisprimary, indisvalid, indisclustered, indisreplident,
-            indnatts, """
+        # An import suspends some indexes until their rows are loaded.
+        """'index', name, indisunique, indisprimary, indisvalid OR relkind = 'i', indisclustered,
+            indisreplident, indnatts, """
         + _hash_definition("pg_get_indexdef(indexrelid)", "pg_class", "indrelid"),
     ),
     _describe_relation_part(

@@ -1,0 +1,148 @@
+"""Builds indexes after their rows are loaded, unless building them earlier is provably the same.
+
+A restored schema has all of its indexes. Suspending one makes writes and queries ignore it, and
+REINDEX completes it. PostgreSQL runs REINDEX as the table's owner, in a security-restricted
+operation that a function cannot leave, whichever role sends the statement.
+"""
+
+import contextlib
+import re
+from collections import deque
+from collections.abc import AsyncIterator, Collection, Mapping, Sequence
+from typing import NamedTuple
+
+from tenantshift.concurrency.tasks import gather_all
+from tenantshift.postgres.schema.settings import build_setting_statement, read_owner_settings
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import Session, SqlError
+from tenantshift.protocol.errors import FailureCause, RefusedError
+
+# Each entry of such an index is a function of one stored row, computed by PostgreSQL's own code.
+# The operator classes of arrays, ranges and records call those of their elements.
+_IS_INDEPENDENT_OF_BUILD_TIME = r"""
+indexprs IS NULL
+AND (indpred IS NULL OR indpred::text !~ '\{(?!(VAR|NULLTEST|BOOLEXPR|BOOLEANTEST) )')
+AND indclass::oid[] <@ ARRAY(
+    SELECT oc.oid FROM pg_opclass oc
+    JOIN pg_am am ON am.oid = opcmethod JOIN pg_type t ON t.oid = opcintype
+    WHERE oc.oid < 16384 AND amname IN ('btree', 'hash')
+        AND (typtype <> 'p' OR t.oid = 'anyenum'::regtype))
+"""
+_SUSPEND_STATEMENT = f"""
+UPDATE pg_index SET indisready = false, indisvalid = false FROM pg_class c
+WHERE c.oid = indexrelid AND relkind = 'i' AND c.oid >= 16384 AND relpersistence <> 't'
+    AND relnamespace <> 'pg_toast'::regnamespace
+    AND coalesce(indrelid = ANY(%s::regclass[]), true)
+    AND (indrelid = ANY(%s::regclass[]) OR NOT ({_IS_INDEPENDENT_OF_BUILD_TIME}))
+RETURNING indexrelid
+"""
+_INTERPRETED_FUNCTIONS = """
+SELECT p.oid FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal')
+"""
+_SUSPENDED_INDEXES_QUERY = f"""
+SELECT indexrelid::regclass::text, EXISTS (
+    SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid AND (
+        refclassid = 'pg_proc'::regclass AND refobjid IN ({_INTERPRETED_FUNCTIONS})
+        OR refclassid IN ('pg_operator'::regclass, 'pg_type'::regclass)))
+FROM pg_index WHERE NOT indisready ORDER BY pg_relation_size(indrelid) DESC, indexrelid
+"""
+# Each row has a catalog change for the duration of the builds, and its reverse.
+_ADJUSTMENTS_QUERY = f"""
+-- An index of a superuser's table can call a function that another role owns.
+SELECT format(statement, min(owner.refobjid), c.oid), format(statement, relowner, c.oid)
+FROM pg_index JOIN pg_class c ON c.oid = indrelid
+JOIN pg_depend d ON d.classid = 'pg_class'::regclass AND d.objid = indexrelid
+JOIN pg_shdepend owner ON (owner.classid, owner.objid) = (d.refclassid, d.refobjid),
+    concat('UPDATE pg_class SET relowner = %%s WHERE oid = %%s') statement
+WHERE NOT indisready AND owner.deptype = 'o'
+    AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
+    AND relowner IN (SELECT oid FROM pg_roles WHERE rolsuper)
+    AND owner.refobjid NOT IN (SELECT oid FROM pg_roles WHERE rolsuper)
+GROUP BY c.oid, relowner, statement
+-- Since version 17, REINDEX replaces search_path, but a function's own setting still applies.
+UNION ALL SELECT
+    format(statement, format('array_append(proconfig, %%L)', %s::text), array_agg(oid)),
+    format(statement, 'nullif(trim_array(proconfig, 1), ARRAY[]::text[])', array_agg(oid))
+FROM pg_proc, concat('UPDATE pg_proc SET proconfig = %%s WHERE oid = ANY(%%L)') statement
+WHERE current_setting('server_version_num')::int >= 170000 AND oid IN ({_INTERPRETED_FUNCTIONS})
+    AND NOT EXISTS (SELECT FROM unnest(proconfig) item WHERE starts_with(item, 'search_path='))
+GROUP BY statement
+"""
+_REQUIRED_MEMORY = re.compile(r"memory required is (\d+) MB, maintenance_work_mem")
+
+
+class _SuspendedIndex(NamedTuple):
+    name: str
+    may_read_tables: bool
+
+
+class IndexBuilder:
+    """Works on the target. `admin_session` writes to system catalogs and runs no tenant code."""
+
+    def __init__(self, server: PostgresServer, database: str) -> None:
+        self._server = server
+        self._database = database
+        self.has_suspended_indexes = False
+
+    async def suspend_indexes(
+        self,
+        admin_session: Session,
+        tables: Collection[str] | None = None,
+        large_tables: Collection[str] = (),
+    ) -> None:
+        """Suspend the indexes of `tables` that must be built later, and all of `large_tables`.
+
+        Table names are quoted, and None stands for all tables.
+        """
+        selected_tables = None if tables is None else list(tables)
+        if await admin_session.fetch_rows(_SUSPEND_STATEMENT, selected_tables, list(large_tables)):
+            self.has_suspended_indexes = True
+
+    async def build_indexes(
+        self, admin_session: Session, build_sessions: Sequence[Session]
+    ) -> None:
+        """Build every suspended index. All rows must be committed, and all sessions idle."""
+        if not self.has_suspended_indexes:
+            return
+        settings = await read_owner_settings(self._server, self._database)
+        rows = await admin_session.fetch_rows(_SUSPENDED_INDEXES_QUERY)
+        indexes = [_SuspendedIndex(*row) for row in rows]
+        remaining_names = deque(index.name for index in indexes if not index.may_read_tables)
+
+        async def build_remaining_indexes(session: Session) -> None:
+            while remaining_names:
+                await _build_index(session, remaining_names.popleft(), settings)
+
+        async with _adjust_catalogs(admin_session, settings["search_path"]):
+            await gather_all(map(build_remaining_indexes, build_sessions))
+            # A query locks every index of its tables, so concurrent builds could deadlock.
+            remaining_names.extend(index.name for index in indexes if index.may_read_tables)
+            await build_remaining_indexes(build_sessions[0])
+        self.has_suspended_indexes = False
+
+
+@contextlib.asynccontextmanager
+async def _adjust_catalogs(admin_session: Session, search_path: str) -> AsyncIterator[None]:
+    """After an error the changes remain, because the database will be dropped."""
+    adjustments = await admin_session.fetch_rows(_ADJUSTMENTS_QUERY, f"search_path={search_path}")
+    await admin_session.execute(*(statement for statement, _ in adjustments))
+    yield
+    await admin_session.execute(*(reverse for _, reverse in adjustments))
+
+
+async def _build_index(session: Session, name: str, settings: Mapping[str, str]) -> None:
+    try:
+        await session.execute(
+            "SET LOCAL session_replication_role = replica",  # No event trigger fires.
+            build_setting_statement(settings, is_local=True),
+            f"REINDEX INDEX {name}",
+        )
+    except SqlError as error:
+        # IVFFlat needs the memory that the session which created the index had.
+        match = _REQUIRED_MEMORY.search(str(error))
+        if not match or settings.get("maintenance_work_mem") == f"{match[1]}MB":
+            raise RefusedError(
+                f"the target cannot build index {name}: {error}", cause=FailureCause.TENANT
+            ) from None
+        await _build_index(session, name, {**settings, "maintenance_work_mem": f"{match[1]}MB"})
