@@ -70,10 +70,22 @@ def _parse_row_request(request: HttpRequest, requires_epoch: bool) -> RowRequest
         _decode_text(tenant),
         _decode_text(table),
         key,
-        request.body if operation is RowOperation.PUT else b"",
+        _get_row_value(request) if operation is RowOperation.PUT else b"",
         None if operation is RowOperation.GET else _parse_precondition(request.headers),
         _parse_epoch(request.headers) if requires_epoch else 0,
     )
+
+
+def _get_row_value(request: HttpRequest) -> bytes:
+    """Return the body, unless a header says that it is only a part or an encoding of the value."""
+    if b"content-range" in request.headers:
+        raise InvalidRequestError("Content-Range is not supported: a PUT replaces the whole row")
+    if (coding := request.headers.get(b"content-encoding", b"identity")).lower() != b"identity":
+        raise InvalidRequestError(
+            f"Content-Encoding={_decode_text(coding)!r} is not supported: the body is the row's "
+            "bytes. To store encoded bytes as they are, omit the header"
+        )
+    return request.body
 
 
 def _parse_precondition(headers: dict[bytes, bytes]) -> Precondition | None:

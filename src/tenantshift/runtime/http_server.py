@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import ssl
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -25,6 +26,7 @@ MAX_CONNECTIONS = 10_000
 MAX_HEADER_BYTES = 16 * 1024
 IDLE_TIMEOUT_SECONDS = 300.0
 JSON_HEADER_LINE = b"Content-Type: application/json\r\n"
+_SCHEME_AND_AUTHORITY = re.compile(rb"^https?://[^/]*", re.IGNORECASE)
 _ERROR_HEADER_LINES = {401: b"WWW-Authenticate: Bearer\r\n", 503: b"Retry-After: 1\r\n"}
 _STATUS_LINES = {
     status.value: f"HTTP/1.1 {status.value} {status.phrase}\r\n".encode() for status in HTTPStatus
@@ -95,12 +97,22 @@ class _RequestParser:
         self._count_header_bytes(len(fragment))
 
     def on_header(self, name: bytes, value: bytes) -> None:
+        self._count_header_bytes(len(name) + len(value))
+        if self._has_all_headers:
+            return  # A trailer must not act as a header (RFC 9110, section 6.5.1).
         name, value = name.lower(), value.strip()
         previous = self._headers.get(name)
         self._headers[name] = value if previous is None else b"%b, %b" % (previous, value)
-        self._count_header_bytes(len(name) + len(value))
 
     def on_headers_complete(self) -> None:
+        self._has_all_headers = True
+        if b"host" not in self._headers and self._parser.get_http_version() == "1.1":
+            raise InvalidRequestError("an HTTP/1.1 request requires the header 'Host'")
+        if (coding := self._headers.get(b"transfer-encoding", b"chunked")).lower() != b"chunked":
+            raise InvalidRequestError(
+                f"Transfer-Encoding={coding.decode(errors='replace')!r} is not supported: "
+                "send the body with 'chunked' or with Content-Length"
+            )
         _check_body_size(int(self._headers.get(b"content-length", 0)))
         self.expects_continue = self._headers.get(b"expect", b"").lower() == b"100-continue"
 
@@ -111,6 +123,8 @@ class _RequestParser:
 
     def on_message_complete(self) -> None:
         path = self._url.partition(b"?")[0]
+        if not path.startswith(b"/"):
+            path = _SCHEME_AND_AUTHORITY.sub(b"", path)
         keep_alive = self._parser.should_keep_alive() and self._parser.get_http_version() == "1.1"
         method = self._parser.get_method()
         self.requests.append(
@@ -121,6 +135,7 @@ class _RequestParser:
     def _reset_message(self) -> None:
         self._url = b""
         self._headers: dict[bytes, bytes] = {}
+        self._has_all_headers = False
         self._body = bytearray()
         self._header_bytes = 0
         self._has_progressed = True

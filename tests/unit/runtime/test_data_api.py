@@ -47,7 +47,7 @@ class Response(NamedTuple):
 def encode_request(method="PUT", path=ROWS_PATH + "key", body=b"", headers=None):
     """A header whose value is `None` is omitted."""
     defaults = {"Authorization": "Bearer data", "Tenant-Epoch": 3, "Content-Length": len(body)}
-    merged = (defaults | (headers or {})).items()
+    merged = ({"Host": "test"} | defaults | (headers or {})).items()
     lines = "".join(f"{name}: {value}\r\n" for name, value in merged if value is not None)
     return f"{method} {path} HTTP/1.1\r\n{lines}\r\n".encode() + body
 
@@ -266,3 +266,34 @@ def test_waiting_connections_are_accepted_in_few_loop_iterations():
                 return iteration_count
 
     assert uvloop.run(count_iterations()) < connection_count / 4
+
+
+CHUNKED = {"Content-Length": None, "Transfer-Encoding": "chunked"}
+
+
+@pytest.mark.parametrize(
+    ("headers", "body"),
+    [
+        ({"Content-Range": "bytes 5-9/10"}, b"VWXYZ"),
+        ({"Content-Encoding": "gzip"}, b"VWXYZ"),
+        (CHUNKED | {"Transfer-Encoding": "gzip, chunked"}, b"5\r\nVWXYZ\r\n0\r\n\r\n"),
+        (CHUNKED | {"Transfer-Encoding": "gzip"}, b"VWXYZ"),
+        ({"Host": None}, b"VWXYZ"),
+    ],
+)
+async def test_put_with_an_unsupported_body_is_not_applied(connection, headers, body):
+    response = await connection.send_request(body=body, headers=headers)
+    assert response.error == (400, "invalid_request")
+    assert connection.requests == []
+
+
+async def test_trailers_do_not_act_as_headers(connection):
+    body = b"1\r\nx\r\n0\r\nIf-None-Match: *\r\n\r\n"
+    assert (await connection.send_request(body=body, headers=CHUNKED)).status == 204
+    assert [(item.value, item.precondition) for item in connection.requests] == [(b"x", None)]
+
+
+async def test_absolute_form_target_names_the_same_row(connection):
+    response = await connection.send_request("GET", f"http://test:80{ROWS_PATH}key?unused")
+    assert response.status == 200
+    assert [request.key for request in connection.requests] == [b"key"]
