@@ -1,25 +1,11 @@
 """A member's device fails a write. These tests mount a loop device, which needs root."""
 
 import contextlib
-import subprocess
 
 import pytest
 
 from tenantshift.verification.polling import wait_until
-
-
-def run_program(*argv):
-    subprocess.run(list(map(str, argv)), check=True)
-
-
-@contextlib.contextmanager
-def mount_file_system(directory, *arguments):
-    directory.mkdir(parents=True, exist_ok=True)
-    run_program("mount", *arguments, directory)
-    try:
-        yield
-    finally:
-        run_program("umount", "--lazy", directory)
+from tests.support.mounts import mount_file_system, run_program
 
 
 @contextlib.contextmanager

@@ -205,6 +205,9 @@ class Fleet(Section, frozen=True, kw_only=True):
     app_server_count: Annotated[
         int, Meta(ge=0, le=1000), describe_key("Per region, in a fleet without `[[hosts]]`.")
     ] = 2
+    max_log_bytes: Annotated[
+        int, Meta(ge=4096), describe_key("A larger `logs/NAME.log` replaces `logs/NAME.log.1`.")
+    ] = 32 << 20
     hook_timeout_s: Annotated[Seconds, describe_key("A hook fails after this time.")] = 3600
     hooks: Annotated[
         dict[Name, Annotated[tuple[str, ...], Meta(min_length=1)]],

@@ -155,6 +155,7 @@ class Layout:
             "credentials_file": str(self.state.credentials_file),
             "tls_directory": str(self.state.tls_directory) if self.fleet.uses_tls else None,
             "allow_plaintext": not self.fleet.network.tls,
+            "max_log_bytes": self.fleet.max_log_bytes,
         }
 
 

@@ -2,11 +2,14 @@
 
 import collections
 import contextlib
+import errno
+import os
 import signal
 import subprocess
 import time
 from collections.abc import Iterable
 from pathlib import Path
+from typing import BinaryIO
 
 import psutil
 
@@ -44,8 +47,7 @@ def find_processes(state: StateDirectory) -> dict[str, psutil.Process]:
 def start_process(record: ProcessRecord, working_directory: Path) -> psutil.Process:
     """Start a detached process that inherits the environment and appends to its log file."""
     create_directory(Path(record.data_dir))
-    Path(record.log_file).parent.mkdir(exist_ok=True)
-    with open(record.log_file, "ab") as log_file:
+    with _open_log_file(Path(record.log_file)) as log_file:
         return psutil.Popen(
             record.argv,
             cwd=working_directory,
@@ -56,7 +58,20 @@ def start_process(record: ProcessRecord, working_directory: Path) -> psutil.Proc
         )
 
 
+def _open_log_file(path: Path) -> BinaryIO:
+    """Open `path` for appending, or the null device if its disk has no room for a new file."""
+    try:
+        path.parent.mkdir(exist_ok=True)
+        return path.open("ab")
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            raise
+        return open(os.devnull, "ab")
+
+
 def describe_exit(record: ProcessRecord) -> str:
+    if not Path(record.log_file).exists():
+        return f"{record.name} exited, and {record.log_file} could not be created: its disk is full"
     with open(record.log_file, errors="replace") as log_file:
         last_line = "".join(collections.deque(log_file, maxlen=1)).strip()
     return f"{record.name} exited. The last line of {record.log_file} is: {last_line[-1000:]}"

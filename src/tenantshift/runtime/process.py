@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import gc
-import logging
 import os
 import resource
 import signal
@@ -20,6 +19,7 @@ from tenantshift.protocol.errors import InvalidRequestError, TenantshiftError
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.runtime.addresses import is_loopback, split_address
 from tenantshift.runtime.credentials import CredentialsFile
+from tenantshift.runtime.logs import configure_logging
 from tenantshift.runtime.rpc import RpcServer, TcpNetwork
 from tenantshift.runtime.settings import ProcessSettings, parse_settings
 from tenantshift.runtime.tls import create_client_context, create_server_context
@@ -62,34 +62,17 @@ class ProcessContext:
         return await self._rpc_server.listen(host, port, self.server_tls)
 
 
-def configure_logging(process_name: str) -> None:
-    """Write one JSON object per line to standard error."""
-    structlog.configure(
-        processors=[
-            structlog.contextvars.merge_contextvars,
-            structlog.processors.add_log_level,
-            structlog.processors.TimeStamper(fmt="iso"),
-            structlog.processors.format_exc_info,
-            structlog.processors.JSONRenderer(default=str),
-        ],
-        wrapper_class=structlog.make_filtering_bound_logger(logging.INFO),
-        logger_factory=structlog.WriteLoggerFactory(sys.stderr),
-        cache_logger_on_first_use=True,
-    )
-    structlog.contextvars.bind_contextvars(process=process_name)
-
-
 def run_process(
     settings_type: type[ProcessSettingsT],
     serve: Callable[[ProcessSettingsT, ProcessContext], Awaitable[None]],
 ) -> None:
     """Parse the command line and run `serve` until it ends, or SIGTERM or SIGINT cancels it."""
     settings = parse_settings(settings_type)
-    configure_logging(settings.name)
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     # Once threads exist, each doubling of the descriptor table blocks the caller for about 30 ms.
     os.close(os.dup2(sys.stderr.fileno(), min(PREALLOCATED_DESCRIPTOR_COUNT, descriptor_limit) - 1))
+    configure_logging(settings.name, settings.max_log_bytes)
     gc.freeze()  # Keeps the imported modules out of every later full collection.
     gc.set_threshold(*GARBAGE_COLLECTION_THRESHOLDS)
 

@@ -166,7 +166,7 @@ class ProcessPool:
         settings = self._settings
         host = settings.rpc_address.rpartition(":")[0]
         overrides = {"name": f"{settings.name}-worker", "rpc_address": f"{host}:{port}"}
-        fields = msgspec.to_builtins(settings) | overrides
+        fields = msgspec.to_builtins(settings) | overrides | {"max_log_bytes": None}
         return WorkerProcess(msgspec.convert(fields, WorkerSettings), self._lock_descriptor)
 
     def _observe_commit(self, latency_seconds: float) -> None:
