@@ -121,13 +121,12 @@ def measure_drain(servers: PostgresServers, method: str, arguments: argparse.Nam
     set_fsync(servers, False)
 
     def check_and_drop_database(name: str) -> None:
-        database = f"{name}_e2" if method in STRATEGIES else name
         write_count = probes[name].result().write_count if conninfos else 0
-        actual = tenants.read_contents(servers.get_conninfo("target", database))
+        actual = tenants.read_contents(servers.get_conninfo("target", name))
         assert actual == (expected[name], write_count), f"{name} differs on the target"
         # In parallel, this is much faster than removing the data directory afterwards.
         tenants.execute_statements(
-            servers.get_conninfo("target"), f"DROP DATABASE {database} WITH (FORCE)"
+            servers.get_conninfo("target"), f"DROP DATABASE {name} WITH (FORCE)"
         )
 
     with ThreadPoolExecutor(SETUP_THREAD_COUNT) as executor:

@@ -27,7 +27,7 @@ def _probe_tenant(conninfo: str, is_finished: threading.Event) -> ProbeResult:
     """Latency counts from the due time. Overdue writes are sent together, as one transaction."""
     write_count, longest_seconds = 0, 0.0
     with psycopg.connect(conninfo, autocommit=True, prepare_threshold=None) as connection:
-        (first_database,) = connection.execute("SELECT current_database()")
+        (first_port,) = connection.execute("SELECT inet_server_port()")
         started_at = time.monotonic()
         while True:
             due_at = started_at + write_count * WRITE_INTERVAL_SECONDS
@@ -37,8 +37,8 @@ def _probe_tenant(conninfo: str, is_finished: threading.Event) -> ProbeResult:
             connection.execute(";".join(itertools.repeat(PROBE_WRITE, due_count)))
             write_count += due_count
             longest_seconds = max(longest_seconds, time.monotonic() - due_at)
-        (last_database,) = connection.execute("SELECT current_database()")
-    assert first_database != last_database, f"the probe of {last_database} missed the cutover"
+        (last_port,) = connection.execute("SELECT inet_server_port()")
+    assert first_port != last_port, f"the probe on port {last_port} missed the cutover"
     return ProbeResult(write_count, longest_seconds * 1000)
 
 

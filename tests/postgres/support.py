@@ -11,6 +11,11 @@ from tenantshift.router.postgres import PostgresClient
 from tenantshift.verification.polling import wait_until
 
 MAJOR_VERSION = int(os.environ.get("TEST_POSTGRES_VERSION", "15"))
+COPY_IDENTITY = (
+    "(SELECT system_identifier || '/' || oid FROM pg_control_system(), pg_database "
+    "WHERE datname = current_database())"
+)
+"""An SQL expression that differs between the copies of a tenant, but not after a promotion."""
 
 
 def create_postgres_cluster(create_cluster, server_count=2, server_defaults=(), **fleet_overrides):
@@ -86,7 +91,7 @@ def assert_nothing_leaked(cluster):
     cluster.assert_converged()
     tenants = cluster.get_tenants().values()
     for server in cluster.get_servers():
-        expected = {f"{t['name']}_e{t['epoch']}" for t in tenants if t["server"] == server}
+        expected = {t["name"] for t in tenants if t["server"] == server}
         names = list_databases(cluster, server)
         assert {name for name in names if not name.startswith("tenantshift_template_")} == expected
         with connect_to_server(cluster, server) as connection:

@@ -129,12 +129,7 @@ def assert_password_is_hidden(fleet, password):
 
 
 def test_unmanaged_databases_are_never_dropped_or_erased(existing, fleet):
-    for server, name in (
-        ("db-0", "acme"),
-        ("db-0", "legacy"),
-        ("db-1", "acme"),
-        ("db-1", "acme_e2"),
-    ):
+    for server, name in (("db-0", "acme"), ("db-0", "legacy"), ("db-1", "acme")):
         create_database(existing, server, name)
     fleet.run_json("role", "sync", "app", "--from=db-0")
     fleet.run_json("tenant", "adopt", "--server=db-0", "--exclude=leg*")
@@ -143,6 +138,13 @@ def test_unmanaged_databases_are_never_dropped_or_erased(existing, fleet):
     assert "already exists on db-0" in conflict["error"]
     run_failing_command(fleet, "tenant", "adopt", "absent", "--server=db-1", expected_status=2)
 
+    assert fleet.run_command("move", "acme", "--to=db-1").returncode == 1
+    assert 'another database called "acme"' in fleet.list_moves()[0]["error"]
+    with connect_to_server(existing, "db-1") as connection:
+        connection.execute('ALTER DATABASE acme RENAME TO "acme.3.new"')
+    assert fleet.run_command("move", "acme", "--to=db-1").returncode == 1
+    assert 'another database called "acme.3.new"' in fleet.list_moves()[1]["error"]
+
     operation_id = fleet.start_operation("rebuild", "db-0")
     wait_until(
         lambda: (
@@ -150,10 +152,8 @@ def test_unmanaged_databases_are_never_dropped_or_erased(existing, fleet):
         ),
         "the unmanaged database blocks the seal",
     )
-    assert "acme_e2" in fleet.list_moves()[0]["error"]
-    assert '"acme"' in run_failing_command(fleet, "tenant", "release", "acme")["message"]
     assert list_databases(existing, "db-0") == ["legacy"]
-    assert list_databases(existing, "db-1") == ["acme", "acme_e2", "acme_e3"]
+    assert list_databases(existing, "db-1") == ["acme", "acme.3.new"]
 
 
 def test_database_that_refuses_connections_is_not_adopted(existing, fleet):

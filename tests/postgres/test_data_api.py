@@ -50,7 +50,7 @@ def test_app_server_that_is_paused_before_its_commit_does_not_block_the_row(clus
     row, query = (tenant, "load-0", "marker"), "SELECT count(*) FROM pg_locks WHERE NOT granted"
 
     with (
-        connect_to_server(cluster, "db-0", f"{tenant}_e1") as blocker,
+        connect_to_server(cluster, "db-0", tenant) as blocker,
         ThreadPoolExecutor() as pool,
     ):
         blocker.execute('BEGIN; SELECT FROM "load-0" FOR UPDATE')

@@ -22,7 +22,7 @@ def test_ddl_in_another_database_is_not_load_of_an_idle_tenant(create_cluster):
         return cluster.get_tenants()[tenant]["load"]
 
     def run_transactions(count):
-        with connect_to_server(cluster, "db-0", f"{busy}_e1") as connection:
+        with connect_to_server(cluster, "db-0", busy) as connection:
             for _ in range(count):
                 connection.execute("SELECT")
 
@@ -34,11 +34,11 @@ def test_ddl_in_another_database_is_not_load_of_an_idle_tenant(create_cluster):
     with connect_to_server(cluster, "db-0") as connection:
         with contextlib.ExitStack() as sessions:
             for _ in range(IDLE_SESSION_COUNT):
-                sessions.enter_context(connect_to_server(cluster, "db-0", f"{idle}_e1"))
+                sessions.enter_context(connect_to_server(cluster, "db-0", idle))
             for _ in range(200):
                 connection.execute(DDL_BATCH)
         commit_count = wait_until(
-            lambda: fetch_value(connection, FINAL_COMMIT_COUNT_QUERY, f"{idle}_e1"),
+            lambda: fetch_value(connection, FINAL_COMMIT_COUNT_QUERY, idle),
             "the idle sessions have reported their catch-up transactions",
         )
 

@@ -209,7 +209,7 @@ def test_clients_never_return_to_a_superseded_primary_that_still_runs(
         cleanup.callback(old_primary.kill)
         with partition_processes(packet_filter, isolated, others):
             new_primary = promote_standby(cluster, old_primary)
-            with connect_to_instance(cluster, new_primary, f"{tenant}_e1") as connection:
+            with connect_to_instance(cluster, new_primary, tenant) as connection:
                 connection.execute("""UPDATE "load-0" SET value = 'new'""")
             wait_for_route(cluster, tenant, new_primary)
             assert_reads_are_fresh()
@@ -269,7 +269,7 @@ async def test_superseded_primary_answers_no_client_that_has_not_heard_of_the_pr
         cleanup.enter_context(partition_processes(packet_filter, [old_primary], standbys))
         cleanup.callback(old_primary.kill)
         new_primary = promote_standby(cluster, old_primary)
-        with connect_to_instance(cluster, new_primary, f"{tenant}_e1", "tenant_owner") as writer:
+        with connect_to_instance(cluster, new_primary, tenant, "tenant_owner") as writer:
             writer.execute(
                 """UPDATE "load-0" SET value = 'new', lsn = 1000;
                 CREATE TABLE added AS TABLE "load-0";

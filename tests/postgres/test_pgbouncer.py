@@ -72,7 +72,8 @@ def test_deleted_tenant_loses_its_route_and_can_be_created_again(cluster):
 
     cluster.run_json("tenant", "create", "globex")
     with connect_to_tenant(cluster, "globex") as connection:
-        assert fetch_value(connection, "SELECT current_database()") == "globex_e2"
+        assert fetch_value(connection, "SELECT current_database()") == "globex"
+    assert cluster.get_tenants()["globex"]["epoch"] == 2
 
 
 async def test_pause_does_not_wait_for_the_transaction_of_another_paused_tenant(cluster):
@@ -195,7 +196,7 @@ def test_doctor_names_a_database_whose_clients_cannot_confirm_the_primary(cluste
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     argument_types = "boolean,text,text" if MAJOR_VERSION < 17 else "boolean,text,text,boolean"
     privilege = f"EXECUTE ON FUNCTION pg_logical_emit_message({argument_types})"
-    with connect_to_server(cluster, "db-0", f"{tenant}_e1") as connection:
+    with connect_to_server(cluster, "db-0", tenant) as connection:
         connection.execute(f"REVOKE {privilege} FROM PUBLIC")
         (finding,) = [item for item in cluster.run_json("doctor") if tenant in item["problem"]]
         connection.execute(f"GRANT {privilege} TO PUBLIC")

@@ -78,7 +78,7 @@ def test_handoff_whose_replication_wait_is_cancelled_does_not_activate_the_targe
         for _ in range(50):  # Also cancels the wait of each takeover that follows.
             time.sleep(0.1)
             fetch_value(source, CANCEL_WAITS_QUERY, "postgres")
-            assert not fetch_value(target, query, f"{tenant}_e2")
+            assert not fetch_value(target, query, f"{tenant}.2.new")
 
     standby.start()
     cluster.wait_for_operation(operation.id)
@@ -91,13 +91,13 @@ def test_write_whose_replication_wait_is_cancelled_is_not_acknowledged(cluster, 
     get_standby(cluster).wipe_disk()
     with connect_to_server(cluster, "db-0") as connection, ThreadPoolExecutor() as executor:
         write = executor.submit(api.put_row, *row)
-        wait_until(lambda: fetch_value(connection, CANCEL_WAITS_QUERY, f"{tenant}_e1"), "it waits")
+        wait_until(lambda: fetch_value(connection, CANCEL_WAITS_QUERY, tenant), "it waits")
     assert write.result().status == 504
 
 
 @pytest.mark.parametrize("delays_seconds", [[0.1], [0.1, PRIMARY_LEASE_SECONDS]])
 def test_pgbouncer_does_not_read_after_a_cancelled_check(cluster, tenant, delays_seconds):
-    standby, database = get_standby(cluster), f"{tenant}_e1"
+    standby, database = get_standby(cluster), tenant
     with (
         connect_to_server(cluster, "db-0") as monitor,
         connect_to_tenant(cluster, tenant) as pooled,

@@ -84,7 +84,7 @@ def test_handoff_waits_for_a_standby_outside_the_synchronous_quorum(create_clust
         "server.before_handoff_committed", "move", tenant, "--to=db-1"
     ) as operation:
         standby.pause()
-    wait_until(lambda: list_databases(cluster, "db-0") == [f"{tenant}_e1_old"], "it commits")
+    wait_until(lambda: list_databases(cluster, "db-0") == [f"{tenant}.1.old"], "it commits")
     time.sleep(2)
     with connect_to_server(cluster, "db-1") as connection:
         assert not fetch_value(

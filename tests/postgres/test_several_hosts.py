@@ -52,5 +52,5 @@ def test_tenant_moves_over_tls_and_other_tenants_keep_their_connections(create_c
             )
             assert (
                 fetch_value(connection, "SELECT body || current_database() FROM note")
-                == "helloacme_e2"
+                == "helloacme"
             )

@@ -15,6 +15,7 @@ from tenantshift.protocol.types import CopyId
 from tenantshift.runtime.rpc import TcpNetwork
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support import (
+    COPY_IDENTITY,
     assert_nothing_leaked,
     connect_to_server,
     connect_to_tenant,
@@ -43,7 +44,7 @@ def tenant(cluster):
 
 
 def connect_to_source(cluster, tenant, user="tenant_owner"):
-    return connect_to_server(cluster, "db-0", f"{tenant}_e1", user)
+    return connect_to_server(cluster, "db-0", tenant, user)
 
 
 def count_notes(cluster, tenant):
@@ -104,7 +105,7 @@ def test_fence_stops_a_superuser(cluster, tenant):
 
 
 async def test_fence_stops_a_backend_that_is_still_starting(cluster, tenant):
-    database = f"{tenant}_e1"
+    database = tenant
     arguments = (cluster, "db-0", database, "tenant_owner")
     with ThreadPoolExecutor() as executor, connect_to_server(cluster, "db-0") as connection:
         starting = executor.submit(connect_to_server, *arguments, options="-c post_auth_delay=30")
@@ -150,7 +151,7 @@ async def test_burst_of_lookups_does_not_exhaust_the_connections(cluster, tenant
         calls = [network.call(address, request, 120) for _ in range(request_count)]
         replies = await asyncio.gather(*calls)
 
-    assert {reply.location.database for reply in replies} == {f"{tenant}_e1"}
+    assert {reply.location.database for reply in replies} == {tenant}
 
 
 async def test_library_transactions_follow_moves_without_an_error(cluster, tenant):
@@ -162,7 +163,7 @@ async def test_library_transactions_follow_moves_without_an_error(cluster, tenan
 
     async def insert_note(client):
         async with client.begin_transaction(tenant, timeout_seconds=120) as connection:
-            cursor = await connection.execute(f"{INSERT} RETURNING current_database()")
+            cursor = await connection.execute(f"{INSERT} RETURNING {COPY_IDENTITY}")
             await asyncio.sleep(0.01)
         databases.append((await cursor.fetchone())[0])
 

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import itertools
-import re
 import threading
 import time
 import uuid
@@ -16,6 +15,7 @@ from tenantshift.protocol.errors import UnavailableError
 from tenantshift.runtime.libpq import abort_connection
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support import (
+    COPY_IDENTITY,
     connect_to_server,
     connect_to_tenant,
     get_password,
@@ -28,7 +28,7 @@ RECONNECT_INTERVAL_SECONDS = 0.1
 REQUEST_TIMEOUT_SECONDS = 2
 INSERT = (
     "INSERT INTO event (token) VALUES (%s) "
-    "RETURNING id, current_database(), extract(epoch FROM clock_timestamp())::float8"
+    f"RETURNING id, {COPY_IDENTITY}, extract(epoch FROM clock_timestamp())::float8"
 )
 SELECT = "SELECT EXISTS (SELECT FROM event WHERE token = %s)"
 
@@ -36,21 +36,23 @@ SELECT = "SELECT EXISTS (SELECT FROM event WHERE token = %s)"
 class Write(NamedTuple):
     token: str
     row_id: int
-    epoch: int
+    copy: str
     server_time: float
 
 
 def insert_row(connection):
     token = uuid.uuid4().hex
-    row_id, database, server_time = connection.execute(INSERT, [token], prepare=False).fetchone()
-    return Write(token, row_id, int(re.search(r"_e(\d+)", database)[1]), server_time)
+    return Write(token, *connection.execute(INSERT, [token], prepare=False).fetchone())
 
 
 def find_violations(writes, stored_rows):
     """`writes` were acknowledged. `stored_rows` are the final copy's row IDs, by token."""
     violations = [f"lost {w}" for w in writes if stored_rows.get(w.token) != w.row_id]
+    superseded_copies = set()
     for earlier, later in itertools.pairwise(sorted(writes, key=lambda write: write.server_time)):
-        if later.epoch < earlier.epoch:
+        if later.copy != earlier.copy:
+            superseded_copies.add(earlier.copy)
+        if later.copy in superseded_copies:
             violations.append(f"two writers: {earlier} preceded {later}")
     return violations
 
@@ -148,7 +150,7 @@ class Writers:
         while not self.stopped.wait(RECONNECT_INTERVAL_SECONDS):
             with contextlib.suppress(psycopg.OperationalError):
                 for name in list_databases(self._cluster, server):
-                    if name.startswith(f"{self._tenant}_e"):
+                    if name.partition(".")[0] == self._tenant:
                         self._write_directly(server, name)
 
     def _write_directly(self, server, database):

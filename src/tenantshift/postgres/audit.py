@@ -8,6 +8,10 @@ from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.transfer.change_stream import SLOT_PREFIX
 from tenantshift.protocol.types import CopyId, CopyRole
 
+_DATABASES_QUERY = """
+SELECT datname, NOT datallowconn AND datname IN (
+    SELECT name FROM tenantshift.databases WHERE is_frozen) FROM pg_database
+"""
 _USER_TABLE_QUERY = """
 SELECT oid::regclass::text FROM pg_class c
 WHERE relkind = 'r' AND relpersistence <> 't' AND oid >= 16384
@@ -24,12 +28,10 @@ async def scan_server(
     managed = names.get_copies_by_name()
     exporting = {names.get_name(export.move.source_copy) for export in state.exports.values()}
     copies, problems = [], []
-    for name, is_allowed in await server.fetch_rows(
-        "SELECT datname, datallowconn FROM pg_database"
-    ):
+    for name, is_frozen in await server.fetch_rows(_DATABASES_QUERY):
         if copy := managed.get(name):
             copies.append(copy)
-            if state.get_role(copy) is CopyRole.ACTIVE and not is_allowed and name not in exporting:
+            if state.get_role(copy) is CopyRole.ACTIVE and is_frozen and name not in exporting:
                 problems.append(f'the active database "{name}" does not allow connections')
         elif (orphan := parse_database_name(name)) and orphan.tenant in state.epoch_floors:
             copies += [orphan] if state.is_fenced(orphan) else []

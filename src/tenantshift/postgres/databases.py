@@ -1,41 +1,85 @@
-"""The physical name of each copy's database."""
+"""The name of each copy's database.
+
+An active copy has the tenant's original name. Imports and retired copies have names with a dot,
+which no tenant name contains. See journal/postgres-access.md.
+"""
 
 import re
 from typing import NamedTuple
 
 from tenantshift.handoff.ledger import LocalLedger
+from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.protocol.errors import InvalidRequestError
+from tenantshift.protocol.errors import InvalidRequestError, RefusedError
 from tenantshift.protocol.postgres import CONSOLE_DATABASE
 from tenantshift.protocol.types import CopyId
 
 TEMPLATE_PREFIX = "tenantshift_template_"
+BUILT_IN_DATABASES = ("template0", "template1", "postgres")
+
+_DATABASES_QUERY = """
+SELECT datname, tenant, epoch FROM pg_database LEFT JOIN tenantshift.databases ON name = datname
+WHERE datname <> ALL(%s::name[]) AND datname <> current_database() AND NOT starts_with(datname, %s)
+ORDER BY 1
+"""
 
 
 def format_database_name(copy: CopyId) -> str:
-    """The epoch is part of the name, so a stale route or a stale agent reaches nothing."""
-    return f"{copy.tenant}_e{copy.epoch}"
+    """Return the name that a database has while it is being created or imported."""
+    return f"{copy.tenant}.{copy.epoch}.new"
 
 
 def format_retired_name(copy: CopyId) -> str:
-    """With the longest tenant name, PostgreSQL's 63 bytes leave 9 digits for the epoch."""
-    return f"{format_database_name(copy)}_old"
+    """With the longest tenant name, PostgreSQL's 63 bytes leave 10 digits for the epoch."""
+    return f"{copy.tenant}.{copy.epoch}.old"
+
+
+def format_original_name(tenant: str) -> str:
+    """Return the name of a database that `tenant create` makes."""
+    return f"{tenant}.tenant" if tenant in BUILT_IN_DATABASES else tenant
 
 
 def parse_database_name(name: str) -> CopyId | None:
-    match = re.fullmatch(r"(.+)_e([0-9]+)(?:_old)?", name)
+    """Return the copy, if `name` is that of an import or a retired copy."""
+    match = re.fullmatch(r"(.+)\.([0-9]+)\.(?:new|old)", name)
     return CopyId(match[1], int(match[2])) if match else None
 
 
 def check_tenant_name(copy: CopyId) -> None:
     """A database with a template's name would be dropped as one."""
-    if copy.tenant == CONSOLE_DATABASE or format_database_name(copy).startswith(TEMPLATE_PREFIX):
+    if copy.tenant == CONSOLE_DATABASE or f"{copy.tenant}_".startswith(TEMPLATE_PREFIX):
         raise InvalidRequestError(f"the name {copy.tenant} is reserved on PostgreSQL: use another")
 
 
-class _OriginalName(NamedTuple):
+class DatabaseEntry(NamedTuple):
+    """A row of `tenantshift.databases`. It is stored before the database is created."""
+
     name: str
-    is_in_use: bool  # until the first move
+    original_name: str
+    types_epoch: int  # as in `DatabaseLocation`
+
+    def build_upsert(self, copy: CopyId) -> str:
+        values = ", ".join(quote_literal(str(value)) for value in (copy.tenant, copy.epoch, *self))
+        return (
+            f"INSERT INTO tenantshift.databases VALUES ({values}) ON CONFLICT (tenant, epoch) "
+            "DO UPDATE SET name = excluded.name, original_name = excluded.original_name, "
+            "types_epoch = excluded.types_epoch"
+        )
+
+
+class Rename(NamedTuple):
+    copy: CopyId
+    entry: DatabaseEntry
+    new_copy: CopyId
+    new_entry: DatabaseEntry
+
+    def build_entry_statements(self) -> list[str]:
+        return [_build_deletion(self.copy), self.new_entry.build_upsert(self.new_copy)]
+
+
+def _build_deletion(copy: CopyId) -> str:
+    key = f"({quote_literal(copy.tenant)}, {copy.epoch})"
+    return f"DELETE FROM tenantshift.databases WHERE (tenant, epoch) = {key}"
 
 
 class DatabaseNames:
@@ -44,61 +88,76 @@ class DatabaseNames:
     def __init__(self, server: PostgresServer, ledger: LocalLedger) -> None:
         self._server = server
         self._ledger = ledger
-        self._originals: dict[CopyId, _OriginalName] = {}
+        self._entries: dict[CopyId, DatabaseEntry] = {}
 
     async def load(self) -> None:
-        query = "SELECT tenant, epoch, name, is_in_use FROM tenantshift.original_names"
-        for tenant, epoch, *original in await self._server.fetch_rows(query):
-            self._originals[CopyId(tenant, epoch)] = _OriginalName(*original)
+        query = "SELECT tenant, epoch, name, original_name, types_epoch FROM tenantshift.databases"
+        for tenant, epoch, *entry in await self._server.fetch_rows(query):
+            self._entries[CopyId(tenant, epoch)] = DatabaseEntry(*entry)
+
+    def get_entry(self, copy: CopyId) -> DatabaseEntry:
+        return self._entries.get(copy) or DatabaseEntry(
+            format_database_name(copy), format_original_name(copy.tenant), copy.epoch
+        )
 
     def get_name(self, copy: CopyId) -> str:
-        entry = self._ledger.state.copies.get(copy)
-        if entry and entry.move and entry.move.source_copy == copy:
-            return format_retired_name(copy)
-        return self._originals[copy].name if self.is_adopted(copy) else format_database_name(copy)
+        return self.get_entry(copy).name
 
-    def is_adopted(self, copy: CopyId) -> bool:
-        return copy in self._originals and self._originals[copy].is_in_use
+    def get_original_name(self, copy: CopyId) -> str:
+        return self.get_entry(copy).original_name
 
-    def get_original_name(self, copy: CopyId) -> str | None:
-        return self._originals[copy].name if copy in self._originals else None
+    def has_original_name(self, copy: CopyId) -> bool:
+        return self.get_name(copy) == self.get_original_name(copy)
 
     def get_copies_by_name(self) -> dict[str, CopyId]:
         return {self.get_name(copy): copy for copy in self._ledger.state.copies}
 
-    async def store_original_name(self, copy: CopyId, name: str, is_in_use: bool = False) -> None:
-        self._originals[copy] = _OriginalName(name, is_in_use)
-        await self._server.fetch_rows(
-            "INSERT INTO tenantshift.original_names VALUES (%s, %s, %s, %s) "
-            "ON CONFLICT DO NOTHING RETURNING name",
-            *(copy.tenant, copy.epoch, name, is_in_use),
-        )
+    async def store_entry(self, copy: CopyId, entry: DatabaseEntry) -> None:
+        await self._server.execute(entry.build_upsert(copy))
+        self._entries[copy] = entry
 
-    async def delete_original_name(self, copy: CopyId) -> None:
-        if copy in self._originals:
-            await self._server.fetch_rows(
-                "DELETE FROM tenantshift.original_names WHERE (tenant, epoch) = (%s, %s) "
-                "RETURNING name",
-                *(copy.tenant, copy.epoch),
-            )
-            del self._originals[copy]
+    async def store_original_name(self, copy: CopyId, name: str) -> None:
+        """Refuse a `name` that another database has."""
+        await self.check_name_unused(name)
+        await self.store_entry(copy, self.get_entry(copy)._replace(original_name=name))
+
+    async def delete_entry(self, copy: CopyId) -> None:
+        await self._server.execute(_build_deletion(copy))
+        self._entries.pop(copy, None)
+
+    def plan_rename(self, copy: CopyId, new_name: str, new_copy: CopyId | None = None) -> Rename:
+        """Commit the result, and then pass it to `apply_rename`."""
+        entry = self.get_entry(copy)
+        types_epoch = new_copy.epoch if new_copy else entry.types_epoch
+        new_entry = DatabaseEntry(new_name, entry.original_name, types_epoch)
+        return Rename(copy, entry, new_copy or copy, new_entry)
+
+    def apply_rename(self, rename: Rename) -> None:
+        self._entries.pop(rename.copy, None)
+        self._entries[rename.new_copy] = rename.new_entry
+
+    async def has_database(self, name: str) -> bool:
+        query = "SELECT FROM pg_database WHERE datname = %s"
+        return bool(await self._server.fetch_rows(query, name))
+
+    async def check_name_unused(self, name: str) -> None:
+        if await self.has_database(name):
+            raise RefusedError(f'the server has another database called "{name}": rename that one')
 
     async def list_databases(self) -> list[str]:
         """Return all databases but the templates and the maintenance database."""
-        query = (
-            "SELECT datname FROM pg_database WHERE datname NOT IN "
-            "('template0', 'template1', 'postgres', current_database()) ORDER BY 1"
-        )
-        names = await self._server.fetch_column(query)
-        return [name for name in names if not name.startswith(TEMPLATE_PREFIX)]
+        return list(dict.fromkeys(name for name, _ in await self._read_databases()))
 
     async def list_unmanaged_databases(self) -> list[str]:
-        managed = self._list_possible_names()
-        names = await self.list_databases()
-        managed |= self._list_possible_names()
-        return [name for name in names if name not in managed]
+        copies = set(self._ledger.state.copies)
+        rows = await self._read_databases()
+        copies.update(self._ledger.state.copies)
+        managed = {name for name, copy in rows if copy in copies}
+        return list(dict.fromkeys(name for name, _ in rows if name not in managed))
 
-    def _list_possible_names(self) -> set[str]:
-        """A handoff may rename a database just before the ledger shows it."""
-        moves = (export.move for export in self._ledger.state.exports.values())
-        return {*self.get_copies_by_name(), *(format_retired_name(m.source_copy) for m in moves)}
+    async def _read_databases(self) -> list[tuple[str, CopyId | None]]:
+        """One snapshot has both names, even while a rename commits."""
+        rows = await self._server.fetch_rows(
+            _DATABASES_QUERY, list(BUILT_IN_DATABASES), TEMPLATE_PREFIX
+        )
+        return [(name, CopyId(tenant, epoch) if tenant else None) for name, tenant, epoch in rows]

@@ -6,7 +6,6 @@ import msgspec
 import xxhash
 
 from tenantshift.handoff.service import ServerService
-from tenantshift.postgres.databases import format_retired_name
 from tenantshift.postgres.driver import PostgresDriver
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.protocol import postgres
@@ -23,7 +22,8 @@ WHERE rolcanlogin AND NOT rolsuper AND rolpassword IS NOT NULL
     AND coalesce(rolvaliduntil > now(), true) ORDER BY 1
 """
 _OWNERS_QUERY = """
-SELECT datname, pg_get_userbyid(datdba) FROM pg_database WHERE datname = ANY(%s::name[])
+SELECT tenant, pg_get_userbyid(datdba) FROM unnest(%s::text[], %s::bigint[]) copies(tenant, epoch)
+JOIN tenantshift.databases USING (tenant, epoch) JOIN pg_database ON datname = name
 """
 
 
@@ -103,22 +103,16 @@ class Directory:
         return [postgres.UnmanagedDatabase(name, usage.get_footprint(name)) for name in names]
 
     async def _read_owners(self, copies: list[CopyId]) -> dict[str, str]:
-        """A handoff may rename a database during the query, so both of its names are tried."""
+        tenants, epochs = [copy.tenant for copy in copies], [copy.epoch for copy in copies]
         async with self._query_slots:
-            tenants = {
-                name: copy.tenant
-                for copy in copies
-                for name in (self._names.get_name(copy), format_retired_name(copy))
-            }
-            rows = await self._server.fetch_rows(_OWNERS_QUERY, list(tenants))
-        return {tenants[name]: owner for name, owner in rows}
+            return dict(await self._server.fetch_rows(_OWNERS_QUERY, tenants, epochs))
 
     def _require_active(self, copy: CopyId) -> None:
         if self._ledger.state.get_role(copy) is not CopyRole.ACTIVE:
             raise StaleEpochError(f"the server has no active copy {copy}")
 
     def _get_location(self, copy: CopyId) -> postgres.DatabaseLocation:
-        server = self._server
+        server, entry = self._server, self._names.get_entry(copy)
         return postgres.DatabaseLocation(
-            server.host, server.port, self._names.get_name(copy), copy.epoch, server.generation
+            server.host, server.port, entry.name, copy.epoch, server.generation, entry.types_epoch
         )

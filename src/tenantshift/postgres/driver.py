@@ -11,13 +11,15 @@ from tenantshift.postgres.committer import Committer
 from tenantshift.postgres.databases import (
     TEMPLATE_PREFIX,
     DatabaseNames,
+    Rename,
     check_tenant_name,
     format_database_name,
     format_retired_name,
 )
-from tenantshift.postgres.fence import Fence, build_access_statement
+from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.ledger_store import LedgerStore
-from tenantshift.postgres.lifecycle import DatabaseLifecycle, build_rename_statements
+from tenantshift.postgres.lifecycle import DatabaseLifecycle, build_rename_effects
+from tenantshift.postgres.session import SqlError
 from tenantshift.postgres.transfer.export import Export, ExportContext
 from tenantshift.postgres.transfer.imports import Import, ImportContext, build_interruption_error
 from tenantshift.postgres.transfer.messages import ApplyBatch
@@ -79,6 +81,7 @@ class PostgresDriver:
             if entry.role in records.IMPORT_ROLES
         }
         self._cutovers: dict[CopyId, asyncio.Event] = {}  # by the source's copy
+        self._rename: Rename | None = None  # commits with the committer's current record
         self.committer = Committer(server, store, self._build_effects, self._update_volatile_state)
         self.can_stream = False
 
@@ -110,53 +113,58 @@ class PostgresDriver:
         if isinstance(record, records.HandoffCommitted):
             await self._stop_export(record.move)
             await self._get_fence(record.move).terminate_sessions()  # Autovacuum ignores the fence.
-        await self.committer.commit_record(record)
+        try:
+            await self.committer.commit_record(record)
+        except SqlError as error:
+            if isinstance(record, records.ImportActivated):  # The source has handed off.
+                raise UnavailableError(f"cannot activate copy {record.copy}: {error}") from None
+            raise
 
     async def _build_effects(self, record: records.Record) -> list[str]:
+        self._rename = None
         match record:
             case records.HandoffCommitted(move=MoveSpec(source_copy=copy)):
-                names = self.names.get_name(copy), format_retired_name(copy)
-                return build_rename_statements(*names, is_allowed=False)
-            case records.ImportActivated(copy=copy):
-                return [build_access_statement(format_database_name(copy), is_allowed=True)]
+                self._rename = self.names.plan_rename(copy, format_retired_name(copy))
+                return build_rename_effects(self._rename, is_allowed=False)
+            case records.ImportActivated(copy=copy) | records.CreationFinished(copy=copy):
+                await self._close_import(copy)
+                self._rename = await self.lifecycle.plan_activation(copy)
             case records.CopyRevived(copy=copy, revived=revived):
                 await self._close_import(copy)
-                if original_name := self.names.get_original_name(copy):
-                    await self.names.store_original_name(revived, original_name)
-                names = self.names.get_name(copy), format_database_name(revived)
-                return build_rename_statements(*names, is_allowed=True)
+                self._rename = await self.lifecycle.plan_activation(copy, revived)
+            case records.ImportPrepared(copy=copy):
+                await self.names.check_name_unused(self.names.get_original_name(copy))
             case (
                 records.ImportStarted(move=MoveSpec(target_copy=copy))
                 | records.CreationStarted(spec=TenantSpec(copy=copy))
             ):
                 # Otherwise a rollback would drop a database that is not this copy.
-                await self.lifecycle.check_name_unused(format_database_name(copy))
-        return []
+                await self.names.check_name_unused(format_database_name(copy))
+        return build_rename_effects(self._rename, is_allowed=True) if self._rename else []
 
     async def _update_volatile_state(self, record: records.Record) -> None:
+        if rename := self._rename:
+            self.lifecycle.apply_rename(rename)
+            self.usage.reserved_databases.discard(rename.entry.name)
         match record:
             case records.HandoffCommitted(move=move):
                 self._end_cutover(move)
             case (
                 records.ImportStarted(move=MoveSpec(target_copy=copy))
                 | records.CreationStarted(spec=TenantSpec(copy=copy))
-                | records.CreationFinished(copy=copy)
-                | records.DeletionFinished(copy=copy)
             ):
                 self._track_reservation(copy)
-            case records.ImportActivated(copy=copy):
-                self._track_reservation(copy)
-                await self._close_import(copy)
 
     def _track_reservation(self, copy: CopyId) -> None:
-        entry = self.ledger.state.copies.get(copy)
-        if entry and entry.reservation is not None:
-            self.usage.reserved_databases.add(format_database_name(copy))
-        else:
-            self.usage.reserved_databases.discard(format_database_name(copy))
+        entry = self.ledger.state.copies[copy]
+        if entry.reservation is not None and not self.names.has_original_name(copy):
+            self.usage.reserved_databases.add(self.names.get_name(copy))
 
     async def confirm_primary(self) -> None:
         await self.committer.confirm_primary()
+
+    async def confirm_redundancy(self, copy: CopyId) -> None:
+        await self.confirm_primary()
 
     def get_usage(self) -> Footprint:
         return self.usage.get_usage()
@@ -193,11 +201,14 @@ class PostgresDriver:
         export = self.ledger.state.exports.get(entry.copy.tenant)
         if export and export.move.source_copy == entry.copy:
             await self.close_export(export.move)
+        name = self.names.get_name(entry.copy)
         await self.lifecycle.delete_database(entry)
+        self.usage.reserved_databases.discard(name)
 
     async def copy_until_caught_up(self, move: MoveSpec, report_progress: ProgressCallback) -> None:
         if move.target_copy not in self._exports:
             database = self.names.get_name(move.source_copy)
+            await self._get_fence(move).check_open()
             footprint = await self.usage.measure_database(database)
             original_name = self.names.get_original_name(move.source_copy)
             self._exports[move.target_copy] = Export(

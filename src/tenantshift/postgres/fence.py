@@ -1,15 +1,16 @@
 """Stops every write to one database.
 
 `ALLOW_CONNECTIONS false` survives a crash and, unlike `CONNECTION LIMIT 0`, also keeps superusers
-out. The export's own sessions are already connected and never need to reconnect.
+out. The export's own sessions are already connected and never need to reconnect. The column
+`is_frozen` distinguishes this fence from a database that its operator has closed.
 """
 
 import asyncio
 from collections.abc import Sequence
 
-from tenantshift.postgres.quoting import quote_identifier
+from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.server import POLL_INTERVAL_SECONDS, PostgresServer
-from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.errors import FailureCause, RefusedError, UnavailableError
 
 _STARTING_BACKENDS_QUERY = """
 SELECT pid FROM pg_locks
@@ -29,10 +30,7 @@ _PREPARED_TRANSACTIONS_QUERY = """
 SELECT format('prepared transaction %%L is unresolved', gid) FROM pg_prepared_xacts
 WHERE database = %s AND coalesce(prepared < now() - make_interval(secs => %s), true)
 """
-
-
-def build_access_statement(database: str, is_allowed: bool) -> str:
-    return f"ALTER DATABASE {quote_identifier(database)} ALLOW_CONNECTIONS {is_allowed}"
+_FROZEN_QUERY = "SELECT FROM tenantshift.databases WHERE name = %s AND is_frozen"
 
 
 class Fence:
@@ -47,6 +45,7 @@ class Fence:
         Transactions that are already open get `grace_seconds` to end, and are never terminated.
         """
         get_time = asyncio.get_running_loop().time
+        await self.check_open()
         await self.set_access(is_allowed=False)
         blocked_at = get_time()
         while blocker := await self.find_long_transaction(get_time() - blocked_at):
@@ -61,13 +60,33 @@ class Fence:
         query = "SELECT FROM pg_database WHERE datname = %s AND NOT datallowconn"
         return bool(await self._server.fetch_rows(query, self._database))
 
+    async def is_closed(self) -> bool:
+        """Return whether the operator, rather than this fence, keeps connections out."""
+        return await self.is_blocked() and not await self._is_frozen()
+
+    async def check_open(self) -> None:
+        """No session could copy a closed database."""
+        if await self.is_closed():
+            raise RefusedError(
+                f'database "{self._database}" has ALLOW_CONNECTIONS false: set it to true, and '
+                "keep clients out with REVOKE CONNECT",
+                cause=FailureCause.TENANT,
+            )
+
+    async def _is_frozen(self) -> bool:
+        return bool(await self._server.fetch_rows(_FROZEN_QUERY, self._database))
+
     async def unblock_writes(self) -> None:
-        if await self.is_blocked():
+        if await self._is_frozen() and await self.is_blocked():
             await self.set_access(is_allowed=True)
 
     async def set_access(self, is_allowed: bool) -> None:
         """A crash may lose this change, but it also ends the generation that relies on it."""
-        await self._server.execute(build_access_statement(self._database, is_allowed))
+        await self._server.execute(
+            f"ALTER DATABASE {quote_identifier(self._database)} ALLOW_CONNECTIONS {is_allowed}",
+            f"UPDATE tenantshift.databases SET is_frozen = {not is_allowed} "
+            f"WHERE name = {quote_literal(self._database)}",
+        )
 
     async def terminate_sessions(self) -> None:
         """A backend that has passed the access check is in `pg_locks` before `pg_stat_activity`."""

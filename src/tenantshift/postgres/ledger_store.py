@@ -9,6 +9,7 @@ import msgspec
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.handoff.records import Record
 from tenantshift.handoff.state import LedgerState
+from tenantshift.postgres.migrations import DATABASES_TABLE, migrate_schema
 from tenantshift.postgres.quoting import quote_bytes, quote_literal
 from tenantshift.postgres.server import APPLICATION_NAME, POLL_INTERVAL_SECONDS, PostgresServer
 from tenantshift.postgres.session import Session, SqlError
@@ -16,19 +17,17 @@ from tenantshift.protocol.errors import NotPrimaryError, UnsupportedVersionError
 from tenantshift.protocol.membership import ServerAssignment
 from tenantshift.protocol.types import LogPosition
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 RECORDS_PER_SNAPSHOT = 512
 STANDBY_TIMEOUT_SECONDS = 2.5
 
-_SCHEMA = """
+_SCHEMA = f"""
 CREATE SCHEMA tenantshift;
 CREATE TABLE tenantshift.server (
     format_version int NOT NULL, assignment json NOT NULL, generation bigint NOT NULL,
     log_index bigint NOT NULL, snapshot bytea NOT NULL);
 CREATE TABLE tenantshift.log (log_index bigint PRIMARY KEY, record bytea NOT NULL);
-CREATE TABLE tenantshift.original_names (
-    tenant text, epoch bigint, name text NOT NULL, is_in_use boolean NOT NULL,
-    PRIMARY KEY (tenant, epoch));
+{DATABASES_TABLE};
 CREATE TABLE tenantshift.footprints (
     database_oid oid PRIMARY KEY, file_count bigint NOT NULL, size_bytes bigint NOT NULL)
 """
@@ -65,7 +64,7 @@ async def read_identity(session: Session) -> StoredIdentity | None:
     if not await session.fetch_value("SELECT to_regclass('tenantshift.server')"):
         return None
     version = await session.fetch_value("SELECT format_version FROM tenantshift.server")
-    if version != FORMAT_VERSION:
+    if version > FORMAT_VERSION:
         raise UnsupportedVersionError(
             f"the schema tenantshift has format_version={version}: upgrade this agent"
         )
@@ -135,6 +134,7 @@ class LedgerStore:
         await server.terminate_backends(pids)
         session = await server.open_session(server.maintenance_database)
         ledger, log_index = await read_ledger(session)
+        await migrate_schema(session, ledger.state)
         store = cls(session, ledger, LogPosition(server.generation, log_index))
         await store._wait_for_standbys()
         return store

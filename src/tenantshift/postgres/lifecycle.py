@@ -4,15 +4,23 @@ import asyncio
 import contextlib
 from collections.abc import Callable, Mapping
 
+import structlog
+
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.handoff.service import ServerService
-from tenantshift.postgres.databases import DatabaseNames, format_database_name
+from tenantshift.postgres.databases import (
+    DatabaseEntry,
+    DatabaseNames,
+    Rename,
+    format_retired_name,
+)
 from tenantshift.postgres.drop_queue import DropQueue
-from tenantshift.postgres.fence import Fence, build_access_statement
+from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.row_tables import create_row_table, create_seeded_database
 from tenantshift.postgres.schema.roles import provide_roles, read_roles
 from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import SessionLostError
 from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.commands import CopyEntry
 from tenantshift.protocol.errors import NotFoundError, RefusedError
@@ -22,13 +30,19 @@ from tenantshift.protocol.types import CopyId, TenantSpec
 MAX_CONCURRENT_CHANGES = 8
 """Bounds the connections that creations, and separately deletions, take from the tenants."""
 
+logger = structlog.get_logger()
+
 
 def build_rename_statements(old_name: str, new_name: str, is_allowed: bool) -> list[str]:
     """PostgreSQL refuses to rename a database that has a session or a prepared transaction."""
-    return [
-        f"ALTER DATABASE {quote_identifier(old_name)} RENAME TO {quote_identifier(new_name)}",
-        build_access_statement(new_name, is_allowed),
-    ]
+    subject = f"ALTER DATABASE {quote_identifier(old_name)}"
+    renames = [f"{subject} RENAME TO {quote_identifier(new_name)}"] if old_name != new_name else []
+    return [f"{subject} ALLOW_CONNECTIONS {is_allowed}", *renames]
+
+
+def build_rename_effects(rename: Rename, is_allowed: bool) -> list[str]:
+    statements = build_rename_statements(rename.entry.name, rename.new_entry.name, is_allowed)
+    return statements + rename.build_entry_statements()
 
 
 class DatabaseLifecycle:
@@ -59,10 +73,13 @@ class DatabaseLifecycle:
             await provide_roles(self._server, roles)
 
     async def create_database(self, spec: TenantSpec) -> None:
-        name = format_database_name(spec.copy)
+        name = self._names.get_name(spec.copy)
         required = estimate_seeded_footprint(spec.seed_file_count, spec.seed_size_bytes)
         await self._service.extend_reservation(spec.copy, required)
         async with self._creation_slots:
+            await self._names.store_original_name(
+                spec.copy, self._names.get_original_name(spec.copy)
+            )
             await self._create_owner_role()
             await self._usage.drop_database(name)  # An earlier primary may have started it.
             await create_seeded_database(self._server, name, spec)
@@ -76,13 +93,13 @@ class DatabaseLifecycle:
 
     async def adopt_database(self, copy: CopyId, name: str) -> None:
         async with self._adoption_lock:
-            if self._names.is_adopted(copy):
+            if self._names.has_original_name(copy):
                 return
             if name not in await self._names.list_unmanaged_databases():
                 raise NotFoundError(f'database "{name}" does not exist, or is already a tenant')
-            if await Fence(self._server, name).is_blocked():  # A move would remove that setting.
-                raise RefusedError(f'database "{name}" has ALLOW_CONNECTIONS false: set it to true')
-            await self._names.store_original_name(copy, name, is_in_use=True)
+            await Fence(self._server, name).check_open()
+            self._usage.reserved_databases.discard(self._names.get_name(copy))
+            await self._names.store_entry(copy, DatabaseEntry(name, name, copy.epoch))
             await self._usage.measure_database(name)
 
     async def create_row_table(self, copy: CopyId, table: str) -> None:
@@ -99,33 +116,60 @@ class DatabaseLifecycle:
 
     async def delete_database(self, entry: CopyEntry) -> None:
         """A database whose adoption did not finish is never dropped."""
-        copy = entry.copy
+        copy, names = entry.copy, self._names
         async with self._deletion_slots:
-            is_kept = entry.keep_data or (self._names.is_adopted(copy) and entry.reservation)
-            if not is_kept:
-                await self._drop_queue.drop_database(self._names.get_name(copy))
-            elif not self._names.is_adopted(copy):
+            if entry.keep_data:
                 await self._restore_name(copy)
-            await self._names.delete_original_name(copy)
+            elif not (names.has_original_name(copy) and entry.reservation):
+                # A repeated DROP of the original name could reach somebody else's new database.
+                if names.has_original_name(copy) and await names.has_database(names.get_name(copy)):
+                    await self._rename_database(copy, format_retired_name(copy), is_allowed=False)
+                await self._drop_queue.drop_database(names.get_name(copy))
+            await names.delete_entry(copy)
 
     async def get_release_name(self, copy: CopyId) -> str:
-        name = self._names.get_original_name(copy) or copy.tenant
-        if not self._names.is_adopted(copy):
-            await self.check_name_unused(name)
+        name = self._names.get_original_name(copy)
+        if not self._names.has_original_name(copy):
+            await self._names.check_name_unused(name)
         return name
 
-    async def check_name_unused(self, name: str) -> None:
-        if await self._server.fetch_rows("SELECT FROM pg_database WHERE datname = %s", name):
-            raise RefusedError(f'the server has another database called "{name}": rename that one')
+    async def plan_activation(self, copy: CopyId, new_copy: CopyId | None = None) -> Rename:
+        """End the sessions of `copy`, so that it can get its original name.
+
+        An activation must not fail, so it keeps its name if another database has just taken that.
+        """
+        name, original_name = self._names.get_name(copy), self._names.get_original_name(copy)
+        if name != original_name:
+            await Fence(self._server, name).terminate_sessions()
+            if await self._names.has_database(original_name):
+                logger.warning("database_name_taken", database=name, original_name=original_name)
+            else:
+                name = original_name
+        return self._names.plan_rename(copy, name, new_copy)
+
+    def apply_rename(self, rename: Rename) -> None:
+        self._names.apply_rename(rename)
+        self._usage.rename_database(rename.entry.name, rename.new_entry.name)
 
     async def _restore_name(self, copy: CopyId) -> None:
         """The database keeps its current name if the original has been taken meanwhile."""
-        name = self._names.get_name(copy)
-        fence = Fence(self._server, name)
+        if not self._names.has_original_name(copy):
+            try:
+                await self._rename_database(
+                    copy, await self.get_release_name(copy), is_allowed=True
+                )
+            except RefusedError:
+                await Fence(self._server, self._names.get_name(copy)).unblock_writes()
+
+    async def _rename_database(self, copy: CopyId, new_name: str, is_allowed: bool) -> None:
+        fence = Fence(self._server, self._names.get_name(copy))
+        is_allowed = is_allowed and not await fence.is_closed()
+        await fence.set_access(is_allowed=False)
+        await fence.terminate_sessions()
+        rename = self._names.plan_rename(copy, new_name)
         try:
-            new_name = await self.get_release_name(copy)
-            await fence.set_access(is_allowed=False)
-            await fence.terminate_sessions()
-            await self._server.execute(*build_rename_statements(name, new_name, is_allowed=True))
-        except RefusedError:
-            await fence.unblock_writes()
+            await self._server.execute(*build_rename_effects(rename, is_allowed))
+        except SessionLostError:  # The next generation reads whether the rename committed.
+            self._server.close()
+            raise
+        self.apply_rename(rename)

@@ -127,6 +127,12 @@ class UsageTracker:
         self._remove_database(name)
         self._changed_during_refresh.add(name)
 
+    def rename_database(self, name: str, new_name: str) -> None:
+        if name != new_name and name in self._databases:
+            self._remove_database(new_name)  # A refresh may have seen the new name already.
+            self._databases[new_name] = self._databases.pop(name)
+            self._changed_during_refresh.update((name, new_name))
+
     async def refresh(self) -> None:
         """Update the load, then measure new databases and some of those that were written to."""
         catchup_count = await self._catchup_counter.count_new_transactions()

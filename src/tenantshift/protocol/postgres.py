@@ -88,6 +88,8 @@ class DatabaseLocation(Struct, frozen=True, array_like=True):
     database: str
     epoch: int
     generation: int  # as in `PrimaryAddress`
+    types_epoch: int = 0
+    """The latest epoch that changed type OIDs. Clients may have cached the old ones."""
 
 
 class OwnedLocation(Struct, frozen=True, tag=True):

@@ -110,6 +110,14 @@ class ConnectionPool:
         except psycopg.OperationalError as error:
             raise UnavailableError(describe_error(error)) from None
         abort_on_fatal_notice(connection)
+        with contextlib.ExitStack() as cleanup:
+            # Every epoch has the same name. Only a copy that is still active has had it all along.
+            cleanup.callback(connection.pgconn.finish)
+            if isinstance(
+                reply := await locate_database(self.client, tenant, destination), Redirect
+            ):
+                return reply
+            cleanup.pop_all()
         address = PrimaryAddress(location.host, location.port, location.generation)
         self._trackers[destination.endpoint.name].add_connection(connection, address)
         return connection

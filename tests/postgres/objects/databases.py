@@ -47,7 +47,7 @@ class DatabasePair:
         (self.tenant,) = self._cluster.create_tenants(SOURCE, file_count=0)
         self.role_prefix = self.tenant.replace("-", "_")
         self._reference = self._create_database(REFERENCE, f"{self.tenant}_reference")
-        self._create_database(SOURCE, f"{self.tenant}_e1")
+        self._create_database(SOURCE, self.tenant)
         self._pooled = servers.wait_for_pooled_conninfo(self.tenant)
         self.write_to_both(case["during move"])
 
@@ -132,10 +132,9 @@ class DatabasePair:
 
     def find_difference(self):
         tenant = self._cluster.get_tenants()[self.tenant]
-        name = f"{self.tenant}_e{tenant['epoch']}"
         return format_difference(
             self._describe_database(REFERENCE, f"{self.tenant}_reference", self._reference),
-            self._describe_database(tenant["server"], name, self._pooled),
+            self._describe_database(tenant["server"], self.tenant, self._pooled),
         )
 
     def assert_equal(self):

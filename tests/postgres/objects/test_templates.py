@@ -51,7 +51,7 @@ def move_together(servers, pairs, strategy):
     for pair, operation_id in [(pair, pair.start_move(strategy)) for pair in pairs]:
         move = pair.finish_move(operation_id)
         assert move["phase"] == "succeeded", move["error"]
-        with open_connection(servers.get_conninfo(TARGET, f"{pair.tenant}_e2")) as connection:
+        with open_connection(servers.get_conninfo(TARGET, pair.tenant)) as connection:
             oids += connection.execute("SELECT 'plan'::regclass::oid").fetchone()
     return oids
 

@@ -1,0 +1,41 @@
+"""Upgrades the schema `tenantshift` from an earlier `format_version`."""
+
+from tenantshift.handoff.state import LedgerState
+from tenantshift.postgres.databases import DatabaseEntry, format_original_name
+from tenantshift.postgres.quoting import quote_literal
+from tenantshift.postgres.session import Session
+from tenantshift.protocol.types import CopyId
+
+DATABASES_TABLE = """
+CREATE TABLE tenantshift.databases (
+    tenant text, epoch bigint, name name NOT NULL, original_name name NOT NULL,
+    types_epoch bigint NOT NULL, is_frozen boolean NOT NULL DEFAULT false,
+    PRIMARY KEY (tenant, epoch));
+CREATE INDEX ON tenantshift.databases (name)
+"""
+
+
+async def migrate_schema(session: Session, state: LedgerState) -> None:
+    """Version 1 derived most names from the epoch. Each database keeps its name until it moves."""
+    if await session.fetch_value("SELECT format_version FROM tenantshift.server") != 1:
+        return
+    query = "SELECT tenant, epoch, name, is_in_use FROM tenantshift.original_names"
+    originals = {CopyId(row[0], row[1]): row[2:] for row in await session.fetch_rows(query)}
+    statements = [DATABASES_TABLE]
+    for copy, entry in state.copies.items():
+        original_name, is_in_use = originals.get(copy, (format_original_name(copy.tenant), False))
+        name = original_name if is_in_use else f"{copy.tenant}_e{copy.epoch}"
+        if entry.move and entry.move.source_copy == copy:
+            name = f"{copy.tenant}_e{copy.epoch}_old"
+        statements.append(DatabaseEntry(name, original_name, copy.epoch).build_upsert(copy))
+    for tenant in state.exports:
+        statements.append(
+            "UPDATE tenantshift.databases SET is_frozen = true "
+            f"WHERE tenant = {quote_literal(tenant)} "
+            "AND name IN (SELECT datname FROM pg_database WHERE NOT datallowconn)"
+        )
+    await session.commit_durably(
+        *statements,
+        "DROP TABLE tenantshift.original_names",
+        "UPDATE tenantshift.server SET format_version = 2",
+    )
