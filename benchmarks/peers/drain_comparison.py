@@ -24,7 +24,7 @@ from typing import NamedTuple
 from benchmarks.common import format_range
 from benchmarks.peers.roofline import measure_cutover_floor, measure_file_phases, sync_file_system
 from benchmarks.peers.scripted_peer import ScriptedPeer
-from benchmarks.reference import MAX_LATENCY_RATIO
+from benchmarks.rebuild.result import MAX_LATENCY_RATIO
 from benchmarks.removal import remove_cluster_directory
 from tenantshift.verification.cluster import LocalCluster, SeededTenant, create_cluster_directory
 from tenantshift.verification.contents import check_seeded_rows

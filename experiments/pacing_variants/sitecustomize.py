@@ -1,6 +1,6 @@
 """Pacing variants that were not chosen. The results are in journal/bulk-io.md.
 
-    PYTHONPATH=$PWD/experiments/pacing_variants VARIANT=slow_start python -m benchmarks.reference
+    PYTHONPATH=$PWD/experiments/pacing_variants VARIANT=slow_start python -m benchmarks.rebuild
 
 `VARIANTS` has the names.
 """

@@ -1,6 +1,6 @@
 """Divisions of the pacing window that showed no gain. The results are in journal/bulk-io.md.
 
-    PYTHONPATH=$PWD/experiments/window_division DIVISION=halving python -m benchmarks.reference
+    PYTHONPATH=$PWD/experiments/window_division DIVISION=halving python -m benchmarks.rebuild
 
 `halving` gives each job half of the remaining window. `deletions` doubles the deletions' shares.
 """

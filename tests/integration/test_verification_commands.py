@@ -96,14 +96,16 @@ def test_stale_cached_route_is_reported(create_cluster):
     assert check_cached_routes(cluster.get_endpoints()) == []
 
 
-def test_reference_benchmark_passes_its_checks_at_small_scale(run_module):
+def test_rebuild_benchmark_passes_its_checks_at_small_scale(run_module):
     options = [
+        "--preset=shared-disk",
+        "--checked-tenant-count=40",
         "--scale=0.004",
         "--replica-count=1",
         "--requests-per-second=200",
         "--idle-seconds=2",
     ]
-    output = run_module("benchmarks.reference", *options)
+    output = run_module("benchmarks.rebuild", *options)
     assert re.fullmatch(r"rebuild time: [\d.]+ s", output.splitlines()[-1])
 
 

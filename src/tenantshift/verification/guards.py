@@ -2,6 +2,7 @@
 
 import bisect
 import math
+import statistics
 from collections.abc import Iterable
 
 import msgspec
@@ -13,6 +14,7 @@ from tenantshift.verification.pause_probe import SECONDS_AFTER_CUTOVER
 SECONDS_BEFORE_CUTOVER = 1.0
 # With fewer requests, the 99th percentile is one of the two slowest.
 _MIN_REQUEST_COUNT = 200
+_IDLE_WINDOW_COUNT = 5
 
 
 class Distribution(msgspec.Struct, frozen=True):
@@ -37,7 +39,11 @@ class MoveImpact(msgspec.Struct, frozen=True):
 
 
 class ServerLatency(msgspec.Struct, frozen=True):
-    """Latency of a server's stationary tenants while it has a move, and while no server has one."""
+    """Latency of a server's stationary tenants while it has a move, and while no server has one.
+
+    The p99 of `without_moves` is the median over consecutive windows, so that one stall of the
+    machine cannot raise the limit.
+    """
 
     server: str
     during_moves: Distribution
@@ -139,9 +145,25 @@ def measure_server_latencies(history: History) -> list[ServerLatency]:
             and item.due_at not in tenant_intervals.get(item.tenant, ())
         ]
         if min(len(without_moves), len(during_moves)) >= _MIN_REQUEST_COUNT:
-            distributions = map(summarize_durations, (during_moves, without_moves))
-            latencies.append(ServerLatency(server, *distributions))
+            idle = _summarize_idle_latencies(without_moves)
+            latencies.append(ServerLatency(server, summarize_durations(during_moves), idle))
     return [item for item in latencies if math.isfinite(item.without_moves.p99_ms)]
+
+
+def _summarize_idle_latencies(latencies: list[float]) -> Distribution:
+    size = max(_MIN_REQUEST_COUNT, len(latencies) // _IDLE_WINDOW_COUNT)
+    windows = (latencies[end - size : end] for end in range(size, len(latencies) + 1, size))
+    p99_ms = statistics.median(summarize_durations(window).p99_ms for window in windows)
+    return msgspec.structs.replace(summarize_durations(latencies), p99_ms=p99_ms)
+
+
+def measure_idle_pause(history: History) -> Distribution:
+    """Summarizes the longest probe write in each window as long as a cutover's."""
+    windows = group_by(
+        (item for item in history.operations if item.origin is Origin.PAUSE_PROBE),
+        lambda item: (item.tenant, item.due_at // (SECONDS_BEFORE_CUTOVER + SECONDS_AFTER_CUTOVER)),
+    )
+    return summarize_durations(max(map(get_latency, writes)) for writes in windows.values())
 
 
 def _group_load_by_server(history: History) -> dict[str, list[Operation]]:
