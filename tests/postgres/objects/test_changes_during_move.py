@@ -15,6 +15,7 @@ INSERT INTO item (amount) VALUES (1), (2);
 CREATE TABLE card (id int PRIMARY KEY, position int UNIQUE);
 INSERT INTO card SELECT n, n FROM generate_series(1, 6000) n;
 CREATE TABLE unused (id int);
+CREATE TABLE document (body text) WITH (toast.autovacuum_vacuum_threshold = 9);
 CREATE TABLE reading (id int) PARTITION BY LIST (id);
 CREATE TABLE reading_1 PARTITION OF reading FOR VALUES IN (1);
 CREATE VIEW answer AS SELECT 1 AS value;
@@ -46,6 +47,9 @@ SCHEMA_CHANGES = {
     "ALTER TABLE item ALTER id SET DEFAULT 0": "item",
     "ALTER TABLE item ADD CHECK (amount > 0)": "item",
     "ALTER TABLE item ENABLE ROW LEVEL SECURITY": "item",
+    "ALTER TABLE document SET (toast.autovacuum_enabled = false)": "document",
+    "ALTER TABLE document RESET (toast.autovacuum_vacuum_threshold)": "document",
+    "GRANT SELECT (ctid) ON item TO PUBLIC": "item",
     "ALTER TABLE unused SET UNLOGGED": "unused",
     "ALTER TABLE reading DETACH PARTITION reading_1": "reading_1",
     "CREATE INDEX CONCURRENTLY by_amount ON item (amount)": "by_amount",

@@ -1,12 +1,15 @@
 import pytest
 
+from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.schema.schema_roles import SchemaRole, normalize_script
 
 
 def normalize_for_each_role(script):
     return {
-        normalize_script(f"\n{script.format(name)}\n".encode(), [SchemaRole(1, name, name)])
-        for name in ("acme", "globex", '"Ana ""A"""')
+        normalize_script(
+            f"\n{script.format(quote_identifier(name))}\n".encode(), [SchemaRole(1, name)]
+        )
+        for name in ("acme", "globex", 'Ana "A"')
     }
 
 

@@ -2,6 +2,8 @@
 
 from typing import NamedTuple
 
+from tenantshift.postgres.schema.foreign_keys import CONSTRAINT_TRIGGERS
+
 FIRST_USER_OID = 16384
 _TEMPORARY_SCHEMAS = "(SELECT oid FROM pg_namespace WHERE nspname ~ '^pg_(toast|temp_)')"
 
@@ -101,6 +103,8 @@ _RELATION_KINDS = (
         f"""'relation', name, relkind, relpersistence, relrowsecurity, relforcerowsecurity,
             relreplident, relispartition, nullif(reloftype, 0)::regtype,
             {_sort_options("reloptions")},
+            (SELECT 'toast ' || {_sort_options("t.reloptions")}::text
+             FROM pg_class t WHERE t.oid = o.reltoastrelid),
             CASE WHEN relam >= {FIRST_USER_OID} THEN
                 (SELECT amname FROM pg_am a WHERE a.oid = relam) END,
             CASE WHEN reltablespace <> 0 THEN
@@ -108,14 +112,17 @@ _RELATION_KINDS = (
             END,
             {_format_access("rel", "CASE relkind WHEN 'S' THEN 's' ELSE 'r' END")}""",
     ),
+    # Since version 17, a partition shows the identity of its parent's column.
     _describe_relation_part(
         "pg_attribute",
         "attrelid",
         f"""'column', name || '.' || attname,
             CASE WHEN attrelid >= {FIRST_USER_OID} THEN
-                'position ' || rank() OVER (PARTITION BY attrelid ORDER BY attnum) END,
-            format_type(atttypid, atttypmod), nullif(attcollation, 0)::regcollation, attnotnull,
-            atthasdef, attidentity, attgenerated, attstorage, attcompression, attislocal,
+                concat('position ', rank() OVER (PARTITION BY attrelid ORDER BY attnum)) END,
+            format_type(atttypid, atttypmod), nullif(attcollation, 0)::regcollation,
+            CASE WHEN attnotnull THEN 'NOT NULL' END, CASE WHEN atthasdef THEN 'DEFAULT' END,
+            CASE WHEN NOT is_partition THEN attidentity END,
+            attgenerated, attstorage, attcompression, attislocal,
             nullif(attstattarget, CASE WHEN attnum > 0 THEN -1 ELSE 0 END),
             {_sort_options("attoptions")}, {_format_acl("attacl", "NULL")}""",
         """(SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef
@@ -171,6 +178,49 @@ _RELATION_KINDS = (
         f"""'policy', polname, 'on', name, polcmd, polpermissive,
             ARRAY(SELECT {_format_role("id")} COLLATE "C" FROM unnest(polroles) id ORDER BY 1)""",
         "concat(pg_get_expr(polqual, polrelid), ',', pg_get_expr(polwithcheck, polrelid))",
+    ),
+)
+
+_EXPRESSION_COLUMNS = {
+    "pg_rewrite": "ev_qual, ev_action",
+    "pg_constraint": "conbin",
+    "pg_trigger": "tgqual",
+    "pg_policy": "polqual, polwithcheck",
+    "pg_attrdef": "adbin",
+    "pg_proc": "prosqlbody",
+}
+_EXPRESSION_TREE = " ".join(
+    f"WHEN '{catalog}'::regclass THEN (SELECT concat({columns}) FROM {catalog} WHERE oid = objid)"
+    for catalog, columns in _EXPRESSION_COLUMNS.items()
+)
+_EXPRESSION_CATALOGS = ", ".join(
+    (*_EXPRESSION_COLUMNS, "pg_class", "pg_type", "pg_statistic_ext", "pg_publication_rel")
+)
+
+# What equal dumps do not imply. The sources have no `xmin`, because all objects are users' own.
+_BEHAVIOR_KINDS = (
+    # An expression can use the same `=` with and without a schema, so its uses are counted.
+    _Kind(
+        f"""(SELECT DISTINCT classid, objid, refclassid, refobjid FROM pg_depend
+             WHERE objid >= {FIRST_USER_OID} AND refobjid >= {FIRST_USER_OID} AND deptype = 'n'
+                AND classid = ANY('{{{_EXPRESSION_CATALOGS}}}'::regclass[])
+                AND refclassid = ANY(
+                    '{{pg_operator, pg_proc, pg_collation, pg_opclass}}'::regclass[])) o,
+            pg_identify_object(classid, objid, 0) dependent,
+            pg_identify_object(refclassid, refobjid, 0) referenced
+            WHERE (classid, objid) NOT IN (TABLE extension_members)
+                AND dependent.identity IS NOT NULL
+                AND (referenced.type, referenced.schema) <> ('collation', 'pg_catalog')""",
+        f"""'the', dependent.type, dependent.identity, 'uses', referenced.type, referenced.identity,
+            CASE WHEN referenced.type = 'operator' AND referenced.identity ~ '\\.=\\(' THEN
+                regexp_count(CASE classid {_EXPRESSION_TREE} END, concat(':opno ', refobjid, ' '))
+            END""",
+        "objid",
+    ),
+    _Kind(
+        f"({CONSTRAINT_TRIGGERS}) o WHERE trigger_count > 1",
+        """'the constraint', conname, 'of', conrelid::regclass, 'acts on', tgrelid::regclass,
+            'at position', position, prefix, tgtype""",
     ),
 )
 
@@ -271,14 +321,15 @@ _OTHER_KINDS = (
         "the comment on",
         "classoid, objoid, objsubid",
         "md5(description)",
-        "classoid <> 'pg_largeobject'::regclass",
+        # DROP SUBSCRIPTION leaves the comment.
+        "classoid NOT IN ('pg_largeobject'::regclass, 'pg_subscription'::regclass)",
     ),
     _describe_annotation(
         "pg_seclabel",
         "the security label on",
         "classoid, objoid, objsubid",
         "provider, label",
-        "true",
+        "classoid <> 'pg_subscription'::regclass",
     ),
     _describe_annotation(
         "pg_depend",
@@ -302,6 +353,9 @@ _LINES = " UNION ALL ".join(
         FROM {kind.source} AND ({kind.oid} >= {FIRST_USER_OID}
             OR o.xmin::text::int8 > (TABLE last_initial_xid) OR {kind.is_changed})"""
     for kind in (*_RELATION_KINDS, *_TEXT_SEARCH_KINDS, *_OTHER_KINDS)
+) + "".join(
+    f""" UNION ALL SELECT concat_ws(' ', {kind.fields}), false FROM {kind.source}"""
+    for kind in _BEHAVIOR_KINDS
 )
 
 
@@ -316,14 +370,15 @@ def build_inventory_query(role_oids: list[int], include_unchanged: bool) -> str:
     roles AS (
         SELECT jsonb_object_agg(oid, label) AS labels FROM (
             SELECT oid, 'superuser' FROM pg_authid WHERE rolsuper
-            UNION ALL SELECT oid, '$' || position
+            UNION ALL SELECT oid, concat('$', position)
             FROM unnest(ARRAY{role_oids}::oid[]) WITH ORDINALITY numbered(oid, position)
         ) labeled(oid, label)),
     extension_members AS (
         SELECT classid, objid FROM pg_depend
         WHERE refclassid = 'pg_extension'::regclass AND deptype = 'e'),
     relations AS MATERIALIZED (
-        SELECT c.oid, relkind, relowner, format('%I.%I', nspname, relname) AS name
+        SELECT c.oid, relkind, relowner, relispartition AS is_partition,
+            format('%I.%I', nspname, relname) AS name
         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
         WHERE relnamespace NOT IN {_TEMPORARY_SCHEMAS})
     SELECT coalesce(string_agg(line, E'\\n' ORDER BY line) FILTER (WHERE NOT is_built_in), ''),
@@ -331,5 +386,5 @@ def build_inventory_query(role_oids: list[int], include_unchanged: bool) -> str:
     FROM ({_LINES} OFFSET 0) inventory(description, is_built_in),
         -- A name that becomes a keyword, such as `json`, changes its quotes or its qualifier.
         LATERAL (SELECT replace(replace(description, 'pg_catalog.', ''), '"', '')) plain(line)
-    WHERE description NOT LIKE 'the %pg\\_temp.%'
+    WHERE description !~ '^the .*pg_temp(_[0-9]+)?\\.'
     """

@@ -91,9 +91,20 @@ async def apply_properties(
     ]
     for role, settings in properties.settings.items():
         subject = f"ROLE {quote_identifier(role)} IN {target}" if role else target
-        statements += [f"ALTER {subject} {build_set_clause(setting)}" for setting in settings]
+        statements += [_build_setting_change(subject, setting) for setting in settings]
     await server.execute(*statements)
     await check_properties(server, database, properties)
+
+
+def _build_setting_change(subject: str, setting: str) -> str:
+    """SET would normalize the spaces and quotes of a path that was stored with FROM CURRENT."""
+    name, _, value = setting.partition("=")
+    if name != "search_path":
+        return f"ALTER {subject} {build_set_clause(setting)}"
+    return (
+        f"SELECT set_config('search_path', {quote_literal(value)}, true); "
+        f"ALTER {subject} SET search_path FROM CURRENT; RESET search_path"
+    )
 
 
 async def check_properties(

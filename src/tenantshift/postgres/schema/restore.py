@@ -10,12 +10,13 @@ import math
 import re
 import zlib
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.schema.definition import SchemaDefinition
 from tenantshift.postgres.schema.inventory import find_different_object
 from tenantshift.postgres.schema.schema_roles import SchemaRole
+from tenantshift.postgres.schema.script import split_script
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session, SqlError
 from tenantshift.protocol.errors import RefusedError
@@ -28,10 +29,6 @@ MIN_PARALLEL_TABLE_COUNT = 16
 TABLES_PER_SESSION = 48
 """Opening a session costs as much CPU time as creating more than ten tables."""
 
-# A piece is a statement, or part of a rule or function body that has unquoted semicolons.
-_PIECE = re.compile(
-    rb"""(?:(?:--|\\)[^\n]*|'[^']*'|"[^"]*"|(\$\w*\$).*?\1|[^;'"$\\-]+|[^;])*;?""", re.DOTALL
-)
 _PREFIX = rb"(?:\s|(?:--|\\)[^\n]*\n)*+"
 _SETTING = re.compile(_PREFIX + rb"(?:SET \w+ = |SELECT pg_catalog\.set_config)")
 _NAME = rb'(?:"[^"]*"|[^\s"])++'
@@ -46,32 +43,27 @@ _TABLE_ADDITION = re.compile(
     + rb"(?:(?:CREATE|ALTER) SEQUENCE |COMMENT ON "
     + rb"|ALTER TABLE %s (?:OWNER TO|ALTER COLUMN %s ADD GENERATED) )" % (_NAME, _NAME)
 )
-_STORAGE_SETTING = re.compile(rb"\nSET default_table(?:space|_access_method) = (?!'';|heap;)")
-
-# Before version 17, a multirange type keeps its creator as owner when its range type gets another.
-_MULTIRANGE_OWNERS = b"""
-DO $$ DECLARE statement text; BEGIN
-    FOR statement IN
-        SELECT format('ALTER TYPE %s OWNER TO %s', m.oid::regtype, r.typowner::regrole)
-        FROM pg_range JOIN pg_type r ON r.oid = rngtypid JOIN pg_type m ON m.oid = rngmultitypid
-        WHERE m.typowner <> r.typowner
-    LOOP EXECUTE statement; END LOOP;
-END $$
-"""
+_STORAGE_SETTING = re.compile(rb"""\nSET default_table(?:space|_access_method) = (?!'';|"heap";)""")
+_PATH_SETTING = re.compile(_PREFIX + rb"SET search_path = ('';)?")
 
 Stage = list[list[int]]
 """For each table, the positions of its pieces."""
-
-
-def split_script(script: bytes) -> list[bytes]:
-    return [match[0] for match in _PIECE.finditer(script)]
 
 
 def plan_parallel_stages(pieces: list[bytes]) -> list[Stage]:
     """Return the stages in the script's order. Their sessions lack the script's settings."""
     if any(map(_STORAGE_SETTING.search, pieces)):
         return []
+    pieces = list(_hide_path_dependent_pieces(pieces))
     return sorted(filter(None, [*_group_table_statements(pieces), _group_index_statements(pieces)]))
+
+
+def _hide_path_dependent_pieces(pieces: list[bytes]) -> Iterator[bytes]:
+    has_path = False
+    for piece in pieces:
+        if match := _PATH_SETTING.match(piece):
+            has_path = not match[1]
+        yield b"" if has_path else piece
 
 
 def _group_table_statements(pieces: list[bytes]) -> list[Stage]:
@@ -111,7 +103,6 @@ class SchemaRestorer:
 
     async def restore_schema(self, database: str, schema: SchemaDefinition) -> None:
         pieces = await asyncio.to_thread(split_script, zlib.decompress(schema.compressed_script))
-        pieces.append(_MULTIRANGE_OWNERS)
         start = 0
         for stage in [*await asyncio.to_thread(plan_parallel_stages, pieces), []]:
             end = stage[0][0] if stage else len(pieces)

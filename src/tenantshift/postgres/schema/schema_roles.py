@@ -4,20 +4,21 @@ import re
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session
 from tenantshift.protocol.errors import RefusedError
 
 # Any order is correct. This one gives the same position to roles that have the same function.
 _SCHEMA_ROLES_QUERY = """
-SELECT r.oid, rolname, quote_ident(rolname)
+SELECT r.oid, rolname
 FROM pg_shdepend JOIN pg_authid r ON (r.tableoid, r.oid) = (refclassid, refobjid)
 WHERE dbid = (SELECT oid FROM pg_database WHERE datname = %s)
     AND classid <> 'pg_largeobject'::regclass AND NOT rolsuper
 GROUP BY 1, 2 ORDER BY count(*) FILTER (WHERE deptype = 'o') DESC, count(*) DESC, rolname
 """
 _NAMED_ROLES_QUERY = """
-SELECT oid, rolname, quote_ident(rolname) FROM pg_authid WHERE rolname = ANY(%s::name[])
+SELECT oid, rolname FROM pg_authid WHERE rolname = ANY(%s::name[])
 """
 _ROLE_COLUMNS_QUERY = """
 SELECT relname, attname, atttypid::regtype::text
@@ -48,7 +49,6 @@ _ROLE_LIST = re.compile(
 class SchemaRole(NamedTuple):
     oid: int
     name: str
-    quoted_name: str
 
 
 async def read_schema_roles(server: PostgresServer, database: str) -> list[SchemaRole]:
@@ -67,7 +67,7 @@ def normalize_script(script: bytes, roles: list[SchemaRole]) -> bytes:
 
     Literals, expressions and function bodies stay as they are.
     """
-    labels = {role.quoted_name.encode(): b"\0%d" % index for index, role in enumerate(roles)}
+    labels = {quote_identifier(role.name).encode(): b"\0%d" % i for i, role in enumerate(roles)}
 
     def replace_role_list(match: re.Match[bytes]) -> bytes:
         if not match[1]:

@@ -25,19 +25,30 @@ class _Catalog(NamedTuple):
     version: str = "hashint8extended(xmin::text::int8, 0)"
 
 
-def _describe_relation_catalog(name: str, column: str, subobject: str = "0") -> _Catalog:
-    address = f"'pg_class'::regclass, {column}, {subobject}"
-    return _Catalog(name, f"{subobject} >= 0 AND {column} NOT IN {_IGNORED_RELATIONS}", address)
+def _describe_relation_catalog(name: str, column: str) -> _Catalog:
+    address = f"'pg_class'::regclass, {column}, 0"
+    return _Catalog(name, f"{column} NOT IN {_IGNORED_RELATIONS}", address)
 
 
 _CATALOGS = (
-    _describe_relation_catalog("pg_attribute", "attrelid", "attnum"),
+    _Catalog(
+        "pg_attribute",
+        f"(attnum > 0 OR attacl IS NOT NULL) AND attrelid NOT IN {_IGNORED_RELATIONS}",
+        "'pg_class'::regclass, attrelid, attnum",
+    ),
     _Catalog(
         "pg_class",
         f"relnamespace NOT IN {_IGNORED_SCHEMAS}",
         version="""hashtextextended(ROW(oid, relname, relnamespace, reloftype, relowner, relam,
             reltablespace, relpersistence, relrowsecurity, relforcerowsecurity, relreplident,
             relacl, reloptions, relpartbound)::text, 0)""",
+    ),
+    # A TOAST table holds the `toast.*` parameters. Its name ends with the OID of its table.
+    _Catalog(
+        "pg_class",
+        "relnamespace = 'pg_toast'::regnamespace AND reloptions IS NOT NULL",
+        "tableoid, split_part(relname, '_', 3)::oid, 0",
+        "hashtextextended(ROW(relname, reloptions)::text, 0)",
     ),
     _describe_relation_catalog("pg_index", "indexrelid"),
     _describe_relation_catalog("pg_inherits", "inhrelid"),
@@ -75,7 +86,7 @@ _CATALOGS = (
     ),
 )
 _STAMP_QUERIES = [
-    f"SELECT count(*) || ' ' || coalesce(sum({c.version}), 0) FROM {c.name} WHERE {c.condition}"
+    f"SELECT concat(count(*), ' ', sum({c.version})) FROM {c.name} WHERE {c.condition}"
     for c in _CATALOGS
 ]
 

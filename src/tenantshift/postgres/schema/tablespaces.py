@@ -17,7 +17,8 @@ SELECT ARRAY(SELECT DISTINCT reltablespace FROM pg_class WHERE NOT relisshared)
 _TABLESPACES_QUERY = """
 SELECT spcname, coalesce(creators, '{}'), coalesce(grantees, '{}')
 FROM pg_tablespace t, LATERAL (
-    SELECT array_agg(rolname::text), array_agg(rolname::text) FILTER (
+    SELECT array_agg(rolname::text ORDER BY rolname),
+        array_agg(rolname::text ORDER BY rolname) FILTER (
         WHERE r.oid = spcowner OR r.oid IN (SELECT grantee FROM aclexplode(nullif(spcacl, '{}'))))
     FROM pg_authid r
     WHERE rolname = ANY(%s::name[]) AND has_tablespace_privilege(r.oid, t.oid, 'CREATE')
@@ -41,6 +42,15 @@ async def read_used_tablespaces(
     oids = await session.fetch_value(_OCCUPIED_TABLESPACES_QUERY)
     rows = await server.fetch_rows(_TABLESPACES_QUERY, role_names, names, oids)
     return [Tablespace(*row) for row in rows]
+
+
+async def check_tablespaces_unchanged(
+    server: PostgresServer, role_names: list[str], expected: list[Tablespace]
+) -> None:
+    for tablespace in expected:
+        rows = await server.fetch_rows(_TABLESPACES_QUERY, role_names, [tablespace.name], [])
+        if [Tablespace(*row) for row in rows] != [tablespace]:
+            raise RefusedError(f'tablespace "{tablespace.name}" changed during the move')
 
 
 async def provide_tablespace(server: PostgresServer, tablespace: Tablespace) -> None:

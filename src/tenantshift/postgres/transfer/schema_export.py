@@ -10,7 +10,10 @@ from tenantshift.postgres.schema.properties import DatabaseProperties, check_pro
 from tenantshift.postgres.schema.roles import check_roles_unchanged, read_database_roles
 from tenantshift.postgres.schema.schema_roles import read_schema_roles
 from tenantshift.postgres.schema.stamp import check_schema_stamp, read_schema_stamp
-from tenantshift.postgres.schema.tablespaces import read_used_tablespaces
+from tenantshift.postgres.schema.tablespaces import (
+    check_tablespaces_unchanged,
+    read_used_tablespaces,
+)
 from tenantshift.postgres.schema.unsupported import refuse_unsupported_objects
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session
@@ -55,12 +58,13 @@ class SchemaExport:
         role_names = [role.name for role in self._roles.roles]
         settings = self._properties.collect_settings(self._roles.roles)
         self._inventory = await read_inventory(session, self._schema_roles)
+        self._tablespaces = await read_used_tablespaces(server, session, role_names, settings)
         return BeginImport(
             "the database",
             self._properties,
             self._roles,
             [role.name for role in self._schema_roles],
-            await read_used_tablespaces(server, session, role_names, settings),
+            self._tablespaces,
             hash_inventory(self._inventory, self._properties),
             footprint,
             original_name,
@@ -94,3 +98,5 @@ class SchemaExport:
     async def check_shared_objects(self) -> None:
         await check_properties(self._server, self._database, self._properties)
         await check_roles_unchanged(self._server, self._database, self._roles)
+        role_names = [role.name for role in self._roles.roles]
+        await check_tablespaces_unchanged(self._server, role_names, self._tablespaces)
