@@ -348,6 +348,11 @@ against 160 before, so that test now takes a median of seeds. The fix stayed, be
 had no bound. The next thing to try is a short, periodic suspension of all bulk work on a machine, to
 measure the base again.
 
+Taking the median of seeds hid a bias. The lower quartile of the tail estimates is below the real 95th
+percentile, so noise still counted as congestion: 6 of 21 seeds ended below 4, the worst at 1.0. With the
+median of 48 estimates a lasting rise still takes 24 s, and the worst seed ends at 4.2. The test now
+requires that of every seed. The effect on real disks was not measured.
+
 ### Slow discards
 
 The drift does not explain every miss. Nearly every traced run has about 2 s in which the commits' p95

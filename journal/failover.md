@@ -135,6 +135,14 @@ One of 2,000 schedules with more traffic took the third path, a flush above the 
 replay. That flush waits too, and writes do not wait for memory meanwhile, or each would block the other.
 Review found a fourth path: a resumed move flushed its backlog. It now streams those changes.
 
+## A forced start that lost a write
+
+`server force-start` was documented as safe while the catalog is intact. It let any two members vouch for
+each other, so a member outside `in_sync` was the witness of one with an old disk. It now needs two members
+of `in_sync`. That alone is not enough: a restarted catalog adds a candidate to `in_sync` before the candidate
+has compared logs, so the set must also be one that a primary has confirmed. With an old catalog and an old
+member, the two remaining disks are byte for byte those of a power loss, so no rule can refuse only that case.
+
 ## Detection
 
 Members detect failures, not orchestrators: they already exchange messages, and it is their links

@@ -66,3 +66,30 @@ Commits still succeed, because the WAL is preallocated, but checkpoints fail. In
 the ring then filled and every request hung, including the deletions that would free space. Now a
 member whose checkpoint fails leaves `in_sync`. If none can take over, row writes are refused once
 half of the ring is used, and the other half is kept for ledger decisions.
+
+## A damaged last frame of a single member
+
+An independent test flipped one bit in the last frame. Recovery took it for a torn write, so the member
+served the old value, and gave the lost ETag to another client's write. Members with peers compare logs,
+and were not affected.
+
+| Option | Result |
+|---|---|
+| Write a mark after the sync | A power loss drops the mark, and syncing it doubles the commit. Not built. |
+| Write the frame twice in a row | Both copies share a sector. With padding, the next frame overwrites the duplicate, so a torn write exposes its predecessor. Not built. |
+| Mirror the ring | Doubles the file or the checkpoints, and needs a migration that fails on a full disk. Not built. |
+| A duplicate at the far end of the free space, kept until the next frame is durable (chosen) | One more `pwrite` in the same sync, and no space. |
+
+A clean rollback of the disk removes both copies, so ETags needed their own fix.
+
+| Option | Result |
+|---|---|
+| Derive the ETag from the record's checksum | Invalidates every ETag that clients hold, and still repeats `Tenant-Lsn`. |
+| Put the epoch and the generation in the LSN's high bits | Does not fit in 64 bits with a counter that cannot overflow, and depends on the catalog. |
+| Start from the wall clock | Makes a safety rule depend on a clock. |
+| A primary's first write to a copy skips a random number of LSNs (chosen) | Each change names its predecessor. Every primary skips, because the next write may be on another server. |
+
+The step is at least 2^32, so it passes all lost writes, unless those began with a step of their own.
+Two steps are equal once in two million cases. The first version drew any step, and a mutation test then
+stopped failing: the history checkers recognize a lost write by its reused LSN. Steps now leave the low
+16 bits counting the writes, and the checkers compare those.

@@ -77,10 +77,10 @@ def trace_member():
     from tenantshift.dbserver.serving.driver import StandinDriver
     from tenantshift.dbserver.store.table_cache import TableCache
     from tenantshift.handoff.cutover import Cutover
-    from tenantshift.replication.primary import Primary
+    from tenantshift.replication.primary import LogPrimary
 
     trace_coroutine(OsDisk, "write_durably", "sync")
-    trace_future(Primary, "append_record", "commit")
+    trace_future(LogPrimary, "append_record", "commit")
     trace_coroutine(StandinDriver, "commit", lambda _, record: f"commit.{type(record).__name__}")
     trace_coroutine(StandinDriver, "freeze", "freeze")
     trace_coroutine(Cutover, "_freeze_and_prepare", "freeze_and_prepare")

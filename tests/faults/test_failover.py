@@ -185,3 +185,45 @@ def test_forced_start_after_a_restart_of_the_catalog_without_one_member(cluster)
     assert cluster.run_command("server", "force-start", "db-0").returncode == 2
     assert cluster.run_command("server", "force-start", "db-0", "--yes").returncode == 0
     wait_until(lambda: data_api.get_row(tenant, "notes", "1").body == b"value", "the row is read")
+
+
+def damage_value_in_wal(member, value):
+    path = member.data_directory / "wal"
+    invert_byte(path, path.read_bytes().index(value))
+
+
+def test_forced_start_is_refused_beside_a_member_that_is_out_of_sync(cluster):
+    (tenant,) = cluster.create_tenants("db-0", count=1)
+    data_api, primary = cluster.get_data_api(), cluster.get_primary("db-0")
+    members = cluster.get_processes(server="db-0")
+    removed, damaged = (member for member in members if member.name != primary.name)
+    (catalog,) = cluster.get_processes("catalog")
+    removed.kill()
+    wait_until(lambda: data_api.put_row(tenant, "notes", "1", b"latest").status == 204, "a write")
+    for process in (primary, damaged, catalog):
+        process.kill()
+    damage_value_in_wal(damaged, b"latest")
+    for process in (catalog, removed, damaged):
+        process.start()
+
+    def is_refused():
+        result = cluster.run_command("server", "force-start", "db-0", "--yes")
+        assert result.returncode != 0
+        return "could lose acknowledged writes" in result.stderr
+
+    wait_until(is_refused, "the forced start is refused")
+    primary.start()
+    wait_until(lambda: data_api.get_row(tenant, "notes", "1").body == b"latest", "the row is read")
+
+
+def test_single_member_recovers_its_damaged_last_frame(create_cluster):
+    cluster = create_cluster(1, app_server_count=1)
+    (tenant,) = cluster.create_tenants("db-0")
+    data_api, member = cluster.get_data_api(), cluster.get_primary("db-0")
+    assert data_api.put_row(tenant, "notes", "1", b"latest").status == 204
+    member.kill()
+    damage_value_in_wal(member, b"latest")
+    for _ in range(2):  # The second start reads the frame that the first has rewritten.
+        member.start()
+        wait_until(lambda: data_api.get_row(tenant, "notes", "1").body == b"latest", "a read")
+        member.kill()

@@ -17,6 +17,11 @@ class ViolationError(AssertionError):
     pass
 
 
+def count_writes(lsn):
+    """A new primary skips LSNs, but not in the low bits."""
+    return lsn % (1 << 16)
+
+
 @dataclass
 class Write:
     value: bytes | None  # None: a deletion
@@ -60,7 +65,8 @@ class Checker:
             self.require(not write.is_refused or write.lsn == math.inf, "refused write applied")
             raise
         self.acknowledged_write_count += 1
-        self.require(result.lsn > tenant_lsn, f"lost write: {row_id} reused lsn={result.lsn}")
+        is_later = result.lsn > tenant_lsn and count_writes(result.lsn) > count_writes(tenant_lsn)
+        self.require(is_later, f"lost write: {row_id} has lsn={result.lsn} after lsn={tenant_lsn}")
         self.require(expected_lsn is None or expected_lsn >= row_lsn, f"lost update of {row_id}")
         self._observe_write(row_id, write, result.lsn)
 
@@ -88,7 +94,7 @@ class Checker:
     def _observe_write(self, row_id, write, lsn):
         tenant, row = row_id[0], self.rows[row_id]
         self.require(write.lsn in (lsn, math.inf), f"a write to {row_id} was applied twice")
-        first = self._writes_by_lsn.setdefault((tenant, lsn), write)
+        first = self._writes_by_lsn.setdefault((tenant, count_writes(lsn)), write)
         self.require(first is write, f"two writers: {tenant} has two writes at lsn={lsn}")
         write.lsn = lsn
         row.observed_lsn = max(row.observed_lsn, lsn)

@@ -87,6 +87,7 @@ class DataDirectory:
         elif header.incarnation == assignment.incarnation:
             # After a process crash, the page cache may hold writes that were never synced.
             await self._disk.sync_paths([WAL_PATH, "."])
+            await self._upgrade_header(header)
         elif header.incarnation <= assignment.erasable_incarnation or not self._has_tenants():
             await self._erase(assignment)
         else:
@@ -102,17 +103,31 @@ class DataDirectory:
         await self._create_wal(incarnation)
 
     @contextlib.contextmanager
-    def open_log(self, state_machine: StateMachine) -> Iterator[LocalLog]:
+    def open_log(self, state_machine: StateMachine, *, is_only_member: bool) -> Iterator[LocalLog]:
         """Recover the log, and apply the entries that are known to be committed."""
         with open_descriptor(self._disk, WAL_PATH) as descriptor:
-            yield self._recover_log(descriptor, state_machine)
+            yield self._recover_log(descriptor, state_machine, is_only_member)
 
-    def _recover_log(self, descriptor: int, state_machine: StateMachine) -> LocalLog:
+    async def _upgrade_header(self, header: WalHeader) -> None:
+        """Store the current format version. The header is one sector, so the write is atomic."""
+        encoded = wal_format.encode_header(header)
+        with open_descriptor(self._disk, WAL_PATH) as descriptor:
+            if self._disk.read_at(descriptor, 0, len(encoded)) != encoded:
+                await self._disk.write_durably(descriptor, 0, encoded)
+
+    def _recover_log(
+        self, descriptor: int, state_machine: StateMachine, is_only_member: bool
+    ) -> LocalLog:
+        """A member with peers writes no duplicate frames: it compares its log with theirs."""
         contents = read_file(self._disk, WAL_PATH)
         header = wal_format.decode_header(contents)
         if header is None or header.size_bytes != len(contents):
             raise DamagedWalError(f"the WAL has {len(contents)} bytes, unlike when it was created")
-        wal = WriteAheadLog(functools.partial(self._disk.write_durably, descriptor), header)
+        wal = WriteAheadLog(
+            functools.partial(self._disk.write_durably, descriptor),
+            header,
+            functools.partial(self._disk.write_at, descriptor) if is_only_member else None,
+        )
         entries = wal.recover_entries(contents, state_machine.get_checkpoint_position())
         return LocalLog(wal, state_machine, entries)
 

@@ -61,7 +61,7 @@ class Disk(Protocol):
         """Return the names of the directory's entries, in inode order."""
 
     async def write_durably(self, descriptor: int, offset: int, data: bytes) -> None:
-        """Write and sync in one step. Calls run in order, and never queue behind other syncs."""
+        """Write, and sync the whole file. Calls run in order, never behind other syncs."""
 
     async def sync_paths(self, paths: Sequence[str]) -> None:
         """Make any number of files and directories durable."""

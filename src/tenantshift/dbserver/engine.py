@@ -28,7 +28,7 @@ from tenantshift.dbserver.store.maintenance import Flusher, Repairer
 from tenantshift.dbserver.store.peer_service import PeerService
 from tenantshift.dbserver.store.scrub import Scrubber
 from tenantshift.dbserver.store.snapshot_merge import flush_before_snapshot, merge_snapshot
-from tenantshift.dbserver.store.state import Snapshot, StorageLimits, Store
+from tenantshift.dbserver.store.state import MemberStore, StorageLimits, StoreSnapshot
 from tenantshift.dbserver.store.table_cache import TableCache
 from tenantshift.dbserver.tables.manifest import (
     TENANTS_DIRECTORY,
@@ -77,7 +77,7 @@ class StorageEngine:
         on_unseal: Callable[[], None] = lambda: None,
     ) -> None:
         """Without `workers`, every job runs in this process."""
-        self.store = store = Store(limits)
+        self.store = store = MemberStore(limits)
         self._incarnation = incarnation
         self._disk = disk
         self._runner = JobRunner(disk, network, member.rpc_address)
@@ -96,6 +96,7 @@ class StorageEngine:
             files=self._files,
             cache=cache,
             log=log,
+            random=random,
             members=members,
             importer=Importer(store, cache, log, members, service),
             service=service,
@@ -170,7 +171,6 @@ class StorageEngine:
                 await self.write_checkpoint()
 
     def start_serving(self, generation: int) -> None:
-        self._files.resume()
         self._files.is_primary = True
         self._driver = StandinDriver(self._parts)
         self._parts.service.start_primary(self._driver, self._incarnation, generation)
@@ -188,7 +188,7 @@ class StorageEngine:
     async def install_snapshot(
         self, position: LogPosition, snapshot: bytes, unapplied: Sequence[LogEntry]
     ) -> None:
-        remote = decode_envelope(snapshot, Snapshot, f"the snapshot at position {position}")
+        remote = decode_envelope(snapshot, StoreSnapshot, f"the snapshot at position {position}")
         await self._files.suspend()
         local, flush_jobs = merge_snapshot(remote, self.store, unapplied)
         await flush_before_snapshot(flush_jobs, local, self._disk, self._runner)

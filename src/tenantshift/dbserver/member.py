@@ -175,9 +175,8 @@ class Member:
             on_unseal=self._before_reuse,
         )
         dispatcher = Dispatcher()
-        replica.attach(
-            resources.enter_context(self._directory.open_log(engine)), engine, dispatcher
-        )
+        log = self._directory.open_log(engine, is_only_member=len(assignment.members) == 1)
+        replica.attach(resources.enter_context(log), engine, dispatcher)
         self._control_plane.register_handlers(dispatcher)
         service.register_handlers(dispatcher)
         engine.register_handlers(dispatcher)

@@ -15,13 +15,13 @@ from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.messages import ProbeMember, ProbeReply
 from tenantshift.replication.standby import Standby
 
-SILENCE_SECONDS = 0.5
+HEARTBEAT_TIMEOUT_SECONDS = 0.5
 """A standby that has heard nothing for this long probes the primary."""
 
 PROBE_TIMEOUT_SECONDS = 1.0
 RETRY_SECONDS = 0.1
 MAX_RETRY_SECONDS = 1.0
-DEFERENCE_SECONDS = 1.5
+CANDIDATE_BACKOFF_SECONDS = 1.5
 """How long a member waits for a better candidate, which may be cut off from the orchestrators."""
 
 logger = structlog.get_logger()
@@ -60,17 +60,17 @@ class Election:
         self._group = group
         self._standby = standby
         self._describe_member = describe_member
-        self._deferring_since: float | None = None
+        self._backoff_started_at: float | None = None
         self._retry_seconds = RETRY_SECONDS
 
     async def check_primary(self) -> float:
         """Request a promotion if one is due. Return the seconds until the next check."""
         loop, standby = asyncio.get_running_loop(), self._standby
         contact_time = standby.last_contact_time
-        if loop.time() < contact_time + SILENCE_SECONDS:
-            self._deferring_since, self._retry_seconds = None, RETRY_SECONDS
+        if loop.time() < contact_time + HEARTBEAT_TIMEOUT_SECONDS:
+            self._backoff_started_at, self._retry_seconds = None, RETRY_SECONDS
             self.quarantine_reason = None
-            return max(contact_time + SILENCE_SECONDS - loop.time(), 0.01)
+            return max(contact_time + HEARTBEAT_TIMEOUT_SECONDS - loop.time(), 0.01)
         generation = self._group.configuration.generation
         replies = await self._probe_peers()
         reports = replies | {self._group.own.name: self._describe_member()}
@@ -81,7 +81,7 @@ class Election:
             generation,
         )
         if has_changed or any(reply.has_primary for reply in replies.values()):
-            self._deferring_since = None
+            self._backoff_started_at = None
         elif self._is_next_candidate(reports, loop.time()):
             await self._request_promotion()
         self._retry_seconds = min(self._retry_seconds * 1.1, MAX_RETRY_SECONDS)
@@ -112,12 +112,14 @@ class Election:
         names = self._list_candidates(reports)
         if self._group.own.name not in names:
             return False
-        if self._deferring_since is None:
-            self._deferring_since = now
+        if self._backoff_started_at is None:
+            self._backoff_started_at = now
         is_best = max(names, key=get_rank) == self._group.own.name
         # The members of a new incarnation start together, so wait briefly for the last one.
         is_early = self._group.configuration.primary is None and bool(self.suspects)
-        return (is_best and not is_early) or now - self._deferring_since >= DEFERENCE_SECONDS
+        return (
+            is_best and not is_early
+        ) or now - self._backoff_started_at >= CANDIDATE_BACKOFF_SECONDS
 
     async def _request_promotion(self) -> None:
         group = self._group
@@ -139,4 +141,4 @@ class Election:
         except TenantshiftError as error:
             logger.warning("promotion_failed", error=str(error))
         else:
-            self.quarantine_reason = self._deferring_since = None
+            self.quarantine_reason = self._backoff_started_at = None

@@ -12,6 +12,7 @@ from tenantshift.replication import rules
 from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.local_log import LocalLog
 from tenantshift.replication.standby_link import StandbyLink
+from tenantshift.replication.states import FileState
 
 logger = structlog.get_logger()
 
@@ -107,7 +108,8 @@ class InSyncTracker:
         if state is None:
             return False
         if self.is_blocked():  # Nothing more is applied until this standby replaces a failed one.
-            return state.has_files and link.acknowledged_index == self._log.end.index
+            has_files = state.file_state is not FileState.INCOMPLETE
+            return has_files and link.acknowledged_index == self._log.end.index
         return state.is_complete and state.applied.index >= join_index
 
     async def _propose_in_sync(self, in_sync: tuple[str, ...]) -> None:

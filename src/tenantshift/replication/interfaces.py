@@ -100,7 +100,7 @@ class StateMachine(Protocol):
     def notify_caught_up(self) -> None:
         """This member has applied all that was committed before its start or its last snapshot.
 
-        Until then its files may be newer than the applied state. `start_serving` implies this.
+        Until then its files may be newer than the applied state.
         """
 
     def is_complete(self) -> bool:

@@ -7,6 +7,7 @@ from tenantshift.protocol.membership import ReplicaConfiguration
 from tenantshift.protocol.network import Request
 from tenantshift.protocol.types import LogPosition
 from tenantshift.replication.interfaces import Peer
+from tenantshift.replication.states import FileState, SyncState
 from tenantshift.replication.wal_format import Frame
 
 IDLE_DELAY_SECONDS = 0.75
@@ -42,10 +43,13 @@ class StandbyState(Struct, frozen=True, array_like=True, gc=False):
     generation: int
     durable: LogPosition
     applied: LogPosition
-    is_caught_up: bool  # since it started, its log has equalled a primary's
-    is_ready: bool  # since then, it has also held the files of every copy
-    is_complete: bool  # it holds the files of every copy now, and its disk is not full
-    has_files: bool  # of every copy that it has applied; can be true before `is_ready`
+    sync_state: SyncState
+    file_state: FileState
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether it holds the files of every copy now, and can keep them current."""
+        return self.sync_state is SyncState.READY and self.file_state is FileState.COMPLETE
 
 
 class AppendEntries(Request[StandbyState], frozen=True, array_like=True):

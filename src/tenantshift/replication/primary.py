@@ -36,7 +36,7 @@ STALL_TICKS = 8
 """A primary that could not commit for this long asks its standbys to replace it."""
 
 IDLE_TICKS = 4
-"""After this many without a commit, read or symptom, ticks are `IDLE_DELAY_SECONDS` longer."""
+"""After this many without a commit, read or failed check, ticks are `IDLE_DELAY_SECONDS` longer."""
 
 logger = structlog.get_logger()
 
@@ -56,7 +56,7 @@ def _fail_futures(futures: Iterable[asyncio.Future[None]], error: TenantshiftErr
             future.set_exception(type(error)(*error.args))
 
 
-class Primary:
+class LogPrimary:
     """Commits one entry at a time. Records that arrive meanwhile form the next entry.
 
     So a log never ends with more than one uncommitted entry that has records.
@@ -209,7 +209,6 @@ class Primary:
         if not self.is_serving:
             self.is_serving = True
             logger.info("serving", position=str(self.generation_record))
-            self._state_machine.start_serving(self.generation_record.generation)
             self._on_serving()
             self.in_sync.observe_serving()
             for link in self._links:

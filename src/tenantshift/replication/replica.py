@@ -18,17 +18,18 @@ from tenantshift.protocol.membership import (
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.replication import messages
 from tenantshift.replication.control_plane import ControlPlaneClient
-from tenantshift.replication.election import SILENCE_SECONDS, Election, probe_members
+from tenantshift.replication.election import HEARTBEAT_TIMEOUT_SECONDS, Election, probe_members
 from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.interfaces import Peer, StateMachine
 from tenantshift.replication.local_log import LocalLog
-from tenantshift.replication.primary import Primary
+from tenantshift.replication.primary import LogPrimary
 from tenantshift.replication.promotion import validate_promotion
 from tenantshift.replication.restart import Restart
 from tenantshift.replication.standby import Standby
+from tenantshift.replication.states import SyncEvent, SyncState
 
-RECENT_CONTACT_SECONDS = 0.8 * SILENCE_SECONDS
-"""Shorter than the silence that starts a probe, so two standbys of a dead primary agree at once."""
+RECENT_CONTACT_SECONDS = 0.8 * HEARTBEAT_TIMEOUT_SECONDS
+"""Shorter than the timeout that starts a probe, so two standbys of a dead primary agree at once."""
 
 logger = structlog.get_logger()
 
@@ -55,7 +56,7 @@ class Replica:
         )
         self._boot_id = environment.random.randrange(1, 1 << 63)
         self._report_change = control_plane.report_change
-        self._primary: Primary | None = None
+        self._primary: LogPrimary | None = None
         self._is_validating_promotion = False
         self._wakeup = Wakeup()
 
@@ -119,7 +120,7 @@ class Replica:
             or self._log.checkpoint_problem,
         )
 
-    def _require_primary(self) -> Primary:
+    def _require_primary(self) -> LogPrimary:
         if self._primary is None:
             raise NotPrimaryError(f"{self.group.own.name} is not the primary of its server")
         return self._primary
@@ -140,7 +141,7 @@ class Replica:
             and self._standby.generation is not None
             and configuration.generation > self._standby.generation
             and self._log.end >= configuration.primary_log_end
-            and self._standby.installation is None
+            and self._standby.state is not SyncState.INSTALLING_SNAPSHOT
         )
 
     async def _lead_generation(self, configuration: ReplicaConfiguration) -> None:
@@ -157,12 +158,12 @@ class Replica:
         if standby.generation != generation or self.group.configuration != configuration:
             return
         logger.info("promoted", generation=generation, unresponsive=self._election.suspects)
-        standby.mark_caught_up()
-        self._primary = Primary(
+        standby.apply_event(SyncEvent.LOG_MATCHED)
+        self._primary = LogPrimary(
             self.group,
             self._log,
             self._state_machine,
-            self._report_serving,
+            self._start_serving,
             standby.raise_generation,
             self._step_down,
             self._update_readiness,
@@ -172,7 +173,9 @@ class Replica:
         finally:
             self._step_down()
 
-    def _report_serving(self) -> None:
+    def _start_serving(self) -> None:
+        self._standby.apply_event(SyncEvent.COMMITS_APPLIED)
+        self._state_machine.start_serving(self._require_primary().generation_record.generation)
         self._update_readiness()
         self._report_change()
 
@@ -180,16 +183,18 @@ class Replica:
         """Mark a restarted primary as ready once it has every file, and return whether it is."""
         standby, is_only_member = self._standby, len(self.group.members) == 1
         if not standby.is_ready and (is_only_member or self._state_machine.is_complete()):
-            standby.mark_ready()
+            standby.apply_event(SyncEvent.FILES_ACCEPTED)
         return standby.is_ready
 
     async def _force_start(self, request: ForceStart) -> bool:
-        has_effect = request.server == self.group.server and (
-            self._restart.skip_absent_members() or await self._skip_missing_files()
-        )
-        if has_effect:
-            logger.warning("start_forced")
-        return has_effect
+        if request.server != self.group.server:
+            return False
+        if self._restart.problem is not None:
+            await self._restart.skip_absent_members()
+        elif not await self._skip_missing_files():
+            return False
+        logger.warning("start_forced")
+        return True
 
     async def _skip_missing_files(self) -> bool:
         """Let an in-sync member acknowledge writes, although it still lacks some tables."""
@@ -200,7 +205,7 @@ class Replica:
         has_log = self._primary.is_serving if self._primary else standby.lacks_only_files()
         is_in_sync = self.group.own.name in self.group.configuration.in_sync
         if is_waiting := has_log and is_in_sync and not standby.is_ready:
-            standby.mark_ready()
+            standby.apply_event(SyncEvent.FILES_ACCEPTED)
         return is_waiting
 
     def _step_down(self) -> None:
@@ -237,10 +242,10 @@ class Replica:
         return self._describe_member()
 
     def _describe_member(self) -> messages.ProbeReply:
-        silence_seconds = asyncio.get_running_loop().time() - self._standby.last_contact_time
+        contact_age_seconds = asyncio.get_running_loop().time() - self._standby.last_contact_time
         is_stalled = self._primary is not None and self._primary.is_stalled()
         is_leading = self._primary is not None or self._is_validating_promotion
-        has_primary = is_leading or silence_seconds < RECENT_CONTACT_SECONDS
+        has_primary = is_leading or contact_age_seconds < RECENT_CONTACT_SECONDS
         return messages.ProbeReply(
             configuration=self.group.configuration,
             has_primary=has_primary and not is_stalled,

@@ -2,16 +2,18 @@
 
 import asyncio
 import contextlib
+from collections.abc import Mapping
 
 import structlog
 
-from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.errors import RefusedError, TenantshiftError
 from tenantshift.protocol.membership import ReadAssignment
 from tenantshift.protocol.types import EMPTY_LOG_POSITION
 from tenantshift.replication import rules
 from tenantshift.replication.election import probe_members
 from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.local_log import LocalLog
+from tenantshift.replication.messages import ProbeReply
 from tenantshift.replication.standby import Standby
 
 FIRST_RETRY_SECONDS = 0.1
@@ -35,7 +37,6 @@ class Restart:
         self._disk_generation = max(
             group.configuration.generation, log.end.generation, log.fenced_generation
         )
-        self._is_forced = False
 
     def needs_bounds(self) -> bool:
         standby = self._standby
@@ -43,10 +44,9 @@ class Restart:
             standby.required_end is None and rules.needs_every_peer(self._group.may_be_stale())
         )
 
-    def skip_absent_members(self) -> bool:
-        """Return whether this ends a wait."""
-        self._is_forced = self.problem is not None and self._log.end != EMPTY_LOG_POSITION
-        return self._is_forced
+    async def skip_absent_members(self) -> None:
+        """End the wait that `problem` reports. Raises `RefusedError` if that could lose writes."""
+        await self._try_read_bounds(is_forced=True)
 
     async def read_bounds(self) -> None:
         delay_seconds = FIRST_RETRY_SECONDS
@@ -59,7 +59,7 @@ class Restart:
             await asyncio.sleep(delay_seconds)
             delay_seconds = min(delay_seconds * 1.1, MAX_RETRY_SECONDS)
 
-    async def _try_read_bounds(self) -> None:
+    async def _try_read_bounds(self, *, is_forced: bool = False) -> None:
         group, standby = self._group, self._standby
         reply = await group.call_orchestrator(ReadAssignment(group.server))
         if reply.assignment.incarnation != group.incarnation:
@@ -71,8 +71,12 @@ class Restart:
             return
         replies = await probe_members(group, group.get_peer_names(), is_restarting=True)
         absent_names = [name for name in group.get_peer_names() if name not in replies]
-        if absent_names and not self._is_forced:
-            self._report_absence(absent_names[0])
+        if absent_names and not self._can_skip_absent_members(replies):
+            self._report_absence(absent_names[0], can_force=False)
+            if is_forced:
+                raise RefusedError(f"member {group.own.name} is {self.problem}")
+        elif absent_names and not is_forced:
+            self._report_absence(absent_names[0], can_force=True)
         elif standby.required_end is None:
             end = max([self._log.end, *(probe.log.end for probe in replies.values())])
             fences = [probe.fenced_generation for probe in replies.values()]
@@ -81,12 +85,21 @@ class Restart:
                 max(generation, group.configuration.generation, end.generation, *fences)
             )
 
-    def _report_absence(self, name: str) -> None:
+    def _can_skip_absent_members(self, replies: Mapping[str, ProbeReply]) -> bool:
+        """A member with an empty log has certainly lost its disk, so it does not count."""
+        ends = {name: reply.log.end for name, reply in replies.items()}
+        ends[self._group.own.name] = self._log.end
+        present = [name for name, end in ends.items() if end != EMPTY_LOG_POSITION]
+        return self._group.own.name in present and rules.can_skip_absent_members(
+            self._group.configuration, present
+        )
+
+    def _report_absence(self, name: str, *, can_force: bool) -> None:
         problem = (
-            f"waiting for member {name}, which may hold writes that the catalog has no record of. "
+            f"waiting for member {name}, which may hold writes that no other member has. "
             "Start it, with an empty data directory only if its disk is lost"
         )
-        if self._log.end != EMPTY_LOG_POSITION:
+        if can_force:
             problem += f", or run `tenantshift server force-start {self._group.server}`"
         if problem != self.problem:
             logger.warning("waiting_for_member", member=name)

@@ -85,6 +85,14 @@ def needs_every_peer(catalog_may_be_stale: bool) -> bool:
     return catalog_may_be_stale
 
 
+def can_skip_absent_members(configuration: ReplicaConfiguration, present: Collection[str]) -> bool:
+    """Return whether the `present` members hold every committed entry, if the catalog is intact.
+
+    Any one of them may have an old disk, so two must be in an `in_sync` that a primary confirmed.
+    """
+    return not configuration.may_be_stale and len(set(present) & set(configuration.in_sync)) >= 2
+
+
 def can_lead(
     candidate: str,
     logs: Mapping[str, LogSummary],

@@ -24,6 +24,7 @@ from tenantshift.replication.messages import (
     PrimaryState,
     StandbyState,
 )
+from tenantshift.replication.states import FileState, SyncEvent, SyncState, get_next_state
 
 FENCE_SYNC_WAIT_SECONDS = 0.4
 """Shorter than the timeout of `FenceMember`, so that a slow disk does not look like a failure."""
@@ -45,11 +46,10 @@ class Standby:
     ) -> None:
         self.generation: int | None = None  # None: not read from the catalog yet, or stopped
         self.primary: Peer | None = None
-        self.is_caught_up = False
+        self.state = SyncState.CATCHING_UP
         self.required_end: LogPosition | None = None  # see `LogSummary`
-        self.is_ready = False
         self.last_contact_time = -math.inf  # plus `IDLE_DELAY_SECONDS` if the primary is idle
-        self.installation: asyncio.Task[None] | None = None
+        self._installation: asyncio.Task[None] | None = None
         self._group = group
         self._log = log
         self._state_machine = state_machine
@@ -57,7 +57,6 @@ class Standby:
         self._on_fenced = on_fenced
         self._on_ready = on_ready
         self._catch_up_target: PrimaryState | None = None  # from the generation's first request
-        self._has_applied_target = False
         self._progress = asyncio.Event()
         self._snapshot_key = (0, 0)
         self._snapshot = bytearray()
@@ -69,10 +68,32 @@ class Standby:
             self.primary = self._catch_up_target = None
             self.observe_progress()
 
+    @property
+    def is_ready(self) -> bool:
+        return self.state is SyncState.READY
+
+    def apply_event(self, event: SyncEvent) -> None:
+        """Change the state, and run the action of the state that is entered."""
+        previous, self.state = self.state, get_next_state(self.state, event)
+        if self.state is previous:
+            return
+        if self.state is SyncState.INSTALLING_SNAPSHOT:
+            self._catch_up_target = None
+        elif self.state is SyncState.APPLYING:
+            self.required_end = EMPTY_LOG_POSITION
+        elif self.state is SyncState.REPAIRING:
+            self._state_machine.notify_caught_up()
+        elif self.state is SyncState.READY:
+            self._on_ready()
+
+    def get_file_state(self) -> FileState:
+        if self.state < SyncState.REPAIRING or not self._state_machine.is_complete():
+            return FileState.INCOMPLETE
+        return FileState.DISK_FULL if self._log.checkpoint_problem else FileState.COMPLETE
+
     def is_complete(self) -> bool:
         """Return whether this member holds the files of every copy, and can keep them current."""
-        is_writable = self._log.checkpoint_problem is None
-        return self.is_ready and is_writable and self._state_machine.is_complete()
+        return self.is_ready and self.get_file_state() is FileState.COMPLETE
 
     def has_unapplied_backlog(self) -> bool:
         """Return whether an entry from before its catch-up, which may need files, is unapplied."""
@@ -82,29 +103,22 @@ class Standby:
     def lacks_only_files(self) -> bool:
         target = self._catch_up_target
         is_current = target is not None and self._log.applied.generation == target.generation
-        return self._has_applied_target and is_current
+        return self.state is SyncState.REPAIRING and is_current
 
     def summarize_log(self) -> LogSummary:
-        return LogSummary(self._log.end, self.is_caught_up, self.required_end)
+        return LogSummary(self._log.end, self.state.is_caught_up, self.required_end)
 
     def limit_required_end(self, newest_end: LogPosition) -> None:
         """Stop requiring an entry after `newest_end`, the greatest log end of all members."""
         if self.required_end is not None:
             self.required_end = min(self.required_end, newest_end)
 
-    def mark_caught_up(self) -> None:
-        self.is_caught_up, self.required_end = True, EMPTY_LOG_POSITION
-
-    def mark_ready(self) -> None:
-        self.is_ready = True
-        self._on_ready()
-
     def stop(self) -> None:
         """Refuse all further requests."""
         self.generation = None
         self._progress.set()
-        if self.installation is not None:
-            self.installation.cancel()
+        if self._installation is not None:
+            self._installation.cancel()
 
     def observe_progress(self) -> None:
         """Advance the catch-up state after the log has grown, and wake waiting replies."""
@@ -115,17 +129,15 @@ class Standby:
         if self.is_ready or target is None or not log.contains(target.end):
             return
         if log.durable.index >= target.end.index:
-            self.mark_caught_up()
+            self.apply_event(SyncEvent.LOG_MATCHED)
         # Until its generation record commits, a primary does not know what is committed.
         is_current = log.applied.generation == target.generation
         # That record may need this member to join, and no commit depends on its files before then.
         may_repair = is_current or self._group.own.name not in self._group.configuration.in_sync
-        if self.is_caught_up and log.applied >= target.committed and may_repair:
-            if not self._has_applied_target:
-                self._has_applied_target = True
-                self._state_machine.notify_caught_up()
+        if self.state.is_caught_up and log.applied >= target.committed and may_repair:
+            self.apply_event(SyncEvent.COMMITS_APPLIED)
             if is_current and self._state_machine.is_complete():
-                self.mark_ready()
+                self.apply_event(SyncEvent.FILES_ACCEPTED)
 
     async def append_entries(self, request: AppendEntries) -> StandbyState:
         log, frame, primary = self._log, request.frame, request.primary
@@ -177,18 +189,17 @@ class Standby:
         snapshot, self._snapshot = bytes(self._snapshot), bytearray()
         self._log.require_uncommitted(position)
         logger.info("installing_snapshot", position=str(position), log_end=str(self._log.end))
-        self.is_caught_up = self.is_ready = self._has_applied_target = False
-        self._catch_up_target = None
-        self.installation = asyncio.create_task(self._log.install_snapshot(position, snapshot))
+        self.apply_event(SyncEvent.SNAPSHOT_RECEIVED)
+        self._installation = asyncio.create_task(self._log.install_snapshot(position, snapshot))
         try:
-            await self.installation
+            await self._installation
         except OSError as error:
             raise UnavailableError(f"cannot store the snapshot: {error}") from None
         finally:
-            self.installation = None
+            self.apply_event(SyncEvent.INSTALLATION_ENDED)
 
     def _require_no_installation(self) -> None:
-        if self.installation is not None:
+        if self.state is SyncState.INSTALLING_SNAPSHOT:
             raise UnavailableError("a snapshot is being installed")
 
     def _get_generation(self, envelope: Envelope) -> int:
@@ -208,7 +219,7 @@ class Standby:
             self.last_contact_time = asyncio.get_running_loop().time() + delay_seconds
         if primary.recipient_boot_id != self._boot_id:
             return False
-        if self.installation is None:
+        if self.state is not SyncState.INSTALLING_SNAPSHOT:
             self._catch_up_target = self._catch_up_target or primary
             committed = self._log.applied if defers_commit else primary.committed
             if self._log.contains(committed):
@@ -222,9 +233,6 @@ class Standby:
             self._get_generation(envelope),
             self._log.durable,
             self._log.applied,
-            self.is_caught_up,
-            self.is_ready,
-            self.is_complete(),
-            has_files=(self.is_ready or self._has_applied_target)
-            and self._state_machine.is_complete(),
+            self.state,
+            self.get_file_state(),
         )

@@ -23,6 +23,7 @@ from tenantshift.replication.messages import (
     PrimaryState,
     StandbyState,
 )
+from tenantshift.replication.states import SyncState
 
 TICK_SECONDS = 0.25
 """Failures are timed in ticks of the observer, so that its own pauses do not count."""
@@ -36,22 +37,22 @@ SNAPSHOT_RETRY_SECONDS = 2.0
 logger = structlog.get_logger()
 
 
-class Symptom(Enum):
+class HealthCheckFailure(Enum):
     UNREACHABLE = auto()  # connections are refused
-    SILENT = auto()
+    UNRESPONSIVE = auto()
     LAGGING = auto()  # it lacks an entry that has been on the primary's disk for a tick
     NOT_READY = auto()
     INCOMPLETE = auto()
 
 
 FAILURE_TICKS = {
-    Symptom.UNREACHABLE: 1,
-    Symptom.SILENT: 5,
-    Symptom.LAGGING: 8,
-    Symptom.NOT_READY: 3,
-    Symptom.INCOMPLETE: 8,
+    HealthCheckFailure.UNREACHABLE: 1,
+    HealthCheckFailure.UNRESPONSIVE: 5,
+    HealthCheckFailure.LAGGING: 8,
+    HealthCheckFailure.NOT_READY: 3,
+    HealthCheckFailure.INCOMPLETE: 8,
 }
-"""The number of consecutive ticks after which a symptom is a failure."""
+"""The number of consecutive ticks after which a failed check makes the standby count as failed."""
 
 
 class LinkOwner(Protocol):
@@ -93,7 +94,7 @@ class StandbyLink:
         self._envelope = group.build_envelope(name)
         self._change_count = self._confirmed_change_count = 0  # of the primary's configuration
         self._snapshot_count = 0
-        self._symptom_ticks: Counter[Symptom] = Counter()
+        self._failure_ticks: Counter[HealthCheckFailure] = Counter()
         self._has_replied = False
         self._is_unreachable = False
         self._due_index = 0
@@ -111,43 +112,50 @@ class StandbyLink:
 
     def presume_failed(self) -> None:
         """Treat the standby as failed until it replies."""
-        self._symptom_ticks[Symptom.SILENT] = FAILURE_TICKS[Symptom.SILENT]
+        self._failure_ticks[HealthCheckFailure.UNRESPONSIVE] = FAILURE_TICKS[
+            HealthCheckFailure.UNRESPONSIVE
+        ]
 
     def count_tick(self) -> None:
-        self._symptom_ticks = Counter(
-            {symptom: self._symptom_ticks[symptom] + 1 for symptom in self._find_symptoms()}
+        self._failure_ticks = Counter(
+            {failure: self._failure_ticks[failure] + 1 for failure in self._run_health_checks()}
         )
         self._has_replied = False
         if self._log.durable >= self._owner.generation_record:
             self._due_index = self._log.durable.index
         self.confirmation_wakeup.notify()
 
-    def get_failures(self) -> list[Symptom]:
-        ticks = self._symptom_ticks
-        return [symptom for symptom in ticks if ticks[symptom] >= FAILURE_TICKS[symptom]]
+    def get_failures(self) -> list[HealthCheckFailure]:
+        ticks = self._failure_ticks
+        return [failure for failure in ticks if ticks[failure] >= FAILURE_TICKS[failure]]
 
     def is_blocking(self) -> bool:
         """Return whether a commit that waits for this standby would not finish."""
-        return any(failure is not Symptom.INCOMPLETE for failure in self.get_failures())
+        return any(failure is not HealthCheckFailure.INCOMPLETE for failure in self.get_failures())
 
     def is_catching_up(self) -> bool:
-        ticks = self._symptom_ticks
-        return Symptom.LAGGING in ticks and Symptom.SILENT not in self.get_failures()
+        ticks = self._failure_ticks
+        return (
+            HealthCheckFailure.LAGGING in ticks
+            and HealthCheckFailure.UNRESPONSIVE not in self.get_failures()
+        )
 
     def is_healthy(self) -> bool:
-        return not self._symptom_ticks and self.acknowledged_index > 0
+        return not self._failure_ticks and self.acknowledged_index > 0
 
-    def _find_symptoms(self) -> list[Symptom]:
+    def _run_health_checks(self) -> list[HealthCheckFailure]:
         state, is_serving = self.state, self._owner.is_serving
-        is_ready = state is None or (state.is_ready if is_serving else state.is_caught_up)
+        required_state = SyncState.READY if is_serving else SyncState.APPLYING
         findings = {
-            Symptom.UNREACHABLE: self._is_unreachable,
-            Symptom.SILENT: not self._has_replied,
-            Symptom.LAGGING: self.acknowledged_index < self._due_index,
-            Symptom.NOT_READY: not is_ready,
-            Symptom.INCOMPLETE: is_serving and state is not None and not state.is_complete,
+            HealthCheckFailure.UNREACHABLE: self._is_unreachable,
+            HealthCheckFailure.UNRESPONSIVE: not self._has_replied,
+            HealthCheckFailure.LAGGING: self.acknowledged_index < self._due_index,
+            HealthCheckFailure.NOT_READY: state is not None and state.sync_state < required_state,
+            HealthCheckFailure.INCOMPLETE: is_serving
+            and state is not None
+            and not state.is_complete,
         }
-        return [symptom for symptom, is_present in findings.items() if is_present]
+        return [failure for failure, is_present in findings.items() if is_present]
 
     async def run(self) -> None:
         # A generation must be durable on a majority before any disk holds one of its entries.
@@ -240,16 +248,18 @@ class StandbyLink:
             self._confirmed_change_count = max(self._confirmed_change_count, change_count)
             self.confirmed_boot_id = catalog_boot_id
             self._record_progress(state)
-            if state.is_caught_up and state.applied.index >= primary.committed.index:
+            if state.sync_state.is_caught_up and state.applied.index >= primary.committed.index:
                 self.confirmed_read_count = max(self.confirmed_read_count, read_count)
         self._owner.observe_standby(state)
 
     def _record_progress(self, state: StandbyState) -> None:
         self.matched_index = state.durable.index if self._log.contains(state.durable) else 0
         generation_record = self._owner.generation_record
-        if state.is_caught_up and state.durable.generation == generation_record.generation:
+        is_in_generation = state.durable.generation == generation_record.generation
+        if state.sync_state.is_caught_up and is_in_generation:
             # A standby repairs its files only after the generation record has committed.
-            index = state.durable.index if state.is_ready else generation_record.index
+            is_ready = state.sync_state is SyncState.READY
+            index = state.durable.index if is_ready else generation_record.index
             self.acknowledged_index = max(self.acknowledged_index, index)
         if state.durable != self._log.end:
             self.entries_wakeup.notify()

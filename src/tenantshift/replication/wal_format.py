@@ -14,7 +14,10 @@ from xxhash import xxh3_64_intdigest
 from tenantshift.protocol.errors import UnsupportedVersionError
 from tenantshift.protocol.types import LogPosition
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Version 2 added duplicate frames and LSN steps, both of which a reader of version 1 ignores."""
+
+OLDEST_FORMAT_VERSION = 1
 HEADER_BYTES = 4096
 MARKER_BYTES = 8
 HEADER_MARKER = b"TSHFTWAL"
@@ -95,10 +98,10 @@ def decode_header(contents: bytes) -> WalHeader | None:
     block = next(find_blocks(contents[:HEADER_BYTES], HEADER_MARKER, 0), None)
     if block is None:
         return None
-    if block.number != FORMAT_VERSION:
+    if not OLDEST_FORMAT_VERSION <= block.number <= FORMAT_VERSION:
         raise UnsupportedVersionError(
             f"the WAL has format_version={block.number}, but this release reads only "
-            f"{FORMAT_VERSION}; run the release that wrote it"
+            f"{OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}; run the release that wrote it"
         )
     return msgspec.msgpack.decode(_get_body(contents, block), type=WalHeader)
 

@@ -82,7 +82,7 @@ class Member:
             disk=OsDisk(self.directory),
             log=self,
             network=server.network,
-            random=Random(0),
+            random=server.random,
             service=service,
             limits=server.storage_limits,
             workers=None,
@@ -127,6 +127,7 @@ class Server:
     def __init__(self, name, directory, network, member_count, storage_limits):
         self.name = name
         self.network = network
+        self.random = Random(name)
         self.storage_limits = storage_limits
         self.entries = []
         self.uncommitted = []

@@ -5,6 +5,8 @@ from random import Random
 
 import pytest
 
+from tenantshift.dbserver.jobs.messages import FlushJob
+from tenantshift.dbserver.tables.index import TableIndex
 from tenantshift.handoff.seeding import generate_seed_rows, list_seed_tables
 from tenantshift.protocol import commands
 from tenantshift.protocol.data import Precondition, RowOperation, RowRequest, RowResult
@@ -159,21 +161,18 @@ async def test_idle_changes_are_flushed_after_the_interval(create_server):
     assert path.read_bytes().endswith(b"flushed value")
 
 
-@pytest.mark.parametrize(("key_count", "is_compacted"), [(300, True), (6000, False)])
-async def test_flush_of_a_hot_table_hides_no_row_and_delays_no_write(
-    create_server, key_count, is_compacted
-):
-    """Only a read of a row that compaction has moved discards the index, and so delays writes."""
+@pytest.mark.parametrize("key_count", [300, 6000], ids=["compacted", "appended"])
+async def test_flush_of_a_hot_table_hides_no_row_and_delays_no_write(create_server, key_count):
     server = await create_server(flush_threshold_bytes=1_000_000)
     await server.create_tenant()
-    await server.put_row("a", b"first", b"value")
+    first_lsn = (await server.put_row("a", b"first", b"value")).lsn
     engine, expected, numbers = server.primary.engine, {b"first": b"value"}, itertools.count()
 
     async def write_row(key):
         expected[key] = b"%200d" % next(numbers)
         request = RowRequest(RowOperation.PUT, TENANT, "a", key, expected[key], epoch=1)
         reply = engine.execute_row_request(request)
-        assert server.uncommitted or is_compacted, "the write waits for the table's index"
+        assert server.uncommitted, "the write must enter the log without loading the table"
         await reply
 
     for index in range(6000):
@@ -184,5 +183,48 @@ async def test_flush_of_a_hot_table_hides_no_row_and_delays_no_write(
         if index % 20 == 0:
             await write_row(b"new-%d" % index)
         await wait_until(lambda: engine.store.change_bytes < 1_900_000)
-    assert engine.store.get_copy(FIRST_COPY).base_lsn > 3000
+    assert engine.store.get_copy(FIRST_COPY).base_lsn - first_lsn >= 3000
     assert {key: await server.get_value("a", key) for key in expected} == expected
+
+
+async def test_read_of_a_row_that_compaction_has_moved_delays_no_write(create_server, monkeypatch):
+    server = await create_server()
+    await server.create_tenant()
+    engine = server.primary.engine
+    copy = engine.store.get_copy(FIRST_COPY)
+    for key in (b"overwritten", b"moved"):
+        await server.put_row("a", key, key * 20_000)
+    await engine._files.flush_changes(copy)
+    assert await server.get_value("a", b"moved") == b"moved" * 20_000
+    await server.put_row("a", b"overwritten", b"")
+
+    # The job has compacted the file, but the member has not seen its result yet.
+    await engine._runner.run_job(FlushJob(FIRST_COPY, list(copy.changes), may_compact=True))
+    scan_started, may_scan, scan_file = asyncio.Event(), asyncio.Event(), TableIndex.scan_file
+
+    async def delay_scan(*arguments):
+        scan_started.set()
+        await may_scan.wait()
+        await scan_file(*arguments)
+
+    monkeypatch.setattr(TableIndex, "scan_file", delay_scan)
+    read = asyncio.create_task(server.get_value("a", b"moved"))
+    await scan_started.wait()
+    write = engine.execute_row_request(RowRequest(RowOperation.PUT, TENANT, "a", b"new", epoch=1))
+    assert server.uncommitted, "the write must enter the log without loading the table"
+    await write
+    may_scan.set()
+    assert await read == b"moved" * 20_000
+
+
+async def test_etag_of_a_write_that_the_disk_has_lost_is_not_reused(create_server):
+    server, lost_lsns = await create_server(), []
+    await server.create_tenant()
+    await server.put_row("a", b"1", b"first")
+    entry_count = len(server.entries)
+    for _ in range(5):
+        lost_lsns += [(await server.put_row("a", b"1", b"lost")).row_lsn for _ in range(3)]
+        del server.entries[entry_count:]
+        await server.restart()
+        assert await server.get_value("a", b"1") == b"first"
+    assert len(set(lost_lsns)) == len(lost_lsns)

@@ -329,7 +329,9 @@ async def test_redirected_writes_share_the_activation_record(create_server, netw
     await asyncio.sleep(0.01)
     assert len(target.uncommitted) == 1
     target.release_commits()
-    assert [reply.lsn for reply in await asyncio.gather(*writes)] == [1, 2]
+    first, second = await asyncio.gather(*writes)
+    changes = target.primary.engine.store.copies[CopyId(TENANT, 2)].changes
+    assert [(c.previous_lsn, c.lsn) for c in changes] == [(0, first.lsn), (first.lsn, second.lsn)]
     await move
 
 

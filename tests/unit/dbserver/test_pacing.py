@@ -1,5 +1,4 @@
 import asyncio
-import statistics
 from random import Random
 
 import pytest
@@ -54,7 +53,7 @@ def test_window_settles_where_most_commits_take_under_twice_the_base(base_second
 
     member.run_commits(get_latency_seconds, 100, job_count=0)
     latencies = sorted(member.run_commits(get_latency_seconds, 50_000))
-    assert latencies[len(latencies) * 90 // 100] <= 2 * base_seconds
+    assert latencies[len(latencies) * 94 // 100] <= 2 * base_seconds
     assert 1.5 < member.controller.window < 5
 
 
@@ -74,7 +73,7 @@ def test_noise_that_exists_without_bulk_work_does_not_shrink_the_window():
         member.run_commits(lambda window: 0.002 * random.lognormvariate(0, 1), 2000)
         return member.controller.window
 
-    assert statistics.median(measure_window(Random(seed)) for seed in range(21)) > 4
+    assert min(measure_window(Random(seed)) for seed in range(21)) > 4
 
 
 @pytest.mark.parametrize(("base_write_seconds", "expected_window"), [(0.001, 1), (0.013, 6)])

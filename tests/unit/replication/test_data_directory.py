@@ -9,6 +9,7 @@ from tenantshift.dbserver.data_directory import DataDirectory, ForeignDataError
 from tenantshift.dbserver.os_disk import OsDisk
 from tenantshift.protocol.membership import ReplicaConfiguration, ServerAssignment
 from tenantshift.protocol.types import CatalogVersion, DriverName, ServerLimits
+from tenantshift.replication import wal_format
 from tenantshift.replication.control_plane import merge_assignment
 from tenantshift.replication.wal import DamagedWalError
 
@@ -42,6 +43,17 @@ async def test_restart_keeps_the_data_and_the_assignment(tmp_path, copy_path):
     await directory.prepare_incarnation(ASSIGNMENT)
     assert directory.read_assignment() == ASSIGNMENT
     assert copy_path.exists()
+
+
+async def test_header_of_version_1_is_upgraded_in_place(tmp_path, copy_path, monkeypatch):
+    expected = (tmp_path / "wal").read_bytes()
+    header = wal_format.decode_header(expected)
+    with monkeypatch.context() as patch, (tmp_path / "wal").open("r+b") as file:
+        patch.setattr(wal_format, "FORMAT_VERSION", 1)
+        file.write(wal_format.encode_header(header))
+    assert (tmp_path / "wal").read_bytes() != expected
+    await open_directory(tmp_path).prepare_incarnation(ASSIGNMENT)
+    assert (tmp_path / "wal").read_bytes() == expected
 
 
 async def test_rebuild_erases_the_released_incarnation(tmp_path, copy_path):

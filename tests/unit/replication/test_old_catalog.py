@@ -1,11 +1,13 @@
 """Safety and progress when the catalog returns from an old disk."""
 
 import asyncio
+import contextlib
 from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
+from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.membership import ForceStart, ReadAssignment
 from tenantshift.replication import rules
 from tests.simulation.disk import Volume
@@ -146,7 +148,32 @@ async def restart_member_after_fence_of_forgotten_promotion(server):
     await exercise_members(server, [candidate])
 
 
+async def force_start_beside_old_disk(server, is_promoted=False):
+    """A declined promotion by a restarted catalog leaves a member in `in_sync` without the log."""
+    primary, removed, remaining = server.get_roles()
+    old_volume = remaining.volume.take_snapshot(server.random)
+    await commit_without_member(server, removed)
+    primary.kill()
+    if is_promoted:
+        server.restart_catalog()
+        server.promote(removed.name)
+
+    server.restart_catalog()
+    remaining.restart(old_volume)
+    removed.restart()
+    server.network.blocked_links.clear()
+    await asyncio.sleep(5)
+    request = ForceStart(remaining.replica.group.server)
+    for member in (removed, remaining):
+        with contextlib.suppress(RefusedError):
+            await member.process.context.run(server.network.call, member.name, request, 5)
+    await exercise_members(server, [removed, remaining])
+    assert "force-start" not in remaining.get_report().problem
+    primary.start()
+
+
 MUTATIONS = {
+    "can_skip_absent_members": lambda *_: True,
     "may_be_stale": lambda *_: False,
     "is_witness": lambda candidate_end, log: candidate_end >= log.end,
     "needs_every_peer": lambda _: False,
@@ -161,6 +188,8 @@ MUTATIONS = {
     [
         ("may_be_stale", promote_removed_member),
         ("has_quorum", promote_removed_member),
+        ("can_skip_absent_members", force_start_beside_old_disk),
+        ("can_skip_absent_members", partial(force_start_beside_old_disk, is_promoted=True)),
         ("is_witness", partial(lose_disk_after_catalog, is_empty=True)),
         ("is_witness", partial(lose_disk_after_catalog, is_empty=False)),
         ("is_witness", partial(lose_disk_before_catalog, is_empty=True)),

@@ -1,6 +1,7 @@
 """The WAL against a list model, with torn writes and damaged bytes."""
 
 import asyncio
+import contextlib
 
 import pytest
 from hypothesis import HealthCheck, given, settings
@@ -26,21 +27,39 @@ property_test = settings(deadline=None, derandomize=True, suppress_health_check=
 class WalModel:
     """Drives a WAL, and tracks the entries that a recovery must return."""
 
-    def __init__(self):
+    def __init__(self, has_duplicates=False):
+        self.has_duplicates = has_duplicates
         self.contents = bytearray(HEADER_BYTES + RING_BYTES)
         self.checkpoint = EMPTY_LOG_POSITION
         self.entries = []
         self.generation = 1
-        self.last_write = None
+        self.last_writes, self.unsynced_writes = [], []  # (offset, overwritten bytes)
         self.reopen()
 
-    async def write_durably(self, offset, data):
+    def write_at(self, offset, data):
         assert HEADER_BYTES <= offset <= len(self.contents) - len(data)
-        self.last_write = (offset, bytes(self.contents[offset : offset + len(data)]))
+        self.unsynced_writes.append((offset, bytes(self.contents[offset : offset + len(data)])))
         self.contents[offset : offset + len(data)] = data
 
+    async def write_durably(self, offset, data):
+        self.write_at(offset, data)
+        self.last_writes, self.unsynced_writes = self.unsynced_writes, []
+
+    def tear_last_writes(self, data):
+        for offset, old_bytes in self.last_writes:
+            for index in data.draw(st.lists(st.integers(0, len(old_bytes) - 1))):
+                self.contents[offset + index] = old_bytes[index]
+
+    def assert_each_damaged_byte_is_reported_or_harmless(self, expected_logs):
+        for offset in range(HEADER_BYTES, len(self.contents), 7):
+            self.contents[offset] ^= 1
+            with contextlib.suppress(DamagedWalError):
+                assert self.reopen() in expected_logs
+            self.contents[offset] ^= 1
+
     def reopen(self):
-        self.wal = WriteAheadLog(self.write_durably, HEADER)
+        write_duplicate = self.write_at if self.has_duplicates else None
+        self.wal = WriteAheadLog(self.write_durably, HEADER, write_duplicate)
         return self.wal.recover_entries(bytes(self.contents), self.checkpoint)
 
     def run_step(self, kind, entry_records):
@@ -64,8 +83,8 @@ class WalModel:
         self.wal.release_space(self.checkpoint)
 
 
-def build_model(model_steps):
-    model = WalModel()
+def build_model(model_steps, has_duplicates=False):
+    model = WalModel(has_duplicates)
     for step in model_steps:
         model.wal.release_space(model.checkpoint)
         model.run_step(*step)
@@ -73,21 +92,19 @@ def build_model(model_steps):
 
 
 @property_test
-@given(steps)
-def test_recovery_after_each_write_returns_the_log(model_steps):
-    model = WalModel()
+@given(steps, st.booleans())
+def test_recovery_after_each_write_returns_the_log(model_steps, has_duplicates):
+    model = WalModel(has_duplicates)
     for step in model_steps:
         model.run_step(*step)
         assert model.reopen() == model.entries
 
 
 @property_test
-@given(steps, st.data())
-def test_torn_write_loses_only_itself(model_steps, data):
-    model = build_model(model_steps)
-    offset, old_bytes = model.last_write
-    for index in data.draw(st.lists(st.integers(0, len(old_bytes) - 1))):
-        model.contents[offset + index] = old_bytes[index]
+@given(steps, st.booleans(), st.data())
+def test_torn_write_loses_only_itself(model_steps, has_duplicates, data):
+    model = build_model(model_steps, has_duplicates)
+    model.tear_last_writes(data)
     recovered = model.reopen()
     assert recovered in (model.entries, model.entries_before)
     model.entries = recovered
@@ -105,6 +122,32 @@ def test_damaged_byte_is_reported_or_costs_at_most_the_last_write(model_steps, o
     except DamagedWalError:
         return
     assert recovered in (model.entries, model.entries_before)
+
+
+@property_test
+@given(steps)
+def test_damaged_byte_never_drops_a_duplicated_frame(model_steps):
+    model = build_model(model_steps, has_duplicates=True)
+    model.assert_each_damaged_byte_is_reported_or_harmless([model.entries])
+
+
+@property_test
+@given(steps, st.data())
+def test_torn_write_and_damaged_byte_never_drop_the_previous_frame(model_steps, data):
+    model = build_model(model_steps, has_duplicates=True)
+    model.tear_last_writes(data)
+    model.assert_each_damaged_byte_is_reported_or_harmless([model.entries, model.entries_before])
+
+
+@property_test
+@given(steps)
+def test_each_damaged_last_frame_is_recovered_from_its_duplicate(model_steps):
+    model = WalModel(has_duplicates=True)
+    for step in model_steps:
+        model.run_step(*step)
+        offset, old_bytes = model.last_writes[-1]
+        model.contents[offset + len(old_bytes) - 1] ^= 1
+        assert model.reopen() == model.entries
 
 
 @property_test

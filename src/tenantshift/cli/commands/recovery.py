@@ -74,8 +74,8 @@ def restore_catalog(session: Session, path: FileArgument, yes: YesOption = False
 def force_start(session: Session, names: ServersArgument, yes: YesOption = False) -> None:
     """Start servers that wait for an absent member, or for a table that no member has intact.
 
-    This is safe after crashes and power loss. It can lose acknowledged writes if both the catalog
-    and a member of the server came back with an old or empty disk. A script must pass --yes.
+    It is refused unless two in-sync members are running. It can lose acknowledged writes only if
+    both the catalog and one of them came back with an old disk. A script must pass --yes.
     """
     groups = session.fleet.group_servers(names)
     session.confirm_data_loss(

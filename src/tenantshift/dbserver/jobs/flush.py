@@ -8,13 +8,13 @@ from tenantshift.dbserver.jobs.context import JobContext
 from tenantshift.dbserver.jobs.messages import FlushJob
 from tenantshift.dbserver.jobs.writer import TableWriter
 from tenantshift.dbserver.tables.manifest import CopySummary, TableEntry, read_manifest
-from tenantshift.dbserver.tables.records import Change, encode_record, hash_table_name
+from tenantshift.dbserver.tables.records import RowChange, encode_record, hash_table_name
 
 
 async def flush_changes(context: JobContext, job: FlushJob) -> CopySummary:
     """Run `job`. Changes that a table already has, after a crash or a transfer, are skipped."""
-    manifest = read_manifest(context.disk, job.copy, min_lsn=job.changes[0].lsn - 1)
-    changes_by_table: defaultdict[str, list[Change]] = defaultdict(list)
+    manifest = read_manifest(context.disk, job.copy, min_lsn=job.changes[0].previous_lsn)
+    changes_by_table: defaultdict[str, list[RowChange]] = defaultdict(list)
     for change in job.changes:
         entry = manifest.tables.get(change.table)
         if entry is None or change.lsn > entry.lsn:
@@ -32,7 +32,7 @@ async def flush_changes(context: JobContext, job: FlushJob) -> CopySummary:
 
 
 async def _append_changes(
-    writer: TableWriter, table: str, entry: TableEntry, changes: list[Change]
+    writer: TableWriter, table: str, entry: TableEntry, changes: list[RowChange]
 ) -> TableEntry:
     data = b"".join(
         encode_record(table, change.key, change.value, change.lsn) for change in changes

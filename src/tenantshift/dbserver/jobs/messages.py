@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from tenantshift.dbserver.tables.records import Change
+from tenantshift.dbserver.tables.records import RowChange
 from tenantshift.protocol.network import Request
 from tenantshift.protocol.types import CopyId, Footprint
 
@@ -16,7 +16,7 @@ class _CopyJob(Struct, frozen=True, tag=True):
 class FlushJob(_CopyJob, frozen=True):
     """Append `changes`, which are consecutive and not empty, to the table files."""
 
-    changes: list[Change]
+    changes: list[RowChange]
     may_compact: bool  # not during a move, whose rounds rely on files that only grow
 
 

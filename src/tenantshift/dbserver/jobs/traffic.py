@@ -9,15 +9,15 @@ from typing import Any
 _TRAFFIC_TIMEOUT_SECONDS = 60.0
 _SAMPLES_PER_TAIL = 32
 _INITIAL_SAMPLE_COUNT = 15
-_RETAINED_TAIL_COUNT = 32  # A lasting rise becomes the base after three quarters of these.
+_RETAINED_TAIL_COUNT = 48  # A lasting rise becomes the base after half of these.
 _MIN_TAIL_INTERVAL_SECONDS = 1.0  # A short disturbance yields few tails, at any commit rate.
 
 
 class BaseLatency:
     """Estimates the tail latency without bulk work, in `seconds`.
 
-    It is the lower quartile of recent estimates of the 95th percentile, or a median until the first
-    of those exists.
+    It is the median of recent estimates of the 95th percentile, or of the samples until the
+    first of those exists.
     """
 
     def __init__(self, get_time: Callable[[], float]) -> None:
@@ -39,7 +39,7 @@ class BaseLatency:
             self._tails.append(sorted(self._samples)[-2])
             self._samples.clear()
             self._resume_at = self._get_time() + _MIN_TAIL_INTERVAL_SECONDS
-            self.seconds = sorted(self._tails)[len(self._tails) // 4]
+            self.seconds = sorted(self._tails)[len(self._tails) // 2]
         elif not self._tails:
             self.seconds = sorted(self._samples)[len(self._samples) // 2]
 

@@ -3,18 +3,23 @@
 import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable
+from random import Random
 from typing import NoReturn
 
 from msgspec import Struct
 
-from tenantshift.dbserver.serving.gates import CopyGate, Gates, UncommittedWrite
+from tenantshift.dbserver.serving.write_states import (
+    CopyWriteState,
+    CopyWriteStates,
+    UncommittedWrite,
+)
 from tenantshift.dbserver.store.copy import TenantCopy
 from tenantshift.dbserver.store.log_records import RowWritten, encode_log_record
-from tenantshift.dbserver.store.state import Store
+from tenantshift.dbserver.store.state import MemberStore
 from tenantshift.dbserver.store.table_cache import ABSENT_TABLE, LoadedTable, TableCache
 from tenantshift.dbserver.tables.index import RowLocation
 from tenantshift.dbserver.tables.manifest import check_table_count
-from tenantshift.dbserver.tables.records import Change, hash_table_name, measure_row
+from tenantshift.dbserver.tables.records import RowChange, hash_table_name, measure_row
 from tenantshift.protocol.data import RowOperation, RowRequest, RowResult
 from tenantshift.protocol.errors import (
     NotPrimaryError,
@@ -34,8 +39,8 @@ _MAX_HOLD_SECONDS = 2.0
 
 class _PendingReply(Struct, gc=False):
     committed: asyncio.Future[None]
-    gate: CopyGate
-    change: Change
+    write_state: CopyWriteState
+    change: RowChange
     growth: Footprint | None
     result: RowResult
     reply: asyncio.Future[RowResult]
@@ -51,12 +56,13 @@ class DataPath:
     def __init__(
         self,
         server: str,
-        store: Store,
+        store: MemberStore,
         cache: TableCache,
         log: ReplicatedLog,
+        random: Random,
         activate_copy: Callable[[CopyId, bytes], Awaitable[None]],
     ) -> None:
-        self.gates = Gates()
+        self.write_states = CopyWriteStates(random)
         self._uncommitted_growth = Footprint()
         self._server = server
         self._store = store
@@ -69,7 +75,7 @@ class DataPath:
 
     def close(self) -> None:
         self._is_closed = True
-        self.gates.remove_all_gates()
+        self.write_states.remove_all_states()
 
     def get_usage(self) -> Footprint:
         return self._store.total_usage + self._uncommitted_growth
@@ -89,11 +95,11 @@ class DataPath:
         request.validate()
         copy_id = CopyId(request.tenant, request.epoch)
         if request.operation is not RowOperation.GET and (copy := self.find_active_copy(copy_id)):
-            gate = self.gates.get_gate(copy.id)
-            must_wait = gate.unfrozen or gate.write_interval_seconds
+            write_state = self.write_states.get_state(copy.id)
+            must_wait = write_state.unfrozen or write_state.write_interval_seconds
             can_append = not must_wait and self._store.memory_available.is_set()
             if can_append and (loaded := self._find_table(copy, request)):
-                return self._write_row(copy, gate, loaded, request)
+                return self._write_row(copy, write_state, loaded, request)
         return self._execute_with_waits(copy_id, request)
 
     async def _execute_with_waits(
@@ -102,7 +108,7 @@ class DataPath:
         attempt = self._try_read if request.operation is RowOperation.GET else self._try_write
         while True:
             if copy := self.find_active_copy(copy_id):
-                if result := await attempt(copy, self.gates.get_gate(copy.id), request):
+                if result := await attempt(copy, self.write_states.get_state(copy.id), request):
                     return result
             elif request.token and self._store.ledger.state.get_role(copy_id) is CopyRole.PREPARED:
                 await _hold_request(self._activate_copy(copy_id, request.token), "an activation")
@@ -112,24 +118,24 @@ class DataPath:
                 raise StaleEpochError(f"server {self._server} has no active copy {copy_id}")
 
     async def _try_read(
-        self, copy: TenantCopy, gate: CopyGate, request: RowRequest
+        self, copy: TenantCopy, write_state: CopyWriteState, request: RowRequest
     ) -> RowResult | None:
         """Return None if the request must start over."""
         await self._log.confirm_read()
         loaded = self._find_table(copy, request) or await self._cache.load_table(
             copy, request.table
         )
-        if gate.unfrozen and gate.holds_reads:
-            await _hold_request(gate.unfrozen.wait(), "a cutover")
+        if write_state.unfrozen and write_state.holds_reads:
+            await _hold_request(write_state.unfrozen.wait(), "a cutover")
             return None
         if not self.find_active_copy(copy.id):
             return None
-        gate.requests.count += 1
+        write_state.requests.count += 1
         row = _find_committed_row(copy, loaded, request)
         if row is None:
             raise _build_not_found_error(request)
         lsn = copy.summary.lsn
-        if isinstance(row, Change):
+        if isinstance(row, RowChange):
             value = row.value
         else:
             value = await self._cache.read_value(copy, loaded, row)
@@ -139,22 +145,22 @@ class DataPath:
         return RowResult(self._server, copy.id.epoch, lsn, row.lsn, value, move_target)
 
     async def _try_write(
-        self, copy: TenantCopy, gate: CopyGate, request: RowRequest
+        self, copy: TenantCopy, write_state: CopyWriteState, request: RowRequest
     ) -> RowResult | None:
         """Return None if the request must start over."""
-        if gate.write_interval_seconds:
-            await gate.throttle_write()
+        if write_state.write_interval_seconds:
+            await write_state.throttle_write()
         if not self._store.memory_available.is_set():
             await _hold_request(self._store.memory_available.wait(), "a flush to the table files")
         loaded = self._find_table(copy, request) or await self._cache.load_table(
             copy, request.table
         )
-        if gate.unfrozen:
-            await _hold_request(gate.unfrozen.wait(), "a cutover")
+        if write_state.unfrozen:
+            await _hold_request(write_state.unfrozen.wait(), "a cutover")
             return None
         if not self.find_active_copy(copy.id):
             return None
-        return await self._write_row(copy, gate, loaded, request)
+        return await self._write_row(copy, write_state, loaded, request)
 
     def _find_move_target(self, tenant: str) -> ServerEndpoint | None:
         export = self._store.ledger.state.exports.get(tenant)
@@ -167,14 +173,18 @@ class DataPath:
         return self._cache.find_table(copy, request.table)
 
     def _write_row(
-        self, copy: TenantCopy, gate: CopyGate, loaded: LoadedTable, request: RowRequest
+        self,
+        copy: TenantCopy,
+        write_state: CopyWriteState,
+        loaded: LoadedTable,
+        request: RowRequest,
     ) -> Awaitable[RowResult]:
-        gate.requests.count += 1
+        write_state.requests.count += 1
         table, key = request.table, request.key
-        pending = gate.uncommitted_writes.get((table, key))
+        pending = write_state.uncommitted_writes.get((table, key))
         table_hash = hash_table_name(table)
         row = pending or _find_committed_row(copy, loaded, request)
-        if isinstance(row, Change):
+        if isinstance(row, RowChange):
             old_size, old_checksum = measure_row(table_hash, key, row.value, row.lsn)
         else:
             old_size, old_checksum = (row.size, row.checksum) if row else (0, 0)
@@ -185,15 +195,16 @@ class DataPath:
         ):
             return self._refuse_write(refusal, pending)
         creates_table = loaded is ABSENT_TABLE and not (
-            table in copy.latest_changes or table in gate.uncommitted_tables
+            table in copy.latest_changes or table in write_state.uncommitted_tables
         )
         if creates_table:
-            table_count = copy.summary.table_count + len(gate.uncommitted_tables) + 1
+            table_count = copy.summary.table_count + len(write_state.uncommitted_tables) + 1
             check_table_count(request.tenant, table_count)
-        lsn = (gate.last_write or copy.summary).lsn + 1
+        lsn_step = write_state.lsn_step
+        lsn = (write_state.last_write or copy.summary).lsn + lsn_step
         size, checksum = measure_row(table_hash, key, value, lsn)
         hash_delta, size_delta = checksum ^ old_checksum, size - old_size
-        change = Change(lsn, table, key, value, creates_table, hash_delta, size_delta)
+        change = RowChange(lsn, table, key, value, creates_table, hash_delta, size_delta, lsn_step)
         growth = self._check_growth(change) if size_delta > 0 else None
         committed = self._log.append_record(encode_log_record(RowWritten(copy.id, change)))
         move_target = self._find_move_target(request.tenant)
@@ -201,12 +212,14 @@ class DataPath:
             self._server, request.epoch, lsn, lsn if size else None, b"", move_target
         )
         reply: asyncio.Future[RowResult] = self._create_future()
-        gate.add_write(change, UncommittedWrite(lsn, size, checksum, committed))
+        write_state.add_write(change, UncommittedWrite(lsn, size, checksum, committed))
         if growth:
             self._uncommitted_growth += growth
         if not self._pending_replies:
             committed.add_done_callback(self._finish_writes)
-        self._pending_replies.append(_PendingReply(committed, gate, change, growth, result, reply))
+        self._pending_replies.append(
+            _PendingReply(committed, write_state, change, growth, result, reply)
+        )
         return reply
 
     def _finish_writes(self, _: object) -> None:
@@ -214,7 +227,7 @@ class DataPath:
         pending_replies = self._pending_replies
         while pending_replies and pending_replies[0].committed.done():
             pending = pending_replies.popleft()
-            pending.gate.remove_write(pending.change)
+            pending.write_state.remove_write(pending.change)
             if pending.growth:
                 self._uncommitted_growth -= pending.growth
             error = pending.committed.exception()
@@ -227,7 +240,7 @@ class DataPath:
         if pending_replies:
             pending_replies[0].committed.add_done_callback(self._finish_writes)
 
-    def _check_growth(self, change: Change) -> Footprint:
+    def _check_growth(self, change: RowChange) -> Footprint:
         """Return what `change` adds to the usage, after checking the budgets."""
         growth = Footprint(int(change.creates_table), change.size_delta)
         if change.creates_table or self._store.ledger.may_limit_bytes():
@@ -245,7 +258,7 @@ class DataPath:
 
 def _find_committed_row(
     copy: TenantCopy, loaded: LoadedTable, request: RowRequest
-) -> Change | RowLocation | None:
+) -> RowChange | RowLocation | None:
     table_changes = copy.latest_changes.get(request.table)
     if table_changes and (change := table_changes.get(request.key)):
         return None if change.value is None else change

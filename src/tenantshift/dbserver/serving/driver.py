@@ -3,15 +3,16 @@
 import asyncio
 import itertools
 from dataclasses import dataclass
+from random import Random
 
 from tenantshift.dbserver.jobs.messages import SeedJob
 from tenantshift.dbserver.serving.data_path import DataPath
-from tenantshift.dbserver.serving.exports import Export
+from tenantshift.dbserver.serving.exports import CopyExport
 from tenantshift.dbserver.serving.imports import Importer
 from tenantshift.dbserver.serving.members import InSyncMembers
 from tenantshift.dbserver.store.files import FileManager
 from tenantshift.dbserver.store.log_records import Decision, encode_log_record
-from tenantshift.dbserver.store.state import Store
+from tenantshift.dbserver.store.state import MemberStore
 from tenantshift.dbserver.store.table_cache import TableCache
 from tenantshift.dbserver.tables.manifest import CopySummary, check_table_count
 from tenantshift.handoff import records
@@ -40,10 +41,11 @@ class MemberParts:
 
     server: str
     rpc_address: str
-    store: Store
+    store: MemberStore
     files: FileManager
     cache: TableCache
     log: ReplicatedLog
+    random: Random
     members: InSyncMembers
     importer: Importer
     service: ServerService
@@ -56,18 +58,23 @@ class StandinDriver:
     def __init__(self, parts: MemberParts) -> None:
         self.ledger = parts.store.ledger
         self.data_path = DataPath(
-            parts.server, parts.store, parts.cache, parts.log, parts.service.activate_copy
+            parts.server,
+            parts.store,
+            parts.cache,
+            parts.log,
+            parts.random,
+            parts.service.activate_copy,
         )
         self._parts = parts
-        self._gates = self.data_path.gates
-        self._exports: dict[CopyId, Export] = {}  # by the target's copy
+        self._write_states = self.data_path.write_states
+        self._exports: dict[CopyId, CopyExport] = {}  # by the target's copy
         self._sequences = itertools.count()
         self._refusals: dict[int, RefusedError | None] = {}  # of the decisions being committed
 
     async def commit(self, record: records.Record) -> None:
         decision = Decision(record, next(self._sequences))
         if isinstance(record, records.HandoffCommitted):
-            self._gates.get_gate(record.move.source_copy).freeze(holds_reads=True)
+            self._write_states.get_state(record.move.source_copy).freeze(holds_reads=True)
         elif isinstance(record, records.CopyRevived):
             await self._parts.importer.check_revival(record.copy)
         self._refusals[decision.sequence] = None
@@ -94,7 +101,7 @@ class StandinDriver:
             self._refusals[decision.sequence] = refusal
         match record := decision.record:
             case records.CreationFinished() | records.ImportActivated() if not refusal:
-                self._gates.start_observing(record.copy)
+                self._write_states.start_observing(record.copy)
             case records.HandoffCommitted():
                 self._release_requests(record.move.source_copy)
             case records.DeletionStarted() if not refusal:
@@ -102,9 +109,9 @@ class StandinDriver:
 
     def _release_requests(self, copy: CopyId) -> None:
         if self.ledger.state.get_role(copy) is CopyRole.ACTIVE:
-            self._gates.get_gate(copy).unfreeze()
+            self._write_states.get_state(copy).unfreeze()
         else:
-            self._gates.remove_gate(copy)
+            self._write_states.remove_state(copy)
 
     async def confirm_primary(self) -> None:
         await self._parts.log.confirm_read()
@@ -116,11 +123,11 @@ class StandinDriver:
         return self._parts.store.applied
 
     def get_request_rate(self) -> float:
-        return self._gates.compute_total_rate()
+        return self._write_states.compute_total_rate()
 
     def get_tenant_usage(self, copy: CopyId) -> TenantUsage:
         footprint = self._parts.store.copies[copy].summary.footprint
-        rates = self._gates.compute_rates(copy)
+        rates = self._write_states.compute_rates(copy)
         return TenantUsage(
             copy.tenant, copy.epoch, footprint.file_count, footprint.size_bytes, *rates
         )
@@ -158,15 +165,15 @@ class StandinDriver:
     async def verify_import(self, copy: CopyId, point: FreezePoint) -> None:
         await self._parts.importer.verify_import(copy, point)
 
-    def _get_export(self, move: MoveSpec) -> Export:
+    def _get_export(self, move: MoveSpec) -> CopyExport:
         parts = self._parts
         copy = self.data_path.find_active_copy(move.source_copy)
         if copy is None:
             raise StaleEpochError(f"the source has no active copy {move.source_copy}")
         if move.target_copy not in self._exports:
             parts.files.select_executor(copy.summary.footprint).prepare_reads()
-            gate = self._gates.get_gate(copy.id)
-            self._exports[move.target_copy] = Export(
-                copy, gate, parts.files, parts.cache, parts.client, parts.rpc_address
+            write_state = self._write_states.get_state(copy.id)
+            self._exports[move.target_copy] = CopyExport(
+                copy, write_state, parts.files, parts.cache, parts.client, parts.rpc_address
             )
         return self._exports[move.target_copy]

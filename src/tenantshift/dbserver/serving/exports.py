@@ -5,7 +5,6 @@ import contextlib
 import itertools
 
 from tenantshift.dbserver.jobs.messages import PullJob
-from tenantshift.dbserver.serving.gates import CopyGate
 from tenantshift.dbserver.serving.imports import (
     ImportChanges,
     ImportFiles,
@@ -14,10 +13,11 @@ from tenantshift.dbserver.serving.imports import (
     split_change_batches,
 )
 from tenantshift.dbserver.serving.members import POLL_TIMEOUT_SECONDS
+from tenantshift.dbserver.serving.write_states import CopyWriteState
 from tenantshift.dbserver.store.copy import TenantCopy
 from tenantshift.dbserver.store.files import FileManager
 from tenantshift.dbserver.store.table_cache import TableCache
-from tenantshift.dbserver.tables.records import Change
+from tenantshift.dbserver.tables.records import RowChange
 from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.protocol.commands import FreezePoint
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, RefusedError, UnavailableError
@@ -34,7 +34,7 @@ _MAX_SLOWDOWN_PER_ROUND = 8
 _MAX_WRITE_INTERVAL_SECONDS = 0.5
 
 
-class Export:
+class CopyExport:
     """One copy's transfer. It holds no data of its own.
 
     Changes are sent from the copy's memory. If they have been flushed first, the target fetches
@@ -44,14 +44,14 @@ class Export:
     def __init__(
         self,
         copy: TenantCopy,
-        gate: CopyGate,
+        write_state: CopyWriteState,
         files: FileManager,
         cache: TableCache,
         client: ServerClient,
         own_address: str,
     ) -> None:
         self._copy = copy
-        self._gate = gate
+        self._write_state = write_state
         self._files = files
         self._cache = cache
         self._client = client
@@ -62,23 +62,29 @@ class Export:
 
     async def copy_until_caught_up(self, move: MoveSpec, report: ProgressCallback) -> None:
         """Each round sends what was committed when it began. The lag must halve in each round."""
-        copy, gate, get_time = self._copy, self._gate, asyncio.get_running_loop().time
+        copy, write_state, get_time = self._copy, self._write_state, asyncio.get_running_loop().time
         lag_bytes = copy.summary.size_bytes + copy.change_bytes
         for round_number in range(1, _MAX_ROUND_COUNT + 1):
-            started_at, last_lsn, gate.written_bytes = get_time(), copy.summary.lsn, 0
+            started_at, last_lsn = get_time(), copy.summary.lsn
+            write_state.written_bytes = write_state.write_count = 0
             try:
                 await self._send_through(last_lsn, move, report)
             except TRANSIENT_ERRORS:
-                gate.write_interval_seconds = 0.0  # A failed target must not slow the tenant.
+                write_state.write_interval_seconds = (
+                    0.0  # A failed target must not slow the tenant.
+                )
                 raise
             if self._is_nearly_caught_up():
                 # Right after a group commit, a freeze waits for only one more instead of two.
-                await gate.wait_for_writes()
+                await write_state.wait_for_writes()
                 return
-            lag_ratio, lag_bytes = gate.written_bytes / max(1, lag_bytes), gate.written_bytes
+            lag_ratio, lag_bytes = (
+                write_state.written_bytes / max(1, lag_bytes),
+                write_state.written_bytes,
+            )
             is_urgent = lag_bytes > _MAX_STREAMED_BACKLOG_BYTES
             if is_urgent or round_number >= _UNTHROTTLED_ROUND_COUNT:
-                write_count = max(1, copy.summary.lsn - last_lsn)
+                write_count = max(1, write_state.write_count)
                 self._slow_writes((get_time() - started_at) / write_count, lag_ratio)
         raise RefusedError(
             f"the tenant writes faster than it can be copied, even throttled: "
@@ -89,12 +95,12 @@ class Export:
         factor = min(lag_ratio / _MAX_LAG_RATIO, _MAX_SLOWDOWN_PER_ROUND)
         if factor > 1:
             interval_seconds = min(factor * observed_interval_seconds, _MAX_WRITE_INTERVAL_SECONDS)
-            self._gate.write_interval_seconds = interval_seconds
+            self._write_state.write_interval_seconds = interval_seconds
 
     async def freeze(self) -> FreezePoint:
-        copy, gate = self._copy, self._gate
-        gate.freeze(holds_reads=False)
-        await gate.wait_for_writes()
+        copy, write_state = self._copy, self._write_state
+        write_state.freeze(holds_reads=False)
+        await write_state.wait_for_writes()
         if self._target_lsn < copy.base_lsn:
             raise UnavailableError(f"the changes after lsn={self._target_lsn} have been flushed")
         return build_freeze_point(copy.summary, list(copy.iterate_changes(self._target_lsn)))
@@ -118,7 +124,7 @@ class Export:
         lsn = self._target_lsn
         return lsn >= self._copy.base_lsn and len(self._peek_batches(lsn)) <= 1
 
-    def _peek_batches(self, after_lsn: int) -> list[list[Change]]:
+    def _peek_batches(self, after_lsn: int) -> list[list[RowChange]]:
         batches = split_change_batches(self._copy.iterate_changes(after_lsn))
         return list(itertools.islice(batches, 2))
 
@@ -164,6 +170,10 @@ class Export:
     async def _send_changes(self, move: MoveSpec, report: ProgressCallback) -> None:
         target = move.target
         changes = next(split_change_batches(self._copy.iterate_changes(self._target_lsn)))
+        if changes[0].previous_lsn != self._target_lsn:
+            raise RefusedError(
+                f"the import has lsn={self._target_lsn}, which the source never had or has lost"
+            )
         request = ImportChanges(
             move.target_copy, changes, server=target.name, incarnation=target.incarnation
         )

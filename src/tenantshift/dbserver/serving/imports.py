@@ -11,10 +11,10 @@ from tenantshift.dbserver.jobs.messages import PullJob
 from tenantshift.dbserver.serving.members import InSyncMembers
 from tenantshift.dbserver.store.copy import TenantCopy, estimate_change_bytes
 from tenantshift.dbserver.store.log_records import ChangesImported, encode_log_record
-from tenantshift.dbserver.store.state import Store
+from tenantshift.dbserver.store.state import MemberStore
 from tenantshift.dbserver.store.table_cache import TableCache
 from tenantshift.dbserver.tables.manifest import CopySummary
-from tenantshift.dbserver.tables.records import Change
+from tenantshift.dbserver.tables.records import RowChange
 from tenantshift.handoff.records import IMPORT_ROLES
 from tenantshift.handoff.service import ServerService
 from tenantshift.protocol.commands import FreezePoint, ServerRequest
@@ -41,7 +41,7 @@ class ImportChanges(ServerRequest[int], frozen=True):
     """Source to target. The reply is the import's committed LSN."""
 
     copy: CopyId
-    changes: list[Change]
+    changes: list[RowChange]
 
 
 class LoadTables(ServerRequest[None], frozen=True):
@@ -51,16 +51,16 @@ class LoadTables(ServerRequest[None], frozen=True):
     tables: list[str]
 
 
-def split_change_batches(changes: Iterable[Change]) -> Iterator[list[Change]]:
+def split_change_batches(changes: Iterable[RowChange]) -> Iterator[list[RowChange]]:
     """Yield batches that a target applies in about a millisecond."""
 
-    def estimate_cost(change: Change) -> int:
+    def estimate_cost(change: RowChange) -> int:
         return estimate_change_bytes(change) + change.creates_table * _TABLE_CREATION_COST_BYTES
 
     return split_batches(changes, _CHANGE_BATCH_BYTES, estimate_cost)
 
 
-def build_freeze_point(summary: CopySummary, changes: list[Change]) -> FreezePoint:
+def build_freeze_point(summary: CopySummary, changes: list[RowChange]) -> FreezePoint:
     return FreezePoint(summary.lsn, _encode_digest(summary), msgspec.msgpack.encode(changes))
 
 
@@ -79,7 +79,7 @@ def check_freeze_point(summary: CopySummary, point: FreezePoint) -> None:
 class Importer:
     def __init__(
         self,
-        store: Store,
+        store: MemberStore,
         cache: TableCache,
         log: ReplicatedLog,
         members: InSyncMembers,
@@ -105,7 +105,10 @@ class Importer:
         self._service.check_request(request)
         copy = await self._get_import(request.copy)
         if not self._store.memory_available.is_set():
-            raise UnavailableError("the target has too many changes to flush")
+            raise UnavailableError(
+                f"import {request.copy} waits for a flush: the target has "
+                f"change_bytes={self._store.change_bytes} in memory"
+            )
         await self._reserve(copy, copy.summary.add_changes(request.changes).footprint)
         await self._append_changes(copy, request.changes)
         return copy.summary.lsn
@@ -119,7 +122,7 @@ class Importer:
     async def verify_import(self, copy_id: CopyId, point: FreezePoint) -> None:
         """See `Driver.verify_import`. The changes share a group commit with the prepare record."""
         copy = await self._get_import(copy_id)
-        changes = msgspec.msgpack.decode(point.changes, type=list[Change])
+        changes = msgspec.msgpack.decode(point.changes, type=list[RowChange])
         summary = copy.summary.add_changes(changes)
         check_freeze_point(summary, point)
         if not copy.is_complete():
@@ -151,5 +154,5 @@ class Importer:
             required = Footprint(required.file_count)
         await self._service.extend_reservation(copy.id, required)
 
-    def _append_changes(self, copy: TenantCopy, changes: list[Change]) -> asyncio.Future[None]:
+    def _append_changes(self, copy: TenantCopy, changes: list[RowChange]) -> asyncio.Future[None]:
         return self._log.append_record(encode_log_record(ChangesImported(copy.id, changes)))

@@ -10,8 +10,8 @@ from tenantshift.dbserver.store.log_records import (
     FilesInstalled,
     RowWritten,
 )
-from tenantshift.dbserver.store.state import Store
-from tenantshift.dbserver.tables.records import Change
+from tenantshift.dbserver.store.state import MemberStore
+from tenantshift.dbserver.tables.records import RowChange
 from tenantshift.handoff import records
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.types import CopyId, CopyRole, Footprint
@@ -20,7 +20,9 @@ from tenantshift.protocol.types import CopyId, CopyRole, Footprint
 class RecordApplier:
     """Applying a record reads no file, so a member follows the log even while it lacks files."""
 
-    def __init__(self, store: Store, files: FileManager, on_unseal: Callable[[], None]) -> None:
+    def __init__(
+        self, store: MemberStore, files: FileManager, on_unseal: Callable[[], None]
+    ) -> None:
         self._store = store
         self._files = files
         self._on_unseal = on_unseal
@@ -48,7 +50,7 @@ class RecordApplier:
                 self._follow_ledger(record.record)
         return None
 
-    def _apply_change(self, copy_id: CopyId, change: Change) -> None:
+    def _apply_change(self, copy_id: CopyId, change: RowChange) -> None:
         self._store.apply_change(self._store.copies[copy_id], change)
         if change.creates_table:
             self._files.create_placeholders(copy_id, [change.table])

@@ -1,17 +1,19 @@
 """One tenant copy on one member: table files up to some LSN, and later changes in memory."""
 
+import bisect
+import operator
 from collections.abc import Iterator
 
 from msgspec import Struct
 
 from tenantshift.dbserver.tables.manifest import MANIFEST_NAME, CopySummary
-from tenantshift.dbserver.tables.records import Change
+from tenantshift.dbserver.tables.records import RowChange
 from tenantshift.protocol.types import CopyId
 
 _CHANGE_OVERHEAD_BYTES = 384  # of the Python objects that hold one change
 
 
-def estimate_change_bytes(change: Change) -> int:
+def estimate_change_bytes(change: RowChange) -> int:
     return _CHANGE_OVERHEAD_BYTES + len(change.key) + len(change.value or b"")
 
 
@@ -20,7 +22,7 @@ class StoredCopy(Struct, frozen=True, array_like=True):
 
     id: CopyId
     summary: CopySummary = CopySummary()
-    changes: list[Change] = []
+    changes: list[RowChange] = []
     file_summary: CopySummary = CopySummary()
     revived_from: CopyId | None = None
 
@@ -48,8 +50,8 @@ class TenantCopy:
         self.file_summary = stored.file_summary  # of a manifest known to be durable here
         self.revived_from = stored.revived_from  # whose directory this copy takes over
         self.corrupt_files: tuple[str, ...] = ()
-        self.changes: list[Change] = []  # consecutive, ending at `summary.lsn`
-        self.latest_changes: dict[str, dict[bytes, Change]] = {}  # by table and key
+        self.changes: list[RowChange] = []  # without a gap, ending at `summary.lsn`
+        self.latest_changes: dict[str, dict[bytes, RowChange]] = {}  # by table and key
         self.change_bytes = 0
         for change in stored.changes:
             self._retain_change(change)
@@ -57,7 +59,7 @@ class TenantCopy:
     @property
     def base_lsn(self) -> int:
         """The LSN that the files must have reached."""
-        return self.summary.lsn - len(self.changes)
+        return self.changes[0].previous_lsn if self.changes else self.summary.lsn
 
     def has_manifest(self) -> bool:
         return self.file_summary.lsn >= self.base_lsn and MANIFEST_NAME not in self.corrupt_files
@@ -68,16 +70,20 @@ class TenantCopy:
     def build_stored_copy(self) -> StoredCopy:
         return StoredCopy(self.id, self.summary, self.changes, self.file_summary, self.revived_from)
 
-    def iterate_changes(self, after_lsn: int) -> Iterator[Change]:
-        """`after_lsn` is at least `base_lsn`. Consume the iterator without suspending."""
-        return map(self.changes.__getitem__, range(after_lsn - self.base_lsn, len(self.changes)))
+    def count_changes_through(self, lsn: int) -> int:
+        return bisect.bisect_right(self.changes, lsn, key=operator.attrgetter("lsn"))
 
-    def add_change(self, change: Change) -> int:
+    def iterate_changes(self, after_lsn: int) -> Iterator[RowChange]:
+        """`after_lsn` is at least `base_lsn`. Consume the iterator without suspending."""
+        indexes = range(self.count_changes_through(after_lsn), len(self.changes))
+        return map(self.changes.__getitem__, indexes)
+
+    def add_change(self, change: RowChange) -> int:
         """Return the increase of `change_bytes`."""
         self.summary = self.summary.add_change(change)
         return self._retain_change(change)
 
-    def _retain_change(self, change: Change) -> int:
+    def _retain_change(self, change: RowChange) -> int:
         self.changes.append(change)
         self.latest_changes.setdefault(change.table, {})[change.key] = change
         byte_count = estimate_change_bytes(change)
@@ -86,7 +92,7 @@ class TenantCopy:
 
     def release_changes(self, last_lsn: int) -> None:
         """Forget the changes up to `last_lsn`."""
-        count = max(0, last_lsn - self.base_lsn)
+        count = self.count_changes_through(last_lsn)
         for change in self.changes[:count]:
             self.change_bytes -= estimate_change_bytes(change)
             table_changes = self.latest_changes[change.table]

@@ -23,7 +23,7 @@ from tenantshift.dbserver.jobs.messages import (
 )
 from tenantshift.dbserver.jobs.runner import JobExecutor
 from tenantshift.dbserver.store.copy import TenantCopy, estimate_change_bytes
-from tenantshift.dbserver.store.state import Store
+from tenantshift.dbserver.store.state import MemberStore
 from tenantshift.dbserver.store.table_cache import TableCache
 from tenantshift.dbserver.tables.manifest import (
     MANIFEST_NAME,
@@ -54,7 +54,12 @@ class FileManager:
     """
 
     def __init__(
-        self, store: Store, disk: Disk, cache: TableCache, inline: JobExecutor, workers: JobExecutor
+        self,
+        store: MemberStore,
+        disk: Disk,
+        cache: TableCache,
+        inline: JobExecutor,
+        workers: JobExecutor,
     ) -> None:
         self._store = store
         self._disk = disk
@@ -149,8 +154,9 @@ class FileManager:
                 return
             if copy.summary.lsn < lsn:
                 break
-            max_count = None if self._store.has_replicated_changes() else lsn - copy.base_lsn
-            await self.flush_changes(copy, max_count)
+            requested_count = max(1, copy.count_changes_through(lsn))
+            is_replicated = self._store.has_replicated_changes()
+            await self.flush_changes(copy, None if is_replicated else requested_count)
         raise UnavailableError(f"this member lacks copy {copy_id} at lsn={lsn}")
 
     async def _run_job(self, job: Job) -> None:

@@ -4,7 +4,7 @@ import msgspec
 from msgspec import Struct
 
 from tenantshift.dbserver.tables.manifest import CopySummary
-from tenantshift.dbserver.tables.records import Change
+from tenantshift.dbserver.tables.records import RowChange
 from tenantshift.handoff.records import Record
 from tenantshift.protocol.types import CopyId
 
@@ -13,14 +13,14 @@ class RowWritten(Struct, frozen=True, array_like=True, gc=False, tag=1):
     """A client's write to an active copy."""
 
     copy: CopyId
-    change: Change
+    change: RowChange
 
 
 class ChangesImported(Struct, frozen=True, array_like=True, tag=2):
     """Changes that the source of a move has committed."""
 
     copy: CopyId
-    changes: list[Change]
+    changes: list[RowChange]
 
 
 class FilesInstalled(Struct, frozen=True, array_like=True, tag=3):

@@ -9,7 +9,7 @@ from collections.abc import Iterator, Sequence
 from tenantshift.dbserver.jobs.messages import InspectJob, PullJob
 from tenantshift.dbserver.store.copy import TenantCopy
 from tenantshift.dbserver.store.files import FileManager
-from tenantshift.dbserver.store.state import Store
+from tenantshift.dbserver.store.state import MemberStore
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.types import CopyId, CopyRole, Footprint
 from tenantshift.replication.interfaces import Peer, ReplicatedLog
@@ -21,7 +21,7 @@ _RETRY_DELAY_SECONDS = 0.5
 class Flusher:
     """Bounds the changes in memory. They are durable without it, in the WAL or a checkpoint."""
 
-    def __init__(self, store: Store, files: FileManager) -> None:
+    def __init__(self, store: MemberStore, files: FileManager) -> None:
         self._store = store
         self._files = files
 
@@ -74,7 +74,7 @@ class Flusher:
 class Repairer:
     """Fetches missing and corrupt files from the other members, a few copies at a time."""
 
-    def __init__(self, store: Store, files: FileManager, log: ReplicatedLog) -> None:
+    def __init__(self, store: MemberStore, files: FileManager, log: ReplicatedLog) -> None:
         self._store = store
         self._files = files
         self._log = log

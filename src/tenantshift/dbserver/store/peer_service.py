@@ -11,7 +11,7 @@ from tenantshift.dbserver.jobs.seed import SEED_LSN
 from tenantshift.dbserver.jobs.traffic import TrafficMonitor
 from tenantshift.dbserver.store.copy import TenantCopy
 from tenantshift.dbserver.store.files import FileManager
-from tenantshift.dbserver.store.state import Store
+from tenantshift.dbserver.store.state import MemberStore
 from tenantshift.dbserver.store.table_cache import TableCache
 from tenantshift.dbserver.tables.manifest import (
     MANIFEST_NAME,
@@ -63,7 +63,7 @@ class PeerService:
         self,
         member: str,
         disk: Disk,
-        store: Store,
+        store: MemberStore,
         files: FileManager,
         cache: TableCache,
         traffic: TrafficMonitor,

@@ -16,7 +16,7 @@ from tenantshift.dbserver.envelope import CorruptDataError
 from tenantshift.dbserver.jobs.traffic import TrafficMonitor
 from tenantshift.dbserver.store.copy import TenantCopy
 from tenantshift.dbserver.store.files import FileManager
-from tenantshift.dbserver.store.state import Store
+from tenantshift.dbserver.store.state import MemberStore
 from tenantshift.dbserver.store.table_cache import TableCache
 from tenantshift.dbserver.tables.manifest import (
     MANIFEST_NAME,
@@ -38,7 +38,7 @@ logger = structlog.get_logger()
 class Scrubber:
     """Reads one chunk at a time, and marks what it finds for the `Repairer`."""
 
-    store: Store
+    store: MemberStore
     disk: Disk
     files: FileManager
     cache: TableCache

@@ -5,7 +5,6 @@ member keeps its own copy of those changes instead of fetching them again.
 """
 
 import contextlib
-import itertools
 from collections import defaultdict
 from collections.abc import Sequence
 
@@ -18,9 +17,9 @@ from tenantshift.dbserver.jobs.messages import DeleteJob, FlushJob, Job
 from tenantshift.dbserver.jobs.runner import JobExecutor
 from tenantshift.dbserver.store.copy import StoredCopy, TenantCopy
 from tenantshift.dbserver.store.log_records import ChangesImported, RowWritten, decode_log_record
-from tenantshift.dbserver.store.state import Snapshot, Store
+from tenantshift.dbserver.store.state import MemberStore, StoreSnapshot
 from tenantshift.dbserver.tables.manifest import list_copy_directories
-from tenantshift.dbserver.tables.records import Change
+from tenantshift.dbserver.tables.records import RowChange
 from tenantshift.protocol.types import CopyId
 from tenantshift.replication.wal_format import LogEntry
 
@@ -28,8 +27,8 @@ _CONCURRENT_JOB_COUNT = 4
 
 
 def merge_snapshot(
-    remote: Snapshot, store: Store, unapplied: Sequence[LogEntry]
-) -> tuple[Snapshot, list[FlushJob]]:
+    remote: StoreSnapshot, store: MemberStore, unapplied: Sequence[LogEntry]
+) -> tuple[StoreSnapshot, list[FlushJob]]:
     """Return the state of `remote` in terms of this member's files, and the jobs to run first.
 
     Local changes stay in memory. If a gap separates them from those of `remote`, a job stores them.
@@ -38,9 +37,7 @@ def merge_snapshot(
     copies, jobs = [], []
     for copy in remote.copies:
         own = store.copies.get(copy.id) or TenantCopy(StoredCopy(copy.id))
-        by_lsn = {change.lsn: change for change in (*logged[copy.id], *own.changes, *copy.changes)}
-        lsns = itertools.takewhile(by_lsn.__contains__, itertools.count(own.base_lsn + 1))
-        changes = [by_lsn[lsn] for lsn in lsns]
+        changes = _chain_changes(own.base_lsn, [*logged[copy.id], *own.changes, *copy.changes])
         if own.summary.add_changes(changes) != copy.summary:
             # The directory of a revived copy may not have its new name yet.
             if changes and own.has_manifest() and copy.revived_from is None:
@@ -51,7 +48,7 @@ def merge_snapshot(
 
 
 async def flush_before_snapshot(
-    jobs: Sequence[FlushJob], snapshot: Snapshot, disk: Disk, executor: JobExecutor
+    jobs: Sequence[FlushJob], snapshot: StoreSnapshot, disk: Disk, executor: JobExecutor
 ) -> None:
     """A flush can create files, so the obsolete copies are deleted first. No other job may run."""
     if not jobs:
@@ -67,10 +64,19 @@ async def flush_before_snapshot(
     await map_concurrently(run_job, jobs, _CONCURRENT_JOB_COUNT)
 
 
+def _chain_changes(base_lsn: int, changes: Sequence[RowChange]) -> list[RowChange]:
+    """Return the changes that follow `base_lsn` without a gap, in order."""
+    successors = {change.previous_lsn: change for change in changes}
+    chain: list[RowChange] = []
+    while change := successors.get(chain[-1].lsn if chain else base_lsn):
+        chain.append(change)
+    return chain
+
+
 def _collect_committed_changes(
-    remote: Snapshot, entries: Sequence[LogEntry]
-) -> defaultdict[CopyId, list[Change]]:
-    changes: defaultdict[CopyId, list[Change]] = defaultdict(list)
+    remote: StoreSnapshot, entries: Sequence[LogEntry]
+) -> defaultdict[CopyId, list[RowChange]]:
+    changes: defaultdict[CopyId, list[RowChange]] = defaultdict(list)
     for entry in entries:
         if entry.position.index > remote.committed_indexes.get(entry.position.generation, 0):
             continue

@@ -10,7 +10,7 @@ from tenantshift.dbserver.settings import (
 )
 from tenantshift.dbserver.store.copy import StoredCopy, TenantCopy
 from tenantshift.dbserver.tables.manifest import CopySummary
-from tenantshift.dbserver.tables.records import Change
+from tenantshift.dbserver.tables.records import RowChange
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.handoff.state import LedgerState
 from tenantshift.protocol.errors import UnavailableError
@@ -32,16 +32,16 @@ class StorageLimits(Struct, frozen=True):
     scrub_reads_per_second: float = DEFAULT_SCRUB_READS_PER_SECOND
 
 
-class Snapshot(Struct, frozen=True):
+class StoreSnapshot(Struct, frozen=True):
     """Everything except the table files."""
 
     ledger: LedgerState
     copies: list[StoredCopy]
     usage: dict[CopyId, Footprint]
-    committed_indexes: dict[int, int] = {}  # of the latest generations; see `Store`
+    committed_indexes: dict[int, int] = {}  # of the latest generations; see `MemberStore`
 
 
-class Store:
+class MemberStore:
     """In memory only. Its events tell the background tasks when the files need attention."""
 
     def __init__(self, limits: StorageLimits) -> None:
@@ -59,13 +59,13 @@ class Store:
         self.memory_available.set()
         self._usage: dict[CopyId, Footprint] = {}  # from activation until the files are gone
 
-    def build_snapshot(self) -> Snapshot:
+    def build_snapshot(self) -> StoreSnapshot:
         """The snapshot shares mutable state with the store, so encode it at once."""
         copies = [copy.build_stored_copy() for copy in self.copies.values()]
         indexes = dict(sorted(self.committed_indexes.items())[-_SNAPSHOT_GENERATION_COUNT:])
-        return Snapshot(self.ledger.state, copies, self._usage, indexes)
+        return StoreSnapshot(self.ledger.state, copies, self._usage, indexes)
 
-    def restore_snapshot(self, position: LogPosition, snapshot: Snapshot) -> None:
+    def restore_snapshot(self, position: LogPosition, snapshot: StoreSnapshot) -> None:
         self.applied = position
         for copy_id in list(self.copies):
             self.remove_copy(copy_id)
@@ -115,9 +115,9 @@ class Store:
         """
         return self.applied.generation in self.committed_indexes
 
-    def apply_change(self, copy: TenantCopy, change: Change) -> None:
+    def apply_change(self, copy: TenantCopy, change: RowChange) -> None:
         """Apply `change` if it continues the copy. A transfer may repeat earlier changes."""
-        if change.lsn == copy.summary.lsn + 1:
+        if change.previous_lsn == copy.summary.lsn:
             self.change_bytes += copy.add_change(change)
             if self.change_bytes > self.limits.flush_threshold_bytes:
                 self._update_memory_events()

@@ -15,8 +15,9 @@ import structlog
 
 from tenantshift.dbserver.disk import Disk
 from tenantshift.dbserver.envelope import CorruptDataError
+from tenantshift.dbserver.jobs.seed import SEED_LSN
 from tenantshift.dbserver.store.copy import TenantCopy
-from tenantshift.dbserver.store.state import Store
+from tenantshift.dbserver.store.state import MemberStore
 from tenantshift.dbserver.tables.index import RowLocation, TableIndex
 from tenantshift.dbserver.tables.manifest import (
     MANIFEST_NAME,
@@ -24,7 +25,7 @@ from tenantshift.dbserver.tables.manifest import (
     get_copy_directory,
     read_table_entry,
 )
-from tenantshift.dbserver.tables.records import Change, extract_value
+from tenantshift.dbserver.tables.records import RowChange, extract_value
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.types import CopyId
 
@@ -86,7 +87,7 @@ class _CachedTable(NamedTuple):
 
 
 class TableCache:
-    def __init__(self, store: Store, disk: Disk) -> None:
+    def __init__(self, store: MemberStore, disk: Disk) -> None:
         self._store = store
         self._disk = disk
         self._tables = _LruCache[tuple[CopyId, str], _CachedTable](store.limits.cached_row_count)
@@ -97,7 +98,7 @@ class TableCache:
 
         A cached entry can predate a large flush, so the newest tables count whatever their size.
         """
-        if copy.summary.size_bytes <= _LARGE_TABLE_BYTES and copy.base_lsn <= _LARGE_RECORD_COUNT:
+        if copy.summary.size_bytes <= _LARGE_TABLE_BYTES and copy.base_lsn <= SEED_LSN:
             return []
         sizes = [
             (table, cached.loaded.entry.size)
@@ -128,18 +129,20 @@ class TableCache:
             await self._join_scan(copy, table, copy.file_summary.lsn)
         return loaded
 
-    async def index_flushed_changes(self, copy: TenantCopy, changes: Sequence[Change]) -> None:
+    async def index_flushed_changes(self, copy: TenantCopy, changes: Sequence[RowChange]) -> None:
         """Update the cached indexes for which a request would otherwise wait long.
 
         `changes` must be in the files and still in memory. They then hide every row that the scan
         alters, so an index stays in use meanwhile.
         """
+        lsn = changes[-1].lsn
         for table, count in Counter(change.table for change in changes).items():
             cached = self._tables.get((copy.id, table))
             is_large = cached and cached.loaded.entry.size > _LARGE_TABLE_BYTES
             if is_large or (cached and count > _LARGE_RECORD_COUNT):
                 with contextlib.suppress(UnavailableError):
-                    await self._join_scan(copy, table, changes[-1].lsn)
+                    while (cached := self._tables.get((copy.id, table))) and cached.lsn < lsn:
+                        await self._join_scan(copy, table, lsn)
                 await asyncio.sleep(0)
 
     async def verify_table(self, copy: TenantCopy, table: str) -> None:
@@ -150,18 +153,26 @@ class TableCache:
     async def read_value(
         self, copy: TenantCopy, loaded: LoadedTable, row: RowLocation
     ) -> bytes | None:
-        """Return the row's value, or None if the table must be loaded again."""
+        """Return the row's value, or None if the caller must look the row up again.
+
+        If compaction has moved the row, writes keep using the old index during the new scan,
+        because they need only the rows' versions.
+        """
         table, offset = loaded.table_index.table, loaded.entry.offset + row.offset
         try:
             (record,) = await self._disk.read_ranges([(loaded.path, offset, row.size)])
         except OSError as error:
             raise self.report_failure(copy, table, error) from error
         value = extract_value(table, record, row.checksum)
-        if value is None:
-            self._tables.pop((copy.id, table))
+        cached = self._tables.get((copy.id, table)) if value is None else None
+        if cached and cached.loaded is loaded:
+            lsn = max(cached.lsn, copy.file_summary.lsn)
+            await self._join_scan(copy, table, lsn, may_extend=False)
         return value
 
-    async def _join_scan(self, copy: TenantCopy, table: str, lsn: int) -> None:
+    async def _join_scan(
+        self, copy: TenantCopy, table: str, lsn: int, *, may_extend: bool = True
+    ) -> None:
         """Scan the table, whose manifest has reached `lsn`, or wait for the running scan."""
         key = (copy.id, table)
         if key in self._loads:
@@ -169,29 +180,33 @@ class TableCache:
             return
         self._loads[key] = asyncio.Event()
         try:
-            loaded = await self._scan_table(copy, table)
+            cached = self._tables.get(key) if may_extend else None
+            previous = cached.loaded if cached else ABSENT_TABLE
+            while (loaded := await self._scan_table(copy, table, previous)) is None:
+                previous = ABSENT_TABLE
         finally:
             self._tables.pop(key)  # A scan that did not finish leaves the old index unusable.
             self._loads.pop(key).set()
-        if loaded:
-            self._tables.put(key, _CachedTable(lsn, loaded), len(loaded.table_index.rows))
+        self._tables.put(key, _CachedTable(lsn, loaded), len(loaded.table_index.rows))
 
-    async def _scan_table(self, copy: TenantCopy, table: str) -> LoadedTable | None:
-        """Return None if the cached index or the manifest's entry turned out to be stale."""
-        entry, cached = self._read_entry(copy, table), self._tables.get((copy.id, table))
-        loaded = cached.loaded if cached and entry else ABSENT_TABLE
-        if entry and entry != loaded.entry:
-            # The old index of a table that compaction has shrunk is not a prefix.
-            is_extended = 0 < loaded.entry.size < entry.size
-            index = loaded.table_index if is_extended else TableIndex(table)
-            loaded = LoadedTable(f"{get_copy_directory(copy.id)}/{table}", entry, index)
-            try:
-                await index.scan_file(self._disk, loaded.path, entry)
-            except (CorruptDataError, OSError) as error:
-                if not is_extended and self._read_entry(copy, table) == entry:
-                    raise self.report_failure(copy, table, error) from error
-                return None
-        return loaded
+    async def _scan_table(
+        self, copy: TenantCopy, table: str, previous: LoadedTable
+    ) -> LoadedTable | None:
+        """Extend `previous` if possible. Return None if it or the manifest's entry was stale."""
+        entry = self._read_entry(copy, table)
+        if entry is None or entry == previous.entry:
+            return previous if entry else ABSENT_TABLE
+        # The old index of a table that compaction has shrunk is not a prefix.
+        is_extended = 0 < previous.entry.size < entry.size
+        index = previous.table_index if is_extended else TableIndex(table)
+        path = f"{get_copy_directory(copy.id)}/{table}"
+        try:
+            await index.scan_file(self._disk, path, entry)
+        except (CorruptDataError, OSError) as error:
+            if not is_extended and self._read_entry(copy, table) == entry:
+                raise self.report_failure(copy, table, error) from error
+            return None
+        return LoadedTable(path, entry, index)
 
     def _read_entry(self, copy: TenantCopy, table: str) -> TableEntry | None:
         try:

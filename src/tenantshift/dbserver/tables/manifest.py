@@ -16,7 +16,7 @@ from xxhash import xxh3_64_intdigest
 
 from tenantshift.dbserver.disk import Disk, open_descriptor, read_file
 from tenantshift.dbserver.envelope import CorruptDataError, decode_envelope, encode_envelope
-from tenantshift.dbserver.tables.records import Change, hash_table_name
+from tenantshift.dbserver.tables.records import RowChange, hash_table_name
 from tenantshift.protocol.errors import BudgetExceededError
 from tenantshift.protocol.names import NAME_PATTERN, validate_name
 from tenantshift.protocol.types import CopyId, Footprint
@@ -54,7 +54,7 @@ class CopySummary(Struct, frozen=True, array_like=True, gc=False):
     def footprint(self) -> Footprint:
         return Footprint(self.table_count + COPY_OVERHEAD_FILE_COUNT, self.size_bytes)
 
-    def add_change(self, change: Change) -> "CopySummary":
+    def add_change(self, change: RowChange) -> "CopySummary":
         name_hash = hash_table_name(change.table) if change.creates_table else 0
         return CopySummary(
             change.lsn,
@@ -63,11 +63,11 @@ class CopySummary(Struct, frozen=True, array_like=True, gc=False):
             self.size_bytes + change.size_delta,
         )
 
-    def add_changes(self, changes: Iterable[Change]) -> "CopySummary":
+    def add_changes(self, changes: Iterable[RowChange]) -> "CopySummary":
         """Skip the changes that the summary includes, and those that follow a gap."""
         summary = self
         for change in changes:
-            if change.lsn == summary.lsn + 1:
+            if change.previous_lsn == summary.lsn:
                 summary = summary.add_change(change)
         return summary
 

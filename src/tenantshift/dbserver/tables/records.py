@@ -12,7 +12,7 @@ RECORD_HEADER = struct.Struct("<QB?HIQ")
 _CHECKED_HEADER = struct.Struct("<B?HIQ")
 
 
-class Change(Struct, frozen=True, array_like=True, gc=False):
+class RowChange(Struct, frozen=True, array_like=True, gc=False):
     """One write. The primary computes the deltas, so applying a change never reads a file."""
 
     lsn: int
@@ -22,6 +22,11 @@ class Change(Struct, frozen=True, array_like=True, gc=False):
     creates_table: bool
     hash_delta: int  # XORed into the table's content hash and the copy's digest
     size_delta: int  # added to the size of the live records
+    lsn_step: int = 1  # from the copy's previous change
+
+    @property
+    def previous_lsn(self) -> int:
+        return self.lsn - self.lsn_step
 
 
 def hash_table_name(table: str) -> int:

@@ -6,7 +6,7 @@ from tenantshift.orchestrator.core import Core
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.membership import ForceStart
 
-_TIMEOUT_SECONDS = 2.0
+_TIMEOUT_SECONDS = 5.0
 
 
 async def force_server_start(core: Core, name: str) -> None:
@@ -15,8 +15,13 @@ async def force_server_start(core: Core, name: str) -> None:
         core.environment.network.call(address, ForceStart(name), _TIMEOUT_SECONDS)
         for address in core.fleet.get_member_addresses(core.fleet.get_server(name)).values()
     ]
-    if True not in await asyncio.gather(*requests, return_exceptions=True):
-        raise RefusedError(
-            f"no reachable member of server {name} is waiting for a member or for files; "
-            f"see `tenantshift server show {name}`"
-        )
+    replies = await asyncio.gather(*requests, return_exceptions=True)
+    if True in replies:
+        return
+    for reply in replies:
+        if type(reply) is RefusedError:
+            raise RefusedError(f"starting server {name} could lose acknowledged writes: {reply}")
+    raise RefusedError(
+        f"no reachable member of server {name} is waiting for a member or for files; "
+        f"see `tenantshift server show {name}`"
+    )
