@@ -54,6 +54,9 @@ class Constraint(StrEnum):
     OUTBOUND_MOVES = "max_outbound_moves"
     FILE_BUDGET = "file_budget"
     BYTE_BUDGET = "byte_budget"
+    DISK_SPACE = "disk_space"
+    DISK_RESERVATIONS = "disk_reservations"  # the tenant may fit once open imports have ended
+    VERSION = "version"
     TENANT_COUNT = "max_tenants"
     TARGET_STATE = "target_state"
     SOURCE_STATE = "source_state"
@@ -80,6 +83,7 @@ class MoveRequest(Struct, frozen=True, kw_only=True):
     footprint: Footprint
     write_rate: float = 0.0
     strategy: Strategy = Strategy.AUTO
+    preferred_strategy: Strategy = Strategy.AUTO  # applies if `strategy` is AUTO
     operation_id: str | None = None
 
 
@@ -134,8 +138,9 @@ def admit_move(transaction: RecordTransaction, move_id: str, request: MoveReques
 
 
 def choose_strategy(request: MoveRequest) -> Strategy:
-    if request.strategy is not Strategy.AUTO:
-        return request.strategy
+    for strategy in (request.strategy, request.preferred_strategy):
+        if strategy is not Strategy.AUTO:
+            return strategy
     is_small = request.footprint.size_bytes <= MAX_DUMP_SIZE_BYTES
     is_quiet = request.write_rate <= MAX_DUMP_WRITE_RATE
     return Strategy.DUMP if is_small and is_quiet else Strategy.STREAM

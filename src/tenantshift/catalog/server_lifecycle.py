@@ -1,6 +1,6 @@
 """The transaction functions behind the commands that add, change and remove servers."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
@@ -16,8 +16,8 @@ from tenantshift.catalog.servers import (
 )
 from tenantshift.catalog.tables import AnyKey
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.protocol.admin import ServerSpec, ServerUpdate
-from tenantshift.protocol.errors import RefusedError, StaleIncarnationError
+from tenantshift.protocol.admin import MAX_LABEL_COUNT, ServerSpec, ServerUpdate
+from tenantshift.protocol.errors import InvalidRequestError, RefusedError, StaleIncarnationError
 from tenantshift.protocol.membership import ReplicaConfiguration
 from tenantshift.protocol.types import ServerLimits, ServerState
 
@@ -59,11 +59,23 @@ def add_server(transaction: RecordTransaction, server: ServerRecord) -> None:
     write_server(transaction, server)
 
 
+def merge_labels(
+    server: ServerRecord, added: Mapping[str, str], removed: Collection[str] = ()
+) -> dict[str, str]:
+    """Return the server's new labels, or raise if their count would rise above the limit."""
+    labels = {key: value for key, value in server.labels.items() if key not in removed} | {**added}
+    if len(labels) > max(MAX_LABEL_COUNT, len(server.labels)):
+        raise InvalidRequestError(
+            f"server {server.name} would have {len(labels)} labels, and the limit is "
+            f"{MAX_LABEL_COUNT}; remove some first"
+        )
+    return labels
+
+
 def update_server(transaction: RecordTransaction, name: str, update: ServerUpdate) -> None:
     """Change labels at once. New limits are pending until the server accepts them."""
     server, ledger = read_server(transaction, name)
-    kept = {key: value for key, value in server.labels.items() if key not in update.remove_labels}
-    updated = replace(server, labels=kept | update.set_labels)
+    updated = replace(server, labels=merge_labels(server, update.set_labels, update.remove_labels))
     requested_limits = server.pending_limits or server.limits
     if (limits := override_limits(requested_limits, update)) != requested_limits:
         _check_limits_cover_usage(server, ledger, limits)

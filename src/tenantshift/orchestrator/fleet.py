@@ -14,6 +14,7 @@ from tenantshift.orchestrator.heartbeats import HeartbeatTable, get_heartbeat_ti
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.membership import AssignmentReply, ServerAssignment
 from tenantshift.protocol.problems import Problem
+from tenantshift.protocol.resources import ServerResources, combine_resources
 from tenantshift.protocol.types import CatalogVersion, ServerEndpoint, ServerState
 
 
@@ -77,8 +78,9 @@ class Fleet:
         is_open = server.state is ServerState.ACTIVE and not server.needs_unseal
         return is_open and self.is_available(server)
 
-    def accepts_moves(self, server: ServerRecord) -> bool:
-        return self.accepts_tenants(server) and self.find_import_blocker(server) is None
+    def get_resources(self, name: str) -> ServerResources:
+        heartbeats = self.heartbeats.get_recent_heartbeats(name)
+        return combine_resources(heartbeat.report.resources for heartbeat in heartbeats)
 
     def find_import_blocker(self, server: ServerRecord) -> Problem | None:
         """Return a reported problem that keeps the server from being the target of a move."""

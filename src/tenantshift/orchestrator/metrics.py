@@ -3,6 +3,7 @@
 from prometheus_client import Counter, Histogram
 
 from tenantshift.catalog.records import MoveRecord
+from tenantshift.protocol.types import MovePhase, Strategy
 
 STEP_FAILURES = Counter("tenantshift_workflow_step_failures", "Steps that were retried.", ["kind"])
 _FINISHED_MOVES = Counter("tenantshift_moves", "Finished moves.", ["phase", "strategy"])
@@ -17,6 +18,11 @@ _WRITE_PAUSE = Histogram(
     ["strategy"],
     buckets=(0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.25, 0.5, 1, 2, 5, 30, 180),
 )
+
+# `increase()` misses the first value of a series, so each starts at 0.
+for _phase in (MovePhase.SUCCEEDED, MovePhase.ROLLED_BACK):
+    for _strategy in (Strategy.DUMP, Strategy.STREAM):
+        _FINISHED_MOVES.labels(_phase, _strategy)
 
 
 def observe_finished_move(move: MoveRecord) -> None:

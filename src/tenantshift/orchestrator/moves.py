@@ -48,11 +48,10 @@ async def start_move(
 def _restrict_strategy(core: Core, request: MoveRequest) -> MoveRequest:
     """`auto` must not pick a strategy that the source lacks."""
     heartbeats = core.fleet.heartbeats.get_recent_heartbeats(request.source)
-    if request.strategy is Strategy.AUTO and not all(
-        heartbeat.report.can_stream for heartbeat in heartbeats
-    ):
-        return replace(request, strategy=Strategy.DUMP)
-    return request
+    can_stream = all(heartbeat.report.can_stream for heartbeat in heartbeats)
+    if can_stream and core.fleet.get_resources(request.source).max_streams != 0:
+        return request
+    return replace(request, preferred_strategy=Strategy.DUMP)
 
 
 async def cancel_move(

@@ -31,14 +31,15 @@ class Assignment:
         self._cost_weights = cost_weights
         self._fleet = fleet
         self._selectors = constraints.selectors
-        self._immovable = constraints.pinned | constraints.cooling_down
+        self._immovable = constraints.pinned | constraints.cooling_down | set(constraints.delayed)
         self._names: list[str] = []
         server_count = len(fleet.names)
         self._known_selectors: dict[frozenset[tuple[str, str]], int] = {frozenset(): 0}
         self._selector_masks: Mask = np.ones((1, server_count), dtype=bool)
         self._selector_indexes = np.zeros(max_tenant_count, dtype=np.intp)
-        self.can_send = np.ones((server_count, server_count), dtype=bool)
-        """By source and target: whether any tenant's selector allows that move."""
+        self._versions = fleet.major_versions
+        self.can_send = self._versions[:, None] <= self._versions
+        """By source and target: whether the versions and any tenant's selector allow that move."""
         # Departures free capacity only when they finish, and moves start in any order.
         self._free_capacity = fleet.capacity - fleet.usage
         file_budgets = fleet.capacity[:, FILES]
@@ -69,7 +70,7 @@ class Assignment:
         if self._selectors and len(names):
             indexes = [self._get_selector_index(self._selectors.get(name, {})) for name in names]
             self._selector_indexes[tenants] = indexes
-            self.can_send[server] = self._selector_masks[np.unique(indexes)].any(axis=0)
+            self.can_send[server] &= self._selector_masks[np.unique(indexes)].any(axis=0)
 
     def _get_selector_index(self, selector: Labels) -> int:
         key = frozenset(selector.items())
@@ -88,12 +89,13 @@ class Assignment:
         return float((self.demand[self.list_moved_tenants()] @ self._cost_weights).sum())
 
     def check_constraints(self, tenants: Indexes, targets: Indexes, demand: Floats) -> Mask:
-        """Return, per row, whether `demand` fits on the target and the selector matches."""
+        """Return, per row, whether `demand` fits on the target, and its labels and version do."""
         is_allowed: Mask = np.asarray((demand <= self._free_capacity[targets]).all(axis=1))
         is_allowed &= (
             self.usage[targets, FILES] + demand[:, FILES] <= self._soft_file_limits[targets]
         )
         is_allowed &= self._selector_masks[self._selector_indexes[tenants], targets]
+        is_allowed &= self._versions[self.origins[tenants]] <= self._versions[targets]
         is_allowed |= self.origins[tenants] == targets
         return is_allowed
 

@@ -99,7 +99,7 @@ def plan_balance(
     is_selected = scope if filled is None else fleet.build_mask(filled)
     is_triggered = _compute_penalties(fleet, trigger, fleet.usage) > 0
     sources = fleet.build_mask(inventories)
-    targets = fleet.is_active & fleet.has_inbound_slots & is_selected
+    targets = fleet.is_active & fleet.has_inbound_slots & ~fleet.is_avoided & is_selected
     cost_weights = _compute_cost_weights(fleet, policy)
     assignments = [Assignment(fleet, constraints, cost_weights, tenant_count) for _ in weights]
     for assignment, weight in zip(assignments, weights, strict=True):
@@ -110,6 +110,11 @@ def plan_balance(
         yield from search.remove_unnecessary_moves()
     balanced = Bands(fleet, members, BALANCED_TOLERANCE)
     return _select_plan(fleet, assignments, balanced, trigger, policy.min_gain)
+
+
+def is_balanced(fleet: Fleet) -> bool:
+    bands = Bands(fleet, fleet.is_active, BALANCED_TOLERANCE)
+    return not _compute_penalties(fleet, bands, fleet.usage).any()
 
 
 def find_missing_donor(fleet: Fleet, is_down: Mask) -> str | None:

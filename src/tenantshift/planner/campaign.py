@@ -68,6 +68,18 @@ def order_servers(fleet: Fleet, names: Collection[str]) -> list[str]:
     return ordered
 
 
+def describe_excluded_targets(fleet: Fleet, source: str) -> str:
+    """Return clauses that name the active servers which the version of `source` excludes."""
+    source_index = fleet.indexes[source]
+    older = fleet.list_names(fleet.is_active & ~fleet.match_version(source_index))
+    if not older:
+        return ""
+    return (
+        f". {len(older)} server(s), such as {older[0]}, are older than PostgreSQL "
+        f"{fleet.major_versions[source_index]} and are used only with --allow-downgrade"
+    )
+
+
 def select_drains(fleet: Fleet, stages: Stages, max_count: int) -> DrainSelection:
     """Select up to `max_count` pending servers whose drains start now.
 
@@ -83,7 +95,12 @@ def select_drains(fleet: Fleet, stages: Stages, max_count: int) -> DrainSelectio
             break
         would_drain = is_draining | fleet.build_mask([name])
         needed = fleet.usage[would_drain].sum(axis=0)
-        missing = needed - free_capacity[fleet.is_active & ~would_drain].sum(axis=0)
+        targets = fleet.is_active & ~would_drain
+        missing = needed - free_capacity[targets].sum(axis=0)
+        # Only servers of at least its major version can take this server's tenants.
+        is_recent = fleet.match_version(fleet.indexes[name])
+        needed = fleet.usage[would_drain & is_recent].sum(axis=0)
+        missing = np.maximum(missing, needed - free_capacity[targets & is_recent].sum(axis=0))
         if (missing[FILES:] <= 0).all():
             selected.append(name)
             is_draining = would_drain
@@ -91,6 +108,7 @@ def select_drains(fleet: Fleet, stages: Stages, max_count: int) -> DrainSelectio
             blocked_reason = (
                 f"cannot drain {name}: the other active servers lack capacity for "
                 f"{describe_resources(missing)}; add or uncordon a server, or raise a limit"
+                f"{describe_excluded_targets(fleet, name)}"
             )
     return DrainSelection(
         selected, None if selected or count_unavailable(stages) else blocked_reason

@@ -9,7 +9,7 @@ import numpy as np
 from tenantshift.planner.balance import REBALANCE_POLICY, BalancePolicy, plan_balance
 from tenantshift.planner.bands import DEFAULT_OVERLOAD_WEIGHT, Bands, Tolerance
 from tenantshift.planner.campaign import Stage, Stages, list_servers
-from tenantshift.planner.fleet import FILES, Constraints, Fleet, Mask, Plan
+from tenantshift.planner.fleet import FILES, SOFT_LIMIT_FRACTION, Constraints, Fleet, Mask, Plan
 from tenantshift.planner.steps import Planning
 
 # Above this fraction of its file budget, a server that is fuller than the others is urgent.
@@ -73,12 +73,18 @@ def plan_continuous_round(
     """Relieve file pressure, or else correct an imbalance that `is_sustained`.
 
     The plan stays within the remaining allowance. Only a relief may add work to the campaigns in
-    `stages`.
+    `stages`, or ignore the cooldown to keep a server from reaching its budget.
     """
     policy, max_move_count = _build_policy(dead_band), daily_move_allowance - used_move_count
     if max_move_count > 0 and has_file_pressure(fleet, dead_band):
-        relief = yield from plan_balance(fleet, _build_relief_policy(policy), constraints)
-        sources = set(fleet.list_names(_select_pressured_servers(fleet, dead_band)))
+        is_pressured = _select_pressured_servers(fleet, dead_band)
+        relief_policy = _build_relief_policy(policy)
+        relief = yield from plan_balance(fleet, relief_policy, constraints)
+        is_critical = fleet.usage[:, FILES] > SOFT_LIMIT_FRACTION * fleet.capacity[:, FILES]
+        if not relief.moves and (is_pressured & is_critical).any():
+            without_cooldown = replace(constraints, cooling_down=set())
+            relief = yield from plan_balance(fleet, relief_policy, without_cooldown)
+        sources = set(fleet.list_names(is_pressured))
         if moves := [move for move in relief.moves if move.source in sources]:
             return Plan(moves[:max_move_count])
     max_move_count -= int(_RESERVED_ALLOWANCE * daily_move_allowance)

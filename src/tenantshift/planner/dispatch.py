@@ -27,6 +27,9 @@ class ServerSlots:
     max_inbound_moves: int
     free_inbound_count: int
     free_outbound_count: int
+    # After failures. These do not apply to manual moves.
+    is_source_delayed: bool = False
+    is_target_delayed: bool = False
 
 
 class SlotTable(Protocol):
@@ -75,10 +78,13 @@ class MoveQueue:
 
     def take_moves(self, slots: SlotTable) -> Iterator[PlannedMove]:
         """Remove and yield moves that have a free slot on both servers, occupying those slots."""
+        obeys_delays = self.priority is not Priority.MANUAL
         for source in list(self._pairs):
             source_slots = slots[source]
+            if obeys_delays and source_slots.is_source_delayed:
+                continue
             while source_slots.free_outbound_count > 0 and source in self._pairs:
-                target = _select_target(self._pairs[source], slots)
+                target = _select_target(self._pairs[source], slots, obeys_delays)
                 if target is None:
                     break
                 source_slots.free_outbound_count -= 1
@@ -103,12 +109,15 @@ def _get_start_order(move: PlannedMove) -> tuple[float, int]:
     return -move.cost, zlib.crc32(move.tenant.encode())
 
 
-def _select_target(pairs: dict[str, _PairQueue], slots: SlotTable) -> str | None:
+def _select_target(
+    pairs: dict[str, _PairQueue], slots: SlotTable, obeys_delays: bool
+) -> str | None:
     """Among the next targets with a free slot, select the one whose moves will take longest."""
     best_target, longest_duration, candidate_count = None, 0.0, 0
     for target, pair in pairs.items():
         target_slots = slots[target]
-        if target_slots.free_inbound_count > 0:
+        is_delayed = obeys_delays and target_slots.is_target_delayed
+        if target_slots.free_inbound_count > 0 and not is_delayed:
             duration = max(pair.moves[0].cost, pair.total_cost / target_slots.max_inbound_moves)
             if duration > longest_duration:
                 best_target, longest_duration = target, duration

@@ -1,14 +1,15 @@
 """Plans the moves that empty one server."""
 
-from collections.abc import Collection
+from collections.abc import Iterator
 
 import numpy as np
 
 from tenantshift.planner.assignment import Assignment
 from tenantshift.planner.balance import REFILL_POLICY
 from tenantshift.planner.bands import Bands
-from tenantshift.planner.campaign import Stage, Stages, list_servers
+from tenantshift.planner.campaign import Stage, Stages, describe_excluded_targets, list_servers
 from tenantshift.planner.fleet import (
+    BYTES,
     FILES,
     MOVE_COST_WEIGHTS,
     TENANTS,
@@ -41,12 +42,11 @@ def plan_drain(
     source: str,
     constraints: Constraints,
     stages: Stages,
-    avoided: Collection[str] = (),
 ) -> Planning[Plan]:
     """Place the tenants of `source`, largest first, on the other active servers.
 
     `stages` describes the running campaigns. Their pending servers will be drained later, so
-    they receive only what the others cannot take. The same holds for the servers in `avoided`.
+    they receive only what the others cannot take.
 
     If a tenant fits nowhere, the plan only evicts smaller tenants from a server that can then
     hold it. The caller plans again when those moves have finished.
@@ -55,11 +55,14 @@ def plan_drain(
     if inventory is None:
         return Plan([], f"server {source} is unreachable")
     eligible = fleet.is_active & ~fleet.build_mask([source])
+    eligible &= fleet.match_version(fleet.indexes[source])
     eligible = _narrow_mask(eligible, fleet.has_inbound_slots)
-    permanent = eligible & ~fleet.build_mask([*avoided, *list_servers(stages, Stage.PENDING)])
+    permanent = (
+        eligible & ~fleet.is_avoided & ~fleet.build_mask(list_servers(stages, Stage.PENDING))
+    )
     if stages:
         permanent &= ~_select_spare_targets(fleet, fleet.indexes[source], permanent)
-    preferred = _narrow_mask(_narrow_mask(eligible, ~fleet.build_mask(avoided)), permanent)
+    preferred = _narrow_mask(_narrow_mask(eligible, ~fleet.is_avoided), permanent)
     # Hot tenants go first too, unless capacity is so tight that only the packing matters.
     for divisor in (fleet.compute_scale(), _compute_free_capacity(fleet, eligible).sum(axis=0) + 1):
         placer = Placer(fleet, eligible, None if (preferred == eligible).all() else preferred)
@@ -68,10 +71,10 @@ def plan_drain(
             fleet, placer, source, inventory, order, constraints
         )
         if not unplaced:
-            if 0 < len(moves) <= _MAX_REFINED_MOVE_COUNT:
+            is_retry = any(move.tenant in constraints.failed_targets for move in moves)
+            if 0 < len(moves) <= _MAX_REFINED_MOVE_COUNT and not is_retry:
                 moves = yield from _refine_targets(fleet, moves, permanent, constraints, stages)
-            pinned = [name for name in inventory.names if name in constraints.pinned]
-            return Plan(moves, _describe_pins(source, pinned) if pinned else None)
+            return Plan(moves, _describe_immovable_tenants(source, inventory, constraints))
     name, demand = inventory.names[unplaced[0]], inventory.demand[unplaced[0]]
     evictions = yield from _plan_evictions(fleet, placer, name, demand, constraints)
     if evictions:
@@ -115,22 +118,39 @@ def _place_tenants(
     order: list[int],
     constraints: Constraints,
 ) -> Planning[tuple[list[PlannedMove], list[int]]]:
-    """Return the moves, and the indexes of the unpinned tenants that fit nowhere."""
+    """Return the moves, and the indexes of the movable tenants that fit nowhere."""
     moves, unplaced = [], []
-    source_index = fleet.indexes[source]
+    source_index, has_avoided = fleet.indexes[source], bool(fleet.is_avoided.any())
     for position, index in enumerate(order):
         if position % _TENANTS_PER_STEP == 0:
             yield ()
         name, demand = inventory.names[index], inventory.demand[index]
-        if name in constraints.pinned:
+        if name in constraints.pinned or name in constraints.delayed:
             continue
-        selector = constraints.selectors.get(name)
-        target = placer.place_tenant(demand, fleet.match_selector(selector) if selector else None)
+        target = None
+        for allowed in _iterate_target_masks(fleet, name, constraints, has_avoided):
+            if (target := placer.place_tenant(demand, allowed)) is not None:
+                break
         if target is None:
             unplaced.append(index)
         else:
             moves.append(fleet.build_move(name, source_index, target, demand.tolist()))
     return moves, unplaced
+
+
+def _iterate_target_masks(
+    fleet: Fleet, tenant: str, constraints: Constraints, has_avoided: bool
+) -> Iterator[Mask | None]:
+    """Yield the sets of servers to try for `tenant`, the best first. None means all servers."""
+    selector = constraints.selectors.get(tenant, {})
+    failed_targets = constraints.failed_targets.get(tenant, ())
+    if failed_targets or has_avoided:
+        for start in range(len(failed_targets) + 1):
+            allowed = fleet.match_selector(selector) & ~fleet.build_mask(failed_targets[start:])
+            yield allowed & ~fleet.is_avoided
+            yield allowed
+    else:
+        yield fleet.match_selector(selector) if selector else None
 
 
 def _refine_targets(
@@ -187,9 +207,8 @@ def _evict_tenants(
     constraints: Constraints,
 ) -> Planning[list[PlannedMove]]:
     server_index = fleet.indexes[server]
-    trial = Placer(
-        fleet.copy_with_usage(placer.usage), placer.eligible & ~fleet.build_mask([server])
-    )
+    targets = placer.eligible & fleet.match_version(server_index) & ~fleet.build_mask([server])
+    trial = Placer(fleet.copy_with_usage(placer.usage), targets)
     shortage = placer.usage[server_index] + demand - fleet.capacity[server_index]
     scarcest = int((shortage / fleet.compute_scale()).argmax())
     order = np.argsort(-inventory.demand[:, scarcest], kind="stable").tolist()
@@ -201,11 +220,18 @@ def _evict_tenants(
     return []
 
 
-def _describe_pins(source: str, pinned: list[str]) -> str:
-    return (
-        f"{len(pinned)} tenant(s) on {source} are pinned "
-        f"({', '.join(pinned[:_MAX_LISTED_TENANTS])}); run `tenantshift tenant unpin`"
-    )
+def _describe_immovable_tenants(
+    source: str, inventory: Inventory, constraints: Constraints
+) -> str | None:
+    reasons = [reason for name in inventory.names if (reason := constraints.delayed.get(name))]
+    if len(reasons) > 1:
+        reasons = [f"{len(reasons)} tenants on {source} cannot move now; {reasons[0]}"]
+    if pinned := [name for name in inventory.names if name in constraints.pinned]:
+        reasons.append(
+            f"{len(pinned)} tenant(s) on {source} are pinned "
+            f"({', '.join(pinned[:_MAX_LISTED_TENANTS])}); run `tenantshift tenant unpin`"
+        )
+    return ". ".join(reasons) or None
 
 
 def _describe_shortage(
@@ -231,7 +257,12 @@ def _describe_shortage(
         if missing
         else f"none of {servers} has capacity for all of tenant {name}"
     )
+    is_disk_full = (free[:, BYTES] < inventory.demand[unplaced[0], BYTES]).any()
+    remedy = (
+        "add disk space or byte budget" if is_disk_full else "raise a file budget or tenant limit"
+    )
     return (
         f"{needed[TENANTS]:,.0f} tenant(s) with {needed[FILES]:,.0f} files fit on no server: "
-        f"{detail}; add or uncordon a server, or raise a file budget or tenant limit"
+        f"{detail}; add or uncordon a server, or {remedy}"
+        f"{describe_excluded_targets(fleet, source)}"
     )

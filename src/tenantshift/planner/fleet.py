@@ -4,7 +4,7 @@ Every quantity is a vector over four resources, indexed by LOAD, FILES, BYTES an
 """
 
 import copy
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, MutableMapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
@@ -39,7 +39,11 @@ def compute_cost(move_count: int, file_count: int, size_bytes: int) -> float:
 
 @dataclass(frozen=True, slots=True)
 class Server:
-    """One server's limits and totals. Only a server with `is_active` may receive tenants."""
+    """One server's limits and totals. Only a server with `is_active` may receive tenants.
+
+    A server that `is_avoided` receives only a drain's tenants that fit nowhere else. No tenant
+    moves to a lower `major_version`. `free_bytes` is the space beyond `size_bytes`, if known.
+    """
 
     name: str
     file_budget: int
@@ -52,6 +56,9 @@ class Server:
     hosts: Collection[str] = ()  # of its members
     is_active: bool = True
     is_draining: bool = False
+    is_avoided: bool = False
+    major_version: int = 0
+    free_bytes: int | None = None
     request_rate: float = 0.0
     file_count: int = 0
     size_bytes: int = 0
@@ -81,6 +88,7 @@ class Plan:
 
     moves: list[PlannedMove]
     blocked_reason: str | None = None
+    is_delayed: bool = False  # the goal needs moves of tenants that cannot move yet
 
 
 @dataclass(frozen=True, slots=True)
@@ -118,13 +126,17 @@ class Constraints:
     """Per-tenant restrictions, by tenant name.
 
     A `pinned` tenant never moves. A tenant in `selectors` moves only to servers with those
-    labels. A tenant in `cooling_down` is moved by drains but not for balance. The caller may add
-    a tenant's entries as late as when it supplies the inventory that has the tenant.
+    labels. A tenant in `cooling_down` is moved by drains but not for balance. A tenant in
+    `delayed` cannot move now; its value is the reason, or None if that needs no operator. A drain
+    moves a tenant to one of its `failed_targets` only if it must, and then to the first. The caller
+    may add a tenant's entries as late as when it supplies the inventory that has the tenant.
     """
 
     pinned: set[str] = field(default_factory=set)
     selectors: dict[str, Labels] = field(default_factory=dict)
     cooling_down: set[str] = field(default_factory=set)
+    delayed: MutableMapping[str, str | None] = field(default_factory=dict)
+    failed_targets: dict[str, Sequence[str]] = field(default_factory=dict)
 
 
 class Fleet:
@@ -136,6 +148,8 @@ class Fleet:
         self.indexes = {name: index for index, name in enumerate(self.names)}
         self.is_active: Mask = np.array([server.is_active for server in self.servers], dtype=bool)
         self.is_draining: Mask = np.array([s.is_draining for s in self.servers], dtype=bool)
+        self.is_avoided: Mask = np.array([s.is_avoided for s in self.servers], dtype=bool)
+        self.major_versions = np.array([s.major_version for s in self.servers], dtype=np.intp)
         self.has_inbound_slots: Mask = np.array(
             [s.max_inbound_moves > 0 for s in self.servers], dtype=bool
         )
@@ -152,6 +166,17 @@ class Fleet:
         self._weights[:, LOAD] = [server.load_weight for server in self.servers]
         if np.isinf(self._weights[:, BYTES]).any():
             self._weights[:, BYTES] = self._weights[:, FILES]
+        # Free space limits a server, but does not change its share.
+        free_bytes = [np.inf if s.free_bytes is None else s.free_bytes for s in self.servers]
+        disk_capacity = self.usage[:, BYTES] + free_bytes
+        self.capacity[:, BYTES] = np.minimum(self.capacity[:, BYTES], disk_capacity)
+
+    def allow_downgrades(self) -> None:
+        self.major_versions = np.zeros_like(self.major_versions)
+
+    def match_version(self, source: int) -> Mask:
+        """Return the servers whose major version can receive the tenants of `source`."""
+        return np.asarray(self.major_versions >= self.major_versions[source])
 
     def copy_with_usage(self, usage: Floats) -> "Fleet":
         fleet = copy.copy(self)

@@ -19,6 +19,7 @@ from tenantshift.protocol.types import DriverName, MovePhase, ServerState, Strat
 ACTOR_HEADER = "Tenantshift-Actor"
 MAX_PAGE_SIZE = 10_000
 MAX_BATCH_SIZE = 5_000
+MAX_LABEL_COUNT = 64
 
 # `$` also matches before a final newline in Python; the lookahead excludes that.
 _NAME_PATTERN = rf"^{NAME_PATTERN.pattern}$(?!\n)"
@@ -33,7 +34,7 @@ _PATTERN_DESCRIPTIONS = {
 Name = Annotated[str, Meta(pattern=_NAME_PATTERN)]
 Identifier = Annotated[str, Meta(pattern=_IDENTIFIER_PATTERN)]
 LabelText = Annotated[str, Meta(pattern=_LABEL_PATTERN)]
-Labels = Annotated[dict[LabelText, LabelText], Meta(max_length=64)]
+Labels = Annotated[dict[LabelText, LabelText], Meta(max_length=MAX_LABEL_COUNT)]
 Names = Annotated[list[Name], Meta(max_length=MAX_BATCH_SIZE)]
 Count = Annotated[int, Meta(ge=0, le=2**53)]
 PositiveCount = Annotated[int, Meta(ge=1, le=2**53)]
@@ -304,15 +305,17 @@ class MoveSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="move"):
 
 
 class DrainSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="drain"):
-    """Cordons and empties servers."""
+    """Cordons and empties servers. `allow_downgrade` permits older PostgreSQL major versions."""
 
     servers: Names
+    allow_downgrade: bool = False
 
 
 class FillSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="fill"):
     """Uncordons servers and moves their share of the tenants onto them."""
 
     servers: Names
+    allow_downgrade: bool = False
 
 
 class RebuildSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="rebuild"):
@@ -325,6 +328,7 @@ class RebuildSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="rebui
     health_hook: Name | None = None
     set_labels: Labels = {}
     pause_after: PositiveCount | None = None
+    allow_downgrade: bool = False
 
 
 class RebalanceSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="rebalance"):

@@ -5,6 +5,7 @@ from msgspec import Struct
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.network import Request
 from tenantshift.protocol.problems import Problem
+from tenantshift.protocol.resources import ServerResources
 from tenantshift.protocol.types import (
     EMPTY_LOG_POSITION,
     CatalogVersion,
@@ -95,6 +96,7 @@ class MemberReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
     problem: str | None = None  # a condition that needs an operator
     is_damaged: bool = False  # `problem` is that committed data is unreadable, with no other copy
     can_stream: bool = True  # False on PostgreSQL without wal_level = logical
+    resources: ServerResources = ServerResources()
     problems: tuple[Problem, ...] = ()  # shown by `status`; unlike `problem`, the member may serve
 
 

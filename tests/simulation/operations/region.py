@@ -7,9 +7,11 @@ from msgspec.structs import force_setattr
 
 from tenantshift.catalog.stores.remote import RemoteStore
 from tenantshift.orchestrator.orchestrator import Orchestrator
+from tenantshift.orchestrator.recovery.lost_server import declare_server_lost
 from tenantshift.orchestrator.settings import OrchestratorSettings
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.recovery import LossDeclaration
 from tests.simulation import nodes
 from tests.simulation.fleet import Fleet
 
@@ -104,6 +106,10 @@ class Region(Fleet):
                     force_setattr(member.server, field, value)
         update = admin.ServerUpdate(**fields)
         return self.call_admin(lambda api: api.servers.update_server(name, update))
+
+    def declare_lost(self, name, tenants):
+        declaration = LossDeclaration(incarnation=1, tenants=tenants)
+        return self.call_admin(lambda api: declare_server_lost(api.core, name, declaration))
 
     async def get_server_fields(self, field):
         """Returns `field` of each server, in the order of `tenant_counts`."""

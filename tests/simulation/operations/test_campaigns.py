@@ -106,11 +106,11 @@ async def test_failed_health_hook_pauses_before_another_drain_starts(region):
 
 
 @simulate_region([2] * 3)
-async def test_burst_of_rollbacks_pauses_the_campaign(region):
+async def test_repeated_rollbacks_block_the_campaign_until_their_cause_ends(region):
     with mock.patch.object(ImportStarted, "check", side_effect=RefusedError("injected failure")):
-        view = await region.run_operation(CAMPAIGN, "paused")
+        view = await region.run_operation(CAMPAIGN, "blocked")
     assert "injected failure" in view.blocked_reason
-    await region.control_operation(view.id, "resume")
+    assert await region.get_server_fields("incarnation") == [1] * 3
     await region.wait_for_state(view.id, "succeeded")
 
 

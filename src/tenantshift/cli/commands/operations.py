@@ -29,6 +29,11 @@ from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, Refu
 from tenantshift.protocol.types import Strategy
 from tenantshift.runtime.admin_client import AdminClient
 
+AllowDowngradeOption = Annotated[
+    bool,
+    typer.Option("--allow-downgrade", help="Also move tenants to older PostgreSQL major versions."),
+]
+
 
 def move_tenant(
     session: Session,
@@ -57,6 +62,7 @@ def drain_servers(
     session: Session,
     names: OptionalServersArgument = None,
     selector: SelectorOption = None,
+    allow_downgrade: AllowDowngradeOption = False,
     detach: DetachOption = False,
     dry_run: DryRunOption = False,
     timeout: TimeoutOption = None,
@@ -67,20 +73,27 @@ def drain_servers(
     if not groups:  # Success would tell a script that the intended servers are empty.
         session.fleet.require_all_regions()
         raise NotFoundError(f"no server has the labels {formatting.format_labels(labels)}")
-    specs = {client: admin.DrainSpec(servers=group) for client, group in groups.items()}
+    specs = {
+        client: admin.DrainSpec(servers=group, allow_downgrade=allow_downgrade)
+        for client, group in groups.items()
+    }
     _run_operation(session, specs, detach=detach, dry_run=dry_run, timeout_seconds=timeout)
 
 
 def fill_servers(
     session: Session,
     names: ServersArgument,
+    allow_downgrade: AllowDowngradeOption = False,
     detach: DetachOption = False,
     dry_run: DryRunOption = False,
     timeout: TimeoutOption = None,
 ) -> None:
     """Uncordon servers, and move their share of the tenants onto them."""
     groups = session.fleet.group_servers(names)
-    specs = {client: admin.FillSpec(servers=group) for client, group in groups.items()}
+    specs = {
+        client: admin.FillSpec(servers=group, allow_downgrade=allow_downgrade)
+        for client, group in groups.items()
+    }
     _run_operation(session, specs, detach=detach, dry_run=dry_run, timeout_seconds=timeout)
 
 
@@ -105,6 +118,7 @@ def rebuild_servers(
     pause_after: Annotated[
         int | None, typer.Option(metavar="N", min=1, help="Pause after N servers, as a canary.")
     ] = None,
+    allow_downgrade: AllowDowngradeOption = False,
     detach: DetachOption = False,
     dry_run: DryRunOption = False,
     timeout: TimeoutOption = None,
@@ -123,6 +137,7 @@ def rebuild_servers(
         health_hook=health_hook,
         set_labels=parse_labels(set_label),
         pause_after=pause_after,
+        allow_downgrade=allow_downgrade,
     )
     specs = {
         client: spec if labels else replace(spec, servers=group) for client, group in groups.items()

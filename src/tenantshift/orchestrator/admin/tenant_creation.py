@@ -4,7 +4,12 @@ from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
 
-from tenantshift.catalog.admission import Constraint, CreationRequest, admit_creations
+from tenantshift.catalog.admission import (
+    AdmissionError,
+    Constraint,
+    CreationRequest,
+    admit_creations,
+)
 from tenantshift.catalog.keys import CREATIONS, PLACEMENTS
 from tenantshift.catalog.records import Placement
 from tenantshift.catalog.servers import get_server_keys
@@ -22,6 +27,7 @@ from tenantshift.protocol.errors import (
 
 MAX_CONCURRENT_SERVERS = 64
 MAX_CONCURRENT_BATCHES_PER_SERVER = 2
+MAX_PLACEMENT_ATTEMPTS = 10
 
 
 class TenantCreation:
@@ -44,15 +50,30 @@ class TenantCreation:
             await self._catalog.load_records(PLACEMENTS, names)
         )
         if missing := [self._requests[name] for name, p in placements.items() if not p.server]:
-            await self._catalog.synchronize_mirror()
-            self._core.fleet.check_catalog_complete()
-            groups = self._group_by_server(missing).items()
-            await map_concurrently(self._create_on_server, groups, MAX_CONCURRENT_SERVERS)
+            await self._create_tenants(missing)
             found = await self._catalog.read_records(PLACEMENTS, names)
             placements = await self._settle_placements(found)
         for name, placement in placements.items():
             if name not in self.errors:
                 self._record_outcome(self._requests[name], placement)
+
+    async def _create_tenants(self, requests: list[CreationRequest]) -> None:
+        """Choose again for a tenant whose chosen server has meanwhile been drained or filled."""
+        for _ in range(MAX_PLACEMENT_ATTEMPTS):
+            for request in requests:
+                self.errors.pop(request.tenant, None)
+            await self._catalog.synchronize_mirror()
+            self._core.fleet.check_catalog_complete()
+            groups = self._group_by_server(requests).items()
+            await map_concurrently(self._create_on_server, groups, MAX_CONCURRENT_SERVERS)
+            requests = [
+                request
+                for request in requests
+                if not request.server
+                and isinstance(self.errors.get(request.tenant), AdmissionError)
+            ]
+            if not requests:
+                return
 
     async def _settle_placements(self, found: dict[str, Placement]) -> dict[str, Placement]:
         """Wait for the creations of an earlier or concurrent request."""

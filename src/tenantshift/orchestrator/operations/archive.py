@@ -22,6 +22,7 @@ from tenantshift.orchestrator.operations.records import (
     PROGRESS,
     FinishedOperation,
     OperationRecord,
+    Progress,
 )
 from tenantshift.orchestrator.operations.server_states import (
     change_server,
@@ -92,7 +93,12 @@ class ArchiveWorkflow(SchedulingWorkflow[OperationRecord]):
     async def _archive_operation(self, record: OperationRecord) -> None:
         core, name_key = self._context.core, FINISHED_OPERATION_NAMES[record.id]
         name = get_history_name(core.generate_id("operation"))
-        finished = FinishedOperation(record=record, totals=sum_move_totals(core, record.id))
+        progress = core.catalog.mirror.get_record(PROGRESS[record.id]) or Progress()
+        finished = FinishedOperation(
+            record=record,
+            totals=sum_move_totals(core, record.id),
+            total_move_count=progress.total_move_count,
+        )
         totals_keys = [MOVE_TOTALS[key] for key in self._fleet.get_move_totals(record.id)]
         batch_size = MAX_KEYS_PER_TRANSACTION // 2
 

@@ -2,7 +2,10 @@
 
 import asyncio
 import contextlib
-from collections.abc import Collection
+from collections import ChainMap
+from collections.abc import Callable, Collection
+from dataclasses import replace
+from functools import partial
 
 from tenantshift.orchestrator.operations.context import OperationContext, OperationWorkflow
 from tenantshift.orchestrator.operations.records import OperationRecord
@@ -16,10 +19,11 @@ from tenantshift.planner.balance import (
     BalancePolicy,
     CampaignServers,
     find_missing_donor,
+    is_balanced,
     plan_balance,
 )
 from tenantshift.planner.dispatch import Priority
-from tenantshift.planner.fleet import Plan
+from tenantshift.planner.fleet import Constraints, Fleet, Plan
 from tenantshift.planner.steps import Planning
 from tenantshift.protocol.admin import FillSpec, OperationState, RebalanceSpec
 from tenantshift.protocol.types import ServerState
@@ -50,25 +54,45 @@ async def balance_servers(
         if filled and (donor := find_missing_donor(fleet, fleet.build_mask(down))):
             return Plan([], f"server {donor} is unavailable, and the fill needs its tenants")
         snapshot.constraints.cooling_down.update(moved_tenants)
-        return (yield from plan_balance(fleet, policy, snapshot.constraints, targets, campaign))
+        plan = partial(plan_balance, fleet, policy, filled=targets, campaign=campaign)
+        return (yield from _plan_around_failures(fleet, snapshot.constraints, plan))
 
     for driver in context.list_drivers(list(filled)):
         round_count = 0
         while round_count < MAX_SMALL_ROUNDS:
-            rollback_count = len(context.history.list_rollbacks(operation_id))
+            rollback_count = context.history.rollback_counts[operation_id]
             await _wait_for_heartbeats(context)
             had_running_moves = context.has_running_moves(context.list_open_move_ids(operation_id))
             result = await context.run_round(driver, plan_moves, options)
             context.set_blocker(operation_id, "balance", result.blocked_reason)
-            if result.blocked_reason:
+            if result.blocked_reason or result.is_delayed:
                 await context.wait_before_retry()
             elif not (result.planned_count or had_running_moves):
                 break
             await context.wait_for_running_moves(operation_id)
-            rollbacks = context.history.list_rollbacks(operation_id)[rollback_count:]
-            moved_tenants |= set(result.admitted_tenants) - {move.tenant for move in rollbacks}
-            if not rollbacks and 0 < len(result.admitted_tenants) == result.planned_count:
+            failed_tenants = context.history.failures.list_failed_tenants()
+            moved_tenants |= set(result.admitted_tenants).difference(failed_tenants)
+            has_rollbacks = context.history.rollback_counts[operation_id] > rollback_count
+            if not has_rollbacks and 0 < len(result.admitted_tenants) == result.planned_count:
                 round_count += result.planned_count < SMALL_ROUND_MOVE_COUNT
+
+
+def _plan_around_failures(
+    fleet: Fleet, constraints: Constraints, plan_moves: Callable[[Constraints], Planning[Plan]]
+) -> Planning[Plan]:
+    """Leave out failed tenants and avoided targets, unless the fleet then stays unbalanced."""
+    delayed = constraints.delayed
+    plan = yield from plan_moves(
+        replace(constraints, delayed=ChainMap(dict.fromkeys(constraints.failed_targets), delayed))
+    )
+    has_failures = constraints.failed_targets or delayed or fleet.is_avoided.any()
+    if plan.moves or not has_failures or is_balanced(fleet):
+        return plan
+    fleet.is_avoided[:] = False
+    plan = yield from plan_moves(replace(constraints, delayed={}))
+    moves = [move for move in plan.moves if move.tenant not in delayed]
+    reason = next(filter(None, (delayed.get(move.tenant) for move in plan.moves)), None)
+    return Plan(moves, reason, is_delayed=len(moves) < len(plan.moves))
 
 
 async def _wait_for_heartbeats(context: OperationContext) -> None:

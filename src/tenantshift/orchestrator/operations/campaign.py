@@ -140,6 +140,8 @@ class CampaignWorkflow(OperationWorkflow):
         if start_count <= 0:
             return False
         snapshot = await context.reader.take_snapshot(context.list_drivers(list(stages))[0])
+        if record.allows_downgrade:
+            snapshot.fleet.allow_downgrades()
         selection = select_drains(snapshot.fleet, stages, start_count)
         context.set_blocker(record.id, "capacity", selection.blocked_reason)
         for name in selection.servers:

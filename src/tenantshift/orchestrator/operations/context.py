@@ -37,7 +37,7 @@ from tenantshift.orchestrator.operations.targets import TargetCache, Targets
 from tenantshift.planner.campaign import Stage
 from tenantshift.planner.fleet import Plan
 from tenantshift.planner.steps import Planning
-from tenantshift.protocol.admin import DrainSpec, OperationState, RebuildSpec, RequestAttempt
+from tenantshift.protocol.admin import OperationState, RebuildSpec, RequestAttempt
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.types import DriverName
 
@@ -54,6 +54,7 @@ class RoundResult:
     planned_count: int
     admitted_tenants: list[str]
     blocked_reason: str | None
+    is_delayed: bool
 
 
 class OperationContext:
@@ -62,11 +63,11 @@ class OperationContext:
         self.started_at = asyncio.get_running_loop().time()  # of the catalog session
         self.operations = core.catalog.mirror.get_records(OPERATIONS)
         self.history = MoveHistory(core.catalog.mirror)
-        self.scheduler = MoveScheduler(core, self.history.remember_rate)
+        self.scheduler = MoveScheduler(core, self.history)
         self.reader = SnapshotReader(core, self.history, self.scheduler.list_queued_moves)
         # Each plan must see the moves of the previous one, or both count on the same capacity.
         self._planning_lock = asyncio.Lock()
-        self._targets = TargetCache(core)
+        self._targets = TargetCache(core, self.history.failures)
         self._blockers: dict[str, dict[str, str]] = {}
         core.catalog.mirror.subscribe(OPERATIONS, self._observe_operation)
 
@@ -125,9 +126,11 @@ class OperationContext:
         source: SourceTenants | None = None,
     ) -> RoundResult:
         """Plan, then wait until the moves have started or the fleet has changed under the plan."""
-        await self._react_to_rollbacks(options.operation_id)
         async with self._planning_lock:
             snapshot = await self.reader.take_snapshot(driver, cooldown_seconds, source)
+            record = self.operations.get(options.operation_id)
+            if record and record.allows_downgrade:
+                snapshot.fleet.allow_downgrades()
             self._targets.invalidate()
             targets = self._targets.get_targets()
             plan = await self.reader.run_planning(snapshot, plan_moves(snapshot))
@@ -138,7 +141,7 @@ class OperationContext:
             await self._wait_for_queue(queue, plan, targets)
         refusal = str(queue.last_refusal) if queue.last_refusal else None
         blocked_reason = None if queue.admitted_tenants else plan.blocked_reason or refusal
-        return RoundResult(len(plan.moves), queue.admitted_tenants, blocked_reason)
+        return RoundResult(len(plan.moves), queue.admitted_tenants, blocked_reason, plan.is_delayed)
 
     def is_planning(self) -> bool:
         return self._planning_lock.locked()
@@ -171,10 +174,20 @@ class OperationContext:
         return max(BLOCKED_RETRY_SECONDS, read_count / _BLOCKED_READ_RATE)
 
     async def wait_before_retry(self, is_resolved: Callable[[], bool] = lambda: False) -> None:
-        """Return when a blocked operation should try again, at the latest when targets change."""
-        targets = self._targets.get_targets()
+        """Return when a blocked operation should try again, at the latest when targets change.
+
+        The end of a failed tenant's delay also ends the wait.
+        """
+        failures, get_time = self.history.failures, asyncio.get_running_loop().time
+
+        def read_conditions() -> tuple[Targets, list[str]]:
+            tenants = failures.list_failed_tenants()
+            delayed = [name for name in tenants if failures.find_tenant_delay(name, get_time())]
+            return self._targets.get_targets(), delayed
+
+        conditions = read_conditions()
         for _ in range(round(self.compute_retry_seconds() / POLL_INTERVAL_SECONDS)):
-            if self._targets.get_targets() == targets:
+            if read_conditions() == conditions:
                 await self.wait_until(is_resolved, POLL_INTERVAL_SECONDS)
 
     async def wait_while_quarantined(self, record: OperationRecord) -> bool:
@@ -222,26 +235,23 @@ class OperationContext:
         servers = filter(None, map(view.servers.get, (move.source, move.target)))
         return next((server.name for server in servers if not view.is_available(server)), None)
 
-    async def _react_to_rollbacks(self, operation_id: str) -> None:
-        """Back off. A plain drain then tries again; any other operation pauses after a burst."""
-        record = self.operations.get(operation_id)
-        reason = self.history.describe_rollback_burst(operation_id)
-        self.set_blocker(operation_id, "rollbacks", reason)
-        if reason and record and not isinstance(record.spec, DrainSpec):
-            await self.conclude_state(record, OperationState.PAUSED, reason)
-        await asyncio.sleep(self.history.compute_retry_delay(operation_id))
-
     async def _wait_for_queue(self, queue: OperationQueue, plan: Plan, assumed: Targets) -> None:
-        """Give up the plan at once if one of its targets changes, and later if another does."""
+        """Give up the plan at once if one of its targets changes, and later if another does.
+
+        A plan that waits is also given up later, so that the tenants which it omits get a turn.
+        """
         loop, used_targets = asyncio.get_running_loop(), {move.target for move in plan.moves}
         review_time = loop.time() + MIN_PLAN_LIFETIME_SECONDS
-        current = assumed
+        current, admitted_count = assumed, 0
 
         def is_obsolete() -> bool:
-            nonlocal current
+            nonlocal current, admitted_count, review_time
             previous, current = current, self._targets.get_targets()
             if loop.time() >= review_time:
-                return current != assumed
+                if current != assumed or admitted_count == len(queue.admitted_tenants):
+                    return True
+                admitted_count = len(queue.admitted_tenants)
+                review_time += MIN_PLAN_LIFETIME_SECONDS
             return current is not previous and any(
                 current.get(name) != assumed.get(name, ()) for name in used_targets
             )
@@ -253,7 +263,6 @@ class OperationContext:
     ) -> None:
         if previous is not None and (record is None or record.state is not previous.state):
             self._blockers.pop(operation_id, None)
-            self.history.forget_rollbacks(operation_id)
 
 
 class SchedulingWorkflow(Workflow[RecordT]):

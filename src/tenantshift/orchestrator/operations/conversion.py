@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.keys import SERVERS
 from tenantshift.catalog.records import ServerRecord
+from tenantshift.catalog.server_lifecycle import merge_labels
 from tenantshift.catalog.servers import set_server_state, start_next_incarnation, write_server
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS
@@ -85,7 +86,8 @@ class ConversionWorkflow(SchedulingWorkflow[ServerRecord]):
             self._context.set_blocker(operation_id, name, reason)
         else:
             self._context.set_blocker(operation_id, name, None)
-            await change_server(self._catalog, name, partial(_activate_server, server))
+            with self._context.report_errors(operation_id, f"activate/{name}"):
+                await change_server(self._catalog, name, partial(_activate_server, server))
 
 
 def start_conversion(
@@ -119,9 +121,8 @@ def _activate_server(
 ) -> None:
     if campaign is None or not _is_same_conversion(expected, server):
         return
-    write_server(
-        transaction, replace(server, labels=server.labels | campaign.rebuild_spec.set_labels)
-    )
+    labels = merge_labels(server, campaign.rebuild_spec.set_labels)
+    write_server(transaction, replace(server, labels=labels))
     set_server_state(transaction, server.name, ServerState.ACTIVE)
     incarnations = dict(campaign.converted_incarnations)
     del incarnations[server.name]

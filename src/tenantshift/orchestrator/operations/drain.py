@@ -71,9 +71,8 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
             fleet = snapshot.fleet
             if isinstance(operation.spec, DrainSpec):
                 fleet.is_active &= ~fleet.build_mask(list_servers(operation.stages, Stage.PENDING))
-            failing = context.history.list_failing_targets(operation.id, server.name)
             stages = context.get_campaign_stages()
-            return plan_drain(fleet, server.name, snapshot.constraints, stages, failing)
+            return plan_drain(fleet, server.name, snapshot.constraints, stages)
 
         options = MoveOptions(operation.id, Priority.DRAIN)
         source = await context.reader.read_large_source(server.name)

@@ -9,7 +9,7 @@ from tenantshift.catalog.records import MoveTotals
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import Core
-from tenantshift.orchestrator.operations.context import OperationWorkflow
+from tenantshift.orchestrator.operations.context import OperationContext, OperationWorkflow
 from tenantshift.orchestrator.operations.records import (
     OPERATIONS,
     OperationRecord,
@@ -59,7 +59,9 @@ async def plan_manual_move(
     )
 
 
-async def check_move_fits(core: Core, move: PlannedMove, options: MoveOptions) -> None:
+async def check_move_fits(
+    context: OperationContext, move: PlannedMove, options: MoveOptions
+) -> None:
     """Raise the refusal that admission would give, unless waiting in the queue resolves it."""
     request = build_move_request(move, options)
 
@@ -68,7 +70,8 @@ async def check_move_fits(core: Core, move: PlannedMove, options: MoveOptions) -
         transaction.writes.clear()
 
     try:
-        await core.catalog.transact(get_move_keys(request), try_admission)
+        context.scheduler.gates.check_disk_space(move)
+        await context.core.catalog.transact(get_move_keys(request), try_admission)
     except AdmissionError as error:
         if _is_permanent(error):
             raise
@@ -76,7 +79,11 @@ async def check_move_fits(core: Core, move: PlannedMove, options: MoveOptions) -
 
 def _is_permanent(error: TenantshiftError) -> bool:
     if isinstance(error, AdmissionError):
-        is_race = error.constraint in (Constraint.OPEN_WORKFLOW, Constraint.PLACEMENT_CHANGED)
+        is_race = error.constraint in (
+            Constraint.OPEN_WORKFLOW,
+            Constraint.PLACEMENT_CHANGED,
+            Constraint.DISK_RESERVATIONS,
+        )
         return not (is_race or is_temporary_refusal(error))
     return isinstance(error, NotFoundError)
 

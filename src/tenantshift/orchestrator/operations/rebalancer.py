@@ -121,7 +121,7 @@ class Rebalancer(OperationWorkflow):
         context = self._context
         wall_time = context.core.environment.get_wall_time()
         counts = _list_recent_counts(self._catalog.mirror.get_record(ALLOWANCE), wall_time)
-        snapshot.constraints.cooling_down.update(context.history.list_rolled_back_tenants())
+        snapshot.constraints.delayed.update(dict.fromkeys(snapshot.constraints.failed_targets))
         return plan_continuous_round(
             snapshot.fleet,
             snapshot.constraints,

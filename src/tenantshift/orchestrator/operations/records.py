@@ -7,8 +7,16 @@ from tenantshift.catalog.records import MoveTotals, Record
 from tenantshift.catalog.tables import Table
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.planner.campaign import Stage, count_unavailable, list_servers
-from tenantshift.protocol.admin import OperationSpec, OperationState, QueuedMoveView, RebuildSpec
+from tenantshift.protocol.admin import (
+    MoveSpec,
+    OperationSpec,
+    OperationState,
+    QueuedMoveView,
+    RebalanceSpec,
+    RebuildSpec,
+)
 from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.types import ServerState
 
 
 class OperationRecord(Record, frozen=True, kw_only=True):
@@ -25,6 +33,12 @@ class OperationRecord(Record, frozen=True, kw_only=True):
     has_passed_canary: bool = False
     is_admitted: bool = False  # a `move` operation has started its one move
     is_automatic: bool = False  # started by continuous rebalancing
+    previous_states: dict[str, ServerState] = field(default_factory=dict)  # if not ACTIVE
+    lost_tenant_counts: dict[str, int] = field(default_factory=dict)  # by server declared lost
+
+    @property
+    def allows_downgrade(self) -> bool:
+        return allows_downgrade(self.spec)
 
     @property
     def rebuild_spec(self) -> RebuildSpec:
@@ -45,6 +59,7 @@ class Progress(Record, frozen=True, kw_only=True):
 class FinishedOperation(Record, frozen=True, kw_only=True):
     record: OperationRecord
     totals: MoveTotals
+    total_move_count: int = 0  # of its last `Progress`
 
 
 class AllowanceRecord(Record, frozen=True, kw_only=True):
@@ -64,6 +79,13 @@ class OperationStoppedError(RefusedError):
     """The operation was paused or has finished."""
 
 
+def allows_downgrade(spec: OperationSpec) -> bool:
+    """A manual move names its target, so it needs no flag."""
+    return not isinstance(spec, RebalanceSpec) and (
+        isinstance(spec, MoveSpec) or spec.allow_downgrade
+    )
+
+
 def read_running_operation(transaction: RecordTransaction, operation_id: str) -> OperationRecord:
     """Fence a decision: it commits only if the operation has not been paused or cancelled."""
     record = transaction.get(OPERATIONS[operation_id])
@@ -78,12 +100,31 @@ def set_operation_state(
     state: OperationState,
     reason: str | None = None,
 ) -> None:
-    """Change the state, unless the operation has already finished."""
+    """Change the state, unless the operation has already finished.
+
+    An operation whose servers lost tenants fails instead of succeeding, because scripts take
+    success to mean that the servers may be erased.
+    """
     record = transaction.get(OPERATIONS[operation_id])
+    if record is not None and record.lost_tenant_counts and state is OperationState.SUCCEEDED:
+        state = OperationState.FAILED
+        reason = "; ".join(
+            f"server {name} was declared lost with {count} tenant(s)"
+            for name, count in record.lost_tenant_counts.items()
+        )
     if record is not None and not record.state.is_final and record.state is not state:
         finished_at = transaction.wall_time if state.is_final else None
         changed = replace(record, state=state, reason=reason, finished_at=finished_at)
         transaction.put(OPERATIONS[operation_id], changed)
+
+
+def record_lost_tenants(
+    transaction: RecordTransaction, operation_id: str, server: str, tenant_count: int
+) -> None:
+    record = transaction.get(OPERATIONS[operation_id])
+    if record is not None and record.stages.get(server, Stage.DONE) is not Stage.DONE:
+        counts = {server: tenant_count} | record.lost_tenant_counts
+        transaction.put(OPERATIONS[operation_id], replace(record, lost_tenant_counts=counts))
 
 
 def count_remaining_starts(campaign: OperationRecord) -> int:

@@ -11,6 +11,8 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
+from msgspec.structs import replace
+
 from tenantshift.catalog.admission import (
     AdmissionError,
     Constraint,
@@ -22,6 +24,8 @@ from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.moves import start_move
+from tenantshift.orchestrator.operations.move_gates import MoveGates
+from tenantshift.orchestrator.operations.move_history import MoveHistory
 from tenantshift.orchestrator.operations.records import (
     OPERATIONS,
     OperationRecord,
@@ -91,9 +95,10 @@ class _LazySlots(dict[str, ServerSlots]):
 
 
 class MoveScheduler:
-    def __init__(self, core: Core, remember_rate: Callable[[str, float], None]) -> None:
+    def __init__(self, core: Core, history: MoveHistory) -> None:
         self._core = core
-        self._remember_rate = remember_rate
+        self._history = history
+        self.gates = MoveGates(core, history.failures)
         self._operations = core.catalog.mirror.get_records(OPERATIONS)
         self._admitting_inbound: Counter[str] = Counter()
         self._admitting_outbound: Counter[str] = Counter()
@@ -130,18 +135,7 @@ class MoveScheduler:
             return f"the region's moves are paused: {reason}"
         if not self._is_running(operation_id):
             return "the operation is paused"
-        for name in (source, target):
-            if name not in view.servers or not view.is_available(view.servers[name]):
-                return f"server {name} is unavailable"
-        if blocker := view.find_import_blocker(view.servers[target]):
-            return blocker.message
-        if self._count_slots(source).free_outbound_count <= 0:
-            return (
-                f"max_outbound_moves={view.servers[source].limits.max_outbound_moves} on {source}"
-            )
-        if self._count_slots(target).free_inbound_count <= 0:
-            return f"max_inbound_moves={view.servers[target].limits.max_inbound_moves} on {target}"
-        return None
+        return self.gates.explain_wait(source, target)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -167,18 +161,8 @@ class MoveScheduler:
         return record is not None and record.state is OperationState.RUNNING
 
     def _count_slots(self, name: str) -> ServerSlots:
-        view = self._core.fleet
-        server = view.servers.get(name)
-        if server is None or not view.is_available(server):
-            return ServerSlots(0, 0, 0)
-        ledger, limits = view.get_ledger(name), server.limits
-        outbound_count = len(set(ledger.outbound_move_ids) - self._core.pending_releases.move_ids)
-        inbound_count = ledger.inbound_move_count + self._admitting_inbound[name]
-        return ServerSlots(
-            limits.max_inbound_moves,
-            0 if view.find_import_blocker(server) else limits.max_inbound_moves - inbound_count,
-            limits.max_outbound_moves - outbound_count - self._admitting_outbound[name],
-        )
+        counts = self._admitting_inbound[name], self._admitting_outbound[name]
+        return self.gates.count_slots(name, *counts)
 
     async def _start_move(self, queue: OperationQueue, move: PlannedMove) -> None:
         try:
@@ -190,7 +174,7 @@ class MoveScheduler:
                 queue.last_refusal = error
         else:
             queue.admitted_tenants.append(move.tenant)
-            self._remember_rate(move.tenant, move.request_rate)
+            self._history.remember_rate(move.tenant, move.request_rate)
         queue.admitting.remove(move)
         self._admitting_outbound[move.source] -= 1
         self._admitting_inbound[move.target] -= 1
@@ -206,7 +190,13 @@ class MoveScheduler:
             options.guard(transaction, read_running_operation(transaction, options.operation_id))
 
         keys = [OPERATIONS[options.operation_id], *options.guard_keys]
-        await start_move(self._core, build_move_request(move, options), keys, check_operation)
+        self.gates.check_disk_space(move)
+        record = self._operations.get(options.operation_id)
+        if record and not record.allows_downgrade:
+            self.gates.check_version(move)
+        strategy = self._history.failures.get_next_strategy(move.tenant)
+        request = replace(build_move_request(move, options), preferred_strategy=strategy)
+        await start_move(self._core, request, keys, check_operation)
 
 
 def build_move_request(move: PlannedMove, options: MoveOptions) -> MoveRequest:

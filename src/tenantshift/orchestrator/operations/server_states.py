@@ -7,6 +7,8 @@
 
 from collections.abc import Callable, Sequence
 
+from msgspec.structs import replace
+
 from tenantshift.catalog.client import Catalog
 from tenantshift.catalog.keys import SERVERS
 from tenantshift.catalog.records import ServerRecord
@@ -51,6 +53,8 @@ async def change_server(
 
 
 def check_can_claim(server: ServerRecord, owner: OperationRecord | None) -> None:
+    if server.is_lost:
+        raise RefusedError(f"server {server.name} was declared lost")
     if server.quarantine_reason:
         raise RefusedError(f"server {server.name} is quarantined: {server.quarantine_reason}")
     # A cancelled campaign keeps a server until its running conversion has ended.
@@ -68,9 +72,11 @@ def release_server(
     """Stop the drain of a server whose operation has finished, or was lost with the catalog."""
     if owner is not None and not owner.state.is_final:
         return
-    was_campaign = owner is not None and isinstance(owner.spec, RebuildSpec)
-    if was_campaign and server.state in (ServerState.DRAINING, ServerState.DRAINED):
-        set_server_state(transaction, server.name, ServerState.ACTIVE)
+    is_claimed = server.state in (ServerState.DRAINING, ServerState.DRAINED)
+    if is_claimed and owner is not None and isinstance(owner.spec, RebuildSpec):
+        previous = owner.previous_states.get(server.name, ServerState.ACTIVE)
+        state = ServerState.CORDONED if previous is ServerState.DRAINING else previous
+        set_server_state(transaction, server.name, state)
     elif server.state is ServerState.DRAINING:
         set_server_state(transaction, server.name, ServerState.CORDONED)
     elif server.state is ServerState.DRAINED:
@@ -89,6 +95,8 @@ async def claim_server(catalog: Catalog, name: str, operation_id: str) -> None:
         if isinstance(record.spec, RebuildSpec) and count_allowed_drains(record) <= 0:
             return
         check_can_claim(server, owner)
+        if server.state is not ServerState.ACTIVE:
+            record = replace(record, previous_states=record.previous_states | {name: server.state})
         set_stages(transaction, record, {name: Stage.DRAINING})
         if owner and isinstance(record.spec, RebuildSpec):
             # The drain must not report as safe to erase a server that is about to be refilled.

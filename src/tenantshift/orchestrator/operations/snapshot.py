@@ -16,11 +16,12 @@ from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.fleet import Fleet as FleetView
 from tenantshift.orchestrator.operations.move_history import MoveHistory
+from tenantshift.planner.failures import FailurePolicy
 from tenantshift.planner.fleet import Constraints, Fleet, Inventory, PlannedMove, Server
 from tenantshift.planner.placement import place_new_tenants
 from tenantshift.planner.steps import Planning, Result
 from tenantshift.protocol.commands import ListTenantUsage
-from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.errors import FailureCause, TenantshiftError
 from tenantshift.protocol.types import DriverName, MovePhase, ServerState, TenantUsage
 
 # Ledgers and heartbeats lag behind moves, so a fleet up to this size is measured instead.
@@ -41,7 +42,10 @@ UNPUBLISHED_PHASES = (MovePhase.COPYING, MovePhase.HANDED_OFF)
 
 
 def describe_server(
-    view: FleetView, server: ServerRecord, overhead: tuple[int, int] = (0, 0)
+    view: FleetView,
+    server: ServerRecord,
+    overhead: tuple[int, int] = (0, 0),
+    is_avoided: bool = False,
 ) -> Server:
     """Return the server's limits, and its reported usage including reservations.
 
@@ -51,6 +55,7 @@ def describe_server(
     ledger, limits = view.get_ledger(server.name), server.limits
     footprint = ledger.usage + ledger.reserved
     own_file_count, own_bytes = overhead
+    resources = view.get_resources(server.name)
     return Server(
         name=server.name,
         file_budget=limits.file_budget - own_file_count,
@@ -61,7 +66,11 @@ def describe_server(
         max_outbound_moves=limits.max_outbound_moves,
         labels=server.labels,
         hosts={address.rpartition(":")[0] for address in server.member_addresses.values()},
-        is_active=view.accepts_moves(server),
+        is_active=view.accepts_tenants(server),
+        is_avoided=is_avoided,
+        major_version=resources.major_version,
+        free_bytes=resources.free_bytes
+        and max(resources.free_bytes - ledger.reserved.size_bytes, 0),
         is_draining=server.state is ServerState.DRAINING,
         request_rate=view.get_load(server),
         file_count=max(footprint.file_count - own_file_count, 0),
@@ -70,10 +79,14 @@ def describe_server(
     )
 
 
+def is_target_avoided(view: FleetView, failures: FailurePolicy, server: ServerRecord) -> bool:
+    now = asyncio.get_running_loop().time()
+    return failures.is_target_avoided(server.name, now) or bool(view.find_import_blocker(server))
+
+
 def choose_servers(view: FleetView, requests: Sequence[CreationRequest]) -> list[str | None]:
     """Choose a server for each new tenant; None means that no server has capacity for it."""
     fleet = Fleet(describe_server(view, server) for server in view.servers.values())
-    fleet.is_active[:] = [view.accepts_tenants(view.servers[name]) for name in fleet.names]
     tenants = [(r.footprint.file_count, r.footprint.size_bytes, r.selector) for r in requests]
     return place_new_tenants(fleet, tenants)
 
@@ -142,7 +155,12 @@ class SnapshotReader:
         known = list(self._overheads.values()) or [(0, 0)]
         typical_overhead = statistics.median_low(known)
         return Fleet(
-            describe_server(view, record, self._overheads.get(record.name, typical_overhead))
+            describe_server(
+                view,
+                record,
+                self._overheads.get(record.name, typical_overhead),
+                is_target_avoided(view, self._history.failures, record),
+            )
             for record in view.servers.values()
             if record.driver is driver
         )
@@ -182,7 +200,17 @@ class SnapshotReader:
             source=source,
         )
         self._project_usage(snapshot, list(moves.values()))
+        self._add_failures(snapshot.constraints)
         return snapshot
+
+    def _add_failures(self, constraints: Constraints) -> None:
+        failures, now = self._history.failures, asyncio.get_running_loop().time()
+        failures.forget_old_failures(now)
+        for tenant in failures.list_failed_tenants():
+            constraints.failed_targets[tenant] = failures.list_failed_targets(tenant)
+            if series := failures.find_tenant_delay(tenant, now):
+                is_reported = series.is_persistent or series.last.cause is FailureCause.TENANT
+                constraints.delayed[tenant] = series.describe_failures() if is_reported else None
 
     async def run_planning(self, snapshot: Snapshot, planning: Planning[Result]) -> Result:
         """Run `planning`, yielding to the event loop every few milliseconds."""

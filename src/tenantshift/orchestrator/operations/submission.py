@@ -1,8 +1,10 @@
 """Validates a requested operation, and previews it."""
 
+from tenantshift.catalog.server_lifecycle import merge_labels
 from tenantshift.orchestrator.operations.context import OperationContext
 from tenantshift.orchestrator.operations.manual_move import check_move_fits, plan_manual_move
 from tenantshift.orchestrator.operations.progress import build_queued_move_view
+from tenantshift.orchestrator.operations.records import allows_downgrade
 from tenantshift.orchestrator.operations.scheduler import MoveOptions
 from tenantshift.orchestrator.operations.server_states import (
     check_can_claim,
@@ -35,6 +37,8 @@ async def select_servers(context: OperationContext, spec: admin.OperationSpec) -
         check_can_claim(server, context.operations.get(server.operation_id or ""))
     if isinstance(spec, admin.RebuildSpec):
         _check_hooks(context, spec)
+        for server in servers:
+            merge_labels(server, spec.set_labels)
         if len({server.driver for server in servers}) > 1:
             raise InvalidRequestError("the servers have different drivers; rebuild each separately")
     return names
@@ -90,6 +94,8 @@ async def preview_operation(context: OperationContext, spec: admin.OperationSpec
     has_work = bool(servers) or isinstance(spec, admin.RebalanceSpec)
     for driver in context.list_drivers(servers) if has_work else ():
         snapshot = await context.reader.take_snapshot(driver)
+        if allows_downgrade(spec):
+            snapshot.fleet.allow_downgrades()
         moves: list[PlannedMove] = []
         simulation = Simulation(snapshot.fleet, snapshot.constraints, Timing(), moves.extend)
         own_servers = [name for name in servers if name in snapshot.fleet.indexes]
@@ -124,6 +130,6 @@ def _simulate(
 async def _preview_move(context: OperationContext, spec: admin.MoveSpec) -> admin.PlanView:
     moves = []
     if planned := await plan_manual_move(context.core, "dry-run", spec):
-        await check_move_fits(context.core, *planned)
+        await check_move_fits(context, *planned)
         moves.append(build_queued_move_view(*planned))
     return admin.PlanView(region=context.core.settings.region, moves=moves)

@@ -6,16 +6,19 @@ from collections.abc import Mapping
 from tenantshift.catalog.keys import SERVERS
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.operations.scheduler import POLL_INTERVAL_SECONDS
+from tenantshift.orchestrator.operations.snapshot import is_target_avoided
+from tenantshift.planner.failures import FailurePolicy
 from tenantshift.protocol.types import ServerLimits
 
-Targets = Mapping[str, tuple[ServerLimits, Mapping[str, str]]]
-"""The limits and labels of each server that accepts tenants."""
+Targets = Mapping[str, tuple[ServerLimits, Mapping[str, str], bool]]
+"""The limits and labels of each server that accepts tenants, and whether it is avoided."""
 
 
 class TargetCache:
     """Every running drain polls this, so one scan of the fleet serves all of them."""
 
-    def __init__(self, core: Core) -> None:
+    def __init__(self, core: Core, failures: FailurePolicy) -> None:
+        self._failures = failures
         self._fleet = core.fleet
         self._targets: Targets = {}
         self._expires_at = 0.0
@@ -30,9 +33,13 @@ class TargetCache:
         if now >= self._expires_at:
             self._expires_at = now + POLL_INTERVAL_SECONDS
             targets = {
-                server.name: (server.limits, server.labels)
+                server.name: (
+                    server.limits,
+                    server.labels,
+                    is_target_avoided(self._fleet, self._failures, server),
+                )
                 for server in self._fleet.servers.values()
-                if self._fleet.accepts_moves(server)
+                if self._fleet.accepts_tenants(server)
             }
             if targets != self._targets:
                 self._targets = targets

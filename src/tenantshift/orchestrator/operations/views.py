@@ -11,6 +11,7 @@ from tenantshift.orchestrator.operations.records import (
     FINISHED_OPERATIONS,
     OPERATIONS,
     PROGRESS,
+    FinishedOperation,
     OperationRecord,
     Progress,
 )
@@ -34,7 +35,7 @@ class OperationReader:
             view.id: view for view in self._build_open_views(*self._context.operations.values())
         }
         for finished in (await self._core.catalog.read_page(FINISHED_OPERATIONS)).values():
-            views[finished.record.id] = self._build_view(finished.record, finished.totals, 0)
+            views[finished.record.id] = self._build_finished_view(finished)
         return sorted(views.values(), key=lambda view: view.created_at)
 
     async def get_operation(self, operation_id: str) -> admin.OperationView:
@@ -43,7 +44,7 @@ class OperationReader:
         if record := record or await catalog.read_record(OPERATIONS[operation_id]):
             return self._build_open_views(record)[0]
         if finished := await read_finished_operation(catalog, operation_id):
-            return self._build_view(finished.record, finished.totals, 0)
+            return self._build_finished_view(finished)
         raise NotFoundError(
             f"operation {operation_id} does not exist; `tenantshift operations` lists operations"
         )
@@ -78,16 +79,30 @@ class OperationReader:
         running_counts = Counter(move.operation_id for move in self._core.fleet.open_moves.values())
         return [
             self._build_view(
-                record, sum_move_totals(self._core, record.id), running_counts[record.id]
+                record,
+                sum_move_totals(self._core, record.id),
+                self._progress.get(record.id, Progress()),
+                running_counts[record.id],
             )
             for record in records
         ]
 
+    def _build_finished_view(self, finished: FinishedOperation) -> admin.OperationView:
+        progress = Progress(total_move_count=finished.total_move_count)
+        return self._build_view(finished.record, finished.totals, progress, 0)
+
     def _build_view(
-        self, record: OperationRecord, totals: MoveTotals, running_move_count: int
+        self,
+        record: OperationRecord,
+        totals: MoveTotals,
+        progress: Progress,
+        running_move_count: int,
     ) -> admin.OperationView:
         state, reason = record.state, record.reason
-        progress = Progress() if state.is_final else self._progress.get(record.id, Progress())
+        if state is OperationState.SUCCEEDED:  # Its last total was only an estimate.
+            progress = Progress()
+        elif state.is_final:
+            progress = Progress(total_move_count=progress.total_move_count)
         if state is OperationState.RUNNING and progress.blocked_reason:
             state, reason = OperationState.BLOCKED, progress.blocked_reason
         is_running = state is OperationState.RUNNING

@@ -17,6 +17,7 @@ from tenantshift.catalog.servers import get_server_keys, read_server
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.batching import split_batches
 from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.operations.records import OPERATIONS, record_lost_tenants
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.types import MovePhase
 
@@ -40,11 +41,26 @@ async def remove_lost_server(core: Core, name: str, incarnation: int) -> None:
     if workflow_ids := await _list_unresolved_workflows(core, name):
         raise UnavailableError(f"lost server {name} waits for {', '.join(workflow_ids)}")
     tenants = list(await core.catalog.read_table(TENANT_INDEX, f"{name}/"))
+    if tenants:
+        await _fail_operations(core, name, len(tenants))
     for batch in split_batches(tenants, MAX_PLACEMENTS_PER_TRANSACTION):
         keys = [*get_server_keys(name), *(PLACEMENTS[tenant] for tenant in batch)]
         await core.catalog.transact(keys, partial(_delete_placements, server=name, tenants=batch))
         logger.warning("tenants_lost", server=name, tenants=batch)
     await remove_server(core, name, incarnation)
+
+
+async def _fail_operations(core: Core, server: str, tenant_count: int) -> None:
+    """Record the loss in the drains and rebuilds of `server`, before it looks empty to them."""
+    for record in (await core.catalog.read_table(OPERATIONS)).values():
+        if server in record.stages and not record.state.is_final:
+            change = partial(
+                record_lost_tenants,
+                operation_id=record.id,
+                server=server,
+                tenant_count=tenant_count,
+            )
+            await core.catalog.transact([OPERATIONS[record.id]], change)
 
 
 async def _list_unresolved_workflows(core: Core, server: str) -> list[str]:

@@ -1,0 +1,30 @@
+"""What a server really has for moves, as opposed to the limits that an operator has set."""
+
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+
+class ServerResources(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """A limit of None is unknown or unlimited."""
+
+    major_version: int = 0  # of PostgreSQL; 0 on a stand-in server
+    free_bytes: int | None = None  # of tenant data that fits on the disk, with its WAL and slack
+    max_moves: int | None = None  # inbound plus outbound, by free connections
+    max_streams: int | None = None  # outbound, by replication slots and WAL senders
+
+
+def combine_resources(members: Iterable[ServerResources]) -> ServerResources:
+    """Return the resources of a server, each of whose `members` stores every import."""
+    members = list(members)
+
+    def find_minimum(field: str) -> int | None:
+        values = (getattr(member, field) for member in members)
+        return min((value for value in values if value is not None), default=None)
+
+    return ServerResources(
+        major_version=max((member.major_version for member in members), default=0),
+        free_bytes=find_minimum("free_bytes"),
+        max_moves=find_minimum("max_moves"),
+        max_streams=find_minimum("max_streams"),
+    )
