@@ -102,7 +102,7 @@ class MemoryDriver:
         pass
 
     confirm_primary = create_copy = delete_copy = copy_until_caught_up = _skip_data_step
-    unfreeze = close_export = verify_import = _skip_data_step
+    unfreeze = close_export = verify_import = confirm_redundancy = _skip_data_step
 
 
 class LightweightServer:

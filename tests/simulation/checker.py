@@ -100,6 +100,9 @@ class Checker:
         row.observed_lsn = max(row.observed_lsn, lsn)
         self._tenant_lsns[tenant] = max(self._tenant_lsns[tenant], lsn)
 
+    def may_have_two_writers(self, tenant):
+        return False
+
     def check_ledger(self, server, state):
         """A member has applied a record. A lagging member may show a copy that has ended."""
         entries = state.copies.values()
@@ -111,6 +114,7 @@ class Checker:
             if entry.role is CopyRole.ACTIVE and entry.copy not in self.ended_copies:
                 previous = self._active_copies.get(entry.copy.tenant, entry.copy)
                 is_single = previous == entry.copy or previous in self.ended_copies
+                is_single = is_single or self.may_have_two_writers(entry.copy.tenant)
                 self.require(is_single, f"two writers: {previous} and {entry.copy} are active")
                 self._active_copies[entry.copy.tenant] = entry.copy
         import_count = sum(e.role in (CopyRole.IMPORTING, CopyRole.PREPARED) for e in entries)

@@ -18,7 +18,8 @@ class FaultInjector:
     That is the catalog's disk, and one disk at a time of each server that has standbys.
     """
 
-    def __init__(self, fleet):
+    def __init__(self, fleet, loses_disks=True):
+        self._loses_disks = loses_disks
         self._fleet = fleet
         self._random = random = fleet.random
         self._repairs = []
@@ -47,7 +48,7 @@ class FaultInjector:
         fleet.handle_failpoint = self._handle_failpoint
         fleet.network.duplication_probability = random.choice([0, 0.02, 0.2])
         async with asyncio.TaskGroup() as tasks:
-            if random.random() < 0.35:
+            if self._loses_disks and random.random() < 0.35:
                 tasks.create_task(self._lose_disks([fleet.catalog], DISK_LOSSES))
             if random.random() < 0.5 and fleet.replica_count > 1:
                 for server in fleet.servers:

@@ -54,6 +54,7 @@ class Fleet:
         ]
         self.nodes = [self.catalog, *self.orchestrators, *self.app_servers, *self.members]
         self.handle_failpoint = lambda node, name: None
+        self.deleted_tenants = set()  # of `TENANT_NAMES`, by the operator after a rollback
         self._write_numbers = itertools.count()
 
     def _draw_server(self, name):

@@ -26,12 +26,12 @@ async def run_random_schedule(fleet):
     activities = [
         injector.run(),
         send_requests(fleet, TENANT_NAMES, IDLE_REQUEST_RATE),
-        _repeat_command(fleet, _send_operator_command),
+        repeat_command(fleet, send_operator_command),
     ]
     if fleet.random.random() < 0.5:
         activities.append(lifecycle.run())
     if fleet.random.random() < 0.3:
-        activities.append(_repeat_command(fleet, _change_configuration))
+        activities.append(repeat_command(fleet, _change_configuration))
     tasks = [asyncio.create_task(activity) for activity in activities]
     done, _ = await asyncio.wait(tasks, timeout=FAULT_PHASE_SECONDS)
     for task in tasks:
@@ -71,7 +71,7 @@ async def _send_burst(fleet, tenants):
         await asyncio.wait_for(send_requests(fleet, tenants, BURST_REQUEST_RATE), BURST_SECONDS)
 
 
-async def _repeat_command(fleet, send_command):
+async def repeat_command(fleet, send_command):
     while True:
         fleet.start_background_task(ignore_product_errors(send_command(fleet)))
         await asyncio.sleep(fleet.random.expovariate(1))
@@ -84,7 +84,7 @@ async def submit_operation(fleet, spec):
     return operation_id
 
 
-async def _send_operator_command(fleet):
+async def send_operator_command(fleet, send_burst=_send_burst):
     random, tenants = fleet.random, TENANT_NAMES
     server, draw = random.choice(SERVER_NAMES), random.random()
     if draw < 0.12:
@@ -102,7 +102,7 @@ async def _send_operator_command(fleet):
         tenants, strategy = [random.choice(tenants)], random.choice(list(Strategy))
         spec = admin.MoveSpec(tenant=tenants[0], target=server, strategy=strategy)
     operation_id = await submit_operation(fleet, spec)
-    fleet.start_background_task(_send_burst(fleet, tenants))
+    fleet.start_background_task(send_burst(fleet, tenants))
     if random.random() < 0.25:
         await asyncio.sleep(random.random() * BURST_SECONDS)
         await _control_operation(fleet, operation_id, "cancel")
@@ -155,7 +155,11 @@ async def check_convergence(fleet):
         for node in fleet.members:
             node.cut_power()
             node.start()
-    await asyncio.gather(*(_check_tenant(fleet, tenant) for tenant in TENANT_NAMES))
+    await asyncio.gather(*(_check_tenant(fleet, tenant) for tenant in _list_tenants(fleet)))
+
+
+def _list_tenants(fleet):
+    return [tenant for tenant in TENANT_NAMES if tenant not in fleet.deleted_tenants]
 
 
 async def _check_operations_ended(fleet):
@@ -187,7 +191,7 @@ async def _check_disks(fleet):
         assert reserved == (0, 0, 0), f"leaked reservation: {view}"
     page = await fleet.call_admin(lambda api: api.tenants.list_tenants(admin.TenantQuery()))
     names = sorted(tenant.name for tenant in page.items if tenant.name != RECREATED_TENANT)
-    assert names == list(TENANT_NAMES), page.items
+    assert names == _list_tenants(fleet), page.items
     for node in fleet.members:
         expected = sorted(f"{t.name}.{t.epoch}" for t in page.items if t.server == node.server.name)
         found = node.list_copy_directories()

@@ -12,7 +12,8 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.moves import MoveTransitions
 from tenantshift.dbserver.serving.data_path import DataPath
-from tenantshift.handoff import cutover, records
+from tenantshift.handoff import cutover, records, tokens
+from tenantshift.handoff import state as ledger_state
 from tenantshift.handoff.source import Source
 from tenantshift.handoff.target import Target
 from tenantshift.protocol.commands import CopyEntry
@@ -89,6 +90,11 @@ def skip_epoch_check(patch):
     patch(DataPath, "find_active_copy", find_any_copy)
 
 
+def omit_lsn_from_token(patch):
+    for module in (cutover, ledger_state):
+        patch(module, "compute_token", lambda key, copy, _: tokens.compute_token(key, copy, None))
+
+
 MUTATIONS = {
     "no_epoch_check": skip_epoch_check,
     "activate_without_token": activate_without_token,
@@ -136,6 +142,7 @@ def test_reply_to_an_earlier_freeze_does_not_commit(is_mutated, monkeypatch):
     monkeypatch.setattr(Target, "prepare_import", repeat_first_reply)
     if is_mutated:
         monkeypatch.setattr(cutover, "check_prepared_lsn", lambda *_: None)
+        omit_lsn_from_token(monkeypatch.setattr)  # It would refuse the activation.
     with pytest.raises(ViolationError, match="lsn") if is_mutated else contextlib.nullcontext():
         for seed in range(4):
             replies.clear()

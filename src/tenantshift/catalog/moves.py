@@ -19,6 +19,7 @@ from tenantshift.catalog.keys import (
 )
 from tenantshift.catalog.placements import read_placement, write_placement
 from tenantshift.catalog.records import Ledger, MoveEvent, MoveRecord, MoveTotals, Placement
+from tenantshift.catalog.rollbacks import report_rollback, request_repair
 from tenantshift.catalog.servers import (
     apply_report,
     check_not_recovering,
@@ -112,7 +113,7 @@ class MoveTransitions:
         self.finish_if_released()
 
     def begin_revival(self) -> None:
-        """Issue an epoch for the copy that survives a server which was declared lost."""
+        """Issue an epoch for the copy that survives the loss of the other one."""
         move = self.move
         placement = read_placement(self._transaction, move.tenant)
         if is_latest_move(move, placement) and move.phase is not MovePhase.ABORTED:
@@ -121,13 +122,29 @@ class MoveTransitions:
             write_placement(self._transaction, move.tenant, reopened)
             self._save(replace(move, revival_epoch=epoch), "revival_started", f"epoch={epoch}")
 
+    def abandon_revival(self) -> None:
+        """Leave the route at the target's missing copy, because the source's is gone too."""
+        move = replace(self.move, revival_epoch=None, token=b"", phase=MovePhase.PUBLISHED)
+        if read_placement(self._transaction, move.tenant).workflow_id == move.id:
+            self._close_placement(move.target, move.epoch)
+            self._save(move, MovePhase.PUBLISHED, "both copies are lost")
+            request_repair(self._transaction, move.target)
+            self.release_target(None)
+
+    def report_rollback(self, server: str, finding: str) -> None:
+        """`server`, the source or the target, lacks a record of this move that it committed."""
+        report_rollback(self._transaction, server, finding)
+        request_repair(self._transaction, self.move.source)
+        request_repair(self._transaction, self.move.target)
+        self._save(self.move, "old_disk", f"{server}: {finding}")
+
     def record_revival(self, survivor: str, report: UsageReport | None) -> None:
         """Route the tenant to its revived copy. This may reverse a handoff."""
         move, epoch = replace(self.move, token=b""), self.move.revival_epoch
         if epoch is None or read_placement(self._transaction, move.tenant).workflow_id != move.id:
             return
         self._close_placement(survivor, epoch)
-        detail = f"a server was declared lost; the copy on {survivor} has epoch={epoch}"
+        detail = f"the other copy was lost; the copy on {survivor} has epoch={epoch}"
         if survivor == move.target:
             self._save(replace(move, phase=MovePhase.PUBLISHED), MovePhase.PUBLISHED, detail)
             self.release_target(report)

@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from tenantshift.protocol.errors import FailureCause
 from tenantshift.protocol.membership import ReplicaConfiguration
+from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import (
     EMPTY_LOG_POSITION,
     CopyId,
@@ -49,6 +50,11 @@ class ServerRecord(Record, frozen=True, kw_only=True):
     needs_seal: bool = False  # a drained server has lost its seal with its disks
     needs_unseal: bool = False
     quarantine_reason: str | None = None
+    has_diverged: bool = False  # an old disk was promoted, so no restart ends the quarantine
+    accepted_workflow_ids: tuple[str, ...] | None = None
+    """Set while an old disk is accepted: the workflows that may still find evidence of it."""
+    repair_requested_at: float | None = None  # set until the copies match the placements
+    tenant_problems: tuple[Problem, ...] = ()  # what the repair leaves to the operator
     is_lost: bool = False  # declared lost; the record is removed once its tenants are resolved
 
     version: int = 0  # `Ledger.version` of the last decision that changed this record
@@ -128,6 +134,7 @@ class Placement(Record, frozen=True, kw_only=True, gc=False):
     pinned: bool = False
     selector: dict[str, str] = {}  # labels that the tenant's server must have
     moved_at: float | None = None
+    revival_epoch: int | None = None  # a copy that is active at this epoch gets the route
     creation_error: tuple[str, str] | None = None  # code and message
 
 
@@ -165,7 +172,7 @@ class MoveRecord(Record, frozen=True, kw_only=True):
     token: bytes = b""  # only in `handed_off`
     write_pause_ms: float | None = None
     pause: PauseState = PauseState()  # set by an operator; matters only in `copying`
-    revival_epoch: int | None = None  # issued to the surviving copy if a server was declared lost
+    revival_epoch: int | None = None  # issued to the surviving copy if the other one is lost
 
     @property
     def source_copy(self) -> CopyId:

@@ -82,7 +82,9 @@ COMMAND_SECTIONS = {
         Command("catalog backup", "recovery:back_up_catalog", "Write the catalog to a file."),
         Command("catalog restore", "recovery:restore_catalog", "Merge a backup into the catalog."),
         Command("server force-start", "recovery:force_start", "Start without an absent member."),
+        Command("server accept-rollback", "recovery:accept_rollback", "Serve from an old disk."),
         Command("server declare-lost", "recovery:declare_server_lost", "Remove a lost server."),
+        Command("server revive-copy", "recovery:revive_copy", "Make a kept copy the live one."),
         Command("server delete-copy", "recovery:delete_copy", "Delete a copy that has no route."),
     ],
     "PostgreSQL": [

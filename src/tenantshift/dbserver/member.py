@@ -160,7 +160,11 @@ class Member:
             await self._store_assignment(assignment)
         own = Peer(self._settings.name, self._settings.rpc_address)
         replica = Replica(own, assignment, self._environment, self._control_plane)
-        service = ServerService(assignment.server, self._environment, self._run_hook)
+        # Only the catalog can tell a member without peers that its disk is old.
+        request_verdict = self._control_plane.call if len(assignment.members) == 1 else None
+        service = ServerService(
+            assignment.server, self._environment, self._run_hook, request_verdict
+        )
         engine = StorageEngine(
             server=assignment.server,
             incarnation=assignment.incarnation,

@@ -16,6 +16,7 @@ from tenantshift.protocol.commands import (
     RunConversion,
     SetLimits,
     SetSealed,
+    SetSuspended,
 )
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.types import CatalogVersion, CopyRole, TenantUsage, UsageReport
@@ -46,6 +47,9 @@ class Administration:
             records.SealSet(command.sealed, command.catalog.revision, catalog=command.catalog)
         )
         return self._primary.build_report()
+
+    async def set_suspended(self, command: SetSuspended) -> None:
+        self._primary.set_suspension(command.reason, command.catalog.revision)
 
     async def _refuse_unmanaged_databases(self) -> None:
         if names := await self._driver.list_unmanaged_databases():

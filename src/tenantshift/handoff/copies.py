@@ -1,12 +1,14 @@
 """Creating, reviving and deleting the copies on a server."""
 
 import asyncio
+import contextlib
 import functools
 
 from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.handoff import records
 from tenantshift.handoff.primary import Primary
 from tenantshift.protocol.commands import (
+    ConfirmCopy,
     CopyEntry,
     CopyStatus,
     CreateTenants,
@@ -68,10 +70,17 @@ class CopyLifecycle:
         return await self.wait_for_deletion(command.copy, command.wait_seconds)
 
     async def drop_retired_copy(self, command: DropRetiredCopy) -> CopyStatus:
-        await self._primary.commit(
-            records.RetiredCopyDropped(command.copy, catalog=command.catalog)
-        )
+        record = records.RetiredCopyDropped(command.copy, catalog=command.catalog)
+        with contextlib.suppress(StaleEpochError):  # The reply's role says why the copy was kept.
+            await self._primary.commit(record)
         return await self.wait_for_deletion(command.copy, command.wait_seconds)
+
+    async def confirm_copy(self, request: ConfirmCopy) -> CopyStatus:
+        await self._primary.driver.confirm_primary()
+        status = self._primary.get_copy_status(request.copy)
+        if request.check_redundancy and status.role in records.ACTIVATED_ROLES:
+            await self._primary.driver.confirm_redundancy(request.copy)
+        return status
 
     async def wait_for_deletion(self, copy: CopyId, wait_seconds: float) -> CopyStatus:
         self._start_deletion(copy)

@@ -7,10 +7,10 @@ import structlog
 
 from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.handoff.primary import Primary
-from tenantshift.handoff.records import HandoffCommitted
+from tenantshift.handoff.records import ACTIVATED_ROLES, HandoffCommitted
 from tenantshift.handoff.stall import StallTracker
 from tenantshift.handoff.tokens import compute_token, hash_token
-from tenantshift.protocol.commands import ActivateImport, FreezePoint, PrepareImport
+from tenantshift.protocol.commands import ActivateImport, ConfirmCopy, FreezePoint, PrepareImport
 from tenantshift.protocol.errors import (
     TRANSIENT_ERRORS,
     FailureCause,
@@ -55,9 +55,6 @@ class Cutover:
         self.write_pause_ms: float | None = None
         self.activation_report: UsageReport | None = None
 
-    def compute_token(self) -> bytes:
-        return compute_token(self._primary.state.server_key, self.move.target_copy)
-
     async def hand_off(self) -> None:
         """Return once the handoff has committed. `RefusedError` means that the move must abort."""
         await self.unfreeze()  # A PostgreSQL freeze outlives the primary that began it.
@@ -68,9 +65,9 @@ class Cutover:
                 await asyncio.sleep(PAUSED_CATCH_UP_INTERVAL_SECONDS)
                 await self._catch_up()
             frozen_at = self._get_time()
-            if await self._freeze_and_prepare():
+            if point := await self._freeze_and_prepare():
                 # No timeout: once this write has started, only its outcome may end the freeze.
-                await self._primary.commit(HandoffCommitted(self.move))
+                await self._primary.commit(HandoffCommitted(self.move, point.lsn))
                 self._record_pause(frozen_at)  # A command may ask before the token is delivered.
                 with contextlib.suppress(*TRANSIENT_ERRORS):
                     await self.send_token()
@@ -120,8 +117,9 @@ class Cutover:
             if copying.cancel():
                 await asyncio.wait([copying])
 
-    async def _freeze_and_prepare(self) -> bool:
-        move = self.move
+    async def _freeze_and_prepare(self) -> FreezePoint | None:
+        """Return the point at which the target is prepared, or None after a transient failure."""
+        move, server_key = self.move, self._primary.state.server_key
         timeout_seconds = move.max_write_pause_ms / 1000 * FREEZE_TIMEOUT_FRACTION
         reach_failpoint("server.before_freeze")
         try:
@@ -131,7 +129,7 @@ class Cutover:
                 request = PrepareImport(
                     move.target_copy,
                     point,
-                    hash_token(self.compute_token()),
+                    hash_token(compute_token(server_key, move.target_copy, point.lsn)),
                     server=move.target.name,
                     incarnation=move.target.incarnation,
                 )
@@ -143,17 +141,29 @@ class Cutover:
         except TRANSIENT_ERRORS as error:
             self._record_error(error)
         else:
-            return True
-        return False
+            return point
+        return None
+
+    async def is_target_activated(self) -> bool:
+        """Return whether the target answers that a token has activated its copy."""
+        target = self.move.target
+        request = ConfirmCopy(
+            self.move.target_copy, False, server=target.name, incarnation=target.incarnation
+        )
+        try:
+            status = await self._client.call(target, request, TOKEN_TIMEOUT_SECONDS)
+        except TenantshiftError:
+            return False
+        return status.role in ACTIVATED_ROLES
 
     async def send_token(self) -> None:
         """Activate the target, unless it has already answered."""
-        if self._is_token_delivered:
+        if self._is_token_delivered or not self._primary.state.is_handed_off(self.move):
             return
         target = self.move.target
         request = ActivateImport(
             self.move.target_copy,
-            self.compute_token(),
+            self._primary.state.compute_handoff_token(self.move.tenant),
             server=target.name,
             incarnation=target.incarnation,
         )

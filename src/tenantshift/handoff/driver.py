@@ -40,7 +40,8 @@ class Driver(Protocol):
 
         - `CreationFinished`, `ImportActivated`: the copy serves requests and counts as usage.
         - `HandoffCommitted`: the frozen copy serves no read from the start of this call. Once
-          applied, queued and later requests get `ledger.find_redirect`.
+          applied, queued and later requests get `ledger.find_redirect`. Its subclass `CopyFenced`
+          has the same effect on a copy that is not frozen, and may precede `start_primary`.
         - `DeletionStarted` subclasses: the copy accepts no more requests or imported data.
         - `DeletionFinished`: the copy no longer counts as usage.
         - `CopyRevived`: the data is renamed to the new epoch and serves requests.
@@ -51,6 +52,12 @@ class Driver(Protocol):
 
     async def confirm_primary(self) -> None:
         """Return once `ledger` is known to include every record committed before this call."""
+
+    async def confirm_redundancy(self, copy: CopyId) -> None:
+        """Return once `copy` and the ledger are stored at the server's required redundancy.
+
+        That covers everything committed before this call. Otherwise raise `UnavailableError`.
+        """
 
     def get_usage(self) -> Footprint:
         """Return the usage outside reservations, with the margin and files about to be created.

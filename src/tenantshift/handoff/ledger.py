@@ -6,9 +6,8 @@ from collections.abc import Iterator
 
 from tenantshift.handoff.records import Record
 from tenantshift.handoff.state import LedgerState
-from tenantshift.handoff.tokens import compute_token
 from tenantshift.protocol.errors import BudgetExceededError, CatalogMismatchError, UnavailableError
-from tenantshift.protocol.types import CatalogVersion, CopyId, Footprint, Redirect, ServerLimits
+from tenantshift.protocol.types import CatalogVersion, Footprint, Redirect, ServerLimits
 
 
 def _check_budgets(required: Footprint, limits: ServerLimits) -> None:
@@ -60,8 +59,7 @@ class LocalLedger:
         handoff = self.state.handoffs.get(tenant)
         if handoff is None or handoff.epoch <= request_epoch:
             return None
-        token = compute_token(self.state.server_key, CopyId(tenant, handoff.epoch))
-        return Redirect(handoff.target, handoff.epoch, token)
+        return Redirect(handoff.target, handoff.epoch, self.state.compute_handoff_token(tenant))
 
     def is_changing_limits(self) -> bool:
         return bool(self._pending_limits)

@@ -34,6 +34,8 @@ class Primary:
         self.generation = generation
         self.jobs = Jobs()
         self.is_closed = False
+        self.suspension_reason: str | None = None  # while set, row requests are refused
+        self._suspension_revision = 0
         self._report_sequence = itertools.count(1)
         self.activations = RecentActivations()
 
@@ -45,6 +47,10 @@ class Primary:
     def close(self) -> None:
         self.is_closed = True
         self.jobs.close()
+
+    def set_suspension(self, reason: str | None, revision: int) -> None:
+        if revision >= self._suspension_revision:
+            self.suspension_reason, self._suspension_revision = reason, revision
 
     def is_applied(self, record: Record) -> bool:
         """Only `AlreadyAppliedError` is final on old state. Other refusals come from the log."""

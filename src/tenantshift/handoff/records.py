@@ -31,6 +31,8 @@ from tenantshift.protocol.types import (
 )
 
 IMPORT_ROLES = (CopyRole.IMPORTING, CopyRole.PREPARED)
+ACTIVATED_ROLES = (CopyRole.ACTIVE, CopyRole.RETIRED)
+REVIVABLE_ROLES = (CopyRole.RETIRED, CopyRole.FENCED, CopyRole.PREPARED)
 
 
 class AlreadyAppliedError(RefusedError):
@@ -187,7 +189,9 @@ class ImportPrepared(BaseRecord, frozen=True):
 
     def apply(self, state: LedgerState) -> None:
         entry = state.copies[self.copy]
-        state.put_copy(replace(entry, role=CopyRole.PREPARED, token_hash=self.token_hash))
+        if self.lsn >= entry.prepared_lsn:  # A delayed prepare must not invalidate the token.
+            prepared = replace(entry, role=CopyRole.PREPARED, token_hash=self.token_hash)
+            state.put_copy(replace(prepared, prepared_lsn=self.lsn))
 
 
 class ImportActivated(BaseRecord, frozen=True):
@@ -195,7 +199,7 @@ class ImportActivated(BaseRecord, frozen=True):
     token: bytes
 
     def check(self, state: LedgerState) -> None:
-        if state.get_role(self.copy) in (CopyRole.ACTIVE, CopyRole.RETIRED):
+        if state.get_role(self.copy) in ACTIVATED_ROLES:
             raise AlreadyAppliedError(f"copy {self.copy} was activated")
         entry = _require_role(state, self.copy, CopyRole.PREPARED)
         if hash_token(self.token) != entry.token_hash:
@@ -239,6 +243,7 @@ class HandoffCommitted(BaseRecord, frozen=True):
     """The commit point of a move."""
 
     move: MoveSpec
+    lsn: int | None = None  # at which the target is prepared
 
     def check(self, state: LedgerState) -> None:
         export = state.find_export(self.move)
@@ -250,8 +255,27 @@ class HandoffCommitted(BaseRecord, frozen=True):
         move = self.move
         del state.exports[move.tenant]
         state.put_copy(CopyEntry(move.source_copy, CopyRole.RETIRED, move=move))
-        state.handoffs[move.tenant] = Handoff(move.epoch, move.target)
+        state.handoffs[move.tenant] = Handoff(move.epoch, move.target, self.lsn)
         state.raise_epoch_floor(move.target_copy)
+
+
+class CopyFenced(HandoffCommitted, frozen=True):
+    """Repeats a handoff that an old disk lacks. Only an operator deletes the fenced copy.
+
+    For a tenant that was deleted, `move.epoch` equals `move.source_epoch`.
+    """
+
+    def check(self, state: LedgerState) -> None:
+        _require_role(state, self.move.source_copy, CopyRole.ACTIVE)
+
+    def apply(self, state: LedgerState) -> None:
+        move = self.move
+        state.put_copy(CopyEntry(move.source_copy, CopyRole.FENCED, move=move))
+        state.raise_epoch_floor(move.target_copy)
+        if move.epoch > move.source_epoch:
+            state.handoffs[move.tenant] = Handoff(move.epoch, move.target)
+        if export := state.exports.get(move.tenant):
+            ExportAborted(export.move, f"copy {move.source_copy} was fenced").apply(state)
 
 
 class ExportAborted(BaseRecord, frozen=True):
@@ -320,7 +344,7 @@ class RetiredCopyDropped(DeletionStarted, frozen=True):
 
 class TenantDeleted(DeletionStarted, frozen=True):
     def get_deletable_roles(self) -> tuple[CopyRole, ...]:
-        return (CopyRole.CREATING, CopyRole.ACTIVE)
+        return (CopyRole.CREATING, CopyRole.ACTIVE, CopyRole.FENCED)
 
 
 class DeletionFinished(BaseRecord, frozen=True):
@@ -334,7 +358,7 @@ class DeletionFinished(BaseRecord, frozen=True):
 
 
 class CopyRevived(BaseRecord, frozen=True):
-    """The data of `copy` becomes the active copy `revived`, because its peer was declared lost."""
+    """The data of `copy` becomes the active copy `revived`, because its peer is lost."""
 
     copy: CopyId
     revived: CopyId
@@ -343,7 +367,7 @@ class CopyRevived(BaseRecord, frozen=True):
         if self.revived in state.copies:
             raise AlreadyAppliedError(f"copy {self.revived} exists")
         _require_unfenced(state, self.revived)
-        _require_role(state, self.copy, CopyRole.RETIRED, CopyRole.PREPARED)
+        _require_role(state, self.copy, *REVIVABLE_ROLES)
 
     def apply(self, state: LedgerState) -> None:
         state.remove_copy(self.copy)
@@ -409,6 +433,7 @@ Record = (
     | ExportStarted
     | ExportPauseSet
     | HandoffCommitted
+    | CopyFenced
     | ExportAborted
     | ExportClosed
     | RetiredCopyDropped

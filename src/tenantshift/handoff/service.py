@@ -1,18 +1,27 @@
 """The entry point of every command to a server, for both drivers."""
 
+import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
 from typing import Any
 
 from tenantshift.handoff.administration import Administration, RunHook
 from tenantshift.handoff.copies import CopyLifecycle
 from tenantshift.handoff.driver import Driver
+from tenantshift.handoff.ledger_check import RETRY_SECONDS, RequestVerdict, check_ledger
 from tenantshift.handoff.primary import Primary
 from tenantshift.handoff.problems import ProblemBoard
 from tenantshift.handoff.source import Source
 from tenantshift.handoff.target import Target
 from tenantshift.protocol import commands
 from tenantshift.protocol.environment import Environment
-from tenantshift.protocol.errors import NotPrimaryError, OutcomeUnknownError, StaleIncarnationError
+from tenantshift.protocol.errors import (
+    NotPrimaryError,
+    OutcomeUnknownError,
+    StaleIncarnationError,
+    TenantshiftError,
+    UnavailableError,
+)
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import CatalogVersion, CopyId, Footprint, ServerLimits, UsageReport
@@ -31,15 +40,18 @@ _ROUTES: dict[type, Callable[[_Handlers], Callable[[Any], Awaitable[Any]]]] = {
     commands.CreateTenants: lambda handlers: handlers.copies.create_tenants,
     commands.DeleteTenant: lambda handlers: handlers.copies.delete_tenant,
     commands.DropRetiredCopy: lambda handlers: handlers.copies.drop_retired_copy,
+    commands.ConfirmCopy: lambda handlers: handlers.copies.confirm_copy,
     commands.ReviveCopy: lambda handlers: handlers.copies.revive_copy,
     commands.RunExport: lambda handlers: handlers.source.run_export,
     commands.AbortExport: lambda handlers: handlers.source.abort_export,
+    commands.FenceCopy: lambda handlers: handlers.source.fence_copy,
     commands.StartImport: lambda handlers: handlers.target.start_import,
     commands.PrepareImport: lambda handlers: handlers.target.prepare_import,
     commands.ActivateImport: lambda handlers: handlers.target.activate_import,
     commands.DiscardImport: lambda handlers: handlers.target.discard_import,
     commands.SetLimits: lambda handlers: handlers.administration.set_limits,
     commands.SetSealed: lambda handlers: handlers.administration.set_sealed,
+    commands.SetSuspended: lambda handlers: handlers.administration.set_suspended,
     commands.RunConversion: lambda handlers: handlers.administration.run_conversion,
     commands.GetUsageReport: lambda handlers: handlers.administration.get_usage_report,
     commands.ListTenantUsage: lambda handlers: handlers.administration.list_tenant_usage,
@@ -53,7 +65,16 @@ _ROUTES: dict[type, Callable[[_Handlers], Callable[[Any], Awaitable[Any]]]] = {
 class ServerService:
     """One per member. Unless the member is the primary, every call raises `NotPrimaryError`."""
 
-    def __init__(self, server: str, environment: Environment, run_hook: RunHook) -> None:
+    def __init__(
+        self,
+        server: str,
+        environment: Environment,
+        run_hook: RunHook,
+        request_verdict: RequestVerdict | None = None,
+    ) -> None:
+        """With `request_verdict`, each generation begins with `check_ledger`."""
+        self._request_verdict = request_verdict
+        self._ledger_check: asyncio.Task[None] | None = None
         self._server = server
         self._environment = environment
         self._run_hook = run_hook
@@ -68,12 +89,32 @@ class ServerService:
         """Serve commands and resume open work. `driver.ledger` must hold all committed records."""
         self.stop_primary()
         primary = Primary(driver, incarnation, generation, self.problems)
+        if self._request_verdict:
+            check = self._start_after_check(primary, self._request_verdict)
+            self._ledger_check = asyncio.create_task(check)
+        else:
+            self._start_handlers(primary)
+
+    async def _start_after_check(self, primary: Primary, request_verdict: RequestVerdict) -> None:
+        while True:
+            with contextlib.suppress(TenantshiftError):  # The heartbeats log the cause.
+                verdict = await check_ledger(
+                    primary.driver, self._server, primary.incarnation, request_verdict
+                )
+                break
+            await asyncio.sleep(RETRY_SECONDS)
+        primary.set_suspension(verdict.quarantine_reason, verdict.revision)
+        self._start_handlers(primary)
+
+    def _start_handlers(self, primary: Primary) -> None:
         self._handlers = _Handlers(primary, self._environment, self._run_hook)
         self._handlers.source.resume_exports()
         self._handlers.copies.resume_deletions()
 
     def stop_primary(self) -> None:
         """Cancel all work. Call this before the driver's state changes as a standby."""
+        if self._ledger_check:
+            self._ledger_check.cancel()
         if self._handlers:
             self._handlers.primary.close()
             self._handlers = None
@@ -83,6 +124,11 @@ class ServerService:
         if self._handlers is None:
             raise NotPrimaryError(f"this member is not the primary of server {self._server}")
         return self._handlers
+
+    def check_accepts_rows(self) -> None:
+        """Raise `UnavailableError` until the ledger is checked, and during a quarantine."""
+        if reason := self._get_handlers().primary.suspension_reason:
+            raise UnavailableError(f"server {self._server} is quarantined: {reason}")
 
     def check_request(self, request: commands.ServerRequest[Any]) -> None:
         """Raise unless `request` is for this primary. Drivers call it for their own requests."""

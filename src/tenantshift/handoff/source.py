@@ -1,11 +1,14 @@
 """The source's commands: start, resume, abort and report exports."""
 
+import contextlib
+
 import structlog
 
 from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.handoff.cutover import Cutover
 from tenantshift.handoff.primary import Primary
 from tenantshift.handoff.records import (
+    CopyFenced,
     ExportAborted,
     ExportClosed,
     ExportPauseSet,
@@ -13,9 +16,16 @@ from tenantshift.handoff.records import (
     KeyGenerated,
 )
 from tenantshift.handoff.tokens import SERVER_KEY_BYTES
-from tenantshift.protocol.commands import AbortExport, ExportState, ExportStatus, RunExport
+from tenantshift.protocol.commands import (
+    AbortExport,
+    CopyStatus,
+    ExportState,
+    ExportStatus,
+    FenceCopy,
+    RunExport,
+)
 from tenantshift.protocol.environment import Environment
-from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.errors import RefusedError, StaleEpochError, TenantshiftError
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import CatalogVersion, CopyId, CopyRole, MoveSpec
@@ -63,6 +73,17 @@ class Source:
         await self._abort(command.move, command.reason, command.catalog)
         return await self._wait_for_status(command.move, command.wait_seconds)
 
+    async def fence_copy(self, command: FenceCopy) -> CopyStatus:
+        await self._fence(command.move, command.catalog)
+        return self._primary.get_copy_status(command.move.source_copy)
+
+    async def _fence(self, move: MoveSpec, catalog: CatalogVersion | None) -> None:
+        if self._primary.state.get_role(move.source_copy) is CopyRole.ACTIVE:
+            with contextlib.suppress(StaleEpochError):  # It is no longer active.
+                await self._primary.commit(CopyFenced(move, catalog=catalog))
+            if export := self._primary.state.exports.get(move.tenant):
+                self._start_jobs(export.move)
+
     async def _abort(self, move: MoveSpec, reason: str, catalog: CatalogVersion | None) -> None:
         await self._primary.commit(ExportAborted(move, reason, catalog=catalog))
         self._start_jobs(move)
@@ -93,6 +114,10 @@ class Source:
                     cutover.failure_cause = error.cause
                 else:
                     logger.exception("export_failed", move_id=move.move_id)
+                # The target refuses an export that it has completed. Then this disk is old.
+                if isinstance(error, StaleEpochError) and await cutover.is_target_activated():
+                    with contextlib.suppress(RefusedError):  # The orchestrator repeats it.
+                        await self._fence(move, None)
                 await self._abort(move, str(error) or repr(error), None)
         if self._primary.state.is_handed_off(move):
             self._primary.jobs.start(("finish", move.target_copy), lambda: self._finish(cutover))
@@ -124,7 +149,7 @@ class Source:
         if self._primary.state.is_handed_off(move):
             return ExportStatus(
                 ExportState.HANDED_OFF,
-                token=cutover.compute_token(),
+                token=self._primary.state.compute_handoff_token(move.tenant),
                 copied_bytes=cutover.copied_bytes,
                 write_pause_ms=cutover.write_pause_ms,
                 activation_report=cutover.activation_report,

@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from tenantshift.handoff.tokens import compute_token
 from tenantshift.protocol.commands import CopyEntry
 from tenantshift.protocol.types import (
     CatalogVersion,
@@ -26,6 +27,7 @@ class Handoff(Struct, frozen=True, array_like=True):
 
     epoch: int
     target: ServerEndpoint
+    lsn: int | None = None  # of the prepare that the token activates
 
 
 class LedgerState(Struct):
@@ -59,6 +61,11 @@ class LedgerState(Struct):
     def is_handed_off(self, move: MoveSpec) -> bool:
         handoff = self.handoffs.get(move.tenant)
         return handoff is not None and handoff.epoch == move.epoch
+
+    def compute_handoff_token(self, tenant: str) -> bytes:
+        """Derive the token of the tenant's latest handoff, which thus survives a failover."""
+        handoff = self.handoffs[tenant]
+        return compute_token(self.server_key, CopyId(tenant, handoff.epoch), handoff.lsn)
 
     def is_fenced(self, copy: CopyId) -> bool:
         return copy.epoch <= self.epoch_floors.get(copy.tenant, 0)

@@ -47,7 +47,8 @@ class Target:
         primary.driver.ledger.check_record(record)
         await primary.driver.verify_import(copy, point)
         await primary.commit(record)
-        return record.lsn
+        entry = primary.state.copies.get(copy)
+        return max(record.lsn, entry.prepared_lsn if entry else 0)
 
     async def activate_copy(self, copy: CopyId, token: bytes) -> None:
         """Concurrent calls share one record. A second one would cost its caller another commit."""

@@ -8,9 +8,14 @@ from tenantshift.protocol.types import CopyId
 SERVER_KEY_BYTES = 32
 
 
-def compute_token(server_key: bytes, target_copy: CopyId) -> bytes:
-    """The token is derived, not stored, so it survives a restart or failover of the source."""
-    return hmac.digest(server_key, str(target_copy).encode(), "sha256")
+def compute_token(server_key: bytes, target_copy: CopyId, lsn: int | None) -> bytes:
+    """Return the token that activates `target_copy` if it was prepared at `lsn`.
+
+    A target whose disk is old may hold an earlier prepare, which lacks acknowledged writes.
+    `lsn` is None in the records of version 0.1.
+    """
+    message = str(target_copy) if lsn is None else f"{target_copy}/{lsn}"
+    return hmac.digest(server_key, message.encode(), "sha256")
 
 
 def hash_token(token: bytes) -> bytes:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.keys import LEDGERS, REMOVED_SERVERS, SERVERS
 from tenantshift.catalog.records import Ledger, ServerRecord
+from tenantshift.catalog.rollbacks import build_quarantine_reason
 from tenantshift.catalog.servers import (
     build_unknown_server_error,
     get_server_keys,
@@ -22,9 +23,12 @@ from tenantshift.catalog.tables import Table
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.recovery.repair import RepairWorkflow
+from tenantshift.orchestrator.recovery.verdict import build_verdict
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotFoundError
 from tenantshift.protocol.membership import (
     AssignmentReply,
+    CheckLedger,
     Heartbeat,
     ProposeInSync,
     QuarantinedError,
@@ -54,10 +58,14 @@ def _read_server(
     if server is None:
         raise build_unknown_server_error(name)
     if server.incarnation == incarnation and rules.can_take_over(server.configuration, known):
-        return _put_server(
-            transaction, replace(server, configuration=known, quarantine_reason=None)
-        )
+        return _put_server(transaction, _set_configuration(server, known))
     return server
+
+
+def _set_configuration(server: ServerRecord, configuration: ReplicaConfiguration) -> ServerRecord:
+    """A member that can lead ends a quarantine, unless it is the one with the old disk."""
+    reason = server.quarantine_reason if server.has_diverged else None
+    return replace(server, configuration=configuration, quarantine_reason=reason)
 
 
 def _put_server(transaction: RecordTransaction, server: ServerRecord) -> ServerRecord:
@@ -92,12 +100,14 @@ def promote_member(
     reported = max(reported, ledger.committed)  # A whole move can fall between two heartbeats.
     is_empty = request.log_end == EMPTY_LOG_POSITION
     if request.log_end < reported or (is_empty and ledger.placement_count):
-        return _refuse_old_log(transaction, server, request, reported, not ledger.is_empty)
+        is_accepted = server.accepted_workflow_ids is not None and not request.is_tentative
+        if not (is_accepted or (request.timeline_start > reported and not is_empty)):
+            return _refuse_old_log(transaction, server, request, reported, not ledger.is_empty)
+        server = replace(server, repair_requested_at=transaction.wall_time)
     promoted = rules.apply_promotion(
         current, server.members, request.member, request.log_end, transaction.boot_id
     )
-    server = replace(server, configuration=promoted, quarantine_reason=None)
-    return _put_server(transaction, server), None
+    return _put_server(transaction, _set_configuration(server, promoted)), None
 
 
 def _refuse_old_log(
@@ -130,15 +140,8 @@ def _refuse_old_log(
             f"the disk of {request.member} {finding}, so another member must lead. Only if none "
             f"has that data, restore a disk or run `tenantshift server declare-lost {server.name}`"
         )
-    reason = _build_quarantine_reason(server.name, request.member, finding)
+    reason = build_quarantine_reason(server.name, request.member, finding)
     return _put_server(transaction, replace(server, quarantine_reason=reason)), reason
-
-
-def _build_quarantine_reason(server: str, member: str, finding: str) -> str:
-    return (
-        f"the disk of {member} {finding}. Restore its latest contents, "
-        f"or give up the data with `tenantshift server declare-lost {server}`"
-    )
 
 
 def apply_heartbeat(transaction: RecordTransaction, heartbeat: Heartbeat) -> None:
@@ -149,20 +152,24 @@ def apply_heartbeat(transaction: RecordTransaction, heartbeat: Heartbeat) -> Non
     server = _read_server(transaction, heartbeat.server, *known)
     if report.is_damaged and (server.incarnation, server.configuration) == known:
         finding = f"is damaged: {report.problem}"
-        reason = _build_quarantine_reason(server.name, heartbeat.member, finding)
+        reason = build_quarantine_reason(server.name, heartbeat.member, finding)
         _put_server(transaction, replace(server, quarantine_reason=reason))
 
 
 class Failover:
     def __init__(self, core: Core) -> None:
+        self._core = core
         self._catalog = core.catalog
         self._fleet = core.fleet
         self._positions: ReportedPositions = {}
         self._unapplied_heartbeats: dict[str, Heartbeat] = {}
         self._positions_wakeup = Wakeup()
         self._heartbeats_wakeup = Wakeup()
+        core.engine.register(repair := RepairWorkflow(core))
+        core.problems.register_reporter(repair.list_problems)
 
     def register_handlers(self, dispatcher: Dispatcher) -> None:
+        dispatcher.register(CheckLedger, partial(build_verdict, self._core))
         dispatcher.register(ReadAssignment, self.read_assignment)
         dispatcher.register(RequestPromotion, self.request_promotion)
         dispatcher.register(ProposeInSync, self.propose_in_sync)
@@ -206,7 +213,9 @@ class Failover:
         server, refusal = await self._catalog.transact(get_server_keys(request.server), promote)
         if refusal is not None:
             raise QuarantinedError(refusal)
-        return self._fleet.get_assignment_reply(server)
+        reply = self._fleet.get_assignment_reply(server)
+        reported = max(reported, self._fleet.get_ledger(server.name).committed)
+        return replace(reply, accepted_position=reported) if request.log_end < reported else reply
 
     def _get_position(self, stored: ReportedPositions, server: str) -> tuple[int, LogPosition]:
         return max(stored.get(server, _NO_POSITION), self._positions.get(server, _NO_POSITION))

@@ -136,10 +136,36 @@ class DiscardImport(Command[CopyStatus], frozen=True):
 
 
 class DropRetiredCopy(Command[CopyStatus], frozen=True):
-    """Source: delete a copy that was handed off, after the target committed its activation."""
+    """Source: delete a copy that was handed off. Send it only after `ConfirmCopy` of a successor.
+
+    A copy with another role is kept, and the reply has that role.
+    """
 
     copy: CopyId
     wait_seconds: float
+
+
+class ConfirmCopy(ServerRequest[CopyStatus], frozen=True):
+    """Return the copy's role as of a moment after the request arrived.
+
+    With `check_redundancy`, an active or retired copy that is not stored at the server's required
+    redundancy causes `UnavailableError`.
+    """
+
+    copy: CopyId
+    check_redundancy: bool
+
+
+class FenceCopy(Command[CopyStatus], frozen=True):
+    """Make `move.source_copy` stop serving if it is active, although `move` has superseded it."""
+
+    move: MoveSpec
+
+
+class SetSuspended(Command[None], frozen=True):
+    """Refuse row requests with `reason`, or serve them again. The highest revision wins."""
+
+    reason: str | None
 
 
 class CreationStatus(Struct, frozen=True):
@@ -156,7 +182,7 @@ class CreateTenants(Command[CreationStatus], frozen=True):
 
 
 class DeleteTenant(Command[CopyStatus], frozen=True):
-    """Delete a copy that is active or being created. It need not exist."""
+    """Delete a copy that is active, fenced or being created. It need not exist."""
 
     copy: CopyId
     wait_seconds: float
@@ -207,6 +233,7 @@ class CopyEntry(Struct, frozen=True, omit_defaults=True):
     reservation: Footprint | None = None  # until the copy is active or gone
     move: MoveSpec | None = None  # inbound until activation; outbound once retired
     token_hash: bytes = b""  # PREPARED only
+    prepared_lsn: int = 0  # PREPARED only
     keep_data: bool = False  # DELETING only
 
 
@@ -269,7 +296,7 @@ class AdoptCatalog(ServerRequest[Inventory], frozen=True):
 
 
 class ReviveCopy(Command[CopyStatus], frozen=True):
-    """`server declare-lost`: make a retired or prepared copy active at the higher `epoch`."""
+    """Make a retired, fenced or prepared copy active at the higher `epoch`."""
 
     copy: CopyId
     epoch: int

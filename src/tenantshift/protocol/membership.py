@@ -9,8 +9,10 @@ from tenantshift.protocol.resources import ServerResources
 from tenantshift.protocol.types import (
     EMPTY_LOG_POSITION,
     CatalogVersion,
+    CopyId,
     DriverName,
     LogPosition,
+    MoveSpec,
     ServerLimits,
     UsageReport,
 )
@@ -82,6 +84,8 @@ class AssignmentReply(Struct, frozen=True):
     assignment: ServerAssignment
     member_addresses: dict[str, str]  # RPC addresses of the members that have registered
     boot_id: str  # of the catalog
+    accepted_position: LogPosition | None = None
+    """Only for a promotion: the committed position that the promoted log was allowed to lack."""
 
 
 class MemberReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -151,6 +155,30 @@ class RequestPromotion(Request[AssignmentReply], frozen=True, kw_only=True):
     log_end: LogPosition = EMPTY_LOG_POSITION
     is_tentative: bool = False
     """`log_end` may be that of a superseded PostgreSQL primary, so it must not cause quarantine."""
+    timeline_start: LogPosition = EMPTY_LOG_POSITION
+    """PostgreSQL: orders after every position of earlier timelines, and before those of this one.
+
+    A promotion or point-in-time recovery starts a timeline, and so gives up the commits it lacks.
+    """
+
+
+class LedgerVerdict(AssignmentReply, frozen=True, kw_only=True):
+    superseded: list[MoveSpec]  # each one's `source_copy` must be fenced
+    aborted: list[MoveSpec]  # must never hand off
+    quarantine_reason: str | None
+    revision: int  # of the server's record
+
+
+class CheckLedger(Request[LedgerVerdict], frozen=True, kw_only=True):
+    """From a new primary whose disk may be old, before it serves: what has happened since?"""
+
+    server: str
+    incarnation: int
+    catalog: CatalogVersion | None  # as stored in the ledger
+    catalog_boot_id: str | None
+    active_copies: list[CopyId]
+    exports: list[MoveSpec]
+    fenced_copy: CopyId | None  # fenced after an earlier verdict, which proves that the disk is old
 
 
 class ProposeInSync(Request[AssignmentReply], frozen=True, kw_only=True):

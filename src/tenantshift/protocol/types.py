@@ -42,6 +42,7 @@ class CopyRole(StrEnum):
     PREPARED = "prepared"
     ACTIVE = "active"
     RETIRED = "retired"
+    FENCED = "fenced"  # was active on an old disk, and may have writes that its successor lacks
     DELETING = "deleting"
 
 

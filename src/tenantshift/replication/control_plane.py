@@ -4,6 +4,7 @@ import asyncio
 import zlib
 from collections.abc import Callable, Sequence
 from random import Random
+from typing import TypeVar
 
 import structlog
 from msgspec.structs import replace
@@ -22,6 +23,8 @@ from tenantshift.protocol.network import Dispatcher, Network, Request
 REQUEST_TIMEOUT_SECONDS = 2.0
 HEDGE_DELAY_SECONDS = 0.25
 FIRST_RETRY_SECONDS = 0.05
+
+AssignmentReplyT = TypeVar("AssignmentReplyT", bound=AssignmentReply)
 
 logger = structlog.get_logger()
 
@@ -95,10 +98,10 @@ class ControlPlaneClient:
         for wakeup in self._wakeups.values():
             wakeup.notify()
 
-    async def call(self, request: Request[AssignmentReply]) -> AssignmentReply:
+    async def call(self, request: Request[AssignmentReplyT]) -> AssignmentReplyT:
         """Send an idempotent request, also to the next orchestrator if one fails or is slow."""
         remaining = list(self._addresses)
-        calls: list[asyncio.Future[AssignmentReply]] = []
+        calls: list[asyncio.Future[AssignmentReplyT]] = []
         try:
             while True:
                 if remaining:

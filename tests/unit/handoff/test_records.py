@@ -38,12 +38,13 @@ MOVE = MoveSpec(
     footprint=Footprint(40, 1000),
 )
 OTHER_MOVE = replace(MOVE, tenant="other", move_id="move-2")
-TOKEN = compute_token(b"key", MOVE.target_copy)
+TOKEN = compute_token(b"key", MOVE.target_copy, 7)
 IMPORT = records.ImportStarted(MOVE)
 PREPARE = records.ImportPrepared(MOVE.target_copy, 7, hash_token(TOKEN))
 ACTIVATE = records.ImportActivated(MOVE.target_copy, TOKEN)
 DISCARD = records.ImportDiscarded(MOVE.target_copy)
-HANDOFF = records.HandoffCommitted(MOVE)
+HANDOFF = records.HandoffCommitted(MOVE, lsn=7)
+FENCE = records.CopyFenced(MOVE)
 ABORT = records.ExportAborted(MOVE, "cancelled")
 SEAL = records.SealSet(sealed=True, revision=5)
 
@@ -72,6 +73,13 @@ REFUSALS = {
     "prepare after discard": ((IMPORT, DISCARD), PREPARE),
     "activation before prepare": ((IMPORT,), ACTIVATE),
     "activation with a wrong token": ((IMPORT, PREPARE), replace(ACTIVATE, token=b"guess")),
+    "activation of an earlier prepare": (
+        (IMPORT, PREPARE),
+        replace(ACTIVATE, token=compute_token(b"key", MOVE.target_copy, 8)),
+    ),
+    "handoff of a fenced copy": ((*EXPORT, FENCE), HANDOFF),
+    "drop of a fenced copy": ((*EXPORT, FENCE), records.RetiredCopyDropped(MOVE.source_copy)),
+    "seal with a fenced copy": ((*EXPORT, FENCE), SEAL),
     "discard of a prepared import without the source": ((IMPORT, PREPARE), DISCARD),
     "discard of an active copy": (
         (IMPORT, PREPARE, ACTIVATE),
@@ -122,6 +130,12 @@ def test_activation_releases_the_reservation_and_the_slot():
     assert (ledger.get_reserved(), ledger.state.inbound_move_count) == (MOVE.footprint, 1)
     ledger.apply_record(ACTIVATE)
     assert (ledger.get_reserved(), ledger.state.inbound_move_count) == (Footprint(), 0)
+    assert ledger.state.get_role(MOVE.target_copy) is CopyRole.ACTIVE
+
+
+def test_delayed_prepare_does_not_invalidate_the_token():
+    delayed = replace(PREPARE, lsn=6, token_hash=b"earlier")
+    ledger = build_ledger(IMPORT, PREPARE, delayed, ACTIVATE)
     assert ledger.state.get_role(MOVE.target_copy) is CopyRole.ACTIVE
 
 

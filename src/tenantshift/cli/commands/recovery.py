@@ -21,7 +21,7 @@ from tenantshift.protocol.errors import (
     TenantshiftError,
     UnavailableError,
 )
-from tenantshift.protocol.recovery import BackupPage, LossDeclaration, LossReport
+from tenantshift.protocol.recovery import BackupPage, CopyQuery, LossDeclaration, LossReport
 from tenantshift.protocol.types import CopyId
 from tenantshift.runtime.admin_client import AdminClient
 
@@ -29,6 +29,7 @@ REMOVAL_TIMEOUT_SECONDS = 60.0
 POLL_INTERVAL_SECONDS = 0.2
 
 FileArgument = Annotated[Path, typer.Argument(metavar="FILE", dir_okay=False)]
+CopyArgument = Annotated[CopyId, typer.Argument(metavar="TENANT.EPOCH", parser=parse_copy_name)]
 
 
 def back_up_catalog(session: Session, path: FileArgument) -> None:
@@ -132,16 +133,43 @@ def declare_server_lost(
     )
 
 
+def accept_rollback(session: Session, name: ServerArgument, yes: YesOption = False) -> None:
+    """End a quarantine with the old disk or restored backup that the server has now.
+
+    Its tenants continue without their later writes. Copies of tenants that have left are fenced,
+    and `status` lists the tenants that arrived later. A script must pass --yes.
+    """
+    client, _ = session.fleet.find_server(name)
+    session.confirm_data_loss(f"Give up the writes that the disk of {name} lacks?", assume_yes=yes)
+    client.call("POST", f"/v1/servers/{name}/accept-rollback", NoneType)
+    session.print_result(
+        {"server": name}, f"{name} continues from its disk. Check `tenantshift status`."
+    )
+
+
+def revive_copy(
+    session: Session, name: ServerArgument, copy: CopyArgument, yes: YesOption = False
+) -> None:
+    """Make a fenced, retired or prepared copy live, for a tenant that has no live copy.
+
+    The tenant continues without the writes that this copy lacks. A script must pass --yes.
+    """
+    client, _ = session.fleet.find_server(name)
+    session.confirm_data_loss(f"Continue from copy {copy} on {name}?", assume_yes=yes)
+    path = f"/v1/servers/{name}/copies/{copy.tenant}/revival"
+    client.call("POST", path, NoneType, CopyQuery(epoch=copy.epoch))
+    session.print_result(
+        {"server": name, "tenant": copy.tenant}, f"{copy.tenant} is live on {name}."
+    )
+
+
 def delete_copy(
-    session: Session,
-    name: ServerArgument,
-    copy: Annotated[CopyId, typer.Argument(metavar="TENANT.EPOCH", parser=parse_copy_name)],
-    yes: YesOption = False,
+    session: Session, name: ServerArgument, copy: CopyArgument, yes: YesOption = False
 ) -> None:
     """Permanently delete a copy that `audit` reports as an unexpected_copy.
 
-    It may hold the tenant's only data, so save it first. A copy that is in use is refused.
-    A script must pass --yes.
+    It may hold the tenant's only data, so save it first. It is refused if it is in use, or if
+    the tenant's live copy is not confirmed. A script must pass --yes.
     """
     client, _ = session.fleet.find_server(name)
     session.confirm_data_loss(f"Permanently delete copy {copy} on {name}?", assume_yes=yes)

@@ -116,6 +116,9 @@ class StandinDriver:
     async def confirm_primary(self) -> None:
         await self._parts.log.confirm_read()
 
+    async def confirm_redundancy(self, copy: CopyId) -> None:
+        await self._parts.members.confirm_intact_copy(copy)
+
     def get_usage(self) -> Footprint:
         return self.data_path.get_usage()
 

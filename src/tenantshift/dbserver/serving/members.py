@@ -11,6 +11,7 @@ from tenantshift.dbserver.jobs.traffic import TrafficMonitor
 from tenantshift.dbserver.store.log_records import FilesInstalled, encode_log_record
 from tenantshift.dbserver.store.peer_service import (
     POLL_SECONDS,
+    HasIntactCopy,
     PeerService,
     ScanDisk,
     StopImport,
@@ -60,6 +61,14 @@ class InSyncMembers:
     async def stop_import(self, copy: CopyId) -> int:
         """Return the highest LSN in any member's files of `copy`."""
         return max(await self._call_members(StopImport(copy), self._local.stop_import))
+
+    async def confirm_intact_copy(self, copy: CopyId) -> None:
+        """Raise `UnavailableError` unless all in-sync members, at least a majority, have `copy`."""
+        replies = await self._call_members(HasIntactCopy(copy), self._local.has_intact_copy)
+        if not all(replies):
+            raise UnavailableError(
+                f"only {sum(replies)} of {len(replies)} members have every file of copy {copy}"
+            )
 
     async def scan_disks(self) -> list[DiskScan]:
         request = ScanDisk()

@@ -54,6 +54,12 @@ class StopImport(Request[int], frozen=True):
     copy: CopyId
 
 
+class HasIntactCopy(Request[bool], frozen=True):
+    """Primary to member. The reply says whether the member has every file of the copy."""
+
+    copy: CopyId
+
+
 class ScanDisk(Request[DiskScan], frozen=True):
     pass
 
@@ -80,6 +86,7 @@ class PeerService:
         dispatcher.register(StoreFiles, self.store_files)
         dispatcher.register(WaitForDeletion, self.wait_for_deletion)
         dispatcher.register(StopImport, self.stop_import)
+        dispatcher.register(HasIntactCopy, self.has_intact_copy)
         dispatcher.register(ScanDisk, self.scan_disk)
 
     async def offer_manifest(self, request: GetManifest) -> ManifestOffer:
@@ -118,6 +125,9 @@ class PeerService:
     async def stop_import(self, request: StopImport) -> int:
         await self._files.cancel_job(request.copy)
         return read_manifest(self._disk, request.copy).compute_summary().lsn
+
+    async def has_intact_copy(self, request: HasIntactCopy) -> bool:
+        return self._store.get_copy(request.copy).is_complete()
 
     async def scan_disk(self, request: ScanDisk) -> DiskScan:
         """Count the inodes on disk, and compare each directory with the size of its copy."""

@@ -1,5 +1,9 @@
 """Routes for catalog backups, lost servers and unexpected copies."""
 
+from functools import partial
+
+from tenantshift.catalog import rollbacks
+from tenantshift.catalog.servers import get_server_keys
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.routes import RouteTable
 from tenantshift.orchestrator.recovery import backup, forced_start, lost_server, unexpected_copies
@@ -51,3 +55,17 @@ async def delete_copy(context: AdminContext, name: Name, tenant: Name, query: Co
     """Delete a copy that has no placement or open workflow."""
     copy = CopyId(tenant, query.epoch)
     await unexpected_copies.delete_unexpected_copy(context.get_services().core, name, copy)
+
+
+@routes.add_route("POST", "/v1/servers/{name}/copies/{tenant}/revival")
+async def revive_copy(context: AdminContext, name: Name, tenant: Name, body: CopyQuery) -> None:
+    """Make a kept copy the live one, for a tenant that has no other."""
+    copy = CopyId(tenant, body.epoch)
+    await unexpected_copies.revive_unexpected_copy(context.get_services().core, name, copy)
+
+
+@routes.add_route("POST", "/v1/servers/{name}/accept-rollback")
+async def accept_rollback(context: AdminContext, name: Name) -> None:
+    """End a quarantine with the old disk that the server has now."""
+    accept = partial(rollbacks.accept_rollback, name=name)
+    await context.get_services().core.catalog.transact(get_server_keys(name), accept)

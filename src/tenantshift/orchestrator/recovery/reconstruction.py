@@ -58,6 +58,7 @@ class Reconstruction:
         self._reservations: dict[str, dict[str, Reservation]] = defaultdict(dict)
         self._outbound_move_ids: dict[str, list[str]] = defaultdict(list)
         self._placement_counts: Counter[str | None] = Counter()
+        self._servers_to_repair: set[str] = set()
         self.last_epochs: dict[str, int] = {}
         self.moves: list[MoveRecord] = []
         self.creations: list[CreationRecord] = []
@@ -79,6 +80,8 @@ class Reconstruction:
                 self._discard_creation(self._servers[name], entry)
             elif entry.move and entry.role is CopyRole.RETIRED:
                 self._resolve_handoff(entry.move)
+            elif entry.role is CopyRole.FENCED:
+                self._servers_to_repair.add(name)
             elif entry.move and entry.role is not CopyRole.DELETING:
                 self._resolve_import(entry.move, entry.role)
 
@@ -114,13 +117,17 @@ class Reconstruction:
             outbound_move_ids=tuple(self._outbound_move_ids[server.name]),
         )
         server = replace(server, limits=inventory.limits or server.limits, pending_limits=None)
+        if server.name in self._servers_to_repair:
+            server = replace(server, repair_requested_at=self._wall_time)
         return ServerRecords(_match_seal(server, inventory), ledger)
 
     def _raise_last_epoch(self, tenant: str, epoch: int) -> None:
         self.last_epochs[tenant] = max(epoch, self.last_epochs.get(tenant, 0))
 
     def _add_location(self, tenant: str, location: _Location) -> None:
-        """Two copies are active only if a server that was declared lost has come back."""
+        """Keep the later of two active copies. The repair of the other's server fences that one."""
+        if other := self._locations.get(tenant):
+            self._servers_to_repair.add(min(location, other).server)
         self._locations[tenant] = max(location, self._locations.get(tenant, location))
 
     def _is_lost(self, server: str) -> bool:
@@ -151,13 +158,17 @@ class Reconstruction:
             self._open_move(spec, MovePhase.COPYING)
 
     def _is_import_obsolete(self, spec: MoveSpec, role: CopyRole) -> bool:
-        """A prepared import is the only copy if the source's disk has no trace of the tenant."""
+        """A prepared import is the only copy if the source has lost the tenant with its disk.
+
+        A source that was rebuilt had no copy left, and keeps a retired one until the activation.
+        """
         source = self._inventories.get(spec.source.name)
         if source is None:
             return self._has_successor(spec.source_copy)
         return (
             role is CopyRole.IMPORTING
             or spec.tenant in self._locations
+            or self._servers[spec.source.name].erasable_incarnation >= spec.source.incarnation
             or self.last_epochs[spec.tenant] > spec.epoch
             or source.epoch_floors.get(spec.tenant, 0) >= spec.source_epoch
         )

@@ -29,7 +29,7 @@ async def resolve_lost_move(core: Core, move: MoveRecord) -> bool:
 
 async def _resolve_on_source(core: Core, move: MoveRecord) -> bool:
     if move.revival_epoch is not None:
-        return await _revive_copy(
+        return await revive_surviving_copy(
             core, move, move.source, move.source_incarnation, move.source_copy
         )
     if move.phase is MovePhase.COPYING:
@@ -42,7 +42,9 @@ async def _resolve_on_source(core: Core, move: MoveRecord) -> bool:
 async def _resolve_on_target(core: Core, move: MoveRecord) -> bool:
     if move.phase is not MovePhase.COPYING:
         return False
-    if await _revive_copy(core, move, move.target, move.target_incarnation, move.target_copy):
+    if await revive_surviving_copy(
+        core, move, move.target, move.target_incarnation, move.target_copy
+    ):
         return True
     steps = MoveSteps(core, move)
     status = await steps.send_discard()
@@ -53,10 +55,10 @@ async def _resolve_on_target(core: Core, move: MoveRecord) -> bool:
     return True
 
 
-async def _revive_copy(
+async def revive_surviving_copy(
     core: Core, move: MoveRecord, server: str, incarnation: int, copy: CopyId
 ) -> bool:
-    """Return False if no revival has begun, or if the copy is neither retired nor prepared."""
+    """Return False if no revival has begun, or if the copy is gone or incomplete."""
     if move.revival_epoch is None:
         return False
     header = core.commands.get_header(server, incarnation)

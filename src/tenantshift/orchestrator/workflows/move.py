@@ -10,10 +10,16 @@ from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.engine import Workflow
 from tenantshift.orchestrator.leases import MOVE_SHARD
 from tenantshift.orchestrator.moves import advance_move, cancel_move
+from tenantshift.orchestrator.recovery.live_copy import fetch_placement
 from tenantshift.orchestrator.workflows.lost_move import resolve_lost_move
 from tenantshift.orchestrator.workflows.move_steps import MoveSteps
+from tenantshift.orchestrator.workflows.retired_copy import (
+    begin_source_revival,
+    finish_source_revival,
+    release_retired_copy,
+)
 from tenantshift.protocol.commands import is_final_refusal
-from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.errors import StaleEpochError, TenantshiftError
 from tenantshift.protocol.types import MovePhase
 
 
@@ -46,8 +52,13 @@ class MoveWorkflow(Workflow[MoveRecord]):
                 await steps.copy_tenant()
             case MovePhase.COPYING:
                 await gather_all([steps.abort_export(), steps.discard_import()])
+            case MovePhase.HANDED_OFF | MovePhase.PUBLISHED if await self._is_reviving(record):
+                await finish_source_revival(self._core, record)
             case MovePhase.HANDED_OFF:
-                await steps.publish_route()
+                try:
+                    await steps.publish_route()
+                except StaleEpochError:
+                    await begin_source_revival(self._core, record)
             case _:
                 await self._release_servers(record, steps)
 
@@ -63,12 +74,19 @@ class MoveWorkflow(Workflow[MoveRecord]):
                 self._core, record, f"no progress for {seconds:.0f} s: {error}", cause
             )
 
+    async def _is_reviving(self, move: MoveRecord) -> bool:
+        if move.revival_epoch is None:
+            return False
+        return (await fetch_placement(self._core, move.tenant)).workflow_id == move.id
+
     async def _release_servers(self, move: MoveRecord, steps: MoveSteps) -> None:
         """Release each side on its own confirmation, so a dead server holds only its own slot."""
         fleet, releases = self._core.fleet, []
         if move.id in fleet.get_ledger(move.source).outbound_move_ids:
             is_published = move.phase is MovePhase.PUBLISHED
-            releases.append(steps.drop_retired_copy() if is_published else steps.abort_export())
+            releases.append(
+                release_retired_copy(self._core, move) if is_published else steps.abort_export()
+            )
         is_reserved = str(move.target_copy) in fleet.get_ledger(move.target).reservations
         if is_reserved and move.phase is MovePhase.ABORTED:
             releases.append(steps.discard_import())

@@ -1,5 +1,6 @@
 """The steps of a move: each sends idempotent commands and records what the replies prove."""
 
+import contextlib
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -18,9 +19,9 @@ from tenantshift.protocol.commands import (
     ActivateImport,
     CopyStatus,
     DiscardImport,
-    DropRetiredCopy,
     ExportState,
     ExportStatus,
+    FenceCopy,
     RunExport,
     StartImport,
 )
@@ -57,6 +58,9 @@ class MoveSteps:
         spec = self._build_spec()
         with attribute_errors(FailureCause.TARGET):
             target_status = await self._send(StartImport(spec, **self._get_target_header()))
+        if target_status.role is CopyRole.ACTIVE:
+            with contextlib.suppress(*TRANSIENT_ERRORS):  # The release of the source repeats it.
+                await self.fence_source(PROMPT_ACTIVATION_SECONDS)
         try:
             export = RunExport(spec, LONG_POLL_SECONDS, **self._get_source_header())
             with attribute_errors(FailureCause.SOURCE):
@@ -99,12 +103,10 @@ class MoveSteps:
         )
         return (await self._send(activation, timeout_seconds)).report
 
-    async def drop_retired_copy(self) -> None:
-        copy, header = self._move.source_copy, self._get_source_header()
-        status = await self._send(DropRetiredCopy(copy, LONG_POLL_SECONDS, **header))
-        if status.role is None:
-            with self._core.pending_releases.announce_release(self._move.id):
-                await self._advance("finish", lambda change: change.release_source(status.report))
+    async def fence_source(self, timeout_seconds: float = REPLY_TIMEOUT_SECONDS) -> CopyStatus:
+        """Fence the source's copy if an old disk has made it active again after its handoff."""
+        command = FenceCopy(self._build_spec(), **self._get_source_header())
+        return await self._send(command, timeout_seconds)
 
     async def abort_export(self) -> None:
         reason = self._move.abort_reason or "the target was declared lost"
@@ -127,7 +129,13 @@ class MoveSteps:
             if status.role is None:
                 change.release_target(status.report)
 
-        if status.role is CopyRole.ACTIVE:
+        def record_lost_abort(change: MoveTransitions) -> None:
+            change.report_rollback(self._move.source, f"it lost the handoff of {self._move.id}")
+            change.release_target(status.report)
+
+        if self._move.phase is MovePhase.ABORTED and status.role not in (CopyRole.DELETING, None):
+            await self._advance("discard", record_lost_abort)
+        elif status.role is CopyRole.ACTIVE:
             await self._record_export_status(_HANDED_OFF_WITHOUT_TOKEN)
         elif status.role in (CopyRole.DELETING, None):
             await self._advance("discard", record_discard)
@@ -143,7 +151,13 @@ class MoveSteps:
             if change.move.phase is MovePhase.ABORTED:
                 change.release_source(None)
 
-        if status.state is ExportState.HANDED_OFF:
+        def record_lost_prepare(change: MoveTransitions) -> None:
+            change.report_rollback(self._move.target, f"it lost the prepare of {self._move.id}")
+            change.release_source(None)
+
+        if status.state is ExportState.HANDED_OFF and self._move.phase is MovePhase.ABORTED:
+            await self._advance("abort", record_lost_prepare)
+        elif status.state is ExportState.HANDED_OFF:
             await self._advance("handoff", record_handoff)
         elif status.state is ExportState.ABORTED:
             await self._advance("abort", record_abort)

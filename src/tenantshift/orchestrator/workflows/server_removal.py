@@ -13,11 +13,13 @@ from tenantshift.catalog.placements import (
     read_placement,
     write_placement,
 )
+from tenantshift.catalog.records import MoveRecord
 from tenantshift.catalog.servers import get_server_keys, read_server
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.batching import split_batches
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.operations.records import OPERATIONS, record_lost_tenants
+from tenantshift.orchestrator.workflows.retired_copy import confirm_successor
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.types import MovePhase
 
@@ -26,7 +28,7 @@ logger = structlog.get_logger()
 
 async def remove_server(core: Core, name: str, incarnation: int) -> None:
     moves = (await core.catalog.read_table(OPEN_MOVES)).values()
-    resolved = {move.id for move in moves if move.is_decided}
+    resolved = {move.id for move in moves if await _is_resolved(core, name, move)}
     remove = partial(
         server_lifecycle.remove_server,
         name=name,
@@ -34,6 +36,13 @@ async def remove_server(core: Core, name: str, incarnation: int) -> None:
         resolved_move_ids=resolved,
     )
     await core.catalog.transact(server_lifecycle.get_lifecycle_keys(name), remove)
+
+
+async def _is_resolved(core: Core, name: str, move: MoveRecord) -> bool:
+    """A removed server may be erased, so the rule for deleting its retired copies applies."""
+    if move.phase is MovePhase.PUBLISHED and move.source == name:
+        return await confirm_successor(core, move)
+    return move.is_decided
 
 
 async def remove_lost_server(core: Core, name: str, incarnation: int) -> None:

@@ -9,8 +9,10 @@ from tenantshift.catalog.records import CreationRecord, DeletionRecord
 from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.engine import Workflow
-from tenantshift.protocol.commands import CreateTenants, DeleteTenant
-from tenantshift.protocol.errors import RefusedError
+from tenantshift.orchestrator.recovery.live_copy import fetch_copy_status
+from tenantshift.orchestrator.recovery.tenant_repair import build_deletion
+from tenantshift.protocol.commands import CreateTenants
+from tenantshift.protocol.errors import RefusedError, StaleEpochError
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.types import CopyId, UsageReport
 
@@ -84,10 +86,14 @@ class DeletionWorkflow(Workflow[DeletionRecord]):
 async def _delete_copy(
     core: Core, record: CreationRecord | DeletionRecord, copy: CopyId, keep_data: bool
 ) -> UsageReport | None:
+    role = None
     while not core.fleet.is_lost(record.server):
         header = core.commands.get_header(record.server, record.incarnation)
-        command = DeleteTenant(copy, LONG_POLL_SECONDS, keep_data, **header)
-        status = await core.commands.send(command)
+        try:
+            status = await core.commands.send(build_deletion(copy, role, header, keep_data))
+        except StaleEpochError:  # An old disk has the copy in another role.
+            status = await fetch_copy_status(core, record.server, copy)
+        role = status.role
         if status.role is None:
             return status.report
     return None

@@ -1,0 +1,63 @@
+"""Fences the copies that an old disk has brought back, before its server serves again."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+import structlog
+
+from tenantshift.handoff.driver import Driver
+from tenantshift.handoff.records import CopyFenced, ExportAborted, Record
+from tenantshift.protocol.errors import RefusedError, TenantshiftError
+from tenantshift.protocol.membership import CheckLedger, LedgerVerdict
+from tenantshift.protocol.types import CopyId, CopyRole
+
+RETRY_SECONDS = 0.2
+
+RequestVerdict = Callable[[CheckLedger], Awaitable[LedgerVerdict]]
+
+logger = structlog.get_logger()
+
+
+async def check_ledger(
+    driver: Driver, server: str, incarnation: int, request_verdict: RequestVerdict
+) -> LedgerVerdict:
+    """Apply the catalog's verdict on the ledger, and return it. The server must not be serving."""
+    verdict = await request_verdict(_build_request(driver, server, incarnation, None))
+    for move in verdict.aborted:
+        await _commit_unless_refused(driver, ExportAborted(move, "the move had already ended"))
+    for move in verdict.superseded:
+        logger.warning("fencing_copy", copy=str(move.source_copy), live_epoch=move.epoch)
+        await _commit_unless_refused(driver, CopyFenced(move))
+    if not verdict.superseded:
+        return verdict
+    request = _build_request(driver, server, incarnation, verdict.superseded[0].source_copy)
+    while True:
+        try:
+            return await request_verdict(request)
+        except TenantshiftError as error:  # A new check would not find the fenced copy again.
+            if isinstance(error, RefusedError):
+                raise
+        await asyncio.sleep(RETRY_SECONDS)
+
+
+async def _commit_unless_refused(driver: Driver, record: Record) -> None:
+    """One tenant must not keep its server from serving. The repair workflow retries the fence."""
+    try:
+        await driver.commit(record)
+    except RefusedError as error:
+        logger.info("record_refused", record=type(record).__name__, error=str(error))
+
+
+def _build_request(
+    driver: Driver, server: str, incarnation: int, fenced_copy: CopyId | None
+) -> CheckLedger:
+    state = driver.ledger.state
+    return CheckLedger(
+        server=server,
+        incarnation=incarnation,
+        catalog=state.catalog,
+        catalog_boot_id=state.catalog_boot_id,
+        active_copies=[e.copy for e in state.copies.values() if e.role is CopyRole.ACTIVE],
+        exports=[export.move for export in state.exports.values()],
+        fenced_copy=fenced_copy,
+    )

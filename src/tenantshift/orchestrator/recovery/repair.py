@@ -1,0 +1,181 @@
+"""The workflow that compares a server's copies with the catalog after its disk may have been old.
+
+It stays open until they agree. Tenants whose copies agree keep serving and moving meanwhile.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from functools import partial
+
+from msgspec.structs import replace
+
+from tenantshift.catalog.keys import PLACEMENTS, SERVERS, TENANT_INDEX
+from tenantshift.catalog.records import Placement, ServerRecord
+from tenantshift.catalog.servers import get_server_keys, read_server, write_server
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.concurrency.tasks import map_concurrently
+from tenantshift.orchestrator.admin.audit import get_open_workflows
+from tenantshift.orchestrator.command_sender import get_recipient
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.engine import Workflow
+from tenantshift.orchestrator.recovery.live_copy import fetch_copy_status, fetch_placement
+from tenantshift.orchestrator.recovery.tenant_repair import repair_copy
+from tenantshift.protocol.commands import CopyEntry, GetInventory, Inventory, SetSuspended
+from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.problems import Problem
+from tenantshift.protocol.types import CopyId, CopyRole, ServerState
+
+MAX_CONCURRENT_REPAIRS = 8
+MAX_LISTED_PROBLEMS = 50  # bounds the server's record; `audit` lists all
+PASS_INTERVAL_SECONDS = 2.0
+
+
+class RepairWorkflow(Workflow[ServerRecord]):
+    kind = "repair"
+    table = SERVERS
+
+    def __init__(self, core: Core) -> None:
+        self._core = core
+
+    def get_servers(self, record: ServerRecord) -> Sequence[str]:
+        return (record.name,)
+
+    def is_open(self, record: ServerRecord) -> bool:
+        return record.repair_requested_at is not None and not record.is_lost
+
+    def is_interrupted(self, previous: ServerRecord, current: ServerRecord) -> bool:
+        return previous.has_diverged != current.has_diverged
+
+    async def list_problems(self) -> list[Problem]:
+        return [p for server in self._core.fleet.servers.values() for p in server.tenant_problems]
+
+    async def run_step(self, record: ServerRecord) -> None:
+        core = self._core
+        reason = record.quarantine_reason if record.has_diverged else None
+        await core.commands.send(SetSuspended(reason, **core.commands.get_state_header(record)))
+        inventory = await core.commands.send(GetInventory(**get_recipient(record)))
+        repair_pass = _RepairPass(core, record)
+        await repair_pass.run(inventory)
+        finish = partial(repair_pass.record_outcome, is_sealed=inventory.sealed)
+        is_open = await core.catalog.transact(get_server_keys(record.name), finish)
+        if is_open and not repair_pass.has_progress:
+            await asyncio.sleep(PASS_INTERVAL_SECONDS)
+
+
+class _RepairPass:
+    def __init__(self, core: Core, server: ServerRecord) -> None:
+        self._core = core
+        self._server = server
+        self._name = server.name
+        self._problems: list[Problem] = []
+        self._has_mismatch = False
+        self.has_progress = False
+
+    async def run(self, inventory: Inventory) -> None:
+        catalog = self._core.catalog
+        index = await catalog.read_table(TENANT_INDEX, f"{self._name}/")
+        placed = {CopyId(tenant, entry.epoch) for tenant, entry in index.items()}
+        entries = {entry.copy: entry for entry in inventory.copies}
+        active = {copy for copy, entry in entries.items() if entry.role is CopyRole.ACTIVE}
+        copies = sorted((placed | entries.keys()) - (placed & active))
+        placements = await catalog.read_records(PLACEMENTS, [copy.tenant for copy in copies])
+        await catalog.synchronize_mirror()
+        workflows = get_open_workflows(self._core, self._name).values()
+        busy = {copy for workflow_copies in workflows for copy in workflow_copies}
+        self._has_mismatch = bool(copies)
+
+        async def repair_reporting_errors(copy: CopyId) -> None:
+            try:
+                await self._repair(copy, entries.get(copy), placements.get(copy.tenant))
+            except TenantshiftError as error:
+                message = f"copy {copy} on server {self._name} is not repaired yet: {error}"
+                self._add_problem("repair_waiting", copy, message, "resolve that cause")
+
+        idle = [copy for copy in copies if copy not in busy]
+        await map_concurrently(repair_reporting_errors, idle, MAX_CONCURRENT_REPAIRS)
+
+    async def _repair(
+        self, copy: CopyId, entry: CopyEntry | None, placement: Placement | None
+    ) -> None:
+        """Act only on a role that was read between two reads of the same, idle placement."""
+        core, placement = self._core, placement or Placement()
+        role = (await fetch_copy_status(core, self._name, copy)).role
+        if placement.workflow_id or placement != await fetch_placement(core, copy.tenant):
+            return
+        is_routed = (placement.server, placement.epoch) == (self._name, copy.epoch)
+        if role is not (entry.role if entry else None) or (is_routed and role is CopyRole.ACTIVE):
+            return
+        if entry and role is not CopyRole.DELETING:
+            if await repair_copy(core, self._name, entry, placement):
+                self.has_progress = True
+            elif not is_routed:
+                self._report_kept_copy(entry)
+            else:
+                self._report_missing_copy(copy, role)
+        elif is_routed:
+            self._report_missing_copy(copy, role)
+
+    def _report_missing_copy(self, copy: CopyId, role: CopyRole | None) -> None:
+        self._add_problem(
+            "missing_copy",
+            copy,
+            f"tenant {copy.tenant} is down: its copy {copy} on server {self._name} is "
+            f"{role or 'absent'}, because the server's disk is old",
+            "restore a later backup, or run `tenantshift server revive-copy` for a copy that "
+            f"`tenantshift audit` lists, or `tenantshift tenant delete {copy.tenant}`",
+        )
+
+    def _report_kept_copy(self, entry: CopyEntry) -> None:
+        self._add_problem(
+            "kept_copy",
+            entry.copy,
+            f"server {self._name} keeps the {entry.role} copy {entry.copy}, which serves nobody "
+            "but may have data that no other copy has",
+            f"save what you need, then run `tenantshift server delete-copy {self._name} "
+            f"{entry.copy}`",
+        )
+
+    def _add_problem(self, kind: str, copy: CopyId, message: str, next_step: str) -> None:
+        self._problems.append(
+            Problem(
+                kind=kind,
+                message=message,
+                next_step=next_step,
+                server=self._name,
+                subject=copy.tenant,
+                is_critical=kind == "missing_copy",
+            )
+        )
+
+    def record_outcome(self, transaction: RecordTransaction, is_sealed: bool) -> bool:
+        """Store the pass's problems, and return whether another pass must follow."""
+        server, ledger = read_server(transaction, self._name)
+        started = self._server
+        if (server.version, server.repair_requested_at, server.configuration) != (
+            started.version,
+            started.repair_requested_at,
+            started.configuration,
+        ):
+            self.has_progress = True
+            return True
+        problems = sorted(self._problems, key=lambda p: (not p.is_critical, p.message))
+        updated = replace(server, tenant_problems=tuple(problems[:MAX_LISTED_PROBLEMS]))
+        if set(server.accepted_workflow_ids or ()).isdisjoint(ledger.workflow_ids):
+            updated = replace(updated, accepted_workflow_ids=None)
+        is_open = self._has_mismatch or updated.accepted_workflow_ids is not None
+        if not is_open:
+            updated = replace(updated, repair_requested_at=None)
+        if (resealed := _request_lost_seal_change(updated, is_sealed)) != updated:
+            write_server(transaction, resealed)
+        elif updated != server:
+            transaction.put(SERVERS[self._name], updated)
+        return is_open
+
+
+def _request_lost_seal_change(server: ServerRecord, is_sealed: bool) -> ServerRecord:
+    """Repeat a seal or unseal that the disk has lost. A refused seal ends the state `drained`."""
+    if server.state is ServerState.DRAINED and not is_sealed:
+        return replace(server, needs_seal=True)
+    if server.state in (ServerState.ACTIVE, ServerState.CORDONED) and is_sealed:
+        return replace(server, needs_unseal=True)
+    return server

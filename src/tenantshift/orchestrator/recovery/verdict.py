@@ -1,0 +1,112 @@
+"""Answers `CheckLedger`: which copies and exports of a restarted server have been superseded.
+
+The catalog may be old itself, so only a later epoch or a move's recorded outcome is evidence.
+"""
+
+from functools import partial
+
+from msgspec.structs import replace
+
+from tenantshift.catalog.keys import PLACEMENTS, SERVERS, TENANT_INDEX
+from tenantshift.catalog.records import MoveRecord, ServerRecord
+from tenantshift.catalog.rollbacks import report_rollback, request_repair
+from tenantshift.catalog.servers import build_unknown_server_error, get_server_keys
+from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.concurrency.tasks import gather_all
+from tenantshift.handoff.records import ACTIVATED_ROLES
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.recovery.live_copy import build_fence_spec, fetch_copy_status
+from tenantshift.protocol.errors import StaleIncarnationError, TenantshiftError
+from tenantshift.protocol.membership import CheckLedger, LedgerVerdict
+from tenantshift.protocol.types import MovePhase, MoveSpec
+
+TARGET_TIMEOUT_SECONDS = 0.5
+UNCONFIRMED_BOOT_ID = ""
+
+
+async def build_verdict(core: Core, request: CheckLedger) -> LedgerVerdict:
+    record = partial(_record_check, request=request, identity=core.fleet.identity)
+    server = await core.catalog.transact(get_server_keys(request.server), record)
+    await core.catalog.synchronize_mirror()
+    superseded, aborted = [], []
+    # Otherwise a recovery takes the placements from the servers, and aborts every export.
+    follows_catalog = request.catalog and request.catalog.identity == core.fleet.identity
+    if follows_catalog and core.fleet.region.recovery_reason is None:
+        superseded = await _list_superseded_copies(core, request)
+        aborted = [move for move in request.exports if _has_ended(core, move)]
+    reply = core.fleet.get_assignment_reply(server)
+    return LedgerVerdict(
+        reply.assignment,
+        reply.member_addresses,
+        reply.boot_id,
+        superseded=superseded,
+        aborted=aborted,
+        quarantine_reason=server.quarantine_reason if server.has_diverged else None,
+        revision=server.version,
+    )
+
+
+def _record_check(
+    transaction: RecordTransaction, request: CheckLedger, identity: str
+) -> ServerRecord:
+    name = request.server
+    server = transaction.get(SERVERS[name])
+    if server is None:
+        raise build_unknown_server_error(name)
+    if server.incarnation != request.incarnation:
+        raise StaleIncarnationError(f"server {name} has incarnation={server.incarnation}")
+    follows_boot = request.catalog_boot_id in (None, transaction.boot_id)
+    follows_identity = request.catalog is None or request.catalog.identity == identity
+    if server.confirmed_boot_id == transaction.boot_id and not (follows_boot and follows_identity):
+        # The disk has lost its confirmation, and would refuse every command.
+        transaction.put(SERVERS[name], replace(server, confirmed_boot_id=UNCONFIRMED_BOOT_ID))
+    if request.fenced_copy:
+        report_rollback(transaction, name, f"its copy {request.fenced_copy} was superseded")
+    elif request.catalog:
+        request_repair(transaction, name)
+    return transaction.get(SERVERS[name]) or server
+
+
+def _has_ended(core: Core, spec: MoveSpec) -> bool:
+    move = core.fleet.open_moves.get(spec.move_id)
+    return move is None or move.phase is MovePhase.ABORTED
+
+
+async def _list_superseded_copies(core: Core, request: CheckLedger) -> list[MoveSpec]:
+    name, active = request.server, set(request.active_copies)
+    moves = [m for m in core.fleet.open_moves.values() if m.source_copy in active]
+    outcomes = await gather_all(_is_handed_off(core, move) for move in moves)
+    successors: dict[str, tuple[str | None, int]] = {
+        move.tenant: (move.target, move.epoch)
+        for move, is_handed_off in zip(moves, outcomes, strict=True)
+        if is_handed_off
+    }
+    entries = await core.catalog.read_table(TENANT_INDEX, f"{name}/")
+    unplaced = [
+        copy
+        for copy in request.active_copies
+        if copy.tenant not in entries or entries[copy.tenant].epoch != copy.epoch
+    ]
+    placements = await core.catalog.read_records(PLACEMENTS, [copy.tenant for copy in unplaced])
+    for copy in unplaced:
+        placement = placements.get(copy.tenant)
+        if placement and placement.epoch >= copy.epoch + (placement.server is not None):
+            successors[copy.tenant] = (placement.server, placement.epoch)
+    return [
+        build_fence_spec(core, name, copy, *successors[copy.tenant])
+        for copy in request.active_copies
+        if copy.tenant in successors
+    ]
+
+
+async def _is_handed_off(core: Core, move: MoveRecord) -> bool:
+    """A target that does not answer proves nothing. The move's workflow asks it again."""
+    if move.phase in (MovePhase.HANDED_OFF, MovePhase.PUBLISHED):
+        return True
+    try:
+        status = await fetch_copy_status(
+            core, move.target, move.target_copy, TARGET_TIMEOUT_SECONDS
+        )
+    except TenantshiftError:
+        return False
+    return status.role in ACTIVATED_ROLES

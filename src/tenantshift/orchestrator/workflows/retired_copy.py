@@ -1,0 +1,88 @@
+"""The end of a move after its handoff: the source's copy is deleted, or else revived."""
+
+from tenantshift.catalog.moves import MoveTransitions, is_latest_move
+from tenantshift.catalog.records import MoveRecord
+from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.moves import advance_move
+from tenantshift.orchestrator.recovery.live_copy import (
+    confirm_live_copy,
+    fetch_copy_status,
+    fetch_placement,
+)
+from tenantshift.orchestrator.workflows.lost_move import revive_surviving_copy
+from tenantshift.orchestrator.workflows.move_steps import MoveSteps
+from tenantshift.protocol.commands import CopyStatus, DiscardImport, DropRetiredCopy
+from tenantshift.protocol.errors import TenantshiftError, UnavailableError
+from tenantshift.protocol.types import CopyRole
+
+_DELETED_ROLES = (CopyRole.DELETING, None)
+
+
+async def confirm_successor(core: Core, move: MoveRecord) -> bool:
+    """Return whether the retired copy of the published `move` may be deleted now."""
+    placement = await fetch_placement(core, move.tenant)
+    if placement.server and placement.epoch > move.epoch and core.fleet.is_lost(placement.server):
+        return placement.workflow_id is None  # The operator has given up the tenant.
+    return await confirm_live_copy(core, move.tenant, placement)
+
+
+async def release_retired_copy(core: Core, move: MoveRecord) -> None:
+    """Delete the retired copy once its successor is confirmed, and release the source."""
+    try:
+        is_confirmed = await confirm_successor(core, move)
+    except TenantshiftError:
+        # A deletion that has already begun does not need the target.
+        status = await fetch_copy_status(core, move.source, move.source_copy)
+        if status.role in (CopyRole.RETIRED, CopyRole.DELETING):
+            raise
+    else:
+        if is_confirmed:
+            header = core.commands.get_header(move.source, move.source_incarnation)
+            drop = DropRetiredCopy(move.source_copy, LONG_POLL_SECONDS, **header)
+            status = await core.commands.send(drop)
+        elif (status := await fetch_copy_status(core, move.source, move.source_copy)).role:
+            await begin_source_revival(core, move)
+            return
+    await _record_source_status(core, move, status)
+
+
+async def _record_source_status(core: Core, move: MoveRecord, status: CopyStatus) -> None:
+    if status.role is CopyRole.ACTIVE:
+        status = await MoveSteps(core, move).fence_source()
+
+    def release_source(change: MoveTransitions) -> None:
+        if status.role is CopyRole.FENCED:
+            change.report_rollback(move.source, f"it lost the handoff of copy {move.source_copy}")
+        change.release_source(status.report)
+
+    if status.role is not CopyRole.DELETING:
+        with core.pending_releases.announce_release(move.id):
+            await advance_move(core, move, "finish", release_source)
+
+
+async def begin_source_revival(core: Core, move: MoveRecord) -> None:
+    """Reverse a handoff whose target has lost the import. The discard prevents its activation."""
+    if not is_latest_move(move, await fetch_placement(core, move.tenant)):
+        raise UnavailableError(f"a later workflow has changed tenant {move.tenant}")
+    if (await fetch_copy_status(core, move.source, move.source_copy)).role in _DELETED_ROLES:
+        await advance_move(core, move, "revive", MoveTransitions.abandon_revival)
+        raise UnavailableError(f"both copies of tenant {move.tenant} are lost")
+    header = core.commands.get_header(move.target, move.target_incarnation)
+    discard = DiscardImport(move.target_copy, source_aborted=True, wait_seconds=0, **header)
+    if (role := (await core.commands.send(discard)).role) not in _DELETED_ROLES:
+        raise UnavailableError(f"copy {move.target_copy} on server {move.target} is {role}")
+
+    def begin_revival(change: MoveTransitions) -> None:
+        change.begin_revival()
+        if change.move.revival_epoch is not None:
+            change.report_rollback(move.target, f"it lost the import of copy {move.target_copy}")
+
+    await advance_move(core, move, "begin_revival", begin_revival)
+
+
+async def finish_source_revival(core: Core, move: MoveRecord) -> None:
+    await MoveSteps(core, move).fence_source()  # Its disk may be old too.
+    source = (move.source, move.source_incarnation, move.source_copy)
+    if not await revive_surviving_copy(core, move, *source):
+        await advance_move(core, move, "revive", MoveTransitions.abandon_revival)
