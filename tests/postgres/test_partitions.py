@@ -16,6 +16,7 @@ import psycopg
 import pytest
 
 from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS
 from tenantshift.runtime.libpq import abort_connection
 from tenantshift.verification.faults.partitions import PacketFilter
 from tenantshift.verification.polling import wait_until
@@ -26,10 +27,10 @@ from tests.postgres.cutover_steps import (
     list_cases,
     pause_move_at,
 )
+from tests.postgres.poolers import pause_processes
 from tests.postgres.support import (
     assert_nothing_leaked,
     connect_to_instance,
-    connect_to_pooler_console,
     connect_to_tenant,
     connect_to_url,
     create_postgres_cluster,
@@ -268,6 +269,7 @@ async def test_superseded_primary_answers_no_client_that_has_not_heard_of_the_pr
         assert await read_through_library(client, tenant) == b"old"
         cleanup.enter_context(partition_processes(packet_filter, [old_primary], standbys))
         cleanup.callback(old_primary.kill)
+        await asyncio.sleep(PRIMARY_LEASE_SECONDS)  # as a failover manager must
         new_primary = promote_standby(cluster, old_primary)
         with connect_to_instance(cluster, new_primary, tenant, "tenant_owner") as writer:
             writer.execute(
@@ -290,8 +292,8 @@ async def test_superseded_primary_answers_no_client_that_has_not_heard_of_the_pr
     )
 
 
-def test_pgbouncer_cannot_use_a_check_from_before_the_promotion(cluster, packet_filter, tenant):
-    """The two settings model a PgBouncer whose maintenance pass is late, as after a pause."""
+def test_pgbouncer_cannot_use_a_lease_from_before_the_promotion(cluster, packet_filter, tenant):
+    """Only PgBouncer itself runs: its sidecars are killed, and its other processes paused."""
     old_primary, pooler = get_primary_instance(cluster, "db-0"), cluster.get_process(POOLER)
     others = [process for process in cluster.get_processes() if process != pooler]
     api, row = cluster.get_data_api(), (tenant, "load-0", "marker")
@@ -302,10 +304,8 @@ def test_pgbouncer_cannot_use_a_check_from_before_the_promotion(cluster, packet_
         for sidecar in find_processes(cluster, "sidecars"):
             sidecar.kill()
         cleanup.callback(pooler.kill)
-        with connect_to_pooler_console(cluster) as console:
-            console.execute("SET server_check_delay = 3600")
-            console.execute("SET server_idle_timeout = 3600")
         assert fetch_value(pooled, MARKER_QUERY) == b"old"
+        cleanup.enter_context(pause_processes(pooler.list_process_tree()[:-1]))
         cleanup.enter_context(partition_processes(packet_filter, [old_primary], others))
         cleanup.callback(old_primary.kill)
         promote_standby(cluster, old_primary)

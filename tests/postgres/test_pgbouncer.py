@@ -1,5 +1,6 @@
 """Who can log in through PgBouncer, to what, and how its tenants are paused."""
 
+import asyncio
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -7,11 +8,15 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from tenantshift.pgbouncer.console import Console
-from tenantshift.pgbouncer.files import ConfigurationFiles
-from tenantshift.pgbouncer.pooler import Pooler
-from tenantshift.protocol.postgres import OWNER_ROLE, POOLER_ADMIN_ROLE, DatabaseLocation
+from tenantshift.protocol.postgres import DatabaseLocation
 from tenantshift.verification.polling import wait_until
+from tests.postgres.poolers import (
+    POOLER,
+    list_sidecars,
+    open_mock_source,
+    wait_for_problem,
+    wait_for_refusal,
+)
 from tests.postgres.support import (
     MAJOR_VERSION,
     connect_to_server,
@@ -23,29 +28,10 @@ from tests.postgres.support import (
     list_pooler_routes,
 )
 
-POOLER = "pgbouncer-default-0-0"
-
 
 @pytest.fixture(scope="module")
 def cluster(create_shared_cluster):
     return create_postgres_cluster(create_shared_cluster, 1, app_server_count=0)
-
-
-def create_pooler(cluster, console_type=Console):
-    passwords = {role: get_password(cluster, role) for role in (POOLER_ADMIN_ROLE, OWNER_ROLE)}
-    console = console_type(f"127.0.0.1:{get_sql_ports(cluster, POOLER)[POOLER]}", lambda: passwords)
-    files = ConfigurationFiles(cluster.get_process(POOLER).data_directory)
-    return Pooler(console, files, lambda: passwords)
-
-
-def wait_for_refusal(url, expected_text, **parameters):
-    def is_refused():
-        try:
-            psycopg.connect(url, **parameters).close()
-        except psycopg.OperationalError as error:
-            return expected_text in str(error)
-
-    wait_until(is_refused, f"PgBouncer answers {expected_text!r}")
 
 
 def test_logins_follow_the_roles_of_the_server(cluster):
@@ -78,17 +64,16 @@ def test_deleted_tenant_loses_its_route_and_can_be_created_again(cluster):
 
 async def test_pause_does_not_wait_for_the_transaction_of_another_paused_tenant(cluster):
     tenants = cluster.create_tenants("db-0", count=2, file_count=0)
-    pooler = create_pooler(cluster)
     with (
         connect_to_tenant(cluster, tenants[0]) as busy,
         connect_to_tenant(cluster, tenants[1]) as idle,
-        cluster.get_process(f"{POOLER}-sidecar-0").keep_paused(),
-        cluster.get_process(f"{POOLER}-sidecar-1").keep_paused(),
     ):
         busy.execute("BEGIN")
         idle.execute("SELECT")
-        assert not await pooler.pause_tenant(tenants[0], timeout_seconds=0.2)
-        assert await pooler.pause_tenant(tenants[1], timeout_seconds=30)
+        async with open_mock_source(cluster) as source:
+            assert not await source.pause_tenant(tenants[0], timeout_seconds=0.2)
+            assert await source.pause_tenant(tenants[1])
+            assert list_pooler_routes(cluster)[tenants[0]]["paused"]
 
 
 @pytest.fixture
@@ -99,56 +84,51 @@ def slow_retry_cluster(create_cluster):
 
 
 async def test_query_that_arrives_just_before_a_pause_causes_no_error(slow_retry_cluster):
-    cluster, queries = slow_retry_cluster, []
+    cluster = slow_retry_cluster
     cluster.run_json("tenant", "create", "acme")
     with connect_to_server(cluster, "db-0") as connection:
         connection.execute("ALTER SYSTEM SET pre_auth_delay = 2")
         connection.execute("SELECT pg_reload_conf()")
+    failpoint = cluster.arm_failpoint("sidecar.before_pause", "stop")
 
-    class InterleavingConsole(Console):
-        async def run_command(self, command, *arguments):
-            if command.startswith("PAUSE"):
-                queries.append(executor.submit(fetch_value, late, "SELECT 1"))
-                time.sleep(0.5)
-                busy.execute("COMMIT")
-            return await super().run_command(command, *arguments)
+    def send_query_before_pause():
+        with failpoint.keep_paused():
+            query = executor.submit(fetch_value, late, "SELECT 1")
+            time.sleep(0.5)
+            busy.execute("COMMIT")
+        return query
 
-    pooler = create_pooler(cluster, InterleavingConsole)
     with (
         connect_to_tenant(cluster, "acme") as busy,
         connect_to_tenant(cluster, "acme") as late,
-        cluster.get_process(f"{POOLER}-sidecar-0").keep_paused(),
-        cluster.get_process(f"{POOLER}-sidecar-1").keep_paused(),
         ThreadPoolExecutor() as executor,
     ):
         busy.execute("BEGIN")  # It occupies the only server connection.
-        assert await pooler.pause_tenant("acme", timeout_seconds=30)
-        await pooler.resume_tenant("acme")
+        async with open_mock_source(cluster) as source:
+            pause = source.pause_tenant("acme")
+            query = await asyncio.to_thread(send_query_before_pause)
+            assert await pause
+        wait_until(lambda: not list_pooler_routes(cluster)["acme"]["paused"], "acme has resumed")
 
         busy.execute("BEGIN")
-        assert queries[0].result() == fetch_value(late, "SELECT 1") == 1
+        assert query.result() == fetch_value(late, "SELECT 1") == 1
 
 
-async def test_sidecar_removes_the_connection_limit_of_an_unfinished_pause(cluster):
-    class FailingConsole(Console):
-        async def run_command(self, command, *arguments):
-            if command.startswith("PAUSE"):
-                raise InterruptedError
-            return await super().run_command(command, *arguments)
-
-    def get_limit():
-        return list_pooler_routes(cluster)[tenant]["max_connections"]
+async def test_pause_and_its_connection_limit_end_without_a_sidecar(cluster):
+    def get_state():
+        route = list_pooler_routes(cluster)[tenant]
+        return route["paused"], route["max_connections"]
 
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
-    with (
-        connect_to_tenant(cluster, tenant),
-        cluster.get_process(f"{POOLER}-sidecar-0").keep_paused(),
-        cluster.get_process(f"{POOLER}-sidecar-1").keep_paused(),
-    ):
-        with pytest.raises(InterruptedError):
-            await create_pooler(cluster, FailingConsole).pause_tenant(tenant, timeout_seconds=30)
-        assert get_limit() == 1
-    wait_until(lambda: get_limit() == 0, "the limit is removed")
+    with connect_to_tenant(cluster, tenant) as connection:
+        async with open_mock_source(cluster) as source:
+            assert await source.pause_tenant(tenant)
+            assert get_state() == (1, 1)
+            for sidecar in list_sidecars(cluster):
+                sidecar.kill()
+        wait_until(lambda: get_state() == (0, 0), "the pause and the limit are removed")
+        assert fetch_value(connection, "SELECT 1") == 1
+    cluster.start()
 
 
 async def test_client_that_connects_during_a_route_switch_causes_no_error(slow_retry_cluster):
@@ -157,22 +137,25 @@ async def test_client_that_connects_during_a_route_switch_causes_no_error(slow_r
     url = cluster.run_json("tenant", "create", "acme")["connection_url"]
     with connect_to_server(cluster, "db-0") as connection:
         connection.execute("CREATE DATABASE next_copy")
-        location = DatabaseLocation("127.0.0.1", connection.info.port, "next_copy", 2, 1)
-    pooler = create_pooler(cluster)
-    with (
-        connect_to_tenant(cluster, "acme") as client,
-        cluster.get_process(f"{POOLER}-sidecar-0").keep_paused(),
-        cluster.get_process(f"{POOLER}-sidecar-1").keep_paused(),
-        ThreadPoolExecutor() as executor,
-    ):
-        assert await pooler.pause_tenant("acme", timeout_seconds=30)
-        await pooler.add_routes({"acme": location}, {})
-        login = executor.submit(psycopg.connect, url, password=get_password(cluster))
-        time.sleep(0.5)
-        await pooler.resume_tenant("acme")
+        port = connection.info.port
+    location = DatabaseLocation("127.0.0.1", port, "next_copy", 2, 1, major_version=MAJOR_VERSION)
+    password = get_password(cluster)
+
+    def log_in_repeatedly():
+        while True:
+            with psycopg.connect(url, password=password, autocommit=True) as connection:
+                if fetch_value(connection, "SELECT current_database()") == "next_copy":
+                    return
+
+    with connect_to_tenant(cluster, "acme") as client, ThreadPoolExecutor() as executor:
+        async with open_mock_source(cluster) as source:
+            assert await source.pause_tenant("acme")
+            source.end_cutovers(location)
+            logins = [executor.submit(log_in_repeatedly) for _ in range(4)]
 
         assert fetch_value(client, "SELECT current_database()") == "next_copy"
-        login.result().close()
+        for login in logins:
+            login.result()
 
 
 def test_reserved_names_are_refused(cluster):
@@ -186,6 +169,7 @@ def test_reserved_names_are_refused(cluster):
 
 def test_doctor_names_a_pgbouncer_that_is_down(cluster):
     cluster.get_process(POOLER).kill(signal.SIGTERM)
+    wait_for_problem(cluster, "pgbouncer_down")
     result = cluster.run_command("doctor")
     cluster.start()
     assert result.returncode == 1
@@ -206,15 +190,15 @@ def test_doctor_names_a_database_whose_clients_cannot_confirm_the_primary(cluste
 def test_status_names_a_pgbouncer_that_does_not_answer(cluster):
     address = f"127.0.0.1:{get_sql_ports(cluster, POOLER)[POOLER]}"
     cluster.get_process(POOLER).kill(signal.SIGTERM)
+    wait_for_problem(cluster, "pgbouncer_down")
     output = cluster.run_command("status").stdout
     cluster.start()
     assert address in output
     wait_until(lambda: cluster.run_json("status")["healthy"], "the problem has cleared")
 
 
-@pytest.mark.parametrize(("name", "value"), [("pool_mode", "session"), ("unix_socket_dir", "")])
-def test_unsupported_parameter_is_refused(create_cluster, name, value):
-    pgbouncer = {"parameters": {name: value}}
+def test_unsupported_parameter_is_refused(create_cluster):
+    pgbouncer = {"parameters": {"unix_socket_dir": ""}}
     cluster = create_postgres_cluster(create_cluster, start=False, pgbouncer=pgbouncer)
     result = cluster.run_command("up", cluster.fleet_file)
-    assert result.returncode == 2 and name in result.stderr
+    assert result.returncode == 2 and "unix_socket_dir" in result.stderr

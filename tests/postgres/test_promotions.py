@@ -29,7 +29,6 @@ from tests.postgres.support import (
 )
 
 WAITING_SESSIONS = "pg_stat_activity WHERE wait_event = 'SyncRep' AND datname = %s"
-COUNT_WAITS_QUERY = f"SELECT count(*) FROM {WAITING_SESSIONS}"
 CANCEL_WAITS_QUERY = f"SELECT count(pg_cancel_backend(pid)) FROM {WAITING_SESSIONS}"
 
 
@@ -93,31 +92,6 @@ def test_write_whose_replication_wait_is_cancelled_is_not_acknowledged(cluster, 
         write = executor.submit(api.put_row, *row)
         wait_until(lambda: fetch_value(connection, CANCEL_WAITS_QUERY, tenant), "it waits")
     assert write.result().status == 504
-
-
-@pytest.mark.parametrize("delays_seconds", [[0.1], [0.1, PRIMARY_LEASE_SECONDS]])
-def test_pgbouncer_does_not_read_after_a_cancelled_check(cluster, tenant, delays_seconds):
-    standby, database = get_standby(cluster), tenant
-    with (
-        connect_to_server(cluster, "db-0") as monitor,
-        connect_to_tenant(cluster, tenant) as pooled,
-        ThreadPoolExecutor() as executor,
-    ):
-        pooled.execute("SELECT")  # Uses the check of the login.
-        standby.kill(signal.SIGTERM)
-        read = executor.submit(fetch_value, pooled, "SELECT 1")
-        for delay_seconds in delays_seconds:
-            wait_until(
-                lambda: read.done() or fetch_value(monitor, COUNT_WAITS_QUERY, database),
-                "the check waits",
-            )
-            time.sleep(delay_seconds)
-            fetch_value(monitor, CANCEL_WAITS_QUERY, database)
-        time.sleep(1)
-        was_answered = read.done()
-        standby.start()
-    assert not was_answered
-    assert read.result() == 1
 
 
 def test_promoted_standby_is_served_only_after_the_leases_have_expired(create_cluster):

@@ -120,11 +120,6 @@ def check_topology(fleet: Fleet) -> None:
     for server in fleet.servers:
         _check_server_hosts(server, host_names)
         _check_connection_string(server)
-    if fleet.pgbouncer.parameters.get("pool_mode") == "session":
-        raise InvalidRequestError(
-            'pgbouncer.parameters.pool_mode = "session" would make every cutover wait for the '
-            'clients to disconnect: use "transaction"'
-        )
     if fleet.hosts:
         for region in fleet.list_regions():
             _check_region_hosts(fleet, region)

@@ -4,8 +4,8 @@ import asyncio
 from typing import NamedTuple
 
 from tenantshift.catalog.records import ServerRecord
+from tenantshift.orchestrator.pooler_registry import PoolerRegistry
 from tenantshift.protocol.membership import Heartbeat, get_heartbeat_interval
-from tenantshift.protocol.postgres import PoolerShards
 
 _TIMEOUT_INTERVAL_COUNT = 3.5
 
@@ -30,7 +30,7 @@ class HeartbeatTable:
     def __init__(self) -> None:
         self._get_time = asyncio.get_running_loop().time
         self._servers: dict[str, dict[str, ReceivedHeartbeat]] = {}
-        self.pooler_shards: PoolerShards = ()  # as last announced by a PgBouncer sidecar
+        self.poolers = PoolerRegistry()
         self._serving_events: dict[str, asyncio.Event] = {}
 
     def add_heartbeat(self, heartbeat: Heartbeat) -> None:

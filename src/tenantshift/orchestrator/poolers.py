@@ -1,35 +1,56 @@
 """The region's PgBouncer shards, as their sidecars announce them, and tenants' connection URLs."""
 
 import asyncio
-import contextlib
 from collections import defaultdict
+from functools import partial
 
 from msgspec.structs import replace
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.pooler_registry import NO_SIDECAR
 from tenantshift.protocol import postgres
 from tenantshift.protocol.admin import TenantView
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.network import Dispatcher
+from tenantshift.protocol.poolers import AnnouncePoolers, GetPoolers
+from tenantshift.protocol.postgres import PoolerShards
+from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import CopyId, DriverName
 
 REPLY_TIMEOUT_SECONDS = 2.0
 ANNOUNCEMENT_POLL_SECONDS = 0.05
+PROBE_INTERVAL_SECONDS = 0.5
 
 
-def register_pooler_handlers(core: Core, dispatcher: Dispatcher) -> None:
-    heartbeats = core.fleet.heartbeats
+class PoolerMonitor:
+    def __init__(self, core: Core) -> None:
+        self._registry = core.fleet.heartbeats.poolers
+        core.problems.register_reporter(partial(list_pooler_problems, core))
 
-    async def store_shards(request: postgres.AnnouncePoolers) -> None:
-        heartbeats.pooler_shards = request.shards
+    def register_handlers(self, dispatcher: Dispatcher) -> None:
+        dispatcher.register(AnnouncePoolers, self._store_announcement)
+        dispatcher.register(GetPoolers, self._get_shards)
 
-    async def get_shards(request: postgres.GetPoolers) -> postgres.PoolerShards:
-        return heartbeats.pooler_shards
+    async def run(self) -> None:
+        while True:
+            await self._registry.probe_poolers()
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
 
-    dispatcher.register(postgres.AnnouncePoolers, store_shards)
-    dispatcher.register(postgres.GetPoolers, get_shards)
+    async def _store_announcement(self, request: AnnouncePoolers) -> None:
+        self._registry.add_announcement(request)
+
+    async def _get_shards(self, request: GetPoolers) -> PoolerShards:
+        return self._registry.get_shards()
+
+
+def find_pooler_hold(core: Core, server: str, tenant: str) -> str | None:
+    """Return why a PgBouncer keeps the tenant from leaving `server` now."""
+    record = core.fleet.servers.get(server)
+    if record and record.driver is DriverName.POSTGRES:
+        return core.fleet.heartbeats.poolers.get_hold_reason(tenant)
+    return None
 
 
 async def add_connection_urls(core: Core, views: list[TenantView]) -> list[TenantView]:
@@ -50,33 +71,26 @@ async def add_connection_urls(core: Core, views: list[TenantView]) -> list[Tenan
     return [replace(view, connection_url=urls.get(view.name)) for view in views]
 
 
-async def list_unavailable_poolers(core: Core) -> list[str]:
-    """Return the address of each announced PgBouncer that no answering sidecar reaches."""
-    instances = [instance for shard in core.fleet.heartbeats.pooler_shards for instance in shard]
-    network = core.environment.network
-    sidecars = await gather_all(postgres.find_sidecar(network, item) for item in instances)
-    return [item.address for item, sidecar in zip(instances, sidecars, strict=True) if not sidecar]
+async def list_pooler_problems(core: Core) -> list[Problem]:
+    if not any(server.driver is DriverName.POSTGRES for server in core.fleet.servers.values()):
+        return []
+    if await _wait_for_shards(core):
+        return core.fleet.heartbeats.poolers.list_problems()
+    next_step = "run `tenantshift up` on the PgBouncers' hosts"
+    return [Problem(kind="pgbouncer_unreachable", message=NO_SIDECAR, next_step=next_step)]
 
 
 async def diagnose_poolers(core: Core) -> list[postgres.Finding]:
-    shards = await _wait_for_shards(core)
-    problems = [
-        f"{address} or both of its sidecars do not answer"
-        for address in await list_unavailable_poolers(core)
-    ]
-    if not shards:
-        problems.append("no sidecar is running, so routes do not follow moves")
-    fix = "run `tenantshift up` on the PgBouncer's host, and read its log if that fails"
-    return [postgres.Finding("error", problem, fix) for problem in problems]
+    problems = await list_pooler_problems(core)
+    return [postgres.Finding("error", item.message, item.next_step) for item in problems]
 
 
-async def _wait_for_shards(core: Core) -> postgres.PoolerShards:
-    """An orchestrator that has just started has not received an announcement yet."""
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(REPLY_TIMEOUT_SECONDS):
-            while not core.fleet.heartbeats.pooler_shards:
-                await asyncio.sleep(ANNOUNCEMENT_POLL_SECONDS)
-    return core.fleet.heartbeats.pooler_shards
+async def _wait_for_shards(core: Core) -> PoolerShards:
+    """An orchestrator that has just started has not received the announcements yet."""
+    registry = core.fleet.heartbeats.poolers
+    while registry.is_starting():
+        await asyncio.sleep(ANNOUNCEMENT_POLL_SECONDS)
+    return registry.get_shards()
 
 
 async def _fetch_owners(core: Core, server: str, copies: list[CopyId]) -> dict[str, str]:

@@ -65,14 +65,15 @@ class RouteLookup:
         return future
 
     async def list_routes(self, request: ListRoutes) -> RouteSet:
-        self._fleet.check_catalog_complete()
+        if not request.allows_incomplete:
+            self._fleet.check_catalog_complete()
         after_name = request.after_tenant
         while page := await self._catalog.read_page(PLACEMENTS, after_name=after_name):
             routes = list(_extract_routes(page).values())
             route_set = build_route_set(self._fleet, routes)
-            if len(route_set.routes) < len(routes):
+            if len(route_set.routes) < len(routes) and not request.allows_incomplete:
                 raise UnavailableError(_UNKNOWN_SERVER)
-            if routes:
+            if route_set.routes:
                 return route_set
             after_name = next(reversed(page))
         return RouteSet([], [])

@@ -12,7 +12,7 @@ from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.failover import Failover
 from tenantshift.orchestrator.monitor import ServerMonitor
 from tenantshift.orchestrator.operations.service import OperationService
-from tenantshift.orchestrator.poolers import register_pooler_handlers
+from tenantshift.orchestrator.poolers import PoolerMonitor
 from tenantshift.orchestrator.recovery.workflow import RecoveryWorkflow
 from tenantshift.orchestrator.routing import RoutingService
 from tenantshift.orchestrator.workflows.move import MoveWorkflow
@@ -28,6 +28,7 @@ class Services:
         self._routing = RoutingService(core)
         self._failover = Failover(core)
         self._monitor = ServerMonitor(core, self._failover.observe_heartbeat)
+        self._poolers = PoolerMonitor(core)
         self.servers = ServerAdmin(core)
         self.tenants = TenantAdmin(core)
         self.operations = OperationService(core, run_hook)
@@ -44,7 +45,7 @@ class Services:
         self.dispatcher.register(Heartbeat, self._monitor.handle_heartbeat)
         self._routing.register_handlers(self.dispatcher)
         self._failover.register_handlers(self.dispatcher)
-        register_pooler_handlers(core, self.dispatcher)
+        self._poolers.register_handlers(self.dispatcher)
 
     async def run(self) -> None:
         """Run until the store restarts or a recovery begins; both raise `CatalogRestartedError`."""
@@ -55,6 +56,7 @@ class Services:
                 self._routing,
                 self._failover,
                 self._monitor,
+                self._poolers,
                 self.operations,
             ):
                 tasks.create_task(service.run())

@@ -1,1 +1,1 @@
-"""The sidecar that keeps a PgBouncer in step with the route feed."""
+"""Runs PgBouncer: a supervisor owns its configuration, and two sidecars send it the routes."""

@@ -7,7 +7,7 @@ from tenantshift.runtime.process import ProcessContext, run_process
 
 
 async def serve_sidecar(settings: SidecarSettings, context: ProcessContext) -> None:
-    sidecar = Sidecar(settings, context.environment, lambda: context.get_credentials().passwords)
+    sidecar = Sidecar(settings, context.environment)
     await context.serve_rpc(sidecar.dispatcher)
     async with serve_process_http(context):
         await sidecar.run()

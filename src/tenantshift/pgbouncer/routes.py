@@ -1,28 +1,35 @@
-"""Keeps a PgBouncer's routes in step with the route feed."""
+"""Follows the route feed and the agents, and sends their routes to PgBouncer's supervisor."""
 
 import asyncio
+import contextlib
+from collections import Counter
 from collections.abc import Sequence
 from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.concurrency.wakeup import Wakeup
-from tenantshift.pgbouncer.files import Locations, merge_locations
-from tenantshift.pgbouncer.pooler import Pooler
+from tenantshift.pgbouncer.messages import (
+    AddRoutes,
+    GetStoredRoutes,
+    RemoveRoutes,
+    SupervisorClient,
+)
 from tenantshift.protocol.environment import Environment
-from tenantshift.protocol.errors import TenantshiftError
-from tenantshift.protocol.postgres import DatabaseDirectory, GetDatabaseDirectory, get_shard_index
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, TenantshiftError
+from tenantshift.protocol.postgres import GetDatabaseDirectory, get_shard_index
 from tenantshift.protocol.routing import Route, RouteSet
 from tenantshift.protocol.types import DriverName, ServerEndpoint
 from tenantshift.router.feed import follow_feed, list_routes
 from tenantshift.router.orchestrators import OrchestratorClient
-from tenantshift.router.route_cache import Destination
 
 DIRECTORY_INTERVAL_SECONDS = 1.0
 DIRECTORY_TIMEOUT_SECONDS = 2.0
 
 
-class _Agent(NamedTuple):
+class _AgentAddress(NamedTuple):
     server: str
     address: str
 
@@ -38,53 +45,59 @@ class RouteFollower:
         self,
         environment: Environment,
         orchestrator_addresses: Sequence[str],
-        pooler: Pooler,
+        supervisor: SupervisorClient,
         shard_index: int,
         shard_count: int,
     ) -> None:
         self._orchestrators = OrchestratorClient(environment, orchestrator_addresses)
         self._network = environment.network
-        self._pooler = pooler
+        self._supervisor = supervisor
         self._shard_index = shard_index
         self._shard_count = shard_count
         self._routes: dict[str, Route] = {}
+        self._tenant_counts: Counter[str | None] = Counter()  # by server
         self._endpoints: dict[str, ServerEndpoint] = {}
-        self._directories: dict[_Agent, DatabaseDirectory] = {}
-        self._wakeups: dict[_Agent, Wakeup] = {}
+        self._sent_versions: dict[_AgentAddress, bytes] = {}
+        self._wakeups: dict[_AgentAddress, Wakeup] = {}
         self._tasks = asyncio.TaskGroup()
 
-    def find_destination(self, tenant: str) -> Destination | None:
-        route = self._routes.get(tenant)
-        if route is None or route.server is None:
-            return None
-        return Destination(self._endpoints[route.server], route.epoch, b"")
-
     async def run(self, subscriber: str) -> None:
+        """Start from the supervisor's stored routes, which need no control plane."""
+        stored = await retry_transient_errors(partial(self._supervisor.call, GetStoredRoutes()))
         async with self._tasks:
+            await self._apply_routes(stored)
+            loading = None
             async for changes in follow_feed(self._orchestrators, subscriber):
                 if changes.is_reset:
-                    await retry_transient_errors(self._load_all_routes)
-                await retry_transient_errors(partial(self._apply_routes, changes))
+                    if loading:
+                        loading.cancel()
+                    loading = self._tasks.create_task(self._reload_routes())
+                await self._apply_routes(changes)
 
-    async def write_routes(self) -> None:
-        locations: Locations = {}
-        verifiers = {}
-        for _, directory in sorted(self._directories.items(), reverse=True):
-            verifiers.update(directory.verifiers)
-            merge_locations(locations, directory.locations)
-        locations = {tenant: locations[tenant] for tenant in locations.keys() & self._routes.keys()}
-        is_complete = locations.keys() >= self._pooler.get_epochs().keys()
-        await self._pooler.add_routes(locations, verifiers, is_complete)
+    def resend_directories(self) -> None:
+        self._sent_versions.clear()
 
-    async def _load_all_routes(self) -> None:
-        unlisted = self._pooler.get_epochs() | {r.tenant: r.epoch for r in self._routes.values()}
-        async for page in list_routes(self._orchestrators):
+    async def _reload_routes(self) -> None:
+        """A recovering catalog waits for every server, but lists the routes that it has."""
+        try:
+            await self._load_complete_routes()
+        except TRANSIENT_ERRORS:
+            await retry_transient_errors(partial(self._load_routes, allows_incomplete=True))
+            await retry_transient_errors(self._load_complete_routes)
+
+    async def _load_complete_routes(self) -> None:
+        stored = await self._supervisor.call(GetStoredRoutes())
+        epochs = {route.tenant: route.epoch for route in (*self._routes.values(), *stored.routes)}
+        unlisted = epochs.keys() - await self._load_routes(allows_incomplete=False)
+        await self._apply_routes(RouteSet([Route(t, None, epochs[t]) for t in unlisted], []))
+
+    async def _load_routes(self, allows_incomplete: bool) -> set[str]:
+        """Return the listed tenants of this shard."""
+        tenants: set[str] = set()
+        async for page in list_routes(self._orchestrators, allows_incomplete):
             await self._apply_routes(page)
-            for route in page.routes:
-                unlisted.pop(route.tenant, None)
-        await self._apply_routes(
-            RouteSet([Route(t, None, epoch) for t, epoch in unlisted.items()], [])
-        )
+            tenants.update(route.tenant for route in page.routes if route.tenant in self._routes)
+        return tenants
 
     async def _apply_routes(self, route_set: RouteSet) -> None:
         self._endpoints |= {endpoint.name: endpoint for endpoint in route_set.endpoints}
@@ -93,42 +106,50 @@ class RouteFollower:
             is_in_shard = get_shard_index(route.tenant, self._shard_count) == self._shard_index
             if not is_in_shard or route.epoch < self._routes.get(route.tenant, route).epoch:
                 continue
+            if previous := self._routes.pop(route.tenant, None):
+                self._tenant_counts[previous.server] -= 1
             if route.server is None:
-                self._routes.pop(route.tenant, None)
                 deleted[route.tenant] = route.epoch
-            elif self._endpoints[route.server].driver is DriverName.POSTGRES:
+            elif (endpoint := self._endpoints.get(route.server)) is None:
+                continue  # stored by a release that did not record the server
+            elif endpoint.driver is DriverName.POSTGRES:
                 self._routes[route.tenant] = route
-                self._request_directory(route.server)
+                self._tenant_counts[route.server] += 1
+        for server in {route.server for route in route_set.routes if route.server}:
+            if self._tenant_counts[server]:
+                self._request_directory(server)
         if deleted:
-            await self._pooler.remove_routes(deleted)
+            await retry_transient_errors(partial(self._supervisor.call, RemoveRoutes(deleted)))
 
     def _request_directory(self, server: str) -> None:
         for address in self._endpoints[server].addresses:
-            agent = _Agent(server, address)
+            agent = _AgentAddress(server, address)
             if agent not in self._wakeups:
                 self._wakeups[agent] = Wakeup()
                 self._tasks.create_task(self._follow_agent(agent))
+            self._sent_versions.pop(agent, None)
             self._wakeups[agent].notify()
 
-    async def _follow_agent(self, agent: _Agent) -> None:
-        while any(route.server == agent.server for route in self._routes.values()):
+    async def _follow_agent(self, agent: _AgentAddress) -> None:
+        while self._tenant_counts[agent.server]:
             await self._wakeups[agent].wait(DIRECTORY_INTERVAL_SECONDS)
-            try:
-                await self._refresh_directory(agent)
-            except TenantshiftError:
-                self._directories.pop(agent, None)  # The other sidecar may have a later one.
+            with contextlib.suppress(TenantshiftError):
+                await self._forward_directory(agent)
         del self._wakeups[agent]
-        self._directories.pop(agent, None)
 
-    async def _refresh_directory(self, agent: _Agent) -> None:
-        known = self._directories.get(agent)
+    async def _forward_directory(self, agent: _AgentAddress) -> None:
+        endpoint = self._endpoints[agent.server]
         request = GetDatabaseDirectory(
             self._shard_index,
             self._shard_count,
-            known.version if known else b"",
+            self._sent_versions.setdefault(agent, b""),
             server=agent.server,
-            incarnation=self._endpoints[agent.server].incarnation,
+            incarnation=endpoint.incarnation,
         )
         if directory := await self._network.call(agent.address, request, DIRECTORY_TIMEOUT_SECONDS):
-            self._directories[agent] = directory
-            await self.write_routes()
+            locations = {t: item for t, item in directory.locations.items() if t in self._routes}
+            await self._supervisor.call(
+                AddRoutes(endpoint, replace(directory, locations=locations))
+            )
+            if agent in self._sent_versions:  # Otherwise it must be sent again.
+                self._sent_versions[agent] = directory.version

@@ -12,7 +12,7 @@ class SidecarSettings(ProcessSettings, frozen=True, kw_only=True):
     """Keeps the routes of one PgBouncer current. Run two for each PgBouncer."""
 
     configuration_directory: Annotated[
-        str, Meta(description="where to write databases.ini and users.txt for PgBouncer")
+        str, Meta(description="the data directory of PgBouncer's supervisor")
     ]
     shards: Annotated[
         PoolerShards,

@@ -1,44 +1,24 @@
-"""Pauses a tenant in PgBouncer during its cutover, and ends the pauses of a failed sidecar."""
+"""Connects a PgBouncer's supervisor with the region's orchestrators and agents."""
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Mapping
 from pathlib import Path
 
-import structlog
-
-from tenantshift.pgbouncer.console import Console
-from tenantshift.pgbouncer.files import ConfigurationFiles
-from tenantshift.pgbouncer.pooler import Pooler
+from tenantshift.pgbouncer.messages import GetPoolerReport, PoolerReport, SupervisorClient
 from tenantshift.pgbouncer.routes import RouteFollower
 from tenantshift.pgbouncer.settings import SidecarSettings
 from tenantshift.protocol.environment import Environment
-from tenantshift.protocol.errors import (
-    InvalidRequestError,
-    RefusedError,
-    TenantshiftError,
-    UnavailableError,
-)
+from tenantshift.protocol.errors import InvalidRequestError, TenantshiftError, UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.network import Dispatcher
-from tenantshift.protocol.postgres import (
-    AnnouncePoolers,
-    DatabaseLocation,
-    PauseTenant,
-    ProbeSidecar,
-)
+from tenantshift.protocol.poolers import AnnouncePoolers, PauseTenant, ProbeSidecar
+from tenantshift.protocol.postgres import GetPrimaryAddress
 from tenantshift.protocol.server_client import ServerClient
-from tenantshift.protocol.types import Redirect
-from tenantshift.router.postgres_pool import locate_database
-from tenantshift.router.route_cache import Destination
+from tenantshift.runtime.addresses import find_local_address
 
-REPAIR_INTERVAL_SECONDS = 1.0
 ANNOUNCEMENT_INTERVAL_SECONDS = 0.5
-LOCATE_RETRY_SECONDS = 0.05
-MAX_PAUSE_SECONDS = 30.0
-"""After this, queued clients get the server's error rather than no answer."""
-
-logger = structlog.get_logger()
+REPORT_TIMEOUT_SECONDS = 2.0
+PROBE_TIMEOUT_SECONDS = 0.5
 
 
 def _find_own_instance(settings: SidecarSettings) -> tuple[int, str]:
@@ -51,100 +31,67 @@ def _find_own_instance(settings: SidecarSettings) -> tuple[int, str]:
 
 
 class Sidecar:
-    def __init__(
-        self,
-        settings: SidecarSettings,
-        environment: Environment,
-        get_passwords: Callable[[], Mapping[str, str]],
-    ) -> None:
+    def __init__(self, settings: SidecarSettings, environment: Environment) -> None:
         self._settings = settings
         self._network = environment.network
         self._client = ServerClient(environment.network)
-        shard_index, address = _find_own_instance(settings)
-        files = ConfigurationFiles(Path(settings.configuration_directory))
-        self._console = Console(address, get_passwords)
-        self._pooler = Pooler(self._console, files, get_passwords)
+        shard_index, self._address = _find_own_instance(settings)
+        self._supervisor = SupervisorClient(self._network, Path(settings.configuration_directory))
         self._routes = RouteFollower(
             environment,
             settings.orchestrator_addresses,
-            self._pooler,
+            self._supervisor,
             shard_index,
             len(settings.shards),
         )
-        self._resumptions: dict[str, asyncio.Task[None]] = {}
+        self._report: PoolerReport | None = None
         self.dispatcher = Dispatcher()
-        self.dispatcher.register(ProbeSidecar, self._probe_pooler)
+        self.dispatcher.register(ProbeSidecar, self._probe_target)
         self.dispatcher.register(PauseTenant, self._pause_tenant)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._routes.run(self._settings.name))
-            tasks.create_task(self._repair_periodically())
+            await self._refresh_report()
             for address in self._settings.orchestrator_addresses:
-                tasks.create_task(self._announce_shards(address))
+                tasks.create_task(self._announce_periodically(address))
+            while True:
+                await asyncio.sleep(ANNOUNCEMENT_INTERVAL_SECONDS)
+                await self._refresh_report()
 
-    async def _announce_shards(self, address: str) -> None:
-        request = AnnouncePoolers(self._settings.shards)
+    async def _refresh_report(self) -> None:
+        previous, report = self._report, None
+        with contextlib.suppress(TenantshiftError):
+            report = await self._supervisor.call(GetPoolerReport(), REPORT_TIMEOUT_SECONDS)
+        self._report = report
+        if report and (previous is None or previous.boot_id != report.boot_id):
+            self._routes.resend_directories()  # It may have restarted with an old or empty disk.
+
+    async def _announce_periodically(self, address: str) -> None:
         while True:
+            problems = self._report.problems if self._report else []
+            request = AnnouncePoolers(
+                self._settings.shards, self._address, self._report is not None, problems
+            )
             with contextlib.suppress(TenantshiftError):
                 await self._network.call(address, request, ANNOUNCEMENT_INTERVAL_SECONDS)
             await asyncio.sleep(ANNOUNCEMENT_INTERVAL_SECONDS)
 
-    async def _probe_pooler(self, request: ProbeSidecar) -> None:
-        await self._console.run_command("SHOW VERSION")
+    async def _probe_target(self, request: ProbeSidecar) -> str:
+        await self._supervisor.call(GetPoolerReport(), REPORT_TIMEOUT_SECONDS)
+        target = request.target
+        query = GetPrimaryAddress(server=target.name, incarnation=target.incarnation)
+        try:
+            primary = await self._client.call(target, query, PROBE_TIMEOUT_SECONDS)
+            if primary.host.startswith(("/", "@")):  # a Unix socket
+                return primary.host
+            return await find_local_address(primary.host, primary.port, PROBE_TIMEOUT_SECONDS)
+        except (TenantshiftError, OSError) as error:
+            cause = str(error) or "the connection timed out"
+            raise UnavailableError(f"its host cannot reach {target.name}: {cause}") from None
 
     async def _pause_tenant(self, request: PauseTenant) -> bool:
-        tenant = request.copy.tenant
-        try:
-            is_idle = await self._pooler.pause_tenant(tenant, request.timeout_seconds)
-            reach_failpoint("sidecar.after_pause")
-        except UnavailableError:
-            return False
-        finally:
-            self._start_resumption(tenant, Destination(request.source, request.copy.epoch, b""))
+        timeout_seconds = request.timeout_seconds + REPORT_TIMEOUT_SECONDS
+        is_idle = await self._supervisor.call(request, timeout_seconds)
+        reach_failpoint("sidecar.after_pause")
         return is_idle
-
-    def _start_resumption(self, tenant: str, source: Destination | None) -> None:
-        if tenant not in self._resumptions:
-            self._resumptions[tenant] = asyncio.create_task(self._resume_tenant(tenant, source))
-
-    async def _resume_tenant(self, tenant: str, source: Destination | None) -> None:
-        try:
-            with contextlib.suppress(TimeoutError, RefusedError):
-                if source:
-                    location = await asyncio.wait_for(
-                        self._follow_cutover(tenant, source), MAX_PAUSE_SECONDS
-                    )
-                    await self._pooler.add_routes({tenant: location}, {})
-            await self._pooler.resume_tenant(tenant)
-        except TenantshiftError as error:
-            logger.warning("resume_failed", tenant=tenant, error=str(error))
-        finally:
-            del self._resumptions[tenant]
-
-    async def _follow_cutover(self, tenant: str, destination: Destination) -> DatabaseLocation:
-        """Return where the tenant accepts connections once it is no longer frozen."""
-        while True:
-            try:
-                reply = await locate_database(self._client, tenant, destination)
-            except UnavailableError:
-                await asyncio.sleep(LOCATE_RETRY_SECONDS)
-                published = self._routes.find_destination(tenant)
-                if published and published.epoch >= destination.epoch:
-                    destination = published
-                continue
-            if not isinstance(reply, Redirect):
-                return reply.location
-            destination = Destination(reply.target, reply.epoch, reply.token)
-
-    async def _repair_periodically(self) -> None:
-        """A tenant that is paused twice in a row may have lost the sidecar that paused it."""
-        paused: set[str] = set()
-        while True:
-            await asyncio.sleep(REPAIR_INTERVAL_SECONDS)
-            previously_paused, paused = paused, set()
-            with contextlib.suppress(TenantshiftError):
-                await self._routes.write_routes()
-                paused = await self._pooler.repair_drift()
-            for tenant in paused & previously_paused:
-                self._start_resumption(tenant, self._routes.find_destination(tenant))

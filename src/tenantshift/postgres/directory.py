@@ -2,25 +2,20 @@
 
 import asyncio
 
-import msgspec
-import xxhash
-
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.driver import PostgresDriver
+from tenantshift.postgres.primary_lease import PrimaryConfirmer
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.shard_directories import ShardDirectories
 from tenantshift.protocol import postgres
 from tenantshift.protocol.errors import StaleEpochError, UnavailableError
 from tenantshift.protocol.names import validate_name
+from tenantshift.protocol.poolers import POOL_MODE_SETTING, SetPoolMode
 from tenantshift.protocol.types import CopyId, CopyRole, Redirect
 
 MAX_CONCURRENT_QUERIES = 2
 """Each query takes a connection, and every app server asks at once during a cutover."""
 
-_VERIFIERS_QUERY = """
-SELECT rolname, rolpassword FROM pg_authid
-WHERE rolcanlogin AND NOT rolsuper AND rolpassword IS NOT NULL
-    AND coalesce(rolvaliduntil > now(), true) ORDER BY 1
-"""
 _OWNERS_QUERY = """
 SELECT tenant, pg_get_userbyid(datdba) FROM unnest(%s::text[], %s::bigint[]) copies(tenant, epoch)
 JOIN tenantshift.databases USING (tenant, epoch) JOIN pg_database ON datname = name
@@ -35,6 +30,10 @@ class Directory:
         self._ledger = driver.ledger
         self._names = driver.names
         self._query_slots = asyncio.Semaphore(MAX_CONCURRENT_QUERIES)
+        self.confirmer = PrimaryConfirmer(driver.server, driver.get_passwords)
+        self._shards = ShardDirectories(
+            driver.server, self._list_locations, driver.get_committed_position
+        )
 
     async def locate_database(
         self, request: postgres.LocateDatabase
@@ -43,6 +42,8 @@ class Directory:
         if request.token and self._ledger.state.get_role(copy) is CopyRole.PREPARED:
             await self._service.activate_copy(copy, request.token)
         owners = await self._read_owners([copy])
+        if not self.confirmer.is_timeline_read:
+            await self._refresh_timeline()
         await self._driver.wait_for_cutover(copy)
         if redirect := self._ledger.find_redirect(copy.tenant, copy.epoch):
             return redirect
@@ -66,18 +67,28 @@ class Directory:
     async def get_directory(
         self, request: postgres.GetDatabaseDirectory
     ) -> postgres.DatabaseDirectory | None:
+        directory = await self._shards.get_directory(request.shard_index, request.shard_count)
+        return None if directory.version == request.known_version else directory
+
+    async def _refresh_timeline(self) -> None:
         async with self._query_slots:
-            verifiers = dict(await self._server.fetch_rows(_VERIFIERS_QUERY))
-        locations = {
+            await self.confirmer.refresh_timeline()
+
+    async def _list_locations(self) -> dict[str, postgres.DatabaseLocation]:
+        await self._refresh_timeline()
+        return {
             copy.tenant: self._get_location(copy)
             for copy, entry in self._ledger.state.copies.items()
             if entry.role is CopyRole.ACTIVE
-            and postgres.get_shard_index(copy.tenant, request.shard_count) == request.shard_index
         }
-        version = xxhash.xxh3_128_digest(msgspec.msgpack.encode((locations, verifiers)))
-        if version == request.known_version:
-            return None
-        return postgres.DatabaseDirectory(version, locations, verifiers)
+
+    async def set_pool_mode(self, request: SetPoolMode) -> None:
+        self._require_active(request.copy)
+        database = quote_identifier(self._names.get_name(request.copy))
+        setting = f"{POOL_MODE_SETTING} = {quote_literal(request.pool_mode)}"
+        async with self._server.borrow_session() as session:
+            await session.commit_durably(f"ALTER DATABASE {database} SET {setting}")
+        self._shards.invalidate()
 
     async def set_role_verifier(self, request: postgres.SetRoleVerifier) -> bool:
         query = "SELECT FROM pg_roles WHERE rolname = %s AND rolcanlogin AND NOT rolsuper"
@@ -86,6 +97,7 @@ class Directory:
         role, verifier = quote_identifier(request.role), quote_literal(request.verifier)
         async with self._server.borrow_session() as session:
             await session.commit_durably(f"ALTER ROLE {role} PASSWORD {verifier}")
+        self._shards.invalidate()
         return True
 
     async def get_owners(self, request: postgres.GetDatabaseOwners) -> dict[str, str]:
@@ -114,5 +126,12 @@ class Directory:
     def _get_location(self, copy: CopyId) -> postgres.DatabaseLocation:
         server, entry = self._server, self._names.get_entry(copy)
         return postgres.DatabaseLocation(
-            server.host, server.port, entry.name, copy.epoch, server.generation, entry.types_epoch
+            server.host,
+            server.port,
+            entry.name,
+            copy.epoch,
+            server.generation,
+            0,
+            server.major_version,
+            self.confirmer.timeline,
         )

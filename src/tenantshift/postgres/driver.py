@@ -54,6 +54,7 @@ class PostgresDriver:
         get_passwords: Callable[[], Mapping[str, str]],
     ) -> None:
         self._member = member
+        self.get_passwords = get_passwords
         self.store = store
         self.ledger = store.ledger
         self.server = server = context.server
@@ -215,6 +216,7 @@ class PostgresDriver:
                 self._export_context, self._pacer, move, database, footprint, original_name
             )
         await self._exports[move.target_copy].catch_up(report_progress)
+        await self._export_context.poolers.prepare_cutover(move)
 
     async def freeze(self, move: MoveSpec) -> FreezePoint:
         self._cutovers[move.source_copy] = asyncio.Event()

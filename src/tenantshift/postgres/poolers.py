@@ -1,6 +1,6 @@
-"""Asks the sidecars of a tenant's PgBouncer shard to queue its transactions during a cutover.
+"""Checks that a tenant's PgBouncers can follow its cutover, and makes them queue its transactions.
 
-This only spares clients an error. The fence alone keeps the promises.
+The fence alone keeps writes safe. This keeps clients from being left on the old copy.
 """
 
 import asyncio
@@ -8,48 +8,101 @@ import contextlib
 import math
 from collections.abc import Sequence
 
+from tenantshift.concurrency.tasks import gather_all
 from tenantshift.protocol.environment import Environment
-from tenantshift.protocol.errors import TenantshiftError, UnavailableError
-from tenantshift.protocol.postgres import (
-    GetPoolers,
-    PauseTenant,
-    PoolerShards,
-    find_sidecar,
-    get_shard_index,
+from tenantshift.protocol.errors import (
+    FailureCause,
+    MoveWaitingError,
+    RefusedError,
+    TenantshiftError,
+    UnavailableError,
 )
-from tenantshift.protocol.types import MoveSpec
+from tenantshift.protocol.network import ReplyT, Request
+from tenantshift.protocol.poolers import GetPoolers, PauseTenant, ProbeSidecar
+from tenantshift.protocol.postgres import PoolerInstance, PoolerShards, get_shard_index
+from tenantshift.protocol.types import CopyId, MoveSpec
 from tenantshift.router.orchestrators import OrchestratorClient
+from tenantshift.runtime.addresses import is_refusing_connections
 
 REQUEST_TIMEOUT_SECONDS = 1.0
+PROBE_TIMEOUT_SECONDS = 2.0
 REFRESH_INTERVAL_SECONDS = 10.0
+MAX_WAIT_SECONDS = 30.0
+"""A move then rolls back, because its slots would hold the moves of other shards."""
 
 
 class PoolerClient:
     def __init__(self, environment: Environment, orchestrator_addresses: Sequence[str]) -> None:
         self._network = environment.network
         self._orchestrators = OrchestratorClient(environment, orchestrator_addresses)
+        self._get_time = asyncio.get_running_loop().time
         self._shards: PoolerShards = ()
         self._refreshed_at = -math.inf
+        self._preferred_sidecars: dict[PoolerInstance, str] = {}
+        self._waiting_since: dict[CopyId, float] = {}  # by the target's copy
 
     async def find_sidecars(self, tenant: str) -> list[str]:
-        """Return the address of one responsive sidecar for each PgBouncer of the tenant."""
-        now = asyncio.get_running_loop().time()
-        if not self._shards or now - self._refreshed_at > REFRESH_INTERVAL_SECONDS:
-            self._refreshed_at = now
-            with contextlib.suppress(TenantshiftError):
-                shards = await self._orchestrators.call(GetPoolers(), REQUEST_TIMEOUT_SECONDS)
-                self._shards = shards or self._shards
-        if not self._shards:
-            return []
-        instances = self._shards[get_shard_index(tenant, len(self._shards))]
-        addresses = await asyncio.gather(*(find_sidecar(self._network, item) for item in instances))
-        return list(filter(None, addresses))
+        return []
+
+    async def prepare_cutover(self, move: MoveSpec) -> list[str]:
+        """Return the IP address from which each serving PgBouncer reaches the target.
+
+        Raises `MoveWaitingError` while one of them could not follow the cutover.
+        """
+        try:
+            await self._refresh_shards()
+            replies = await self._call_poolers(
+                move, ProbeSidecar(move.target), PROBE_TIMEOUT_SECONDS
+            )
+        except UnavailableError as error:
+            self._refreshed_at = -math.inf  # The operator may remove that PgBouncer.
+            since = self._waiting_since.setdefault(move.target_copy, self._get_time())
+            if self._get_time() - since < MAX_WAIT_SECONDS:
+                raise MoveWaitingError(str(error)) from None
+            del self._waiting_since[move.target_copy]
+            raise RefusedError(str(error), cause=FailureCause.TENANT) from None
+        self._waiting_since.pop(move.target_copy, None)
+        return replies
 
     async def pause_tenant(self, sidecars: list[str], move: MoveSpec, grace_seconds: float) -> None:
         request = PauseTenant(move.source_copy, move.source, grace_seconds)
         timeout_seconds = grace_seconds + REQUEST_TIMEOUT_SECONDS
-        calls = [self._network.call(address, request, timeout_seconds) for address in sidecars]
-        if False in await asyncio.gather(*calls, return_exceptions=True):
+        if not all(await self._call_poolers(move, request, timeout_seconds)):
             raise UnavailableError(
                 f"a transaction through PgBouncer stayed open for more than {grace_seconds:g} s"
             )
+
+    async def _refresh_shards(self) -> None:
+        if not self._shards or self._get_time() - self._refreshed_at > REFRESH_INTERVAL_SECONDS:
+            self._refreshed_at = self._get_time()
+            with contextlib.suppress(TenantshiftError):
+                shards = await self._orchestrators.call(GetPoolers(), REQUEST_TIMEOUT_SECONDS)
+                self._shards = shards or self._shards
+
+    async def _call_poolers(
+        self, move: MoveSpec, request: Request[ReplyT], timeout_seconds: float
+    ) -> list[ReplyT]:
+        """Return the reply for each PgBouncer of the tenant that is running."""
+        if not self._shards:
+            raise UnavailableError("no sidecar has announced the region's PgBouncers")
+        instances = self._shards[get_shard_index(move.tenant, len(self._shards))]
+        calls = (self._call_pooler(instance, request, timeout_seconds) for instance in instances)
+        return [reply for reply in await gather_all(calls) if reply is not None]
+
+    async def _call_pooler(
+        self, instance: PoolerInstance, request: Request[ReplyT], timeout_seconds: float
+    ) -> ReplyT | None:
+        """Return None if the PgBouncer is known to serve nobody."""
+        preferred, failures = self._preferred_sidecars.get(instance), []
+        for address in sorted(instance.sidecar_addresses, key=lambda item: item != preferred):
+            try:
+                reply = await self._network.call(address, request, timeout_seconds)
+            except TenantshiftError as error:
+                failures.append(str(error))
+            else:
+                self._preferred_sidecars[instance] = address
+                return reply
+        if await is_refusing_connections(instance.address, REQUEST_TIMEOUT_SECONDS):
+            return None
+        causes = "; ".join(dict.fromkeys(failures))
+        raise UnavailableError(f"PgBouncer at {instance.address} cannot follow a cutover: {causes}")

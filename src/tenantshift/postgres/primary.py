@@ -10,7 +10,7 @@ from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.directory import Directory
 from tenantshift.postgres.driver import PostgresDriver
 from tenantshift.postgres.transfer.messages import ApplyBatch
-from tenantshift.protocol import postgres
+from tenantshift.protocol import poolers, postgres
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.membership import ServerAssignment
 
@@ -58,5 +58,7 @@ REQUEST_ROUTES: dict[type, Callable[[AgentPrimary], Callable[[Any], Awaitable[An
     postgres.GetDatabaseOwners: lambda primary: primary.directory.get_owners,
     postgres.GetReleaseName: lambda primary: primary.directory.get_release_name,
     postgres.ListUnmanagedDatabases: lambda primary: primary.directory.list_unmanaged_databases,
+    poolers.ConfirmPrimary: lambda primary: primary.directory.confirmer.confirm_primary,
+    poolers.SetPoolMode: lambda primary: primary.directory.set_pool_mode,
     postgres.SetRoleVerifier: lambda primary: primary.directory.set_role_verifier,
 }

@@ -3,7 +3,7 @@
 import asyncio
 
 from tenantshift.postgres.hosts import PrimaryHost, describe_superseded_primary
-from tenantshift.postgres.ledger_store import StoredIdentity, read_ledger
+from tenantshift.postgres.ledger_store import StoredIdentity, read_identity, read_ledger
 from tenantshift.postgres.server import APPLICATION_NAME
 from tenantshift.postgres.session import Session
 from tenantshift.protocol.errors import RefusedError
@@ -14,6 +14,13 @@ from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition
 GENERATIONS_PER_TIMELINE = 10**6
 GENERATIONS_PER_INCARNATION = 10**10
 FAILURE_TIMEOUT_SECONDS = 2.5
+ACTIVITY_POLL_SECONDS = 0.05
+
+_RECENT_QUERIES_QUERY = """
+SELECT pid, query_start FROM pg_stat_activity
+WHERE application_name = %s AND query_start > now() - make_interval(secs => %s)
+    AND datname = current_database() AND usename = session_user AND state = 'idle'
+"""
 
 
 def _compute_generation_floor(incarnation: int, timeline: int) -> int:
@@ -53,16 +60,24 @@ async def wait_for_lease_expiry(host: PrimaryHost, stored: StoredIdentity | None
 
 
 async def is_generation_active(session: Session, generation: int) -> bool:
-    """Whether its agent still reaches the server, although the other agent may not reach it."""
-    return bool(
-        await session.fetch_value(
-            "SELECT true FROM pg_stat_activity "
-            "WHERE application_name = %s AND query_start > now() - make_interval(secs => %s) "
-            "AND datname = current_database() AND usename = session_user AND state = 'idle'",
-            f"{APPLICATION_NAME} {generation}",
-            FAILURE_TIMEOUT_SECONDS,
-        )
-    )
+    """Whether its agent still reaches the server, although the other agent may not reach it.
+
+    That agent must start a query within `FAILURE_TIMEOUT_SECONDS` of the monotonic clock. The
+    server's wall clock can only show that this time has already passed.
+    """
+    get_time = asyncio.get_running_loop().time
+    deadline = get_time() + FAILURE_TIMEOUT_SECONDS
+    arguments = f"{APPLICATION_NAME} {generation}", FAILURE_TIMEOUT_SECONDS
+    if not (first := set(await session.fetch_rows(_RECENT_QUERIES_QUERY, *arguments))):
+        return False
+    while get_time() < deadline:
+        await asyncio.sleep(ACTIVITY_POLL_SECONDS)
+        if not (current := set(await session.fetch_rows(_RECENT_QUERIES_QUERY, *arguments))):
+            break
+        if current - first:
+            return True
+    stored = await read_identity(session)  # The other agent may have taken over meanwhile.
+    return stored is None or stored.position.generation != generation
 
 
 async def find_log_end(

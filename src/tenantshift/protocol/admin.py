@@ -425,7 +425,6 @@ class RegionView(View, frozen=True, kw_only=True):
     write_pause: WritePauseView | None = None
     app_servers: list[AppServerView] = []
     recent_moves: list[MoveView] = []
-    unavailable_poolers: list[str] = []
     problems: list[Problem] = []
 
 

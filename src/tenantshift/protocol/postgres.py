@@ -1,6 +1,5 @@
 """What PostgreSQL agents share with routers, PgBouncer sidecars and orchestrators."""
 
-import contextlib
 import zlib
 from collections.abc import Iterable
 from typing import Literal, NamedTuple
@@ -9,18 +8,16 @@ from urllib.parse import quote
 from msgspec import Struct
 
 from tenantshift.protocol.commands import ServerRequest
-from tenantshift.protocol.errors import TenantshiftError
-from tenantshift.protocol.network import Network, Request
-from tenantshift.protocol.types import CopyId, Footprint, Redirect, ServerEndpoint
+from tenantshift.protocol.types import CopyId, Footprint, Redirect
 
 OWNER_ROLE = "tenant_owner"
 """Owns the databases that `tenant create` and `tenant seed` make."""
 SUPERUSER_ROLE = "postgres"
 """Of the servers that `up` starts."""
 POOLER_ADMIN_ROLE = "tenantshift_sidecar"
+"""Administers PgBouncer. On a server with standbys it has no privilege, and renews leases."""
 CONSOLE_DATABASE = "pgbouncer"
 AGENT_COUNT = SIDECAR_COUNT = 2
-SIDECAR_PROBE_TIMEOUT_SECONDS = 1.0
 CUTOVER_LOCK_KEY = 0x74656E616E747368
 """An advisory lock. A cutover waits for the transactions that hold it in shared mode."""
 CONFIRM_PRIMARY = (
@@ -33,7 +30,7 @@ CONFIRM_PRIMARY = (
 
 A promoted standby commits only once they follow it, and then the old primary waits forever.
 """
-PRIMARY_LEASE_SECONDS = 3
+PRIMARY_LEASE_SECONDS = 4
 """How long PgBouncer can use a confirmation. After a promotion, agents wait this long."""
 LSN_SEQUENCE = 'public."tenantshift.lsn"'
 """Numbers the data API's writes. No table name of that API contains a dot."""
@@ -90,6 +87,9 @@ class DatabaseLocation(Struct, frozen=True, array_like=True):
     generation: int  # as in `PrimaryAddress`
     types_epoch: int = 0
     """The latest epoch that changed type OIDs. Clients may have cached the old ones."""
+    major_version: int = 0
+    timeline: int = 0
+    """PgBouncer needs a lease for this timeline. 0: the server has no standby."""
 
 
 class OwnedLocation(Struct, frozen=True, tag=True):
@@ -119,6 +119,9 @@ class DatabaseDirectory(Struct, frozen=True):
     version: bytes
     locations: dict[str, DatabaseLocation]  # of the active copies, by tenant
     verifiers: dict[str, str]  # password hashes of the login roles that are not superusers
+    used_roles: set[str]  # those that are known to use one of `locations`
+    pool_modes: dict[str, str]  # by tenant, unless it has the default
+    sequence: tuple[int, int]  # higher in a later directory of the server
 
 
 class GetDatabaseDirectory(ServerRequest[DatabaseDirectory | None], frozen=True):
@@ -236,38 +239,3 @@ class PoolerInstance(Struct, frozen=True):
 
 
 PoolerShards = tuple[tuple[PoolerInstance, ...], ...]
-
-
-class AnnouncePoolers(Request[None], frozen=True):
-    """Sidecar to orchestrator, periodically. Orchestrators keep this only in memory."""
-
-    shards: PoolerShards
-
-
-class GetPoolers(Request[PoolerShards], frozen=True):
-    pass
-
-
-class ProbeSidecar(Request[None], frozen=True):
-    pass
-
-
-async def find_sidecar(network: Network, instance: PoolerInstance) -> str | None:
-    """Return the address of a sidecar that answers, and that reaches its PgBouncer."""
-    for address in instance.sidecar_addresses:
-        with contextlib.suppress(TenantshiftError):
-            await network.call(address, ProbeSidecar(), SIDECAR_PROBE_TIMEOUT_SECONDS)
-            return address
-    return None
-
-
-class PauseTenant(Request[bool], frozen=True):
-    """Source to sidecar: queue the tenant's transactions in PgBouncer until the cutover ends.
-
-    The reply is False if transactions were still open after `timeout_seconds`. The sidecar learns
-    the outcome of the cutover through `LocateDatabase`, and resumes by itself.
-    """
-
-    copy: CopyId
-    source: ServerEndpoint
-    timeout_seconds: float

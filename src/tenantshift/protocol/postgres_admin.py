@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, field
 
 from tenantshift.protocol.admin import MAX_BATCH_SIZE, Input, PositiveCount, View
+from tenantshift.protocol.poolers import PoolMode
 
 Patterns = Annotated[list[Annotated[str, Meta(max_length=256)]], Meta(max_length=MAX_BATCH_SIZE)]
 
@@ -50,6 +51,12 @@ class RoleSyncView(View, frozen=True, kw_only=True):
     """The servers that have the role, and now the same password hash for it."""
 
     servers: list[str]
+
+
+class PoolModeSpec(View, frozen=True, kw_only=True):
+    """With `session`, a client keeps its server connection, and a move disconnects it."""
+
+    pool_mode: PoolMode
 
 
 class FindingView(View, frozen=True, kw_only=True):

@@ -57,6 +57,7 @@ class ListRoutes(Request[RouteSet], frozen=True):
     allows_data_token = True
 
     after_tenant: str | None = None
+    allows_incomplete: bool = False  # Otherwise a catalog that is recovering refuses.
 
 
 class RouteChanges(RouteSet, frozen=True):

@@ -44,12 +44,14 @@ async def follow_feed(
             await asyncio.sleep(refresh_interval_seconds)
 
 
-async def list_routes(orchestrators: OrchestratorClient) -> AsyncIterator[RouteSet]:
+async def list_routes(
+    orchestrators: OrchestratorClient, allows_incomplete: bool = False
+) -> AsyncIterator[RouteSet]:
     """Yield every route of the region, page by page. Raises `UnavailableError`."""
-    request = ListRoutes()
+    request = ListRoutes(allows_incomplete=allows_incomplete)
     while (page := await orchestrators.call(request, REPLY_TIMEOUT_SECONDS)).routes:
         yield page
-        request = ListRoutes(after_tenant=page.routes[-1].tenant)
+        request = replace(request, after_tenant=page.routes[-1].tenant)
 
 
 async def _poll_until_answered(

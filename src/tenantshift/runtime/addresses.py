@@ -1,5 +1,7 @@
 """`HOST:PORT` addresses."""
 
+import asyncio
+import contextlib
 import ipaddress
 
 from tenantshift.protocol.errors import InvalidRequestError
@@ -17,3 +19,19 @@ def is_loopback(host: str) -> bool:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:
         return host == "localhost"
+
+
+async def find_local_address(host: str, port: int, timeout_seconds: float) -> str:
+    """Connect and disconnect, and return this side's IP address. Raises `OSError`."""
+    _, writer = await asyncio.wait_for(asyncio.open_connection(host, port), timeout_seconds)
+    with contextlib.closing(writer):
+        return str(writer.get_extra_info("sockname")[0])
+
+
+async def is_refusing_connections(address: str, timeout_seconds: float) -> bool:
+    """Whether the host answers that nothing listens at `address`. A timeout proves nothing."""
+    try:
+        await find_local_address(*split_address(address), timeout_seconds)
+    except OSError as error:
+        return isinstance(error, ConnectionRefusedError)
+    return False

@@ -14,6 +14,7 @@ from tenantshift.launcher.cluster import Cluster
 from tenantshift.launcher.deployment import check_host, install_fleet, read_deployment
 from tenantshift.launcher.fleet_file import read_fleet_file
 from tenantshift.launcher.processes import find_processes, stop_processes
+from tenantshift.launcher.supervisor_restart import replace_supervisor
 from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, TenantshiftError
 
 START_TIMEOUT_SECONDS = 300
@@ -154,7 +155,8 @@ def _restart_processes(session: Session, names: list[str], timeout_seconds: floa
         for name, process in find_processes(session.state).items():
             if name in names:
                 cluster.check_redundancy(name)
-                stop_processes([process])
+                if not replace_supervisor(process, cluster.file.processes, name):
+                    stop_processes([process])
         cluster.start_processes(names)
         cluster.wait_until_healthy(timeout_seconds, session.print_note)
 

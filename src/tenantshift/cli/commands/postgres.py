@@ -6,14 +6,21 @@ from typing import Annotated
 
 import typer
 
-from tenantshift.cli.parameters import parse_server_name
+from tenantshift.cli.parameters import TenantArgument, parse_server_name
 from tenantshift.cli.session import Session
 from tenantshift.launcher.reinstallation import reinstall_instances
 from tenantshift.launcher.secret_files import store_password
 from tenantshift.postgres.instance.settings import Installation
+from tenantshift.protocol.admin import TenantView
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
+from tenantshift.protocol.poolers import PoolMode
 from tenantshift.protocol.postgres import OWNER_ROLE, POOLER_ADMIN_ROLE, SUPERUSER_ROLE
-from tenantshift.protocol.postgres_admin import FindingView, RoleSyncSpec, RoleSyncView
+from tenantshift.protocol.postgres_admin import (
+    FindingView,
+    PoolModeSpec,
+    RoleSyncSpec,
+    RoleSyncView,
+)
 from tenantshift.protocol.types import ServerState
 
 
@@ -72,6 +79,22 @@ def set_role_password(
     with session.state.acquire_lock():
         store_password(session.state, role, password)
     session.print_result({"role": role}, f"Stored the password of {role}. It applies within 2 s.")
+
+
+def set_pool_mode(
+    session: Session,
+    name: TenantArgument,
+    pool_mode: Annotated[PoolMode, typer.Argument(metavar="MODE")],
+) -> None:
+    """Choose how PgBouncer pools a tenant's connections: `transaction` (default) or `session`.
+
+    With `session`, a client keeps its settings, locks and notifications, and a move disconnects
+    it between two transactions.
+    """
+    client, _ = session.fleet.find_resource(f"/v1/tenants/{name}", TenantView)
+    spec = PoolModeSpec(pool_mode=pool_mode)
+    client.call("PUT", f"/v1/tenants/{name}/pool-mode", PoolModeSpec, spec)
+    session.print_result(spec, f"{name} has {pool_mode} pooling. It applies within 2 s.")
 
 
 def reinstall_server(

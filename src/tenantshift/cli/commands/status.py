@@ -99,8 +99,6 @@ def _list_region_problems(
     for operation in operations:
         if operation.state == admin.OperationState.BLOCKED:
             yield f"{operation.id} is blocked; run `tenantshift show {operation.id}`"
-    for address in region.unavailable_poolers:
-        yield f"the PgBouncer at {address} or both of its sidecars do not answer"
     for app in region.app_servers:
         if not app.healthy:
             lag = formatting.format_duration(app.lag_seconds)

@@ -13,7 +13,6 @@ from tenantshift.orchestrator.admin.attempts import transact_unless_repeated
 from tenantshift.orchestrator.admin.audit import run_audit
 from tenantshift.orchestrator.admin.moves import MoveAdmin
 from tenantshift.orchestrator.core import Core
-from tenantshift.orchestrator.poolers import list_unavailable_poolers
 from tenantshift.orchestrator.routing import RoutingService
 from tenantshift.protocol import admin
 
@@ -39,7 +38,6 @@ class RegionAdmin:
             write_pause=_summarize_write_pauses(moves),
             app_servers=await self._routing.list_app_servers(),
             recent_moves=list(map(self._moves.build_view, moves[:RECENT_MOVE_COUNT])),
-            unavailable_poolers=await list_unavailable_poolers(self._core),
             problems=await self._core.problems.list_problems(),
         )
 

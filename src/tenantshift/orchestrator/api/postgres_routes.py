@@ -5,6 +5,7 @@ from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.routes import RouteTable
 from tenantshift.protocol import admin, postgres_admin
 from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.poolers import SetPoolMode
 from tenantshift.protocol.postgres import GetReleaseName
 from tenantshift.protocol.types import CopyId
 
@@ -52,6 +53,21 @@ async def release_tenant(
     )
     await services.tenants.delete_tenant(name, epoch=body.epoch, keep_data=True)
     return postgres_admin.ReleaseView(server=tenant.server, database=database)
+
+
+@routes.add_route("PUT", "/v1/tenants/{name}/pool-mode")
+async def set_pool_mode(
+    context: AdminContext, name: admin.Name, body: postgres_admin.PoolModeSpec
+) -> postgres_admin.PoolModeSpec:
+    """Choose how PgBouncer pools a tenant's connections."""
+    services = context.get_services()
+    tenant = await services.tenants.get_tenant(name)
+    recipient = adoption.get_postgres_recipient(services.core, tenant.server)
+    if tenant.move_id:
+        raise RefusedError(f"tenant {name} is moving: wait for {tenant.move_id}, or cancel it")
+    request = SetPoolMode(CopyId(name, tenant.epoch), body.pool_mode, **recipient)
+    await services.core.commands.send(request)
+    return body
 
 
 @routes.add_route("POST", "/v1/servers/{name}/sync-role")

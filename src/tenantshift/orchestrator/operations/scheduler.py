@@ -32,10 +32,11 @@ from tenantshift.orchestrator.operations.records import (
     OperationStoppedError,
     read_running_operation,
 )
+from tenantshift.orchestrator.poolers import find_pooler_hold
 from tenantshift.planner.dispatch import MoveQueue, Priority, ServerSlots, dispatch_moves
 from tenantshift.planner.fleet import PlannedMove
 from tenantshift.protocol.admin import OperationState
-from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.errors import TenantshiftError, UnavailableError
 from tenantshift.protocol.types import Footprint, Strategy
 
 # Heartbeats are not catalog changes, so a server's availability is polled.
@@ -190,6 +191,8 @@ class MoveScheduler:
             options.guard(transaction, read_running_operation(transaction, options.operation_id))
 
         keys = [OPERATIONS[options.operation_id], *options.guard_keys]
+        if reason := find_pooler_hold(self._core, move.source, move.tenant):
+            raise UnavailableError(reason)
         self.gates.check_disk_space(move)
         record = self._operations.get(options.operation_id)
         if record and not record.allows_downgrade:

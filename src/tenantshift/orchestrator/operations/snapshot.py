@@ -16,6 +16,7 @@ from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.fleet import Fleet as FleetView
 from tenantshift.orchestrator.operations.move_history import MoveHistory
+from tenantshift.orchestrator.poolers import find_pooler_hold
 from tenantshift.planner.failures import FailurePolicy
 from tenantshift.planner.fleet import Constraints, Fleet, Inventory, PlannedMove, Server
 from tenantshift.planner.placement import place_new_tenants
@@ -317,4 +318,6 @@ class SnapshotReader:
             if entry := source.entries.get(usage.tenant):
                 snapshot.add_tenant(usage, entry)
                 placed.append(usage)
+                if reason := find_pooler_hold(self._core, name, usage.tenant):
+                    snapshot.constraints.delayed[usage.tenant] = reason
         return snapshot.build_inventory(placed)

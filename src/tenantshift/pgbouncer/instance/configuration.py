@@ -1,11 +1,11 @@
 """The main configuration file of a PgBouncer."""
 
 from collections.abc import Mapping
+from pathlib import Path
 
-from tenantshift.pgbouncer.console import format_socket_directory
-from tenantshift.pgbouncer.files import DATABASES_FILE_NAME, USERS_FILE_NAME
+from tenantshift.pgbouncer.instance.console import format_socket_directory
+from tenantshift.pgbouncer.instance.files import DATABASES_FILE_NAME, USERS_FILE_NAME
 from tenantshift.pgbouncer.instance.settings import PoolerSettings
-from tenantshift.pgbouncer.primary_check import MAX_CHECK_AGE_SECONDS, PRIMARY_CHECK
 from tenantshift.protocol.postgres import POOLER_ADMIN_ROLE
 from tenantshift.runtime.tls import CERTIFICATE_FILE_NAME, KEY_FILE_NAME
 
@@ -15,12 +15,10 @@ _PARAMETERS = {
     "auth_file": USERS_FILE_NAME,
     "admin_users": POOLER_ADMIN_ROLE,
     "max_client_conn": "10000",
-    "server_idle_timeout": str(MAX_CHECK_AGE_SECONDS),
     # After a failed or interrupted login, a pool disconnects clients until it has tried again.
     "server_login_retry": "0.05",
     "server_tls_sslmode": "prefer",
-    "server_check_query": PRIMARY_CHECK,
-    "server_check_delay": "0",  # before each transaction
+    "server_fast_close": "1",  # A route change ends the idle clients of session pooling.
     # Queries that wait for a lost primary can occupy the whole pool.
     "reserve_pool_size": "5",
     "tcp_keepidle": "5",
@@ -37,6 +35,11 @@ _TLS_PARAMETERS = {
     "client_tls_cert_file": CERTIFICATE_FILE_NAME,
     "client_tls_key_file": KEY_FILE_NAME,
     "server_tls_sslmode": "require",
+}
+_SERVER_TLS_FILES = {
+    "server_tls_ca_file": "sslrootcert",
+    "server_tls_cert_file": "sslcert",
+    "server_tls_key_file": "sslkey",
 }
 UNLOADABLE_TLS_PARAMETERS = {"client_tls_sslmode": "require", "client_tls_key_file": ""}
 """With these, a RELOAD logs an error and keeps the TLS settings that PgBouncer started with."""
@@ -56,3 +59,13 @@ def build_parameters(settings: PoolerSettings, host: str, port: int) -> dict[str
 def format_main_file(parameters: Mapping[str, str]) -> str:
     lines = "".join(f"{name} = {value}\n" for name, value in parameters.items())
     return f"[pgbouncer]\n{lines}%include {DATABASES_FILE_NAME}\n"
+
+
+def build_server_parameters(parameters: Mapping[str, str], directory: Path) -> dict[str, str]:
+    """Return the libpq parameters that match PgBouncer's TLS settings toward servers."""
+    paths = {
+        libpq_name: str(directory / parameters[name])
+        for name, libpq_name in _SERVER_TLS_FILES.items()
+        if parameters.get(name)
+    }
+    return {"sslmode": parameters["server_tls_sslmode"], **paths}

@@ -1,10 +1,15 @@
 """Flags of a PgBouncer supervisor."""
 
+import signal
 from typing import Annotated
 
 from msgspec import Meta, field
 
 from tenantshift.runtime.settings import ProcessSettings
+
+RESTART_FILE_NAME = "restart.json"
+RESTART_SIGNAL = signal.SIGUSR1
+"""See the module `handover`."""
 
 
 class PoolerSettings(ProcessSettings, frozen=True, kw_only=True):

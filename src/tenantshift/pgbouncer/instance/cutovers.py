@@ -1,0 +1,170 @@
+"""Pauses a tenant in PgBouncer, follows its cutover, and resumes it. It needs no sidecar to end."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+
+import structlog
+
+from tenantshift.concurrency.retry import retry_transient_errors
+from tenantshift.pgbouncer.instance.console import Console
+from tenantshift.pgbouncer.instance.disconnection import identify_socket
+from tenantshift.pgbouncer.instance.pooler import CutoverPause, Pooler
+from tenantshift.protocol.errors import RefusedError, TenantshiftError, UnavailableError
+from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.network import Network
+from tenantshift.protocol.poolers import PauseTenant
+from tenantshift.protocol.postgres import DatabaseLocation
+from tenantshift.protocol.server_client import ServerClient
+from tenantshift.protocol.types import Redirect, ServerEndpoint
+from tenantshift.router.postgres_pool import locate_database
+from tenantshift.router.route_cache import Destination
+
+POLL_INTERVAL_SECONDS = 0.003
+LOCATE_RETRY_SECONDS = 0.05
+MAX_PAUSE_SECONDS = 30.0
+"""After this, queued clients get the server's error rather than no answer."""
+
+logger = structlog.get_logger()
+
+
+class CutoverFollower:
+    """`acquire_lease` returns once a route to the location is usable, or after a short timeout."""
+
+    def __init__(
+        self,
+        network: Network,
+        console: Console,
+        pooler: Pooler,
+        default_pool_mode: str,
+        acquire_lease: Callable[[DatabaseLocation, ServerEndpoint], Awaitable[None]],
+    ) -> None:
+        self._client = ServerClient(network)
+        self._console = console
+        self._pooler = pooler
+        self._default_pool_mode = default_pool_mode
+        self._acquire_lease = acquire_lease
+        self._get_time = asyncio.get_running_loop().time
+        self._tasks: dict[str, asyncio.Task[None]] = {}
+        self._locating: set[str] = set()  # the tenants whose task can be cancelled
+
+    async def pause_tenant(self, request: PauseTenant) -> bool:
+        """Return whether the tenant's transactions have ended."""
+        tenant = request.copy.tenant
+        deadline = self._get_time() + request.timeout_seconds
+        while tenant in self._tasks and tenant not in self._locating:
+            if self._get_time() > deadline:
+                return False
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        if tenant in self._locating:  # It stays paused.
+            self._locating.remove(tenant)
+            self._tasks[tenant].cancel()
+        is_idle: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        self._tasks[tenant] = asyncio.create_task(self._run_cutover(request, deadline, is_idle))
+        return await is_idle
+
+    async def _run_cutover(
+        self, request: PauseTenant, deadline: float, is_idle: "asyncio.Future[bool]"
+    ) -> None:
+        tenant, pauses = request.copy.tenant, self._pooler.pauses
+        if tenant not in pauses or pauses[tenant].epoch < request.copy.epoch:
+            pauses[tenant] = CutoverPause(request.copy.epoch)
+        try:
+            await self._stop_server_logins(tenant, deadline - request.timeout_seconds / 2)
+            reach_failpoint("sidecar.before_pause")
+            pauses[tenant].is_paused = True
+            await self._pooler.apply_changes()
+            if self._pooler.table.pool_modes.get(tenant, self._default_pool_mode) == "session":
+                await self._end_sessions(tenant, deadline, is_idle)
+            else:
+                is_idle.set_result(await self._wait_for_connections(tenant, "active", deadline))
+        except TenantshiftError as error:
+            if not is_idle.done():
+                is_idle.set_exception(error)
+        self._locating.add(tenant)
+        with contextlib.suppress(TimeoutError, RefusedError):
+            await asyncio.wait_for(self._follow_cutover(request), MAX_PAUSE_SECONDS)
+        self._locating.remove(tenant)
+        del pauses[tenant], self._tasks[tenant]
+        try:
+            await self._pooler.apply_changes()
+        except TenantshiftError as error:
+            logger.warning("resume_delayed", tenant=tenant, error=str(error))
+
+    async def _stop_server_logins(self, tenant: str, deadline: float) -> None:
+        """PAUSE interrupts a server login. PgBouncer then refuses queries until one succeeds."""
+        rows = await self._console.run_command("SHOW SERVERS")
+        if any(row["database"] == tenant for row in rows):
+            # Existing connections stay, and 0 means no limit.
+            self._pooler.pauses[tenant].options["max_db_connections"] = "1"
+            await self._pooler.apply_changes()
+            await self._wait_for_connections(tenant, "new", deadline)
+
+    async def _wait_for_connections(self, tenant: str, state: str, deadline: float) -> bool:
+        """Return whether no server connection of the tenant was left in `state`."""
+        while any(
+            (row["database"], row["state"]) == (tenant, state)
+            for row in await self._console.run_command("SHOW SERVERS")
+        ):
+            if self._get_time() > deadline:
+                return False
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        return True
+
+    async def _end_sessions(
+        self, tenant: str, deadline: float, is_idle: "asyncio.Future[bool]"
+    ) -> None:
+        """Disconnect each client that has a session, between two of its transactions.
+
+        `server_fast_close` ends the idle ones. Under transaction pooling, a busy one loses its
+        session when its transaction ends, and must be disconnected before the tenant resumes.
+        """
+        options = self._pooler.pauses[tenant].options
+        sessions = await self._list_clients(tenant, has_server=True)
+        has_ended = not sessions
+        try:
+            if sessions:
+                options["pool_mode"] = "transaction"
+                await self._pooler.apply_changes()
+                await self._console.run_command(f'RECONNECT "{tenant}"')
+                has_ended = await self._wait_for_connections(tenant, "active", deadline)
+            if not has_ended:
+                is_idle.set_result(False)
+                del options["pool_mode"]
+                await self._pooler.apply_changes()
+            if sessions & await self._list_clients(tenant, has_server=False):
+                options["pool_mode"] = "transaction"
+                await self._pooler.apply_changes()
+                await self._wait_for_connections(tenant, "active", deadline + MAX_PAUSE_SECONDS)
+                await self._pooler.apply_changes(disconnected=[tenant])
+        except TenantshiftError:
+            await retry_transient_errors(lambda: self._pooler.apply_changes([tenant]))
+            raise
+        finally:
+            options.pop("pool_mode", None)
+        if has_ended:
+            is_idle.set_result(True)
+
+    async def _list_clients(self, tenant: str, has_server: bool) -> set[tuple[str, str, str]]:
+        return {
+            identify_socket(row)
+            for row in await self._console.run_command("SHOW CLIENTS")
+            if row["database"] == tenant and bool(row["link"]) == has_server
+        }
+
+    async def _follow_cutover(self, request: PauseTenant) -> None:
+        """Return once the tenant is no longer frozen, and the table has its location."""
+        tenant, table = request.copy.tenant, self._pooler.table
+        destination = Destination(request.source, request.copy.epoch, b"")
+        while tenant not in table.locations or table.locations[tenant].epoch <= request.copy.epoch:
+            try:
+                reply = await locate_database(self._client, tenant, destination)
+            except UnavailableError:
+                await asyncio.sleep(LOCATE_RETRY_SECONDS)
+                continue
+            if isinstance(reply, Redirect):
+                destination = Destination(reply.target, reply.epoch, reply.token)
+            else:
+                await self._acquire_lease(reply.location, destination.endpoint)
+                table.add_location(tenant, reply.location, destination.endpoint)
+                return

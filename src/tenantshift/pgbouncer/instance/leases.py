@@ -1,0 +1,152 @@
+"""Renews a lease for each primary that has standbys. See journal/postgres-reads.md.
+
+A lease starts before a synchronous commit on the primary. A superseded primary cannot commit, and
+agents serve its successor only `PRIMARY_LEASE_SECONDS` after that one has committed.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable, Container, Mapping
+from typing import NamedTuple
+
+import psycopg
+import structlog
+
+from tenantshift.concurrency.wakeup import Wakeup
+from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.network import Network
+from tenantshift.protocol.poolers import TIMELINE_QUERY, ConfirmPrimary
+from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS, DatabaseLocation
+from tenantshift.protocol.server_client import ServerClient
+from tenantshift.protocol.types import ServerEndpoint
+from tenantshift.router.postgres_primary import confirm_primary
+from tenantshift.runtime.libpq import NETWORK_TIMEOUTS, describe_error, open_connection
+
+RENEWAL_INTERVAL_SECONDS = 0.5
+AGENT_TIMEOUT_SECONDS = 0.6
+DIRECT_RENEWAL_AGE_SECONDS = 1.25
+"""When the agents have renewed nothing for this long, the supervisor commits by itself."""
+DIRECT_RENEWAL_INTERVAL_SECONDS = 0.25
+RETENTION_SECONDS = 5.0
+
+logger = structlog.get_logger()
+
+
+def get_boot_time() -> float:
+    """Monotonic, and it advances while the host is suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+class PrimaryKey(NamedTuple):
+    host: str
+    port: int
+    timeline: int
+
+    @classmethod
+    def from_location(cls, location: DatabaseLocation) -> "PrimaryKey":
+        return cls(location.host, location.port, location.timeline)
+
+
+class _RenewedLease:
+    def __init__(self, key: PrimaryKey, expiry: float, notify: Callable[[], None]) -> None:
+        self.expiry = expiry
+        self.endpoint: ServerEndpoint | None = None
+        self.requested_at = get_boot_time()
+        self.is_granted = asyncio.Event()
+        self.tasks: list[asyncio.Task[None]] = []
+        self._key = key
+        self._notify = notify
+        self._database = "postgres"
+
+    def _extend(self, start_time: float) -> None:
+        self.expiry = max(self.expiry, start_time + PRIMARY_LEASE_SECONDS)
+        self.is_granted.set()
+        self._notify()
+
+    async def renew_through_agents(self, client: ServerClient) -> None:
+        while True:
+            start_time = get_boot_time()
+            if endpoint := self.endpoint:
+                request = ConfirmPrimary(server=endpoint.name, incarnation=endpoint.incarnation)
+                with contextlib.suppress(TenantshiftError):
+                    reply = await client.call(endpoint, request, AGENT_TIMEOUT_SECONDS)
+                    if (reply.host, reply.port, reply.timeline) == self._key:
+                        self._database = reply.maintenance_database
+                        self._extend(start_time - reply.age_seconds)
+            await asyncio.sleep(start_time + RENEWAL_INTERVAL_SECONDS - get_boot_time())
+
+    async def renew_directly(self, get_parameters: Callable[[], Mapping[str, str]]) -> None:
+        """Keep clients served while no agent answers."""
+        last_error = None
+        while True:
+            await asyncio.sleep(DIRECT_RENEWAL_INTERVAL_SECONDS)
+            if self._get_age_seconds() > DIRECT_RENEWAL_AGE_SECONDS:
+                try:
+                    await self._commit_until_agents_renew(get_parameters())
+                except psycopg.Error as error:
+                    if last_error != (last_error := describe_error(error)):
+                        logger.warning("lease_renewal_failed", primary=self._key, error=last_error)
+
+    def _get_age_seconds(self) -> float:
+        return get_boot_time() - (self.expiry - PRIMARY_LEASE_SECONDS)
+
+    async def _commit_until_agents_renew(self, parameters: Mapping[str, str]) -> None:
+        """A commit has no timeout: an abandoned one would keep its backend until it ends."""
+        host, port, timeline = self._key
+        connection = await open_connection(
+            host=host,
+            port=port,
+            dbname=self._database,
+            tcp_user_timeout=5000,
+            **NETWORK_TIMEOUTS,
+            **parameters,
+        )
+        try:
+            if await (await connection.execute(TIMELINE_QUERY)).fetchone() != (timeline,):
+                return
+            own_expiry = self.expiry
+            while self.expiry == own_expiry:
+                start_time = get_boot_time()
+                await confirm_primary(connection)
+                self._extend(start_time)
+                own_expiry = self.expiry
+                await asyncio.sleep(RENEWAL_INTERVAL_SECONDS)
+        finally:
+            connection.pgconn.finish()
+
+
+class PrimaryLeases:
+    """`get_parameters` returns the libpq parameters of a direct renewal, without the address."""
+
+    def __init__(self, network: Network, get_parameters: Callable[[], Mapping[str, str]]) -> None:
+        self._client = ServerClient(network)
+        self._get_parameters = get_parameters
+        self._leases: dict[PrimaryKey, _RenewedLease] = {}
+        self.renewal = Wakeup()
+
+    def get_expiry(self, key: PrimaryKey) -> float:
+        """In the clock of `get_boot_time`. It never decreases while the lease is retained."""
+        return self._leases[key].expiry if key in self._leases else 0.0
+
+    def request_lease(
+        self, key: PrimaryKey, endpoint: ServerEndpoint | None, expiry: float = 0.0
+    ) -> None:
+        if (lease := self._leases.get(key)) is None:
+            self._leases[key] = lease = _RenewedLease(key, expiry, self.renewal.notify)
+            lease.tasks = [
+                asyncio.create_task(lease.renew_through_agents(self._client)),
+                asyncio.create_task(lease.renew_directly(self._get_parameters)),
+            ]
+        lease.endpoint, lease.requested_at = endpoint or lease.endpoint, get_boot_time()
+
+    async def wait_for_first_grant(self, key: PrimaryKey, timeout_seconds: float) -> None:
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._leases[key].is_granted.wait(), timeout_seconds)
+
+    def release_others(self, retained: Container[PrimaryKey]) -> None:
+        oldest_time = get_boot_time() - RETENTION_SECONDS
+        for key, lease in list(self._leases.items()):
+            if key not in retained and lease.requested_at < oldest_time:
+                for task in self._leases.pop(key).tasks:
+                    task.cancel()

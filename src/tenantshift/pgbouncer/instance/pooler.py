@@ -1,0 +1,292 @@
+"""Makes one running PgBouncer follow its route table, the primaries' leases and the cutovers."""
+
+import asyncio
+import contextlib
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable, Collection, Mapping
+from pathlib import Path
+
+import structlog
+from msgspec import Struct
+from msgspec.structs import replace
+
+from tenantshift.concurrency.wakeup import Wakeup
+from tenantshift.pgbouncer.instance import files
+from tenantshift.pgbouncer.instance.child import WatchdogProcess
+from tenantshift.pgbouncer.instance.console import (
+    MAX_COMMANDS_PER_WRITE,
+    Console,
+    ConsoleTimeoutError,
+)
+from tenantshift.pgbouncer.instance.disconnection import ClientDisconnector
+from tenantshift.pgbouncer.instance.leases import PrimaryKey, PrimaryLeases, get_boot_time
+from tenantshift.pgbouncer.instance.route_table import RouteTable
+from tenantshift.protocol.errors import RefusedError, TenantshiftError, UnavailableError
+from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.postgres import DatabaseLocation
+
+FENCE_MARGIN_SECONDS = 1.5
+"""This long before a lease expires, its tenants' new transactions start to queue."""
+DISCONNECT_MARGIN_SECONDS = 1.0
+"""This long before, the tenants that still have a transaction open are disconnected."""
+CHECK_INTERVAL_SECONDS = 0.1
+PAUSE_REPLY_SECONDS = 0.02
+"""The reply to PAUSE also waits for the open transactions of every paused tenant."""
+FENCED_HOST = "/nonexistent/lease-expired"
+"""A socket directory. Unlike a pause, this route cannot be undone at the console."""
+
+logger = structlog.get_logger()
+
+
+class CutoverPause(Struct):
+    """Applies while the tenant's route has `epoch`."""
+
+    epoch: int
+    is_paused: bool = False
+    options: dict[str, str] = {}  # of the tenant's entry in the databases file
+
+
+class LoadedState(Struct):
+    """What the running PgBouncer has."""
+
+    locations: dict[str, DatabaseLocation] = {}
+    fenced_tenants: set[str] = set()
+    paused_tenants: set[str] = set()
+    usable_primaries: set[PrimaryKey] = set()
+    connected_tenants: dict[PrimaryKey, set[str]] = {}
+    """Those that may have a route or a connection to the primary. The watchdog covers its lease."""
+
+
+class Pooler:
+    """`tracks_server_parameters`: PgBouncer caches parameters that only newer servers have."""
+
+    def __init__(
+        self,
+        directory: Path,
+        console: Console,
+        leases: PrimaryLeases,
+        get_passwords: Callable[[], Mapping[str, str]],
+        tracks_server_parameters: bool,
+    ) -> None:
+        self._directory = directory
+        self._console = console
+        self._leases = leases
+        self._get_passwords = get_passwords
+        self._tracks_server_parameters = tracks_server_parameters
+        self._disconnector = ClientDisconnector(console)
+        self.table: RouteTable = files.read_route_table(directory)
+        self.pauses: dict[str, CutoverPause] = {}
+        self.loaded = LoadedState()
+        self.table_update = Wakeup()
+        self._lock = asyncio.Lock()
+        self._watchdog: WatchdogProcess | None = None
+        self._deadline_lock = asyncio.Lock()
+        self._deadline: float | None = None
+        self._required: dict[PrimaryKey, set[str]] = {}  # the tenants of each primary
+        self._loaded_files: dict[str, str] = {}
+        self._loaded_passwords: Mapping[str, str] = {}
+        self._is_outdated = True
+
+    def request_leases(self) -> Collection[PrimaryKey]:
+        required = defaultdict(set)
+        for tenant, location in self.table.locations.items():
+            if location.timeline:
+                required[PrimaryKey.from_location(location)].add(tenant)
+        self._required = dict(required)
+        for key, tenants in required.items():
+            server = self.table.servers[next(iter(tenants))]
+            self._leases.request_lease(key, self.table.endpoints.get(server))
+        return required.keys()
+
+    async def start_pgbouncer(self, watchdog: WatchdogProcess) -> None:
+        async with self._lock:
+            self.loaded, self._watchdog = LoadedState(), None
+            self.table.verifiers = {r: value for r, value in self.table.verifiers.items() if value}
+            self._loaded_files, self._is_outdated = {}, True
+            self.loaded, self._loaded_files = await self._write_files()
+            self.loaded.paused_tenants.clear()
+            await self.adopt_pgbouncer(watchdog)
+
+    async def adopt_pgbouncer(self, watchdog: WatchdogProcess) -> None:
+        self._watchdog, self._deadline = watchdog, -1.0
+        await self._update_deadline()
+
+    @contextlib.asynccontextmanager
+    async def stop_changes(self) -> AsyncIterator[None]:
+        """Enter once no cutover or update is in progress. `loaded` is then exact."""
+        while True:
+            async with self._lock, self._deadline_lock:
+                if not (self.pauses or self._is_outdated) and self._disconnector.is_idle:
+                    yield
+                    return
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+
+    async def apply_changes(self, disconnected: Collection[str] = ()) -> None:
+        """Load `table` and `pauses`, and end the clients of the `disconnected` tenants.
+
+        After a failure, `enforce_leases` loads them.
+        """
+        async with self._lock:
+            self._is_outdated = True
+            self.table_update.notify()
+            await self._load_state(disconnected)
+            self._is_outdated = False
+
+    async def enforce_leases(self) -> None:
+        """Run forever. Whenever this fails or is late, the watchdog ends PgBouncer."""
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+            self._leases.release_others(self._required.keys() | self.loaded.connected_tenants)
+            try:
+                if (
+                    self._is_outdated
+                    or self._list_usable_primaries() != self.loaded.usable_primaries
+                    or self._get_passwords() != self._loaded_passwords
+                ):
+                    await self.apply_changes()
+                if self.loaded.connected_tenants.keys() - self.loaded.usable_primaries:
+                    await self._end_fenced_connections()
+            except TenantshiftError as error:
+                logger.warning("pgbouncer_update_failed", error=str(error))
+
+    async def extend_deadline(self) -> None:
+        """Run forever. It never waits for PgBouncer."""
+        while True:
+            await self._leases.renewal.wait()
+            with contextlib.suppress(UnavailableError):
+                await self._update_deadline()
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+
+    def _has_lease(self, key: PrimaryKey, margin_seconds: float) -> bool:
+        return self._leases.get_expiry(key) > get_boot_time() + margin_seconds
+
+    def _list_usable_primaries(self) -> set[PrimaryKey]:
+        return {key for key in self._required if self._has_lease(key, FENCE_MARGIN_SECONDS)}
+
+    async def _update_deadline(self) -> None:
+        async with self._deadline_lock:
+            expiries = map(self._leases.get_expiry, self.loaded.connected_tenants)
+            if self._watchdog and (deadline := min(expiries, default=None)) != self._deadline:
+                await self._watchdog.set_deadline(deadline)
+                self._deadline = deadline
+
+    async def _write_files(self) -> tuple[LoadedState, dict[str, str]]:
+        """Return the state after the next RELOAD, and the contents of the files."""
+        self.request_leases()
+        usable = self._list_usable_primaries()
+        state = LoadedState(dict(self.table.locations), usable_primaries=usable)
+        for key, tenants in self._required.items():
+            if key in usable:
+                self.loaded.connected_tenants.setdefault(key, set()).update(tenants)
+            else:
+                state.fenced_tenants |= tenants
+        state.connected_tenants = self.loaded.connected_tenants | {
+            key: self._required[key] for key in usable
+        }
+        state.paused_tenants |= state.fenced_tenants
+        entries = {tenant: self._format_entry(tenant, state) for tenant in state.locations}
+        self._loaded_passwords = self._get_passwords()
+        contents = {
+            files.USERS_FILE_NAME: files.format_users(self.table.verifiers, self._loaded_passwords),
+            files.DATABASES_FILE_NAME: files.format_databases(entries),
+        }
+        await self._update_deadline()  # before any RELOAD can read the new routes
+        for name, text in contents.items():
+            if text != self._loaded_files.get(name):
+                self._loaded_files.pop(name, None)
+                files.write_derived_file(self._directory / name, text)
+        return state, contents
+
+    def _format_entry(self, tenant: str, state: LoadedState) -> str:
+        """Also adds the tenant to the paused ones of `state`, if it is in a cutover."""
+        location, options = state.locations[tenant], {}
+        if pool_mode := self.table.pool_modes.get(tenant):
+            options["pool_mode"] = pool_mode
+        if (pause := self.pauses.get(tenant)) and pause.epoch == location.epoch:
+            options |= pause.options
+            if pause.is_paused:
+                state.paused_tenants.add(tenant)
+        if tenant in state.fenced_tenants:
+            location = replace(location, host=FENCED_HOST)
+        return files.format_database(location, options)
+
+    async def _load_state(self, disconnected: Collection[str]) -> None:
+        state, contents = await self._write_files()
+        loaded = self.loaded
+        changes = {
+            tenant: (old, new)
+            for tenant, new in state.locations.items()
+            if (old := loaded.locations.get(tenant, new)) is not new and old != new
+        }
+        if any(new.epoch > old.epoch for old, new in changes.values()):
+            reach_failpoint("sidecar.before_resume")
+        await self._pause_tenants(state.paused_tenants & loaded.locations.keys())
+        invalidated = {t for t, change in changes.items() if self._invalidates_clients(*change)}
+        for tenant in invalidated.union(disconnected):
+            loaded.paused_tenants.add(tenant)
+            await self._disconnector.disconnect_clients(tenant)
+        resumed = loaded.paused_tenants - state.paused_tenants
+        # One batch: on a new route, a client's login starts a server login, which a pause ends.
+        commands = [
+            *(["RELOAD"] if contents != self._loaded_files else []),
+            *(f'RECONNECT "{t}"' for t, change in changes.items() if _is_address_reused(*change)),
+            *(f'RESUME "{tenant}"' for tenant in resumed),
+        ]
+        results = await self._console.run_batch(commands)
+        if commands[:1] == ["RELOAD"] and results[0] is None:
+            raise RefusedError("PgBouncer refused RELOAD: see its log")
+        if state.fenced_tenants != loaded.fenced_tenants:
+            logger.warning("fenced_tenants_changed", tenant_count=len(state.fenced_tenants))
+        expected_pauses, state.paused_tenants = (
+            state.paused_tenants,
+            loaded.paused_tenants - resumed,
+        )
+        self.loaded, self._loaded_files = state, contents
+        await self._pause_tenants(expected_pauses)  # those that had no entry
+
+    async def _pause_tenants(self, tenants: set[str]) -> None:
+        names = list(tenants - self.loaded.paused_tenants)
+        self.loaded.paused_tenants.update(names)
+        batches = [
+            [f'PAUSE "{name}"' for name in names[index : index + MAX_COMMANDS_PER_WRITE]]
+            for index in range(0, len(names), MAX_COMMANDS_PER_WRITE)
+        ]
+        try:
+            for batch in batches:
+                with contextlib.suppress(ConsoleTimeoutError):
+                    await self._console.run_batch(batch, PAUSE_REPLY_SECONDS)
+        except UnavailableError:
+            self.loaded.paused_tenants.difference_update(names)
+            raise
+
+    def _invalidates_clients(self, old: DatabaseLocation, new: DatabaseLocation) -> bool:
+        """Whether clients have cached type OIDs, or PgBouncer parameters, that `new` lacks."""
+        is_downgrade = new.major_version < old.major_version
+        return new.types_epoch > old.epoch or (is_downgrade and self._tracks_server_parameters)
+
+    async def _end_fenced_connections(self) -> None:
+        """A fenced route starts no transaction, but a connection in use could chain another."""
+        async with self._lock:
+            if self._is_outdated:
+                return
+            rows = await self._console.run_command("SHOW SERVERS")
+            busy = {
+                r["database"] for r in rows if (r["state"], r["close_needed"]) == ("active", "1")
+            }
+            connected = self.loaded.connected_tenants
+            for key in connected.keys() - self.loaded.usable_primaries:
+                if not self._has_lease(key, DISCONNECT_MARGIN_SECONDS):
+                    for tenant in connected[key] & busy:
+                        self.loaded.paused_tenants.add(tenant)
+                        self._is_outdated = True
+                        await self._disconnector.disconnect_clients(tenant)
+                elif connected[key] & busy:
+                    continue
+                del connected[key]
+            await self._update_deadline()
+
+
+def _is_address_reused(old: DatabaseLocation, new: DatabaseLocation) -> bool:
+    """Whether another primary has the same address, as behind a virtual IP address."""
+    is_same_address = (old.host, old.port, old.epoch) == (new.host, new.port, new.epoch)
+    return is_same_address and 0 < old.timeline < new.timeline

@@ -1,0 +1,115 @@
+"""The supervisor's requests, and the stored copy of its route table."""
+
+import asyncio
+import secrets
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+
+import structlog
+
+from tenantshift.pgbouncer import messages
+from tenantshift.pgbouncer.instance import files
+from tenantshift.pgbouncer.instance.console import Console
+from tenantshift.pgbouncer.instance.cutovers import CutoverFollower
+from tenantshift.pgbouncer.instance.leases import PrimaryKey, PrimaryLeases
+from tenantshift.pgbouncer.instance.pooler import Pooler
+from tenantshift.protocol.network import Dispatcher, Network
+from tenantshift.protocol.poolers import PauseTenant
+from tenantshift.protocol.postgres import DatabaseLocation
+from tenantshift.protocol.problems import Problem
+from tenantshift.protocol.routing import RouteSet
+from tenantshift.protocol.types import ServerEndpoint
+from tenantshift.runtime.child_process import write_service_file
+
+LEASE_WAIT_SECONDS = 0.5
+STORE_INTERVAL_SECONDS = 0.2
+MAX_REPORTED_CONFLICTS = 10
+
+logger = structlog.get_logger()
+
+
+class PoolerService:
+    def __init__(
+        self,
+        network: Network,
+        console: Console,
+        pooler: Pooler,
+        leases: PrimaryLeases,
+        default_pool_mode: str,
+        get_passwords: Callable[[], Mapping[str, str]],
+    ) -> None:
+        self._console = console
+        self._pooler = pooler
+        self._table = pooler.table
+        self._leases = leases
+        self._get_passwords = get_passwords
+        self._boot_id = secrets.token_hex(8)
+        cutovers = CutoverFollower(network, console, pooler, default_pool_mode, self._acquire_lease)
+        self.dispatcher = Dispatcher()
+        self.dispatcher.register(messages.AddRoutes, self._add_routes)
+        self.dispatcher.register(messages.RemoveRoutes, self._remove_routes)
+        self.dispatcher.register(messages.GetStoredRoutes, self._get_stored_routes)
+        self.dispatcher.register(messages.GetPoolerReport, self._build_report)
+        self.dispatcher.register(PauseTenant, cutovers.pause_tenant)
+
+    async def store_table_periodically(self, directory: Path) -> None:
+        """A slow disk delays no cutover. An old table only names copies that are fenced."""
+        path, stored = directory / files.ROUTES_FILE_NAME, None
+        while True:
+            if stored != (contents := files.encode_route_table(self._table)):
+                try:
+                    await asyncio.to_thread(write_service_file, path, contents)
+                    stored = contents
+                except OSError as error:
+                    logger.warning("routes_not_stored", error=str(error))
+            await asyncio.sleep(STORE_INTERVAL_SECONDS)
+            await self._pooler.table_update.wait()
+
+    async def _acquire_lease(self, location: DatabaseLocation, endpoint: ServerEndpoint) -> None:
+        """Spare a new route the errors of being fenced at first."""
+        if location.timeline:
+            key = PrimaryKey.from_location(location)
+            self._leases.request_lease(key, endpoint)
+            await self._leases.wait_for_first_grant(key, LEASE_WAIT_SECONDS)
+
+    async def _add_routes(self, request: messages.AddRoutes) -> None:
+        if location := next(iter(request.directory.locations.values()), None):
+            await self._acquire_lease(location, request.endpoint)
+        self._table.add_directory(request.endpoint, request.directory)
+        await self._pooler.apply_changes()
+
+    async def _remove_routes(self, request: messages.RemoveRoutes) -> None:
+        self._table.remove_routes(request.max_epochs)
+        await self._pooler.apply_changes()
+
+    async def _get_stored_routes(self, request: messages.GetStoredRoutes) -> RouteSet:
+        return self._table.list_routes()
+
+    async def _build_report(self, request: messages.GetPoolerReport) -> messages.PoolerReport:
+        await self._console.run_command("SHOW VERSION")
+        return messages.PoolerReport(self._boot_id, list(self._list_problems()))
+
+    def _list_problems(self) -> Iterator[Problem]:
+        table = self._table
+        for server in {table.servers.get(t, "") for t in self._pooler.loaded.fenced_tenants}:
+            yield Problem(
+                kind="pgbouncer_lease_expired",
+                message=f"cannot confirm the primary of {server}, so its tenants' queries wait",
+                next_step="check that server's primary, synchronous standbys and agents",
+                server=server or None,
+                is_critical=True,
+            )
+        passwords = self._get_passwords()
+        conflicts = [
+            (role, servers)
+            for role, servers in table.conflicts.items()
+            if role not in passwords or files.is_verifier_used(role, table.verifiers[role])
+        ]
+        for role, servers in conflicts[:MAX_REPORTED_CONFLICTS]:
+            yield Problem(
+                kind="pgbouncer_password_conflict",
+                message=f'cannot log in to {", ".join(servers)} as "{role}", because tenants on '
+                "another server use a role of that name with another password hash",
+                next_step=f"run `tenantshift role sync {role} --from SERVER`, or rename one role",
+                is_critical=True,
+            )

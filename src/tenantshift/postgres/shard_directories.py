@@ -1,0 +1,137 @@
+"""Builds each PgBouncer shard's view of a server from one shared reading of its roles."""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
+
+import msgspec
+import xxhash
+
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.protocol.poolers import POOL_MODE_SETTING, PoolMode
+from tenantshift.protocol.postgres import (
+    POOLER_ADMIN_ROLE,
+    DatabaseDirectory,
+    DatabaseLocation,
+    get_shard_index,
+)
+
+MAX_AGE_SECONDS = 0.5
+
+_ROLES_QUERY = f"""
+WITH RECURSIVE grants(datname, role) AS (
+    SELECT datname, unnest(datdba || ARRAY(SELECT grantee FROM aclexplode(datacl))) FROM pg_database
+    UNION SELECT NULL, oid FROM pg_roles WHERE rolname IN ('pg_read_all_data', 'pg_write_all_data')
+    UNION SELECT datname, member FROM grants JOIN pg_auth_members ON roleid = role),
+granted AS (SELECT role, array_agg(datname ORDER BY datname) AS names FROM grants GROUP BY role),
+connected AS (
+    SELECT usesysid AS role, array_agg(DISTINCT datname) AS names FROM pg_stat_activity
+    WHERE datname IS NOT NULL GROUP BY usesysid)
+SELECT rolname, rolpassword, coalesce(granted.names, '{{}}'), coalesce(connected.names, '{{}}'),
+    d.datname
+FROM pg_authid r LEFT JOIN granted ON granted.role = r.oid
+    LEFT JOIN connected ON connected.role = r.oid
+    LEFT JOIN LATERAL (
+        SELECT dbid FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass
+            AND refobjid = r.oid AND dbid <> 0 LIMIT 1) o ON true
+    LEFT JOIN pg_database d ON d.oid = dbid
+WHERE rolcanlogin AND NOT rolsuper AND rolpassword IS NOT NULL AND rolname <> '{POOLER_ADMIN_ROLE}'
+    AND coalesce(rolvaliduntil > now(), true) ORDER BY 1
+"""
+_POOL_MODES_QUERY = f"""
+SELECT datname, split_part(setting, '=', 2)
+FROM pg_db_role_setting JOIN pg_database ON oid = setdatabase, unnest(setconfig) setting
+WHERE setrole = 0 AND starts_with(setting, '{POOL_MODE_SETTING}=')
+"""
+
+
+class _LoginRole(NamedTuple):
+    verifier: str
+    only_database: str | None  # if it owns, or was granted, exactly one
+    used_databases: frozenset[str]  # also those where it has had a session or an object
+
+
+class _ServerSnapshot(NamedTuple):
+    locations: dict[str, DatabaseLocation]
+    roles: dict[str, _LoginRole]
+    pool_modes: dict[str, str]  # by database
+
+
+class ShardDirectories:
+    """`list_locations` returns the active copies. `get_version` changes whenever they do."""
+
+    def __init__(
+        self,
+        server: PostgresServer,
+        list_locations: Callable[[], Awaitable[dict[str, DatabaseLocation]]],
+        get_version: Callable[[], object],
+    ) -> None:
+        self._server = server
+        self._list_locations = list_locations
+        self._get_version = get_version
+        self._get_time = asyncio.get_running_loop().time
+        self._lock = asyncio.Lock()
+        self._snapshot = _ServerSnapshot({}, {}, {})
+        self._snapshot_index = 0
+        self._read_at, self._read_version = -math.inf, get_version()
+        self._directories: dict[tuple[int, int], DatabaseDirectory] = {}
+
+    async def get_directory(self, shard_index: int, shard_count: int) -> DatabaseDirectory:
+        oldest_time, version = self._get_time() - MAX_AGE_SECONDS, self._get_version()
+        async with self._lock:
+            is_current = self._read_version in (version, self._get_version())
+            if self._read_at < oldest_time or not is_current:
+                await self._read_snapshot()
+        if (shard := (shard_index, shard_count)) not in self._directories:
+            self._directories[shard] = self._build_directory(*shard)
+        return self._directories[shard]
+
+    def invalidate(self) -> None:
+        self._read_at = -math.inf
+
+    async def _read_snapshot(self) -> None:
+        """Read the copies first, so that the roles are at least as new."""
+        read_at, version = self._get_time(), self._get_version()
+        locations, roles = await self._list_locations(), {}
+        active = {location.database for location in locations.values()}
+        for name, verifier, granted, connected, other in await self._server.fetch_rows(
+            _ROLES_QUERY
+        ):
+            known = self._snapshot.roles.get(name)
+            previous = known.used_databases if known else ()
+            used = active.intersection([*granted, *connected, other, *previous])
+            only_database = granted[0] if len(granted) == 1 else None
+            roles[name] = _LoginRole(verifier, only_database, frozenset(used))
+        pool_modes = dict(await self._server.fetch_rows(_POOL_MODES_QUERY))
+        self._read_at, self._read_version = read_at, version
+        if (snapshot := _ServerSnapshot(locations, roles, pool_modes)) != self._snapshot:
+            self._snapshot, self._directories = snapshot, {}
+            self._snapshot_index += 1
+
+    def _build_directory(self, shard_index: int, shard_count: int) -> DatabaseDirectory:
+        """Omit the roles that belong to a single tenant of another shard."""
+        snapshot = self._snapshot
+        locations = {
+            tenant: location
+            for tenant, location in snapshot.locations.items()
+            if get_shard_index(tenant, shard_count) == shard_index
+        }
+        own = {location.database for location in locations.values()}
+        others = {location.database for location in snapshot.locations.values()} - own
+        used = [name for name, role in snapshot.roles.items() if role.used_databases & own]
+        verifiers = {
+            name: role.verifier
+            for name, role in snapshot.roles.items()
+            if role.only_database not in others or role.used_databases & own
+        }
+        pool_modes = {
+            tenant: mode
+            for tenant, location in locations.items()
+            if (mode := snapshot.pool_modes.get(location.database, "")) in set(PoolMode)
+        }
+        contents = msgspec.msgpack.encode((locations, verifiers, used, pool_modes))
+        sequence = (self._server.generation, self._snapshot_index)
+        return DatabaseDirectory(
+            xxhash.xxh3_128_digest(contents), locations, verifiers, set(used), pool_modes, sequence
+        )

@@ -1,0 +1,74 @@
+"""What PgBouncer's supervisor and sidecars share with agents and orchestrators."""
+
+from enum import StrEnum
+
+from msgspec import Struct
+
+from tenantshift.protocol.commands import ServerRequest
+from tenantshift.protocol.network import Request
+from tenantshift.protocol.postgres import PoolerShards
+from tenantshift.protocol.problems import Problem
+from tenantshift.protocol.types import CopyId, ServerEndpoint
+
+TIMELINE_QUERY = "SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint"
+"""Fails on a standby."""
+POOL_MODE_SETTING = "tenantshift.pool_mode"
+"""A setting of the tenant's database, so moves, standbys and backups carry it."""
+
+
+class PoolMode(StrEnum):
+    TRANSACTION = "transaction"
+    SESSION = "session"
+
+
+class AnnouncePoolers(Request[None], frozen=True):
+    """Sidecar to orchestrator, periodically. Orchestrators keep this only in memory."""
+
+    shards: PoolerShards
+    address: str  # of the sender's PgBouncer
+    is_responsive: bool
+    problems: list[Problem]
+
+
+class GetPoolers(Request[PoolerShards], frozen=True):
+    pass
+
+
+class ProbeSidecar(Request[str], frozen=True):
+    """Fails unless the sidecar's PgBouncer answers, and its host reaches `target`.
+
+    The reply is the IP address from which that host connects to the target's primary.
+    """
+
+    target: ServerEndpoint
+
+
+class PauseTenant(Request[bool], frozen=True):
+    """Source to sidecar: queue the tenant's transactions in PgBouncer until the cutover ends.
+
+    The reply is False if transactions were still open after `timeout_seconds`. The supervisor
+    learns the outcome of the cutover through `LocateDatabase`, and resumes by itself.
+    """
+
+    copy: CopyId
+    source: ServerEndpoint
+    timeout_seconds: float
+
+
+class PrimaryConfirmation(Struct, frozen=True):
+    """A synchronous commit on this primary began at most `age_seconds` before the reply."""
+
+    host: str
+    port: int
+    timeline: int
+    age_seconds: float
+    maintenance_database: str
+
+
+class ConfirmPrimary(ServerRequest[PrimaryConfirmation], frozen=True):
+    """Renews a PgBouncer's lease. Concurrent requests share one commit."""
+
+
+class SetPoolMode(ServerRequest[None], frozen=True):
+    copy: CopyId
+    pool_mode: PoolMode

@@ -1,0 +1,295 @@
+"""Passwords, sessions and routes of PgBouncer's clients, while tenants move and processes fail."""
+
+import contextlib
+import itertools
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from tenantshift.protocol.postgres import get_shard_index
+from tenantshift.verification.polling import wait_until
+from tests.postgres.poolers import (
+    POOLER,
+    get_pooler_address,
+    list_sidecars,
+    repeat_action,
+    wait_for_problem,
+    wait_for_refusal,
+)
+from tests.postgres.support import (
+    COPY_IDENTITY,
+    connect_to_server,
+    connect_to_tenant,
+    create_postgres_cluster,
+    fetch_value,
+    get_password,
+    get_primary_instance,
+    list_instances,
+    promote_standby,
+)
+
+TENANT_NAMES = (f"shop-{index}" for index in itertools.count())
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(create_shared_cluster):
+    pgbouncer = {"shard_count": 2}
+    return create_postgres_cluster(create_shared_cluster, app_server_count=0, pgbouncer=pgbouncer)
+
+
+@pytest.fixture
+def cluster(shared_cluster):
+    shared_cluster.start()
+    return shared_cluster
+
+
+def choose_tenant_name(shard_index=0):
+    return next(name for name in TENANT_NAMES if get_shard_index(name, 2) == shard_index)
+
+
+def create_tenant(cluster, shard_index=0):
+    name = choose_tenant_name(shard_index)
+    cluster.run_json("tenant", "create", name, "--server=db-0")
+    with connect_to_tenant(cluster, name) as connection:
+        connection.execute("CREATE TABLE note (id serial PRIMARY KEY)")
+    return name
+
+
+def adopt_tenant(cluster, server, shard_index=0, role=None):
+    """By default its owner has the tenant's name. The password is `first`."""
+    name = choose_tenant_name(shard_index)
+    with connect_to_server(cluster, server) as connection:
+        connection.execute(f"""CREATE ROLE "{role or name}" LOGIN PASSWORD 'first'""")
+        connection.execute(f'CREATE DATABASE "{name}" OWNER "{role or name}"')
+    cluster.run_json("tenant", "adopt", f"--server={server}", name)
+    return name
+
+
+def execute_on_server(cluster, server, statement):
+    with connect_to_server(cluster, server) as connection:
+        connection.execute(statement)
+
+
+def assert_login_works(cluster, tenant, password):
+    with connect_to_tenant(cluster, tenant, password=password) as connection:
+        assert fetch_value(connection, "SELECT current_database()") == tenant
+
+
+def test_password_follows_the_server_of_the_tenant(cluster):
+    adopt_tenant(cluster, "db-0")  # PgBouncer keeps following the source.
+    tenant = adopt_tenant(cluster, "db-0")
+    url = cluster.get_tenants()[tenant]["connection_url"]
+    cluster.run_json("move", tenant, "--to=db-1")
+    cluster.assert_converged()
+    execute_on_server(cluster, "db-0", f'DROP ROLE IF EXISTS "{tenant}"')
+    execute_on_server(cluster, "db-0", f"""CREATE ROLE "{tenant}" LOGIN PASSWORD 'unrelated'""")
+    repeat_action(lambda: psycopg.connect(url, password="first").close(), duration_seconds=2.5)
+
+    execute_on_server(cluster, "db-1", f"""ALTER ROLE "{tenant}" PASSWORD 'second'""")
+
+    assert_login_works(cluster, tenant, "second")
+    for password in ("first", "unrelated"):
+        wait_for_refusal(url, "authentication failed", password=password)
+
+
+def test_shard_has_no_role_of_another_shard(cluster):
+    own, other = (adopt_tenant(cluster, "db-0", shard_index) for shard_index in (0, 1))
+    assert_login_works(cluster, own, "first")
+    assert_login_works(cluster, other, "first")
+    users = (cluster.get_process(POOLER).data_directory / "users.txt").read_text()
+    assert f'"{own}" "SCRAM' in users
+
+    # Before its database was adopted, the role belonged to no shard.
+    url = cluster.get_tenants()[own]["connection_url"]
+    wait_for_refusal(url, "authentication failed", user=other, password="first")
+    execute_on_server(cluster, "db-0", f'GRANT CONNECT ON DATABASE "{own}" TO "{other}"')
+    connect_to_tenant(cluster, own, user=other, password="first").close()
+
+
+def test_role_name_that_another_server_uses_locks_nobody_out_silently(cluster):
+    first = adopt_tenant(cluster, "db-1", role="application")
+    assert_login_works(cluster, first, "first")
+    second = adopt_tenant(cluster, "db-0", role="application")
+
+    problem = wait_for_problem(cluster, "pgbouncer_password_conflict")
+
+    assert 'db-0 as "application"' in problem["message"]
+    assert_login_works(cluster, first, "first")
+    cluster.run_json("role", "sync", "application", "--from=db-1")
+    assert_login_works(cluster, second, "first")
+
+
+def test_move_waits_for_the_sidecars_of_its_own_shard_only(cluster):
+    held, other = create_tenant(cluster, 0), create_tenant(cluster, 1)
+    with connect_to_tenant(cluster, held) as connection:
+        for sidecar in list_sidecars(cluster):
+            sidecar.kill()
+        problem = wait_for_problem(cluster, "pgbouncer_unreachable")
+        assert problem["subject"] == get_pooler_address(cluster)
+        operation_id = cluster.start_operation("move", held, "--to=db-1")
+        cluster.run_json("move", other, "--to=db-1")
+        repeat_action(lambda: connection.execute("INSERT INTO note DEFAULT VALUES"), 3)
+        assert cluster.get_tenants()[held]["server"] == "db-0"
+
+        cluster.start()
+        cluster.assert_operation_reaches(operation_id, "succeeded")
+        connection.execute("INSERT INTO note DEFAULT VALUES")
+
+
+def test_sidecars_that_fail_during_the_copy_hold_the_cutover_until_pgbouncer_stops(cluster):
+    tenant = create_tenant(cluster)
+    arguments = ("move", tenant, "--to=db-1")
+    with contextlib.closing(connect_to_tenant(cluster, tenant)) as connection:
+        with cluster.pause_operation_at("postgres.after_first_round", *arguments) as operation:
+            for sidecar in list_sidecars(cluster):
+                sidecar.kill()
+        assert get_pooler_address(cluster) in wait_for_problem(cluster, "move_stalled")["message"]
+        connection.execute("INSERT INTO note DEFAULT VALUES")
+
+    cluster.get_process(POOLER).kill()
+    operation.assert_ends_in("succeeded")
+    cluster.start()
+    wait_until(lambda: count_notes(cluster, tenant) == 1, "PgBouncer has the new route")
+
+
+def count_notes(cluster, tenant):
+    with (
+        contextlib.suppress(psycopg.OperationalError),
+        connect_to_tenant(cluster, tenant) as connection,
+    ):
+        return fetch_value(connection, "SELECT count(*) FROM note")
+
+
+def test_cutover_ends_after_both_sidecars_have_failed(cluster):
+    tenant = create_tenant(cluster)
+    with connect_to_tenant(cluster, tenant) as connection:
+        source_copy = fetch_value(connection, f"SELECT {COPY_IDENTITY}")
+        with cluster.pause_operation_at(
+            "postgres.after_pause", "move", tenant, "--to=db-1"
+        ) as move:
+            for sidecar in list_sidecars(cluster):
+                sidecar.kill()
+        state = cluster.wait_for_operation(move.id)["state"]
+        has_moved = fetch_value(connection, f"SELECT {COPY_IDENTITY}") != source_copy
+        assert has_moved == (state == "succeeded")
+
+
+def create_session_tenant(cluster):
+    def has_sessions():
+        with (
+            connect_to_tenant(cluster, tenant) as first,
+            connect_to_tenant(cluster, tenant) as other,
+        ):
+            return (
+                len({fetch_value(item, "SELECT pg_backend_pid()") for item in (first, other) * 2})
+                > 1
+            )
+
+    tenant = create_tenant(cluster)
+    path = f"/v1/tenants/{tenant}/pool-mode"
+    cluster.create_admin_client().send_request("PUT", path, {"pool_mode": "session"})
+    wait_until(has_sessions, f"{tenant} has session pooling")
+    return tenant
+
+
+def write_in_sessions(url, password, is_finished):
+    """Returns the count of acknowledged inserts, and of sessions."""
+    insert_count = session_count = 0
+    while not is_finished.is_set():
+        with contextlib.suppress(psycopg.OperationalError):
+            connection = psycopg.connect(url, password=password, autocommit=True)
+            with contextlib.closing(connection):
+                connection.execute("SET application.marker = 'set'")
+                session_count += 1
+                while not is_finished.is_set():
+                    connection.execute("BEGIN")
+                    try:
+                        marker = fetch_value(connection, "SHOW application.marker")
+                        connection.execute("INSERT INTO note DEFAULT VALUES; COMMIT")
+                    except psycopg.Error as error:
+                        raise AssertionError(f"a transaction failed: {error}") from None
+                    assert marker == "set"
+                    insert_count += 1
+    return insert_count, session_count
+
+
+def test_sessions_end_between_transactions_at_each_cutover(cluster):
+    tenant, is_finished = create_session_tenant(cluster), threading.Event()
+    arguments = cluster.get_tenants()[tenant]["connection_url"], get_password(cluster), is_finished
+    with contextlib.ExitStack() as cleanup:
+        listener = cleanup.enter_context(contextlib.closing(connect_to_tenant(cluster, tenant)))
+        listener.execute("SELECT pg_advisory_lock(1)")
+        executor = cleanup.enter_context(ThreadPoolExecutor())
+        cleanup.callback(is_finished.set)
+        writers = [executor.submit(write_in_sessions, *arguments) for _ in range(3)]
+        for server in ("db-1", "db-0"):
+            cluster.run_json("move", tenant, f"--to={server}")
+        with pytest.raises(psycopg.OperationalError):  # It must not continue without its lock.
+            listener.execute("SELECT")
+
+    insert_counts, session_counts = zip(*(writer.result() for writer in writers), strict=True)
+    assert count_notes(cluster, tenant) == sum(insert_counts)
+    assert min(session_counts) >= 2
+    with connect_to_tenant(cluster, tenant) as first, connect_to_tenant(cluster, tenant) as second:
+        first.execute("LISTEN jobs")
+        second.execute("NOTIFY jobs")
+        assert next(first.notifies(timeout=60)).channel == "jobs"
+
+
+def test_session_keeps_its_open_transaction_while_a_cutover_waits(cluster):
+    tenant, is_finished = create_session_tenant(cluster), threading.Event()
+    arguments = cluster.get_tenants()[tenant]["connection_url"], get_password(cluster), is_finished
+    agent_log = cluster.get_primary("db-0").log_file
+    with contextlib.ExitStack() as cleanup:
+        connection = cleanup.enter_context(contextlib.closing(connect_to_tenant(cluster, tenant)))
+        executor = cleanup.enter_context(ThreadPoolExecutor())
+        cleanup.callback(is_finished.set)
+        writer = executor.submit(write_in_sessions, *arguments)
+        with cluster.pause_operation_at(
+            "server.before_freeze", "move", tenant, "--to=db-1"
+        ) as move:
+            connection.execute("BEGIN; INSERT INTO note DEFAULT VALUES")
+            retry_count = agent_log.read_text().count("export_retrying")
+        wait_until(
+            lambda: agent_log.read_text().count("export_retrying") > retry_count, "it unfreezes"
+        )
+        connection.execute("COMMIT")
+        move.assert_ends_in("succeeded")
+
+    assert count_notes(cluster, tenant) == writer.result()[0] + 1
+
+
+@pytest.mark.parametrize(
+    "has_stored_routes", [True, pytest.param(False, marks=pytest.mark.extended)]
+)
+def test_routes_follow_a_promotion_while_the_catalog_waits_for_another_server(
+    create_cluster, has_stored_routes
+):
+    servers = [{"name": "db-0", "replica_count": 3}, {"name": "db-1"}]
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0, servers=servers)
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    url = cluster.get_tenants()[tenant]["connection_url"]
+    connect_to_tenant(cluster, tenant).close()
+    list_instances(cluster, "db-1")[0].kill()
+    restarted = [*cluster.get_processes("catalog"), *cluster.get_processes("pgbouncer")]
+    cluster.run_json("down", *(process.name for process in restarted))
+    if not has_stored_routes:
+        shutil.rmtree(cluster.get_process(POOLER).data_directory)
+    for process in restarted:
+        process.start()
+
+    old_primary = get_primary_instance(cluster, "db-0")
+    old_primary.kill()
+    promote_standby(cluster, old_primary)
+
+    def is_served():
+        with (
+            contextlib.suppress(psycopg.OperationalError),
+            psycopg.connect(url, password=get_password(cluster), connect_timeout=2) as connection,
+        ):
+            return fetch_value(connection, "SELECT true")
+
+    wait_until(is_served, f"PgBouncer routes {tenant} to the new primary")
