@@ -189,8 +189,7 @@ def create_session_tenant(cluster):
             )
 
     tenant = create_tenant(cluster)
-    path = f"/v1/tenants/{tenant}/pool-mode"
-    cluster.create_admin_client().send_request("PUT", path, {"pool_mode": "session"})
+    cluster.run_json("tenant", "pool-mode", tenant, "session")
     wait_until(has_sessions, f"{tenant} has session pooling")
     return tenant
 

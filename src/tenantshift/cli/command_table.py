@@ -91,6 +91,7 @@ COMMAND_SECTIONS = {
         Command("doctor", "postgres:run_doctor", "Check that tenants can move between servers."),
         Command("tenant adopt", "adoption:adopt_tenants", "Make existing databases tenants."),
         Command("tenant release", "adoption:release_tenant", "Stop managing a database."),
+        Command("tenant pool-mode", "postgres:set_pool_mode", "Pool sessions or transactions."),
         Command("routes export", "adoption:export_routes", "Write where each tenant is, as CSV."),
         Command("role sync", "postgres:synchronize_role", "Copy a password hash to all servers."),
         Command("role password", "postgres:set_role_password", "Store a role's password."),
