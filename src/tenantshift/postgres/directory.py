@@ -31,7 +31,7 @@ class Directory:
         self._names = driver.names
         self._query_slots = asyncio.Semaphore(MAX_CONCURRENT_QUERIES)
         self.confirmer = PrimaryConfirmer(driver.server, driver.get_passwords)
-        self._shards = ShardDirectories(
+        self.shards = ShardDirectories(
             driver.server, self._list_locations, driver.get_committed_position
         )
 
@@ -67,7 +67,7 @@ class Directory:
     async def get_directory(
         self, request: postgres.GetDatabaseDirectory
     ) -> postgres.DatabaseDirectory | None:
-        directory = await self._shards.get_directory(request.shard_index, request.shard_count)
+        directory = await self.shards.get_directory(request.shard_index, request.shard_count)
         return None if directory.version == request.known_version else directory
 
     async def _refresh_timeline(self) -> None:
@@ -88,7 +88,7 @@ class Directory:
         setting = f"{POOL_MODE_SETTING} = {quote_literal(request.pool_mode)}"
         async with self._server.borrow_session() as session:
             await session.commit_durably(f"ALTER DATABASE {database} SET {setting}")
-        self._shards.invalidate()
+        self.shards.invalidate()
 
     async def set_role_verifier(self, request: postgres.SetRoleVerifier) -> bool:
         query = "SELECT FROM pg_roles WHERE rolname = %s AND rolcanlogin AND NOT rolsuper"
@@ -97,7 +97,7 @@ class Directory:
         role, verifier = quote_identifier(request.role), quote_literal(request.verifier)
         async with self._server.borrow_session() as session:
             await session.commit_durably(f"ALTER ROLE {role} PASSWORD {verifier}")
-        self._shards.invalidate()
+        self.shards.invalidate()
         return True
 
     async def get_owners(self, request: postgres.GetDatabaseOwners) -> dict[str, str]:
