@@ -63,14 +63,14 @@ class PostgresDriver:
         self.lifecycle = DatabaseLifecycle(
             server, service, self.ledger, self.names, self.usage, get_passwords
         )
-        self._templates = TemplateCache(server, self.ledger, self.usage)
+        self.templates = TemplateCache(server, self.ledger, self.usage)
         self._export_context = context
         self._pacer = CopyPacer(self.usage.has_traffic)
         self._import_context = ImportContext(
             server,
             self.names,
             self.usage,
-            self._templates,
+            self.templates,
             self.lifecycle.provide_roles,
             service.extend_reservation,
         )
@@ -96,11 +96,11 @@ class PostgresDriver:
             self._track_reservation(copy)
         await self.usage.refresh()
         query = "SELECT datname FROM pg_database WHERE starts_with(datname, %s)"
-        self._templates.discard_templates(await self.server.fetch_column(query, TEMPLATE_PREFIX))
+        self.templates.discard_templates(await self.server.fetch_column(query, TEMPLATE_PREFIX))
 
     async def run_maintenance(self) -> None:
         await self.usage.refresh()
-        await self._templates.drop_idle_templates()
+        await self.templates.drop_idle_templates()
 
     async def wait_for_cutover(self, copy: CopyId) -> None:
         try:
@@ -187,7 +187,7 @@ class PostgresDriver:
     async def list_unmanaged_databases(self) -> list[str]:
         if self.ledger.state.conversion_started:  # The hook may have stopped or erased the server.
             return []
-        await self._templates.drop_idle_templates(idle_seconds=0)  # The server is being sealed.
+        await self.templates.drop_idle_templates(idle_seconds=0)  # The server is being sealed.
         return await list_unmanaged_data(self.server, self.names)
 
     async def create_copy(self, spec: TenantSpec) -> None:

@@ -1,25 +1,21 @@
 """Checks one server for `doctor`, and collects what must agree between servers."""
 
 import asyncio
-import contextlib
 import shlex
 from collections.abc import Container, Iterator, Mapping
-from functools import partial
 from typing import Any
 
-from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.postgres.driver import PostgresDriver
 from tenantshift.postgres.hosts import connect_to_primaries, describe_superseded_primary
 from tenantshift.postgres.programs import find_client_program
+from tenantshift.postgres.schema.features import read_features
 from tenantshift.postgres.schema.roles import list_roles_needing_equal_verifier, read_roles
-from tenantshift.postgres.schema.unsupported import find_unsupported_object
-from tenantshift.postgres.session import SessionLostError, SqlError
+from tenantshift.postgres.session import SqlError
 from tenantshift.postgres.settings_check import check_settings
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.postgres import Finding, ServerFacts
 from tenantshift.protocol.types import ServerLimits
 
-MAX_CONCURRENT_INSPECTIONS = 8
 # The agent's sessions override these settings, so they are read from the configuration files.
 _SESSION_DEFAULTS_QUERY = """
 SELECT name, coalesce(
@@ -30,36 +26,9 @@ FROM pg_settings s WHERE name IN (
     'lc_monetary', 'lc_numeric', 'lc_time', 'default_transaction_isolation',
     'standard_conforming_strings', 'bytea_output')
 """
-_FEATURES_QUERY = """
-SELECT format('extension %s %s', name, version) FROM pg_available_extension_versions
-UNION SELECT 'collation ' || collname FROM pg_collation
-UNION SELECT 'locale ' || lower(replace(collcollate, '-', '')) FROM pg_collation
-    WHERE collprovider = 'c'
-UNION SELECT 'tablespace ' || spcname FROM pg_tablespace
-UNION SELECT 'superuser ' || rolname FROM pg_roles WHERE rolsuper
-"""
-_REQUIRED_FEATURES_QUERY = """
-SELECT format('extension %s %s', extname, extversion) FROM pg_extension
-UNION SELECT 'collation ' || collname FROM pg_collation
-    WHERE collnamespace = 'pg_catalog'::regnamespace
-        AND oid IN (SELECT attcollation FROM pg_attribute)
-UNION SELECT 'locale ' || lower(replace(unnest(ARRAY[datcollate, datctype]), '-', ''))
-    FROM pg_database WHERE datname = current_database()
-UNION SELECT 'tablespace ' || spcname FROM pg_tablespace WHERE oid IN (
-    SELECT reltablespace FROM pg_class
-    UNION SELECT dattablespace FROM pg_database WHERE datname = current_database())
-UNION SELECT 'superuser ' || rolname FROM pg_roles r, pg_database d
-    WHERE rolsuper AND datname = current_database()
-        AND (r.oid = datdba OR r.oid IN (SELECT refobjid FROM pg_shdepend WHERE dbid = d.oid))
-"""
 _ASYNCHRONOUS_REPLICATION_QUERY = """
 SELECT bool_and(sync_state = 'async') FROM pg_stat_replication JOIN pg_stat_activity USING (pid)
 WHERE datid IS NULL AND replay_lsn IS NOT NULL
-"""
-_CONFIRMATION_FUNCTION_QUERY = """
-SELECT oid::regprocedure::text FROM pg_proc
-WHERE proname = 'pg_logical_emit_message' AND pronamespace = 'pg_catalog'::regnamespace
-    AND proargtypes[2] = 'text'::regtype AND NOT has_function_privilege('public', oid, 'EXECUTE')
 """
 _OWNERS_QUERY = """
 SELECT DISTINCT rolname, rolcanlogin AND NOT rolsuper, starts_with(rolpassword, 'SCRAM-')
@@ -78,17 +47,13 @@ async def collect_facts(
         findings=await check_settings(server, driver.ledger.state.limits or ServerLimits()),
         roles=await read_roles(server),
         roles_needing_equal_verifier=set(await list_roles_needing_equal_verifier(server)),
-        features=await server.fetch_column(_FEATURES_QUERY),
-        required_features={},
+        features=await read_features(server),
         session_defaults=dict(await server.fetch_rows(_SESSION_DEFAULTS_QUERY)),
     )
     await _check_programs(driver, facts)
     await _check_replication(connection_parameters, facts)
     owners = await server.fetch_rows(_OWNERS_QUERY, databases)
     facts.findings.extend(_check_owners(owners, roles_with_password))
-    await map_concurrently(
-        partial(_inspect_database, driver, facts), databases, MAX_CONCURRENT_INSPECTIONS
-    )
     return facts
 
 
@@ -125,20 +90,3 @@ async def _check_replication(connection_parameters: Mapping[str, Any], facts: Se
         if await primaries[0].session.fetch_value(_ASYNCHRONOUS_REPLICATION_QUERY):
             problem = "no standby is synchronous, so a promotion can undo commits and moves"
             facts.findings.append(Finding("warning", problem, "set synchronous_standby_names"))
-
-
-async def _inspect_database(driver: PostgresDriver, facts: ServerFacts, database: str) -> None:
-    """A database that is frozen, retired or being imported refuses the session, and is skipped."""
-    with (
-        contextlib.suppress(SessionLostError),
-        contextlib.closing(await driver.server.open_session(database)) as session,
-    ):
-        for (feature,) in await session.fetch_rows(_REQUIRED_FEATURES_QUERY):
-            facts.required_features.setdefault(feature, database)
-        if function := await session.fetch_value(_CONFIRMATION_FUNCTION_QUERY):
-            problem = f'in database "{database}", some roles cannot confirm the primary'
-            fix = f"GRANT EXECUTE ON FUNCTION {function} TO each role that clients use"
-            facts.findings.append(Finding("warning", problem, fix))
-        if cause := await find_unsupported_object(session):
-            problem = f'database "{database}" cannot move, because {cause}'
-            facts.findings.append(Finding("error", problem, "alter or drop that object"))

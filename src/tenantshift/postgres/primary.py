@@ -9,8 +9,9 @@ import structlog
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.directory import Directory
 from tenantshift.postgres.driver import PostgresDriver
+from tenantshift.postgres.preflight import Preflight
 from tenantshift.postgres.transfer.messages import ApplyBatch
-from tenantshift.protocol import poolers, postgres
+from tenantshift.protocol import poolers, postgres, preflight
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.membership import ServerAssignment
 
@@ -23,6 +24,7 @@ class AgentPrimary:
     def __init__(self, driver: PostgresDriver, service: ServerService, incarnation: int) -> None:
         self.driver = driver
         self.directory = Directory(driver, service)
+        self.preflight = Preflight(driver)
         self.incarnation = incarnation
         self._service = service
         self._stored_assignment: ServerAssignment | None = None
@@ -51,6 +53,10 @@ class AgentPrimary:
 
 REQUEST_ROUTES: dict[type, Callable[[AgentPrimary], Callable[[Any], Awaitable[Any]]]] = {
     ApplyBatch: lambda primary: primary.driver.apply_batch,
+    preflight.ListDatabases: lambda primary: primary.preflight.list_databases,
+    preflight.InspectDatabases: lambda primary: primary.preflight.inspect_databases,
+    preflight.CheckRequirements: lambda primary: primary.preflight.check_requirements,
+    preflight.SetDifferenceAcceptance: lambda primary: primary.preflight.set_difference_acceptance,
     postgres.LocateDatabase: lambda primary: primary.directory.locate_database,
     postgres.GetPrimaryAddress: lambda primary: primary.directory.get_primary_address,
     postgres.CreateRowTable: lambda primary: primary.directory.create_row_table,

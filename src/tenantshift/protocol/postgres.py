@@ -210,13 +210,12 @@ class Role(Struct, frozen=True):
 
 
 class ServerFacts(Struct, frozen=True):
-    """What `doctor` compares between servers. Each requirement names one database that has it."""
+    """What `doctor` compares between servers."""
 
     findings: list[Finding]
     roles: list[Role]
     roles_needing_equal_verifier: set[str]
     features: list[str]  # such as "extension citext 1.6"
-    required_features: dict[str, str]
     session_defaults: dict[str, str]  # server-wide settings that change what queries return
 
 

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, field
 
-from tenantshift.protocol.admin import MAX_BATCH_SIZE, Input, PositiveCount, View
+from tenantshift.protocol.admin import MAX_BATCH_SIZE, Input, Name, PositiveCount, View
 from tenantshift.protocol.poolers import PoolMode
 
 Patterns = Annotated[list[Annotated[str, Meta(max_length=256)]], Meta(max_length=MAX_BATCH_SIZE)]
@@ -57,6 +57,25 @@ class PoolModeSpec(View, frozen=True, kw_only=True):
     """With `session`, a client keeps its server connection, and a move disconnects it."""
 
     pool_mode: PoolMode
+
+
+class DoctorQuery(Input, frozen=True, kw_only=True):
+    """`server` selects the only server whose databases are inspected."""
+
+    server: Name | None = None
+
+
+class DifferenceSpec(Input, frozen=True, kw_only=True):
+    """An object that no move can keep equal, as a refusal names it."""
+
+    object: Annotated[str, Meta(max_length=512)]
+    accepted: bool = True
+
+
+class DifferencesView(View, frozen=True, kw_only=True):
+    """The objects whose differences no longer prevent a tenant's moves."""
+
+    accepted: list[str]
 
 
 class FindingView(View, frozen=True, kw_only=True):

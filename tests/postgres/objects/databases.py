@@ -115,6 +115,11 @@ class DatabasePair:
         admin.send_request("PUT", f"/v1/operations/{operation_id}", spec)
         return operation_id
 
+    def get_blocked_reason(self, target=TARGET):
+        spec = {"kind": "move", "tenant": self.tenant, "target": target}
+        plan = self._cluster.create_admin_client().send_request("POST", "/v1/preview", spec)
+        return plan.get("blocked_reason")
+
     def finish_move(self, operation_id):
         self._cluster.wait_for_operation(operation_id)
         return self._cluster.list_moves(tenant=self.tenant)[-1]

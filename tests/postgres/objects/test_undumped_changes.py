@@ -1,4 +1,4 @@
-"""pg_dump omits each of these changes, so the move must be refused with the object's name."""
+"""pg_dump omits each of these changes, so a dry run and the move must name the object."""
 
 import pytest
 
@@ -46,4 +46,5 @@ CHANGES = BUILT_IN_OBJECTS | EXTENSION_MEMBERS | OWN_OBJECTS
 @pytest.mark.parametrize("script", CHANGES, ids=lambda script: script.split(";")[-1].strip())
 def test_move_is_refused(servers, script, strategy):
     pair = DatabasePair(servers, parse_case(f"-- superuser setup\n{script}"))
+    assert CHANGES[script] in pair.get_blocked_reason()
     pair.assert_move_is_refused(strategy, CHANGES[script])

@@ -16,6 +16,8 @@ from tenantshift.protocol.errors import InvalidRequestError, RefusedError
 from tenantshift.protocol.poolers import PoolMode
 from tenantshift.protocol.postgres import OWNER_ROLE, POOLER_ADMIN_ROLE, SUPERUSER_ROLE
 from tenantshift.protocol.postgres_admin import (
+    DifferenceSpec,
+    DifferencesView,
     FindingView,
     PoolModeSpec,
     RoleSyncSpec,
@@ -24,14 +26,26 @@ from tenantshift.protocol.postgres_admin import (
 from tenantshift.protocol.types import ServerState
 
 
-def run_doctor(session: Session) -> None:
-    """Check the versions, settings, privileges, roles, extensions and collations of PostgreSQL.
+def run_doctor(
+    session: Session,
+    server: Annotated[
+        str | None,
+        typer.Option(
+            "--server", metavar="SERVER", parser=parse_server_name, help="Only its databases."
+        ),
+    ] = None,
+) -> None:
+    """Check the versions, settings, roles, extensions and databases of PostgreSQL.
 
     Exits with 1 if some move would fail.
     """
-    findings = session.fleet.merge_lists(
-        lambda client: client.call("GET", "/v1/doctor", list[FindingView])
-    )
+    if server:
+        client, _ = session.fleet.find_server(server)
+        findings = client.call("GET", f"/v1/doctor?server={server}", list[FindingView])
+    else:
+        findings = session.fleet.merge_lists(
+            lambda client: client.call("GET", "/v1/doctor", list[FindingView])
+        )
     lines = [f"{f.severity}: {f.server}: {f.problem}\n  fix: {f.fix}" for f in findings]
     session.print_result(findings, "\n".join(lines) or "No problem was found.")
     session.fleet.require_all_regions()
@@ -95,6 +109,22 @@ def set_pool_mode(
     spec = PoolModeSpec(pool_mode=pool_mode)
     client.call("PUT", f"/v1/tenants/{name}/pool-mode", PoolModeSpec, spec)
     session.print_result(spec, f"{name} has {pool_mode} pooling. It applies within 2 s.")
+
+
+def accept_difference(
+    session: Session,
+    name: TenantArgument,
+    object_name: Annotated[str, typer.Argument(metavar="OBJECT", help="As `doctor` names it.")],
+    revoke: Annotated[bool, typer.Option("--revoke", help="Refuse its moves again.")] = False,
+) -> None:
+    """Let a tenant move although one object will not keep its meaning, such as an xid8 column.
+
+    The decision is stored in the tenant's database, and applies to all of its later moves.
+    """
+    client, _ = session.fleet.find_tenant(name)
+    spec = DifferenceSpec(object=object_name, accepted=not revoke)
+    view = client.call("POST", f"/v1/tenants/{name}/accept-difference", DifferencesView, spec)
+    session.print_result(view, f"Accepted for {name}: {', '.join(view.accepted) or 'nothing'}.")
 
 
 def reinstall_server(

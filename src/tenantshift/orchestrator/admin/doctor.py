@@ -1,13 +1,16 @@
 """Finds what would make moves between a region's PostgreSQL servers fail."""
 
 import itertools
+from collections import defaultdict
 from collections.abc import Iterator, Mapping
 
 import msgspec
+from msgspec.structs import replace
 
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.orchestrator.admin.adoption import fetch_directory
+from tenantshift.orchestrator.admin.adoption import fetch_directory, get_postgres_recipient
+from tenantshift.orchestrator.admin.preflight import inspect_databases
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.poolers import diagnose_poolers
@@ -20,16 +23,11 @@ from tenantshift.protocol.postgres import (
     SetRoleVerifier,
 )
 from tenantshift.protocol.postgres_admin import FindingView
+from tenantshift.protocol.preflight import find_missing_features
 from tenantshift.protocol.types import DriverName
 
 FACTS_TIMEOUT_SECONDS = 300.0
-_FEATURE_FIXES = {
-    "extension": "install that version, or run ALTER EXTENSION ... UPDATE in the database",
-    "collation": "install its locale, and run SELECT pg_import_system_collations('pg_catalog')",
-    "locale": "install it, and run SELECT pg_import_system_collations('pg_catalog')",
-    "tablespace": "create it with CREATE TABLESPACE",
-    "superuser": "create it with CREATE ROLE ... SUPERUSER",
-}
+MAX_NAMED_DATABASE_COUNT = 20
 
 
 def _list_postgres_servers(core: Core) -> list[ServerRecord]:
@@ -48,7 +46,10 @@ async def copy_role_verifier(core: Core, source: str, role: str) -> list[str]:
     return sorted(server.name for server in itertools.compress(servers, results))
 
 
-async def diagnose_region(core: Core) -> list[FindingView]:
+async def diagnose_region(core: Core, selected_server: str | None) -> list[FindingView]:
+    """With `selected_server`, inspect only its databases, and compare it with the other servers."""
+    if selected_server:
+        get_postgres_recipient(core, selected_server)
     servers = _list_postgres_servers(core)
     results = await gather_all(_fetch_facts(core, server) for server in servers)
     facts, findings = {}, []
@@ -57,8 +58,13 @@ async def diagnose_region(core: Core) -> list[FindingView]:
             findings.append((server.name, result))
         else:
             facts[server.name] = result
-            findings += [(server.name, finding) for finding in result.findings]
-    findings += _compare_servers(facts)
+            if selected_server in (None, server.name):
+                findings += [(server.name, finding) for finding in result.findings]
+    sources = [name for name in facts if selected_server in (None, name)]
+    findings += itertools.chain(
+        *await gather_all(_check_databases(core, s, facts) for s in sources)
+    )
+    findings += _compare_roles(facts)
     findings += _compare_session_defaults(facts)
     if servers:
         findings += [("PgBouncer", finding) for finding in await diagnose_poolers(core)]
@@ -84,19 +90,41 @@ async def _fetch_facts(core: Core, server: ServerRecord) -> ServerFacts | Findin
     )
 
 
-def _compare_servers(facts: Mapping[str, ServerFacts]) -> Iterator[tuple[str, Finding]]:
-    """Compare each server with the first one that has a role, or that requires a feature."""
+async def _check_databases(
+    core: Core, source: str, facts: Mapping[str, ServerFacts]
+) -> list[tuple[str, Finding]]:
+    """Find what keeps a database of `source` from moving at all, or to one of the other servers."""
+    try:
+        inspections = await inspect_databases(core, source)
+    except TenantshiftError as error:
+        return [(source, Finding("error", str(error), "run `tenantshift doctor` again"))]
+    findings, users = [], defaultdict[str, list[str]](list)
+    for item in inspections:
+        for finding in item.facts.findings:
+            is_error = finding.severity == "error"
+            prefix = f"{item.subject} cannot move, because" if is_error else f"in {item.subject},"
+            findings.append((source, replace(finding, problem=f"{prefix} {finding.problem}")))
+        for feature in item.facts.required_features:
+            users[feature].append(item.subject)
+    for target in facts.keys() - {source}:
+        available = set(facts[target].features)
+        for feature, subjects in users.items():
+            for finding in find_missing_features([feature], available):
+                names = ", ".join(subjects[:MAX_NAMED_DATABASE_COUNT])
+                if other_count := len(subjects[MAX_NAMED_DATABASE_COUNT:]):
+                    names += f" and {other_count} more"
+                problem = f"{finding.problem}, which on {source} is used by {names}"
+                findings.append((target, replace(finding, problem=problem)))
+    return findings
+
+
+def _compare_roles(facts: Mapping[str, ServerFacts]) -> Iterator[tuple[str, Finding]]:
+    """Compare each server with the first one that has a role."""
     roles: dict[str, tuple[str, Role]] = {}
-    features: dict[str, str] = {}
     for server, source in sorted(facts.items()):
         for role in source.roles:
             roles.setdefault(role.name, (server, role))
-        for feature, database in source.required_features.items():
-            features.setdefault(feature, f'database "{database}" on {server}')
     for server, target in facts.items():
-        for feature in sorted(features.keys() - {*target.features, *target.required_features}):
-            problem = f"{feature} is missing, which {features[feature]} uses"
-            yield server, Finding("error", problem, _FEATURE_FIXES[feature.split()[0]])
         for role in target.roles:
             first_server, first = roles[role.name]
             if conflict := first.find_conflict(

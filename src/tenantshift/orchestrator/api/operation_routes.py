@@ -1,5 +1,6 @@
 """Routes for operations and moves."""
 
+from tenantshift.orchestrator.admin.preflight import add_move_blockers
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.routes import RouteTable
 from tenantshift.protocol import admin
@@ -45,7 +46,8 @@ async def control_operation(
 @routes.add_route("POST", "/v1/preview", is_read_only=True)
 async def preview_operation(context: AdminContext, body: admin.OperationSpec) -> admin.PlanView:
     """Plan an operation without starting it."""
-    return await context.get_services().operations.preview_operation(body)
+    services = context.get_services()
+    return await add_move_blockers(services.core, await services.operations.preview_operation(body))
 
 
 @routes.add_route("GET", "/v1/queued-moves")

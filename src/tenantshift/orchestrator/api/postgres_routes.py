@@ -7,6 +7,7 @@ from tenantshift.protocol import admin, postgres_admin
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.poolers import SetPoolMode
 from tenantshift.protocol.postgres import GetReleaseName
+from tenantshift.protocol.preflight import SetDifferenceAcceptance
 from tenantshift.protocol.types import CopyId
 
 routes = RouteTable()
@@ -79,7 +80,22 @@ async def synchronize_role(
     return postgres_admin.RoleSyncView(servers=servers)
 
 
+@routes.add_route("POST", "/v1/tenants/{name}/accept-difference")
+async def accept_difference(
+    context: AdminContext, name: admin.Name, body: postgres_admin.DifferenceSpec
+) -> postgres_admin.DifferencesView:
+    """Let a tenant move although one object will not keep its meaning, or revoke that."""
+    services = context.get_services()
+    tenant = await services.tenants.get_tenant(name)
+    recipient = adoption.get_postgres_recipient(services.core, tenant.server)
+    copy = CopyId(name, tenant.epoch)
+    request = SetDifferenceAcceptance(copy, body.object, body.accepted, **recipient)
+    return postgres_admin.DifferencesView(accepted=await services.core.commands.send(request))
+
+
 @routes.add_route("GET", "/v1/doctor")
-async def run_doctor(context: AdminContext) -> list[postgres_admin.FindingView]:
-    """Check the settings, roles, extensions and collations of the PostgreSQL servers."""
-    return await doctor.diagnose_region(context.get_services().core)
+async def run_doctor(
+    context: AdminContext, query: postgres_admin.DoctorQuery
+) -> list[postgres_admin.FindingView]:
+    """Check the settings, roles, extensions and databases of the PostgreSQL servers."""
+    return await doctor.diagnose_region(context.get_services().core, query.server)

@@ -17,7 +17,7 @@ from tenantshift.postgres.session import Session
 Address = tuple[int, int]
 """The OIDs of a system catalog and of a row in it, on the source."""
 
-_ENTRY_HEADER = re.compile(rb"(?:\s|--[^\n]*\n)*?-- TOC entry \d+ \(class (\d+) OID (\d+)\)\n")
+_ENTRY_HEADER = re.compile(rb"(?:\s|--[^\n]*\n)*-- TOC entry \d+ \(class (\d+) OID (\d+)\)\n")
 _EXTENSION_CREATION = re.compile(rb'\nCREATE EXTENSION IF NOT EXISTS (?:"[^"]*"|[^";])*;')
 # With `--quote-all-identifiers`, pg_dump does not recognize this comment as the default.
 _DEFAULT_COMMENT = b"""\nCOMMENT ON SCHEMA "public" IS 'standard public schema';"""
@@ -104,7 +104,9 @@ async def amend_entries(session: Session, script: bytes) -> bytes:
         if address in extensions and (match := _EXTENSION_CREATION.search(entry)):
             entry = entry.replace(match[0], b"\n" + extensions[address], 1)
         prefixes = (amendment.prefix for amendment in amendments[address])
-        parts += [*prefixes, entry, *(amendment.suffix for amendment in amendments[address])]
+        # The path is reset first, so that no operator of the tenant is found for a catalog update.
+        suffixes = (amendment.suffix for amendment in reversed(amendments[address]))
+        parts += [*prefixes, entry, *suffixes]
     return b"".join(parts)
 
 
@@ -135,7 +137,8 @@ def _build_extension_creation(
         f"BEGIN; {grant}; DROP EXTENSION IF EXISTS {name}; "  # Every new database has plpgsql.
         f"SET ROLE {owner}; "
         f"CREATE EXTENSION {name} WITH SCHEMA {schema} VERSION {quote_literal(version)}; "
-        f"RESET ROLE; {revoke}; COMMENT ON EXTENSION {name} IS NULL; COMMIT;"
+        f"RESET ROLE; {revoke}; COMMENT ON EXTENSION {name} IS NULL; COMMIT; "
+        "SET search_path = '';"  # The script of an extension can change it.
     )
 
 

@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from tenantshift.postgres.schema.amendments import REACTIVATION_SCRIPT, amend_entries
 from tenantshift.postgres.schema.corrections import build_correction_script
+from tenantshift.postgres.schema.features import read_required_features
 from tenantshift.postgres.schema.inventory import Inventory
 from tenantshift.postgres.schema.properties import DatabaseProperties
 from tenantshift.postgres.schema.schema_roles import SchemaRole, normalize_script
@@ -24,6 +25,7 @@ class SchemaDefinition(Struct, frozen=True):
     fingerprint: str
     compressed_script: bytes
     compressed_inventory: bytes
+    required_features: list[str]
 
     def get_inventory(self) -> Inventory:
         return msgspec.msgpack.decode(zlib.decompress(self.compressed_inventory), type=Inventory)
@@ -60,6 +62,7 @@ async def build_definition(
     ending = f"\n{await build_correction_script(session)}{REACTIVATION_SCRIPT}"
     complete_script = await amend_entries(session, script) + ending.encode(session.info.encoding)
     await session.execute("RESET quote_all_identifiers")
+    required_features = await read_required_features(session)
 
     def hash_and_compress() -> SchemaDefinition:
         contents = hash_inventory(inventory, properties) + normalize_script(script, roles)
@@ -67,6 +70,7 @@ async def build_definition(
             hashlib.sha256(contents).hexdigest()[:32],
             zlib.compress(complete_script, 1),
             zlib.compress(msgspec.msgpack.encode(inventory), 1),
+            required_features,
         )
 
     return await asyncio.to_thread(hash_and_compress)

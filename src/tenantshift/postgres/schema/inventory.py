@@ -4,7 +4,7 @@ import re
 
 from msgspec import Struct
 
-from tenantshift.postgres.schema.inventory_query import build_inventory_query
+from tenantshift.postgres.schema.inventory_query import InventoryScope, build_inventory_query
 from tenantshift.postgres.schema.schema_roles import SchemaRole
 from tenantshift.postgres.session import Session
 
@@ -20,9 +20,9 @@ class Inventory(Struct, frozen=True):
 
 
 async def read_inventory(
-    session: Session, roles: list[SchemaRole], include_unchanged: bool = False
+    session: Session, roles: list[SchemaRole], scope: InventoryScope = InventoryScope.CHANGED
 ) -> Inventory:
-    query = build_inventory_query([role.oid for role in roles], include_unchanged)
+    query = build_inventory_query([role.oid for role in roles], scope)
     (row,) = await session.fetch_rows(query)
     return Inventory(*row)
 
@@ -36,7 +36,7 @@ async def find_different_object(
         return None
     expected_lines = expected.get_lines()
     if missing_lines := expected_lines - actual.get_lines():
-        missing_lines -= (await read_inventory(session, roles, include_unchanged=True)).get_lines()
+        missing_lines -= (await read_inventory(session, roles, InventoryScope.ALL)).get_lines()
     line = min(missing_lines or set(actual.own_objects.split("\n")) - expected_lines, default=None)
     names = {f"${position}": role.name for position, role in enumerate(roles, start=1)}
     return line and re.sub(r"\$\d+", lambda label: names.get(label[0], label[0]), line)

@@ -1,10 +1,12 @@
 """The query that describes each object of a database in one line, on any major version."""
 
+from enum import Enum, auto
 from typing import NamedTuple
 
 from tenantshift.postgres.schema.foreign_keys import CONSTRAINT_TRIGGERS
 
 FIRST_USER_OID = 16384
+PUBLIC_SCHEMA_OID = 2200
 _TEMPORARY_SCHEMAS = "(SELECT oid FROM pg_namespace WHERE nspname ~ '^pg_(toast|temp_)')"
 
 
@@ -52,6 +54,7 @@ class _Kind(NamedTuple):
     fields: str
     oid: str = "o.oid"
     is_changed: str = "false"  # a sign of a change to a built-in object, other than its `xmin`
+    is_always_listed: bool = False  # Built-in objects count as the database's own.
 
 
 def _describe_catalog(
@@ -245,12 +248,12 @@ _TEXT_SEARCH_KINDS = (
 _OTHER_KINDS = (
     _describe_catalog(
         "pg_namespace", _format_access("nsp", "'n'"), f"oid NOT IN {_TEMPORARY_SCHEMAS}"
-    )._replace(oid=str(FIRST_USER_OID)),
+    )._replace(is_always_listed=True),
     _describe_catalog(
         "pg_extension",
         f"""extversion, extnamespace::regnamespace, extconfig::regclass[], extcondition,
             {_format_access("ext")}""",
-    )._replace(oid=str(FIRST_USER_OID)),
+    )._replace(is_always_listed=True),
     _describe_schema_catalog(
         "pg_proc",
         "pro",
@@ -348,25 +351,49 @@ _LAST_INITIAL_XID = f"""
 SELECT max(xmin::text::int8) FROM pg_depend
 WHERE classid = 'pg_type'::regclass AND objid < {FIRST_USER_OID} AND deptype = 'i'
 """
-_LINES = " UNION ALL ".join(
-    f"""SELECT concat_ws(' ', {kind.fields}) COLLATE "C", {kind.oid} < {FIRST_USER_OID}
-        FROM {kind.source} AND ({kind.oid} >= {FIRST_USER_OID}
-            OR o.xmin::text::int8 > (TABLE last_initial_xid) OR {kind.is_changed})"""
-    for kind in (*_RELATION_KINDS, *_TEXT_SEARCH_KINDS, *_OTHER_KINDS)
-) + "".join(
-    f""" UNION ALL SELECT concat_ws(' ', {kind.fields}), false FROM {kind.source}"""
-    for kind in _BEHAVIOR_KINDS
-)
+# With the parts of each member, such as a domain's constraints, and the extensions themselves.
+_EXTENSION_OBJECTS = f"""(
+    SELECT objid FROM extension_members WHERE objid >= {FIRST_USER_OID}
+    UNION SELECT oid FROM pg_extension WHERE oid >= {FIRST_USER_OID}
+    UNION SELECT part.objid FROM pg_depend part JOIN extension_members member
+        ON (member.classid, member.objid) = (refclassid, refobjid) WHERE deptype IN ('a', 'i'))"""
 
 
-def build_inventory_query(role_oids: list[int], include_unchanged: bool) -> str:
+class InventoryScope(Enum):
+    ALL = auto()
+    CHANGED = auto()  # what was created or altered since `initdb`
+    UNDUMPED = auto()  # of that, the built-in objects and the members of extensions
+
+
+def _build_lines_query(scope: InventoryScope) -> str:
+    queries = []
+    for kind in (*_RELATION_KINDS, *_TEXT_SEARCH_KINDS, *_OTHER_KINDS):
+        is_altered = f"o.xmin::text::int8 > (TABLE last_initial_xid) OR {kind.is_changed}"
+        is_built_in = f"{kind.oid} < {FIRST_USER_OID}"
+        if scope is InventoryScope.UNDUMPED:
+            condition = f"""CASE WHEN {is_built_in} THEN {kind.oid} <> {PUBLIC_SCHEMA_OID}
+                AND ({is_altered}) ELSE {kind.oid} IN (TABLE extension_objects) END"""
+        else:
+            is_built_in = "false" if kind.is_always_listed else is_built_in
+            condition = f"(NOT {is_built_in} OR {is_altered})"
+        queries.append(f"""SELECT concat_ws(' ', {kind.fields}) COLLATE "C", {is_built_in}
+            FROM {kind.source} AND {condition}""")
+    if scope is not InventoryScope.UNDUMPED:
+        queries += [
+            f"SELECT concat_ws(' ', {kind.fields}), false FROM {kind.source}"
+            for kind in _BEHAVIOR_KINDS
+        ]
+    return " UNION ALL ".join(queries)
+
+
+def build_inventory_query(role_oids: list[int], scope: InventoryScope) -> str:
     """The result has the lines of the database's own objects, and those of built-in objects.
 
     A role in `role_oids` appears as `$POSITION`. All superusers have one label, because the owner
     of built-in objects can have another name on each server.
     """
     return f"""
-    WITH last_initial_xid AS ({"SELECT -1" if include_unchanged else _LAST_INITIAL_XID}),
+    WITH last_initial_xid AS ({"SELECT -1" if scope is InventoryScope.ALL else _LAST_INITIAL_XID}),
     roles AS (
         SELECT jsonb_object_agg(oid, label) AS labels FROM (
             SELECT oid, 'superuser' FROM pg_authid WHERE rolsuper
@@ -376,6 +403,7 @@ def build_inventory_query(role_oids: list[int], include_unchanged: bool) -> str:
     extension_members AS (
         SELECT classid, objid FROM pg_depend
         WHERE refclassid = 'pg_extension'::regclass AND deptype = 'e'),
+    extension_objects AS {_EXTENSION_OBJECTS},
     relations AS MATERIALIZED (
         SELECT c.oid, relkind, relowner, relispartition AS is_partition,
             format('%I.%I', nspname, relname) AS name
@@ -383,7 +411,7 @@ def build_inventory_query(role_oids: list[int], include_unchanged: bool) -> str:
         WHERE relnamespace NOT IN {_TEMPORARY_SCHEMAS})
     SELECT coalesce(string_agg(line, E'\\n' ORDER BY line) FILTER (WHERE NOT is_built_in), ''),
         coalesce(string_agg(line, E'\\n' ORDER BY line) FILTER (WHERE is_built_in), '')
-    FROM ({_LINES} OFFSET 0) inventory(description, is_built_in),
+    FROM ({_build_lines_query(scope)} OFFSET 0) inventory(description, is_built_in),
         -- A name that becomes a keyword, such as `json`, changes its quotes or its qualifier.
         LATERAL (SELECT replace(replace(description, 'pg_catalog.', ''), '"', '')) plain(line)
     WHERE description !~ '^the .*pg_temp(_[0-9]+)?\\.'

@@ -19,7 +19,7 @@ from tenantshift.postgres.schema.schema_roles import SchemaRole
 from tenantshift.postgres.schema.script import split_script
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session, SqlError
-from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.errors import FailureCause, RefusedError
 
 MAX_SESSION_COUNT = 8
 MAX_SERVER_SESSION_COUNT = 24
@@ -28,6 +28,7 @@ PACED_SERVER_SESSION_COUNT = 4
 MIN_PARALLEL_TABLE_COUNT = 16
 TABLES_PER_SESSION = 48
 """Opening a session costs as much CPU time as creating more than ten tables."""
+UNDUMPED_CHANGE_FIX = "undo the change to that object, or create the object again"
 
 _PREFIX = rb"(?:\s|(?:--|\\)[^\n]*\n)*+"
 _SETTING = re.compile(_PREFIX + rb"(?:SET \w+ = |SELECT pg_catalog\.set_config)")
@@ -48,6 +49,12 @@ _PATH_SETTING = re.compile(_PREFIX + rb"SET search_path = ('';)?")
 
 Stage = list[list[int]]
 """For each table, the positions of its pieces."""
+
+
+class SchemaMismatchError(RefusedError):
+    def __init__(self, difference: str) -> None:
+        self.problem = f"pg_dump does not reproduce this object exactly: {difference}"
+        super().__init__(f"{self.problem}; {UNDUMPED_CHANGE_FIX}", cause=FailureCause.TENANT)
 
 
 def plan_parallel_stages(pieces: list[bytes]) -> list[Stage]:
@@ -91,7 +98,7 @@ async def verify_schema(
     session: Session, schema: SchemaDefinition, roles: list[SchemaRole]
 ) -> None:
     if difference := await find_different_object(session, roles, schema.get_inventory()):
-        raise RefusedError(f"pg_dump does not reproduce this object exactly: {difference}")
+        raise SchemaMismatchError(difference)
 
 
 class SchemaRestorer:

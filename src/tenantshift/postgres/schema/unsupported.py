@@ -1,14 +1,28 @@
 """Finds the objects that prevent a move, because the target would not behave the same."""
 
-from tenantshift.postgres.session import Session
-from tenantshift.protocol.errors import RefusedError
+import contextlib
+import shlex
+from typing import NamedTuple
 
-_SHARED_OBJECTS_QUERY = """
-SELECT format('subscription %I would stop receiving changes', subname) FROM pg_subscription
-    WHERE subdbid = (SELECT oid FROM pg_database WHERE datname = current_database())
-UNION ALL SELECT format('replication slot %I would lose its position', slot_name)
+import msgspec
+
+from tenantshift.postgres.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.session import Session
+from tenantshift.protocol.errors import FailureCause, RefusedError
+
+ACCEPTANCE_SETTING = "tenantshift.accepted_differences"
+"""A JSON list of objects. As a setting of the database, it moves with the tenant."""
+
+_DATABASE_OID = "(SELECT oid FROM pg_database WHERE datname = current_database())"
+_SHARED_OBJECTS_QUERY = f"""
+SELECT format('subscription %I would stop receiving changes', subname),
+        'drop it, and create it again after the move'
+    FROM pg_subscription WHERE subdbid = {_DATABASE_OID}
+UNION ALL SELECT format('replication slot %I would lose its position', slot_name),
+        'drop it, and create it again after the move'
     FROM pg_replication_slots WHERE database = current_database() AND NOT temporary
-UNION ALL SELECT format('database %I has IS_TEMPLATE true, so it could not be dropped', datname)
+UNION ALL SELECT format('database %I has IS_TEMPLATE true, so it could not be dropped', datname),
+        format('run ALTER DATABASE %I IS_TEMPLATE false', datname)
     FROM pg_database WHERE datname = current_database() AND datistemplate
 """
 
@@ -30,29 +44,129 @@ _USER_OBJECTS = " UNION ALL ".join(
     for catalog, prefix in _NAMESPACE_COLUMN_PREFIXES.items()
 )
 
+# A restore puts a child's inherited columns first, in the order of its parents and their columns.
+_REORDERED_CHILDREN = """
+SELECT c.oid FROM pg_class c
+WHERE c.oid IN (SELECT inhrelid FROM pg_inherits) AND NOT relispartition AND relpersistence <> 't'
+    AND (SELECT array_agg(attnum ORDER BY attnum) <> array_agg(attnum ORDER BY position, attnum)
+         FROM pg_attribute own, LATERAL (
+            SELECT min(ARRAY[inhseqno, parent.attnum]) FROM pg_inherits
+            JOIN pg_attribute parent ON (parent.attrelid, parent.attname) = (inhparent, own.attname)
+            WHERE inhrelid = c.oid) inherited(position)
+         WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped)
+"""
+
 _ALL_OBJECTS_QUERY = f"""{_SHARED_OBJECTS_QUERY}
-UNION ALL SELECT format('event trigger %I would fire during the copy', evtname)
+UNION ALL SELECT format('event trigger %I would fire during the copy', evtname),
+        format('run ALTER EVENT TRIGGER %I DISABLE, and enable it after the move', evtname)
     FROM pg_event_trigger WHERE evtenabled IN ('A', 'R') OR evtevent = 'login' AND evtenabled = 'O'
-UNION ALL SELECT format('index %s is invalid', indexrelid::regclass)
+UNION ALL SELECT format('index %s is invalid', indexrelid::regclass), 'REINDEX or drop it'
     FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE NOT indisvalid AND relkind = 'i'
-UNION ALL SELECT format('pg_dump would enable the disabled %s',
-        pg_describe_object('pg_constraint'::regclass, tgconstraint, 0))
+UNION ALL SELECT DISTINCT format('pg_dump would enable the disabled %s',
+        pg_describe_object('pg_constraint'::regclass, tgconstraint, 0)),
+        format('run ALTER TABLE %s ENABLE TRIGGER ALL, or drop the constraint', tgrelid::regclass)
     FROM pg_trigger WHERE tgisinternal AND tgenabled <> 'O'
 UNION ALL SELECT format('pg_dump omits %s in schema %s',
-        pg_describe_object(catalog, id, 0), namespace::regnamespace)
+        pg_describe_object(catalog, id, 0), namespace::regnamespace),
+        'move it to another schema with ALTER ... SET SCHEMA'
     FROM ({_USER_OBJECTS}) objects(catalog, id, namespace)
     WHERE namespace IN ('pg_catalog'::regnamespace, to_regnamespace('information_schema'))
     AND NOT EXISTS (
         SELECT FROM pg_depend WHERE (classid, objid) = (catalog, id) AND deptype IN ('e', 'i', 'a'))
+UNION ALL SELECT 'extension pg_cron can exist only in the database that cron.database_name names',
+        'install it in another database, and use cron.schedule_in_database'
+    FROM pg_extension WHERE extname = 'pg_cron'
+UNION ALL SELECT format('the DETACH of partition %s is pending', inhrelid::regclass),
+        format('run ALTER TABLE %s DETACH PARTITION %s FINALIZE',
+               inhparent::regclass, inhrelid::regclass)
+    FROM pg_inherits WHERE inhdetachpending
+UNION ALL SELECT format('pg_dump omits the privileges on the row type of %s', typrelid::regclass),
+        'undo that GRANT or REVOKE, and repeat it after the move'
+    FROM pg_type t JOIN pg_class c ON c.oid = typrelid
+    WHERE relkind <> 'c' AND relpersistence <> 't'
+        AND NOT (typacl @> acldefault('T', typowner) AND typacl <@ acldefault('T', typowner))
+UNION ALL SELECT format('pg_dump omits the type of identity sequence %s', seqrelid::regclass),
+        format('run ALTER SEQUENCE %s AS %s', seqrelid::regclass, atttypid::regtype)
+    FROM pg_sequence JOIN pg_depend ON (classid, objid) = ('pg_class'::regclass, seqrelid)
+    JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
+    WHERE deptype = 'i' AND seqtypid <> atttypid
+UNION ALL SELECT format('pg_dump would reorder the columns of table %s', oid::regclass),
+        'create that inheritance child again'
+    FROM ({_REORDERED_CHILDREN}) children
+"""
+
+_SERVER_POSITION_COLUMNS_QUERY = """
+WITH RECURSIVE parts(whole, part) AS MATERIALIZED (
+    SELECT oid, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END FROM pg_type
+    UNION ALL SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_range
+    UNION ALL SELECT reltype, atttypid FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
+    WHERE c.oid >= 16384 AND reltype <> 0 AND attnum > 0),
+types AS (
+    SELECT unnest('{xid, xid8, pg_snapshot, txid_snapshot, pg_lsn}'::regtype[]::oid[]) AS oid
+    UNION SELECT whole FROM parts JOIN types ON oid = part)
+SELECT format('%s.%I', attrelid::regclass, attname)
+FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
+WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'm') AND relpersistence <> 't'
+    AND attnum > 0 AND attinhcount = 0
+    AND (atttypid IN (TABLE types) OR (attrelid, attnum) IN (
+        SELECT adrelid, adnum FROM pg_attrdef WHERE adbin::text ~ (
+            SELECT concat(':funcid (', string_agg(oid::text, '|'), ') ') FROM pg_proc
+            WHERE oid < 16384 AND (proname ^@ 'txid_current' OR proname ^@ 'pg_current_')
+                AND proname <> 'pg_current_logfile')))
+ORDER BY 1
+"""
+_ACCEPTANCE_QUERY = f"""
+SELECT substr(item, strpos(item, '=') + 1) FROM pg_db_role_setting, unnest(setconfig) item
+WHERE (setdatabase, setrole) = ({_DATABASE_OID}, 0) AND starts_with(item, '{ACCEPTANCE_SETTING}=')
 """
 
 
-async def find_unsupported_object(session: Session) -> str | None:
-    problem: str | None = await session.fetch_value(_ALL_OBJECTS_QUERY)
-    return problem
+class Blocker(NamedTuple):
+    problem: str
+    fix: str
+
+
+async def find_blockers(session: Session) -> list[Blocker]:
+    blockers = [Blocker(*row) for row in await session.fetch_rows(_ALL_OBJECTS_QUERY)]
+    if differences := await find_unavoidable_differences(session):
+        blockers += [
+            Blocker(
+                f"column {name} stores transaction IDs or WAL positions, "
+                "which are not comparable with those of another server",
+                "if nothing compares them with new ones, run "
+                f"`tenantshift tenant accept-difference TENANT {shlex.quote(name)}`",
+            )
+            for name in sorted(differences - await read_accepted_differences(session))
+        ]
+    return blockers
 
 
 async def refuse_unsupported_objects(session: Session, is_schema_checked: bool = False) -> None:
-    query = _SHARED_OBJECTS_QUERY if is_schema_checked else _ALL_OBJECTS_QUERY
-    if problem := await session.fetch_value(query):
-        raise RefusedError(f"the database cannot move, because {problem}: alter or drop it first")
+    """With `is_schema_checked`, look only for objects that the schema stamp does not cover."""
+    if is_schema_checked:
+        blockers = [Blocker(*row) for row in await session.fetch_rows(_SHARED_OBJECTS_QUERY)]
+    else:
+        blockers = await find_blockers(session)
+    for problem, fix in blockers:
+        raise RefusedError(
+            f"the database cannot move, because {problem}: {fix}", cause=FailureCause.TENANT
+        )
+
+
+async def find_unavoidable_differences(session: Session) -> set[str]:
+    """Return the objects whose meaning no move can preserve, and which an operator can accept."""
+    return {name for (name,) in await session.fetch_rows(_SERVER_POSITION_COLUMNS_QUERY)}
+
+
+async def read_accepted_differences(session: Session) -> set[str]:
+    with contextlib.suppress(msgspec.DecodeError):
+        value = await session.fetch_value(_ACCEPTANCE_QUERY)
+        return msgspec.json.decode(value or "[]", type=set[str])
+    return set()
+
+
+async def store_accepted_differences(session: Session, database: str, names: set[str]) -> None:
+    value = quote_literal(msgspec.json.encode(sorted(names)).decode()) if names else "DEFAULT"
+    await session.commit_durably(
+        f"ALTER DATABASE {quote_identifier(database)} SET {ACCEPTANCE_SETTING} = {value}"
+    )

@@ -13,12 +13,22 @@ from tenantshift.postgres.databases import TEMPLATE_PREFIX
 from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.lifecycle import build_rename_statements
 from tenantshift.postgres.schema.definition import SchemaDefinition
+from tenantshift.postgres.schema.features import read_features
+from tenantshift.postgres.schema.properties import DatabaseProperties
 from tenantshift.postgres.schema.restore import SchemaRestorer, verify_schema
 from tenantshift.postgres.schema.schema_roles import SchemaRole, replace_roles
 from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import SqlError
 from tenantshift.postgres.transfer.messages import BeginImport
 from tenantshift.postgres.usage import UsageTracker
-from tenantshift.protocol.errors import BudgetExceededError, TenantshiftError
+from tenantshift.protocol.errors import (
+    BudgetExceededError,
+    FailureCause,
+    RefusedError,
+    TenantshiftError,
+)
+from tenantshift.protocol.preflight import find_missing_features
+from tenantshift.protocol.types import Footprint
 
 MAX_TEMPLATE_COUNT = 8
 IDLE_TIMEOUT_SECONDS = 15.0
@@ -99,12 +109,12 @@ class TemplateCache:
         with self._retain_template(name):
             async with self._locks.setdefault(name, asyncio.Lock()):
                 if name not in self._templates:
-                    await self._restore_database(database, step, schema, roles)
+                    await self._restore_database(database, step.properties, schema, roles)
                     if not await self._convert_to_template(database, name, step, roles):
                         return False
             if await self._copy_template(database, name, step, roles):
                 return True
-        await self._restore_database(database, step, schema, roles)
+        await self._restore_database(database, step.properties, schema, roles)
         return False
 
     async def _copy_template(
@@ -190,12 +200,42 @@ class TemplateCache:
                         await self._usage.drop_database(spare)
                     await self._usage.drop_database(name)
 
-    async def _restore_database(
-        self, database: str, step: BeginImport, schema: SchemaDefinition, roles: list[SchemaRole]
+    async def try_restore(
+        self,
+        properties: DatabaseProperties,
+        schema: SchemaDefinition,
+        roles: list[SchemaRole],
+        footprint: Footprint,
     ) -> None:
-        await self._server.execute(step.properties.build_create_statement(database, "template0"))
-        await self._restorer.restore_schema(database, schema)
-        session = await self._server.open_session(database, step.properties.client_encoding)
+        """Restore and verify `schema` in a temporary database, if `footprint` fits the budget."""
+        self._ledger.check_capacity(self._usage.get_usage() + footprint + footprint)
+        name = f"{TEMPLATE_PREFIX}trial_{secrets.token_hex(8)}"
+        with self._usage.count_pending_files(footprint):
+            try:
+                await self._restore_database(name, properties, schema, roles)
+            finally:
+                self._discarded_names.add(name)
+                await self._usage.drop_database(name)
+
+    async def _restore_database(
+        self,
+        database: str,
+        properties: DatabaseProperties,
+        schema: SchemaDefinition,
+        roles: list[SchemaRole],
+    ) -> None:
+        try:
+            await self._server.execute(properties.build_create_statement(database, "template0"))
+            await self._restorer.restore_schema(database, schema)
+        except SqlError as error:
+            features = set(await read_features(self._server))
+            for finding in find_missing_features(schema.required_features, features):
+                raise RefusedError(
+                    f"on the target, {finding.problem} ({error}): {finding.fix}",
+                    cause=FailureCause.TARGET,
+                ) from None
+            raise
+        session = await self._server.open_session(database, properties.client_encoding)
         with contextlib.closing(session):
             await verify_schema(session, schema, roles)
 

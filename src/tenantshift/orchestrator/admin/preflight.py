@@ -1,0 +1,103 @@
+"""Asks PostgreSQL servers what would make their databases' moves fail."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Container
+from typing import NamedTuple, TypeVar
+
+import msgspec
+
+from tenantshift.concurrency.tasks import gather_all
+from tenantshift.orchestrator.admin.adoption import get_postgres_recipient
+from tenantshift.orchestrator.core import Core
+from tenantshift.protocol.admin import PlanView
+from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.postgres import Finding
+from tenantshift.protocol.preflight import (
+    CheckRequirements,
+    DatabaseFacts,
+    InspectDatabases,
+    ListDatabases,
+)
+from tenantshift.protocol.types import DriverName
+
+REQUEST_TIMEOUT_SECONDS = 300.0
+DATABASES_PER_REQUEST = 128
+
+ItemT = TypeVar("ItemT")
+
+
+class Inspection(NamedTuple):
+    database: str
+    tenant: str | None
+    facts: DatabaseFacts
+
+    @property
+    def subject(self) -> str:
+        database = f'database "{self.database}"'
+        if self.tenant in (None, self.database):
+            return database
+        return f"{database} of tenant {self.tenant}"
+
+
+async def inspect_databases(
+    core: Core, server: str, moving_tenants: Container[str] | None = None
+) -> list[Inspection]:
+    """Inspect the databases of `moving_tenants`, with their requirements, or else all databases."""
+    recipient = get_postgres_recipient(core, server)
+    tenants = await core.commands.send(ListDatabases(**recipient))
+    databases = [
+        database
+        for database, tenant in sorted(tenants.items())
+        if moving_tenants is None or (tenant and tenant in moving_tenants)
+    ]
+    facts: list[DatabaseFacts] = []
+    for batch in _split_batches(databases):
+        request = InspectDatabases(batch, moving_tenants is not None, **recipient)
+        facts += await core.commands.send(request, REQUEST_TIMEOUT_SECONDS)
+    return list(map(Inspection, databases, map(tenants.get, databases), facts))
+
+
+async def add_move_blockers(core: Core, plan: PlanView) -> PlanView:
+    """Add to `blocked_reason` each problem that would roll back a PostgreSQL move of `plan`."""
+    first_moves = {move.tenant: move for move in reversed(plan.moves)}
+    targets = defaultdict[str, dict[str, str]](dict)
+    for move in first_moves.values():
+        if core.fleet.get_server(move.source).driver is DriverName.POSTGRES:
+            targets[move.source][move.tenant] = move.target
+    results = await gather_all(_list_blockers(core, *item) for item in sorted(targets.items()))
+    reasons = filter(None, itertools.chain([plan.blocked_reason], *results))
+    return msgspec.structs.replace(plan, blocked_reason="\n".join(reasons) or None)
+
+
+async def _list_blockers(core: Core, source: str, targets: dict[str, str]) -> list[str]:
+    """`targets` is by tenant."""
+    reasons: list[str] = []
+    try:
+        arrivals = defaultdict[str, list[Inspection]](list)
+        for item in await inspect_databases(core, source, targets):
+            reasons += _describe_errors(f"tenant {item.tenant} cannot move", item.facts.findings)
+            if item.tenant and item.facts.requirements:
+                arrivals[targets[item.tenant]].append(item)
+        for target, items in arrivals.items():
+            for batch in _split_batches(items):
+                request = CheckRequirements(
+                    [item.facts.requirements for item in batch],
+                    **get_postgres_recipient(core, target),
+                )
+                results = await core.commands.send(request, REQUEST_TIMEOUT_SECONDS)
+                for item, findings in zip(batch, results, strict=True):
+                    subject = f"tenant {item.tenant} cannot move to {target}"
+                    reasons += _describe_errors(subject, findings)
+    except TenantshiftError as error:
+        reasons.append(f"the moves from {source} cannot be checked: {error}")
+    return reasons
+
+
+def _split_batches(items: list[ItemT]) -> list[list[ItemT]]:
+    size = DATABASES_PER_REQUEST
+    return [items[start : start + size] for start in range(0, len(items), size)]
+
+
+def _describe_errors(subject: str, findings: list[Finding]) -> list[str]:
+    return [f"{subject}, because {f.problem}: {f.fix}" for f in findings if f.severity == "error"]

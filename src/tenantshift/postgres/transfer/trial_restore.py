@@ -1,0 +1,102 @@
+"""Finds changes that pg_dump omits, by restoring a schema into a temporary database.
+
+Only a comparison with a new installation shows that a built-in object or a member of an extension
+was altered. One successful trial covers every database in which those objects are the same.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import re
+
+from tenantshift.postgres.schema.definition import build_definition, dump_schema, hash_inventory
+from tenantshift.postgres.schema.inventory import read_inventory
+from tenantshift.postgres.schema.inventory_query import InventoryScope
+from tenantshift.postgres.schema.properties import DatabaseProperties, read_properties
+from tenantshift.postgres.schema.restore import UNDUMPED_CHANGE_FIX, SchemaMismatchError
+from tenantshift.postgres.schema.schema_roles import SchemaRole, read_schema_roles
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import Session
+from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT
+from tenantshift.postgres.transfer.templates import TemplateCache
+from tenantshift.postgres.usage import UsageTracker
+from tenantshift.protocol.errors import BudgetExceededError, RefusedError
+from tenantshift.protocol.postgres import EMPTY_DATABASE, Finding
+from tenantshift.protocol.types import Footprint
+
+EMPTY_RELATION_BYTES = 16 << 10
+
+# `initdb` creates or alters these objects in its last transactions, so they look changed.
+_INITIAL_LINE = re.compile(r" plpgsql|^relation information_schema\.user_mappings ")
+# A restore can apply a cast to an expression that is older than the cast.
+_OWN_CAST_QUERY = """
+SELECT true FROM pg_cast c WHERE oid >= 16384 AND NOT EXISTS (
+    SELECT FROM pg_depend WHERE (classid, objid) = (c.tableoid, c.oid) AND deptype IN ('e', 'i'))
+"""
+
+
+class TrialRestorer:
+    def __init__(
+        self, server: PostgresServer, usage: UsageTracker, templates: TemplateCache
+    ) -> None:
+        self._server = server
+        self._usage = usage
+        self._templates = templates
+        self._lock = asyncio.Lock()
+        self._restorable_hashes: set[bytes] = set()
+        self._mismatches: dict[bytes, Finding] = {}  # by the hash of the whole inventory
+
+    async def find_restore_problems(self, session: Session, database: str) -> list[Finding]:
+        roles = await read_schema_roles(self._server, database)
+        has_cast = await session.fetch_value(_OWN_CAST_QUERY)
+        scope = InventoryScope.CHANGED if has_cast else InventoryScope.UNDUMPED
+        lines = (await read_inventory(session, roles, scope)).get_lines()
+        lines_hash = hashlib.sha256("\n".join(sorted(lines)).encode()).digest()
+        if all(map(_INITIAL_LINE.search, lines)) or lines_hash in self._restorable_hashes:
+            return []
+        async with self._lock:
+            if lines_hash not in self._restorable_hashes:
+                if finding := await self._run_trial(database, roles):
+                    return [finding]
+                self._restorable_hashes.add(lines_hash)
+        return []
+
+    async def _run_trial(self, database: str, roles: list[SchemaRole]) -> Finding | None:
+        properties = await read_properties(self._server, database)
+        session = await self._server.open_session(database, properties.client_encoding)
+        with contextlib.closing(session):
+            try:
+                return await self._find_mismatch(session, database, properties, roles)
+            except BudgetExceededError as error:
+                problem = f"there is no capacity for a trial restore: {error}"
+                return Finding("warning", problem, "check again when the server has fewer tenants")
+            except RefusedError as error:
+                problem = f"a trial restore of its schema fails: {error}"
+                return Finding("error", problem, "alter or drop that object")
+
+    async def _find_mismatch(
+        self,
+        session: Session,
+        database: str,
+        properties: DatabaseProperties,
+        roles: list[SchemaRole],
+    ) -> Finding | None:
+        await session.execute(BEGIN_SNAPSHOT)
+        snapshot = await session.fetch_value("SELECT pg_export_snapshot()")
+        inventory = await read_inventory(session, roles)
+        inventory_hash = hash_inventory(inventory, properties) + repr(roles).encode()
+        if inventory_hash not in self._mismatches:
+            script = await dump_schema(self._server, database, snapshot, properties.client_encoding)
+            schema = await build_definition(session, script, inventory, properties, roles)
+            await session.execute("COMMIT")
+            file_count = (await self._usage.measure_database(database)).file_count
+            size_bytes = EMPTY_DATABASE.size_bytes + file_count * EMPTY_RELATION_BYTES
+            try:
+                await self._templates.try_restore(
+                    properties, schema, roles, Footprint(file_count, size_bytes)
+                )
+            except SchemaMismatchError as error:
+                self._mismatches[inventory_hash] = Finding(
+                    "error", error.problem, UNDUMPED_CHANGE_FIX
+                )
+        return self._mismatches.get(inventory_hash)
