@@ -21,7 +21,10 @@ groups:
           runbook: docs/runbooks.md#lost-catalog
 
       - alert: TenantshiftProblem
-        expr: max by (region, server, kind, severity) (tenantshift_problems) > 0
+        # The excluded kinds have rules of their own.
+        expr: >
+          max by (region, server, kind, severity) (tenantshift_problems{
+          kind!~"server_unavailable|operation_blocked|moves_paused|catalog_recovering"}) > 0
         for: 2m
         annotations:
           summary: "{{ $labels.kind }} {{ $labels.server }}: `tenantshift status` gives the next step."

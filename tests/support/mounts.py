@@ -1,6 +1,7 @@
 """Mounts file systems, which needs root."""
 
 import contextlib
+import os
 import subprocess
 
 
@@ -16,3 +17,18 @@ def mount_file_system(directory, *arguments):
         yield
     finally:
         run_program("umount", "--lazy", directory)
+
+
+@contextlib.contextmanager
+def mount_data_directory(cluster, process_name):
+    """Gives a process of a cluster that has not started its own file system, and yields it."""
+    directory = cluster.state_directory / "data" / process_name
+    with mount_file_system(directory, "--types=tmpfs", "--options=size=1g,mode=700", "tmpfs"):
+        yield directory
+
+
+def limit_free_space(directory, free_bytes):
+    """Resizes the tmpfs at `directory`. At least 1 MiB stays free."""
+    status = os.statvfs(directory)
+    size_bytes = (status.f_blocks - status.f_bfree) * status.f_frsize + max(free_bytes, 1 << 20)
+    run_program("mount", f"--options=remount,size={size_bytes}", directory)

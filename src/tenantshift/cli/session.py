@@ -15,6 +15,7 @@ import typer
 from tenantshift.cli.common_options import CommonOptions
 from tenantshift.cli.fleet_client import FleetClient, discover_regions
 from tenantshift.cli.formatting import format_names
+from tenantshift.handoff.disk_space import measure_disk_space
 from tenantshift.launcher.state import StateDirectory
 from tenantshift.protocol.admin import ErrorView
 from tenantshift.protocol.errors import (
@@ -99,6 +100,18 @@ class Session:
             if record.name not in running and self.options.region in (None, record.region)
         ]
         return f"not running: {format_names(names)}; run `tenantshift up` again" if names else None
+
+    def list_full_catalog_disks(self) -> list[str]:
+        """Describe the local catalog processes without disk space. They send no heartbeats."""
+        if self.api_url or not self.state.cluster_file.exists():
+            return []
+        disks = (
+            measure_disk_space(record.name, Path(record.data_dir))
+            for record in self.state.read_cluster_file().processes
+            if record.role == "catalog" and record.data_dir
+        )
+        problems = (problem for disk in disks if disk for problem in disk.list_problems())
+        return [f"{problem.message}. Next: add disk space" for problem in problems]
 
     def confirm_action(self, question: str, *, assume_yes: bool) -> None:
         """On a terminal, abort unless the user agrees. A script is never asked."""

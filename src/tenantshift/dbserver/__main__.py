@@ -15,6 +15,7 @@ from tenantshift.dbserver.os_disk import OsDisk
 from tenantshift.dbserver.settings import DbServerSettings
 from tenantshift.dbserver.store.state import StorageLimits
 from tenantshift.dbserver.workers.pool import ProcessPool
+from tenantshift.handoff.disk_space import measure_disk_space
 from tenantshift.runtime.data_api import DataApi
 from tenantshift.runtime.data_directory import lock_data_directory
 from tenantshift.runtime.hooks import HookRunner
@@ -73,6 +74,7 @@ async def serve_member(settings: DbServerSettings, context: ProcessContext) -> N
             ),
             workers=workers,
             before_reuse=lambda: restart_if_erased(directory, lock_descriptor),
+            measure_disk=lambda: measure_disk_space(settings.name, directory),
         )
         register_metrics(member, workers)
         data_api = DataApi(context.get_credentials, member.execute_row_request, requires_epoch=True)

@@ -17,6 +17,7 @@ from tenantshift.dbserver.jobs.runner import JobExecutor
 from tenantshift.dbserver.settings import DbServerSettings
 from tenantshift.dbserver.store.state import StorageLimits
 from tenantshift.handoff.administration import RunHook
+from tenantshift.handoff.disk_space import DiskSpace
 from tenantshift.handoff.service import ServerService
 from tenantshift.protocol.data import RowRequest, RowResult
 from tenantshift.protocol.environment import Environment
@@ -28,6 +29,7 @@ from tenantshift.protocol.membership import (
     ServerAssignment,
 )
 from tenantshift.protocol.network import Dispatcher, ForwardingDispatcher
+from tenantshift.protocol.resources import ServerResources
 from tenantshift.protocol.types import Redirect
 from tenantshift.replication.control_plane import ControlPlaneClient, merge_assignment
 from tenantshift.replication.interfaces import Peer
@@ -62,6 +64,7 @@ class Member:
         workers: JobExecutor | None = None,
         wal_bytes: int = DEFAULT_WAL_BYTES,
         before_reuse: Callable[[], None] = lambda: None,
+        measure_disk: Callable[[], DiskSpace | None] = lambda: None,
     ) -> None:
         """`before_reuse` is called when a server that was safe to erase returns to service."""
         self.dispatcher = ForwardingDispatcher(lambda: self.require_incarnation().dispatcher)
@@ -73,6 +76,7 @@ class Member:
         self._limits = limits
         self._workers = workers
         self._before_reuse = before_reuse
+        self._measure_disk = measure_disk
         self._directory = DataDirectory(disk, settings.name, environment.random, wal_bytes)
         self._assignment = self._stored_assignment = self._directory.read_latest_assignment()
         self._control_plane = ControlPlaneClient(
@@ -104,6 +108,16 @@ class Member:
         return self.require_incarnation().engine.execute_row_request(request)
 
     def build_report(self) -> MemberReport:
+        report, disk = self._build_incarnation_report(), self._measure_disk()
+        problems = (*report.problems, *(disk.list_problems() if disk else ()))
+        return replace(report, resources=self._get_resources(), problems=problems)
+
+    def _get_resources(self) -> ServerResources:
+        if (disk := self._measure_disk()) is None:
+            return ServerResources()
+        return ServerResources(free_bytes=disk.usable_bytes, is_disk_exhausted=disk.is_exhausted)
+
+    def _build_incarnation_report(self) -> MemberReport:
         if self.incarnation is None:
             return replace(self._closed_report, assignment=self._stored_assignment)
         report = self.incarnation.replica.build_report()
@@ -163,7 +177,11 @@ class Member:
         # Only the catalog can tell a member without peers that its disk is old.
         request_verdict = self._control_plane.call if len(assignment.members) == 1 else None
         service = ServerService(
-            assignment.server, self._environment, self._run_hook, request_verdict
+            assignment.server,
+            self._environment,
+            self._run_hook,
+            request_verdict,
+            self._get_resources,
         )
         engine = StorageEngine(
             server=assignment.server,

@@ -4,16 +4,18 @@ import contextlib
 import functools
 import itertools
 import re
+from collections.abc import Callable
 
 from tenantshift.handoff.activations import RecentActivations
 from tenantshift.handoff.driver import Driver
 from tenantshift.handoff.jobs import Jobs
 from tenantshift.handoff.problems import ProblemBoard
-from tenantshift.handoff.records import AlreadyAppliedError, Record
+from tenantshift.handoff.records import AlreadyAppliedError, Record, ReservationExtended
 from tenantshift.handoff.state import LedgerState
 from tenantshift.protocol.commands import CopyStatus
 from tenantshift.protocol.errors import NotPrimaryError, RefusedError
 from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.resources import ServerResources
 from tenantshift.protocol.types import CopyId, Footprint, UsageReport
 
 
@@ -26,8 +28,14 @@ def get_failpoint_names(record_type: type) -> tuple[str, str]:
 
 class Primary:
     def __init__(
-        self, driver: Driver, incarnation: int, generation: int, problems: ProblemBoard
+        self,
+        driver: Driver,
+        incarnation: int,
+        generation: int,
+        problems: ProblemBoard,
+        get_resources: Callable[[], ServerResources],
     ) -> None:
+        self.get_resources = get_resources
         self.problems = problems
         self.driver = driver
         self.incarnation = incarnation
@@ -73,8 +81,13 @@ class Primary:
         reach_failpoint(after)
 
     async def commit_reservation(self, record: Record, requested: Footprint) -> None:
-        """Commit a record that reserves `requested`, if that fits the budgets."""
+        """Commit a record that reserves `requested`, if that fits the budgets and the disk."""
         if not self.is_applied(record):
+            if size_bytes := requested.size_bytes:
+                # An extension ignores the reservations, since its own is already on the disk.
+                if not isinstance(record, ReservationExtended):
+                    size_bytes += self.driver.ledger.get_reserved().size_bytes
+                self.get_resources().check_disk_space(size_bytes)
             with self.driver.ledger.hold_capacity(record, self.driver.get_usage(), requested):
                 await self.commit(record)
 

@@ -24,6 +24,7 @@ from tenantshift.protocol.errors import (
 )
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.protocol.problems import Problem
+from tenantshift.protocol.resources import ServerResources
 from tenantshift.protocol.types import CatalogVersion, CopyId, Footprint, ServerLimits, UsageReport
 
 
@@ -71,10 +72,12 @@ class ServerService:
         environment: Environment,
         run_hook: RunHook,
         request_verdict: RequestVerdict | None = None,
+        get_resources: Callable[[], ServerResources] = ServerResources,
     ) -> None:
         """With `request_verdict`, each generation begins with `check_ledger`."""
         self._request_verdict = request_verdict
         self._ledger_check: asyncio.Task[None] | None = None
+        self._get_resources = get_resources
         self._server = server
         self._environment = environment
         self._run_hook = run_hook
@@ -88,7 +91,7 @@ class ServerService:
     def start_primary(self, driver: Driver, incarnation: int, generation: int) -> None:
         """Serve commands and resume open work. `driver.ledger` must hold all committed records."""
         self.stop_primary()
-        primary = Primary(driver, incarnation, generation, self.problems)
+        primary = Primary(driver, incarnation, generation, self.problems, self._get_resources)
         if self._request_verdict:
             check = self._start_after_check(primary, self._request_verdict)
             self._ledger_check = asyncio.create_task(check)

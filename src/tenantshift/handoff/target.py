@@ -14,7 +14,7 @@ from tenantshift.protocol.commands import (
     StartImport,
 )
 from tenantshift.protocol.errors import FailureCause, StaleEpochError, attribute_errors
-from tenantshift.protocol.types import CopyId, Footprint
+from tenantshift.protocol.types import CopyId, CopyRole, Footprint
 
 
 class Target:
@@ -27,6 +27,8 @@ class Target:
         record = records.ImportStarted(command.move, catalog=command.catalog)
         if not self._primary.is_applied(record):
             self._primary.problems.check_accepts_imports()
+        elif self._primary.state.get_role(command.move.target_copy) is CopyRole.IMPORTING:
+            self._primary.get_resources().check_disk_space(0)  # The command repeats during a copy.
         with attribute_errors(FailureCause.TARGET):
             await self._primary.commit_reservation(record, command.move.footprint)
         return self._primary.get_copy_status(command.move.target_copy)

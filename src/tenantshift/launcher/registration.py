@@ -6,7 +6,8 @@ from tenantshift.launcher.fleet import ServerConfig
 from tenantshift.protocol.admin import ServerSpec, ServerUpdate, ServerView
 from tenantshift.protocol.errors import NotFoundError
 from tenantshift.protocol.postgres import AGENT_COUNT
-from tenantshift.protocol.types import DriverName, ServerState
+from tenantshift.protocol.server_problems import find_health_problem
+from tenantshift.protocol.types import DriverName
 from tenantshift.runtime.admin_client import AdminClient
 
 
@@ -47,13 +48,5 @@ def register_server(
 
 def describe_server_problem(server: ServerView) -> str | None:
     """Return None if every member is running and in sync."""
-    reason = f" ({server.state_reason})" if server.state_reason else ""
-    if server.state == ServerState.QUARANTINED:
-        return f"{server.name} is quarantined{reason}"
-    if failed := [member.name for member in server.members if not member.healthy]:
-        return f"{server.name} has members that are not healthy: {', '.join(failed)}{reason}"
-    if not server.healthy:
-        return f"{server.name} cannot commit writes{reason}"
-    if lagging := [member.name for member in server.members if member.name not in server.in_sync]:
-        return f"{server.name} has members that are catching up: {', '.join(lagging)}"
-    return None
+    problem = find_health_problem(server)
+    return problem.message if problem else None

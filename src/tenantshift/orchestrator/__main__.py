@@ -2,6 +2,7 @@
 
 import asyncio
 
+from tenantshift.catalog.etcd.store import EtcdStore
 from tenantshift.catalog.stores.connect import connect_store
 from tenantshift.orchestrator.api.app import serve_admin_api
 from tenantshift.orchestrator.api.context import AdminContext
@@ -25,7 +26,11 @@ async def serve_orchestrator(settings: OrchestratorSettings, process: ProcessCon
             get_services=orchestrator.get_services,
         )
         await process.serve_rpc(orchestrator.dispatcher)
-        await asyncio.gather(orchestrator.run(), serve_admin_api(context, process))
+        tasks = [orchestrator.run(), serve_admin_api(context, process)]
+        if isinstance(store, EtcdStore):
+            orchestrator.problem_reporters.append(store.monitor.list_problems)
+            tasks.append(store.monitor.run())
+        await asyncio.gather(*tasks)
 
 
 if __name__ == "__main__":

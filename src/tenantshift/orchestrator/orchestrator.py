@@ -8,6 +8,7 @@ from tenantshift.catalog.store import Store, StoreError, open_session
 from tenantshift.handoff.administration import RunHook
 from tenantshift.orchestrator.core import Core, open_catalog
 from tenantshift.orchestrator.heartbeats import HeartbeatTable
+from tenantshift.orchestrator.problems import ProblemReporter
 from tenantshift.orchestrator.services import Services
 from tenantshift.orchestrator.settings import OrchestratorSettings
 from tenantshift.protocol.environment import Environment
@@ -34,6 +35,7 @@ class Orchestrator:
         self._heartbeats = HeartbeatTable()
         self._services: Services | None = None
         self._last_failure = "starting"
+        self.problem_reporters: list[ProblemReporter] = []  # these outlive catalog sessions
         self.dispatcher = ForwardingDispatcher(lambda: self.get_services().dispatcher)
 
     def get_services(self) -> Services:
@@ -58,6 +60,8 @@ class Orchestrator:
         session = await open_session(self._store)
         catalog = await open_catalog(session, self._environment, self._settings.name)
         core = Core(self._environment, self._settings, catalog, self._heartbeats)
+        for reporter in self.problem_reporters:
+            core.problems.register_reporter(reporter)
         self._services = Services(core, self._run_hook)
         logger.info("catalog_session_started", boot_id=session.boot_id)
         try:

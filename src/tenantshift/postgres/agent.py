@@ -22,9 +22,11 @@ from tenantshift.postgres.ledger_store import LedgerStore, read_identity, start_
 from tenantshift.postgres.peers import AgentStatus, ProbeAgent, probe_agents
 from tenantshift.postgres.poolers import PoolerClient
 from tenantshift.postgres.primary import REQUEST_ROUTES, AgentPrimary
+from tenantshift.postgres.resources import ResourceMonitor
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.settings import AgentSettings
 from tenantshift.postgres.transfer.export import ExportContext
+from tenantshift.postgres.transfer.messages import ApplyBatch
 from tenantshift.protocol import membership
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.environment import Environment
@@ -32,6 +34,7 @@ from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotPrimaryError, Tenan
 from tenantshift.protocol.membership import ServerAssignment
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.protocol.postgres import GetServerFacts, ServerFacts, format_password_key
+from tenantshift.protocol.resources import ServerResources
 from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition
 from tenantshift.replication.control_plane import ControlPlaneClient, merge_assignment
 
@@ -53,7 +56,9 @@ class Agent:
         self._settings = settings
         self._network = environment.network
         self._get_passwords = get_passwords
-        self._service = ServerService(settings.server, environment, self._run_fenced_hook)
+        self._service = ServerService(
+            settings.server, environment, self._run_fenced_hook, get_resources=self._get_resources
+        )
         self._run_hook = run_hook
         self._poolers = PoolerClient(environment, settings.orchestrator_addresses)
         self._control_plane = ControlPlaneClient(
@@ -67,6 +72,7 @@ class Agent:
         self._peer_addresses: list[str] = []
         self._known_position = EMPTY_LOG_POSITION  # the latest of either agent, in this incarnation
         self._primary: AgentPrimary | None = None
+        self._resources: ResourceMonitor | None = None
         self._is_leading = self._is_peer_serving = self._is_peer_reachable = False
         self._problem: str | None = None
 
@@ -98,9 +104,14 @@ class Agent:
             committed=self._get_known_position(),
             usage=self._service.build_report(),
             problem=self._problem,
+            resources=self._get_resources(),
             problems=self._service.list_problems(),
             can_stream=self._primary is None or self._primary.driver.can_stream,
         )
+
+    def _get_resources(self) -> ServerResources:
+        monitor = self._resources if self._primary else None
+        return monitor.get_resources() if monitor else ServerResources()
 
     def _build_heartbeat(self) -> membership.Heartbeat:
         return membership.Heartbeat(
@@ -149,7 +160,10 @@ class Agent:
         return self._primary
 
     async def _handle_request(self, request: ServerRequest[Any]) -> Any:
-        return await REQUEST_ROUTES[type(request)](self._require_primary(request))(request)
+        primary = self._require_primary(request)
+        if isinstance(request, ApplyBatch):
+            self._get_resources().check_disk_space(0)
+        return await REQUEST_ROUTES[type(request)](primary)(request)
 
     async def _collect_facts(self, request: GetServerFacts) -> ServerFacts:
         driver = self._require_primary(request).driver
@@ -265,6 +279,9 @@ class Agent:
             self._settings.name, self._service, store, context, self._get_passwords
         )
         await driver.start()
+        self._resources = resources = ResourceMonitor(
+            driver, self._service.problems, self._get_connection_parameters
+        )
         self._require_incarnation(incarnation)
         self._primary = primary = AgentPrimary(driver, self._service, incarnation)
         self._service.start_primary(driver, incarnation, server.generation)
@@ -273,7 +290,12 @@ class Agent:
         )
         self._set_problem(None)
         self._control_plane.report_change()
-        actions = (primary.run_maintenance, lambda: self._follow_assignment(primary))
+        actions = (
+            primary.run_maintenance,
+            resources.monitor_primary,
+            resources.monitor_standbys,
+            lambda: self._follow_assignment(primary),
+        )
         tasks = [asyncio.create_task(primary.repeat_action(action)) for action in actions]
         try:
             await asyncio.gather(driver.committer.confirm_periodically(), *tasks)

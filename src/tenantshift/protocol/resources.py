@@ -4,14 +4,31 @@ from collections.abc import Iterable
 
 from msgspec import Struct
 
+from tenantshift.protocol.errors import BudgetExceededError, FailureCause
+
 
 class ServerResources(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """A limit of None is unknown or unlimited."""
 
     major_version: int = 0  # of PostgreSQL; 0 on a stand-in server
     free_bytes: int | None = None  # of tenant data that fits on the disk, with its WAL and slack
+    is_disk_exhausted: bool = False  # running imports must end
     max_moves: int | None = None  # inbound plus outbound, by free connections
     max_streams: int | None = None  # outbound, by replication slots and WAL senders
+
+    def check_disk_space(self, requested_bytes: int) -> None:
+        """Raise `BudgetExceededError` unless `requested_bytes` more can be stored."""
+        if self.is_disk_exhausted:
+            problem = "less than half of its slack is free"
+        elif self.free_bytes is not None and requested_bytes > self.free_bytes:
+            problem = (
+                f"{requested_bytes} bytes exceed the {self.free_bytes} left after WAL and slack"
+            )
+        else:
+            return
+        raise BudgetExceededError(
+            f"the target's disk is full: {problem}", cause=FailureCause.TARGET
+        )
 
 
 def combine_resources(members: Iterable[ServerResources]) -> ServerResources:
@@ -25,6 +42,7 @@ def combine_resources(members: Iterable[ServerResources]) -> ServerResources:
     return ServerResources(
         major_version=max((member.major_version for member in members), default=0),
         free_bytes=find_minimum("free_bytes"),
+        is_disk_exhausted=any(member.is_disk_exhausted for member in members),
         max_moves=find_minimum("max_moves"),
         max_streams=find_minimum("max_streams"),
     )

@@ -55,7 +55,9 @@ def inject_faults(
     fault: Annotated[list[Fault] | None, typer.Option(help="Repeatable. Default: all.")] = None,
     role: Annotated[list[Role] | None, typer.Option(help="Repeatable. Default: all.")] = None,
     round_count: Count = 1,
-    fault_seconds: Annotated[float, typer.Option(min=0, help="Time until the repair.")] = 7.0,
+    fault_seconds: Annotated[
+        float, typer.Option(min=0, help="Time until the repair. From 15, `status` is checked.")
+    ] = 15.0,
     overlap_count: Annotated[
         int, typer.Option(min=0, max=10, help="Other processes that fail during each fault.")
     ] = 0,

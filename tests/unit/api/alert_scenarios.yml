@@ -27,8 +27,10 @@ tests:
       - {series: 'tenantshift_route_lag_seconds{region="bad",app_server="b"}', values: 0+60x70}
       - {series: 'tenantshift_app_requests_total{region="good",code="row_not_found"}', values: 0+9x70}
       - {series: 'tenantshift_app_requests_total{region="bad",code="unavailable"}', values: 0+9x70}
+      - {series: 'tenantshift_problems{region="good",server="a",kind="move_stalled",severity="warning"}', values: _x69 1 1}
+      - {series: 'tenantshift_problems{region="bad",server="b",kind="disk_full",severity="critical"}', values: 1+0x70}
     promql_expr_test:
       - expr: count by (region) (ALERTS{alertstate="firing"})
         eval_time: 70m
         exp_samples:
-          - {labels: '{region="bad"}', value: 10}
+          - {labels: '{region="bad"}', value: 11}

@@ -14,6 +14,7 @@ from aetcd import rpc
 
 from tenantshift.catalog.etcd.boot_id import BOOT_ID_KEY, READ_BOOT_ID, parse_boot_id
 from tenantshift.catalog.etcd.client import EtcdClient
+from tenantshift.catalog.etcd.member_monitor import EtcdMemberMonitor
 from tenantshift.catalog.etcd.member_selector import MemberSelector
 from tenantshift.catalog.store import (
     Change,
@@ -49,6 +50,7 @@ class EtcdStore:
 
     def __init__(self, clients: Sequence[EtcdClient]) -> None:
         self._members = MemberSelector(clients)
+        self.monitor = EtcdMemberMonitor(clients)
 
     async def get_status(self) -> StoreStatus:
         request = rpc.TxnRequest(success=[READ_BOOT_ID], failure=_UNREACHABLE_WRITES)

@@ -1,6 +1,5 @@
 """Commands that report on the whole fleet."""
 
-from collections.abc import Iterator
 from typing import Annotated
 
 import msgspec
@@ -10,9 +9,9 @@ from tenantshift.cli import formatting
 from tenantshift.cli.commands.operations import format_operations
 from tenantshift.cli.parameters import WatchOption
 from tenantshift.cli.session import Session
-from tenantshift.launcher.registration import describe_server_problem
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.problems import Problem
 from tenantshift.runtime.admin_client import AdminClient, start_thread
 
 MAX_PRINTED_PROBLEMS = 20
@@ -45,7 +44,7 @@ def show_status(session: Session, watch: WatchOption = False) -> None:
         for name, message in session.fleet.failures.items():
             regions.append(RegionStatus(name=name, available=False, problems=[message]))
         problems = [problem for region in regions for problem in region.problems]
-        problems[:0] = filter(None, [stopped.result()])
+        problems[:0] = [*filter(None, [stopped.result()]), *session.list_full_catalog_disks()]
         document = {
             "healthy": not problems,
             "problems": problems,
@@ -65,10 +64,11 @@ def _read_region_status(client: AdminClient) -> RegionStatus:
     operations = client.get("/v1/operations", list[admin.OperationView])
     region, servers = client.get("/v1/region", admin.RegionView), servers_reply.result()
     problems = [
-        *(f"the orchestrator at {url} does not answer" for url in probe.result()),
-        *(f"{problem.message}. Next: {problem.next_step}" for problem in region.problems),
-        *_list_region_problems(region, operations),
-        *filter(None, map(describe_server_problem, servers)),
+        *(
+            f"the orchestrator at {url} does not answer. Next: run `tenantshift up` on its host"
+            for url in probe.result()
+        ),
+        *map(_format_problem, region.problems),
     ]
     return RegionStatus(
         name=client.region,
@@ -89,20 +89,10 @@ def _read_region_status(client: AdminClient) -> RegionStatus:
     )
 
 
-def _list_region_problems(
-    region: admin.RegionView, operations: list[admin.OperationView]
-) -> Iterator[str]:
-    if region.recovery_reason:
-        yield f"the catalog of region {region.region} is being rebuilt: {region.recovery_reason}"
-    if region.moves_paused_reason:
-        yield f"moves in region {region.region} are paused: {region.moves_paused_reason}"
-    for operation in operations:
-        if operation.state == admin.OperationState.BLOCKED:
-            yield f"{operation.id} is blocked; run `tenantshift show {operation.id}`"
-    for app in region.app_servers:
-        if not app.healthy:
-            lag = formatting.format_duration(app.lag_seconds)
-            yield f"app server {app.name} is stopped or has old routes (lag {lag})"
+def _format_problem(problem: Problem) -> str:
+    is_named = problem.server is None or problem.server in problem.message.split()
+    prefix = "" if is_named else f"{problem.server}: "
+    return f"{prefix}{problem.message}. Next: {problem.next_step}"
 
 
 def _format_status(session: Session, regions: list[RegionStatus], problems: list[str]) -> str:

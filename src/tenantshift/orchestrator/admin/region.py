@@ -1,7 +1,7 @@
 """Shows the state of the region's control plane, and pauses its moves."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
@@ -15,6 +15,7 @@ from tenantshift.orchestrator.admin.moves import MoveAdmin
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.routing import RoutingService
 from tenantshift.protocol import admin
+from tenantshift.protocol.problems import Problem
 
 WRITE_PAUSE_SAMPLE_COUNT = 500
 RECENT_MOVE_COUNT = 20
@@ -31,15 +32,16 @@ class RegionAdmin:
         await self._core.catalog.synchronize_mirror()
         page = await self._core.catalog.read_page(FINISHED_MOVES, limit=WRITE_PAUSE_SAMPLE_COUNT)
         moves = list(page.values())
-        return admin.RegionView(
+        view = admin.RegionView(
             region=self._core.settings.region,
             moves_paused_reason=self._core.fleet.region.moves_paused_reason,
             recovery_reason=self._describe_recovery(),
             write_pause=_summarize_write_pauses(moves),
             app_servers=await self._routing.list_app_servers(),
             recent_moves=list(map(self._moves.build_view, moves[:RECENT_MOVE_COUNT])),
-            problems=await self._core.problems.list_problems(),
         )
+        problems = [*_iterate_region_problems(view), *await self._core.problems.list_problems()]
+        return replace(view, problems=problems)
 
     async def update_region(
         self, update: admin.RegionUpdate, attempt: admin.RequestAttempt | None = None
@@ -73,6 +75,32 @@ class RegionAdmin:
             f"{reason}; waiting for {', '.join(missing[:MAX_NAMED_SERVERS])}: start each, "
             "or run `tenantshift server declare-lost`"
         )
+
+
+def _iterate_region_problems(region: admin.RegionView) -> Iterator[Problem]:
+    name = region.region
+    if region.recovery_reason:
+        yield Problem(
+            kind="catalog_recovering",
+            message=f"the catalog of region {name} is being rebuilt: {region.recovery_reason}",
+            next_step="wait until every server has reported",
+            is_critical=True,
+        )
+    if region.moves_paused_reason:
+        yield Problem(
+            kind="moves_paused",
+            message=f"moves in region {name} are paused: {region.moves_paused_reason}",
+            next_step="run `tenantshift region resume` when moves may start",
+        )
+    for app in region.app_servers:
+        if not app.healthy:
+            yield Problem(
+                kind="app_server_lagging",
+                message=f"app server {app.name} is stopped or has old routes "
+                f"(lag {app.lag_seconds:.0f} s)",
+                next_step="start it, or check its connection to the orchestrators",
+                subject=app.name,
+            )
 
 
 def _summarize_write_pauses(moves: Sequence[MoveRecord]) -> admin.WritePauseView | None:

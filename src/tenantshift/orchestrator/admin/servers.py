@@ -21,6 +21,8 @@ from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.workflows.server_removal import remove_server
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import OutcomeUnknownError, RefusedError
+from tenantshift.protocol.problems import Problem
+from tenantshift.protocol.server_problems import iterate_server_problems
 from tenantshift.protocol.types import ServerState
 
 SERVER_TIMEOUT_SECONDS = 10.0
@@ -31,6 +33,11 @@ class ServerAdmin:
     def __init__(self, core: Core) -> None:
         self._core = core
         self._fleet = core.fleet
+        core.problems.register_reporter(self._list_problems)
+
+    async def _list_problems(self) -> list[Problem]:
+        views = map(self._build_view, sorted(self._fleet.servers))
+        return [problem for view in views for problem in iterate_server_problems(view)]
 
     async def list_servers(self) -> list[admin.ServerView]:
         await self._core.catalog.synchronize_mirror()

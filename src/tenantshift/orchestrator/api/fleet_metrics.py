@@ -75,7 +75,7 @@ class FleetCollector(Collector):
             "problems",
             "Problems that `tenantshift status` lists.",
             ["kind", "server", "severity"],
-            problem_counts.items(),
+            problem_counts.items() or [(("", "", "warning"), 0)],  # Sums then give 0.
         )
         if self.region.write_pause:
             yield self._build_gauge(

@@ -68,6 +68,8 @@ class AllowanceRecord(Record, frozen=True, kw_only=True):
     move_counts: dict[int, int] = field(default_factory=dict)
 
 
+OPERATOR_PAUSE_REASON = "paused by an operator"
+
 OPERATIONS = Table("fleet/operation/", OperationRecord, is_rarely_written=True)
 PROGRESS = Table("fleet/operation-progress/", Progress)
 ALLOWANCE = Table("fleet/rebalancer/", AllowanceRecord)["allowance"]

@@ -22,11 +22,13 @@ from tenantshift.orchestrator.operations.conversion import ConversionWorkflow
 from tenantshift.orchestrator.operations.drain import DrainOperationWorkflow, ServerDrainWorkflow
 from tenantshift.orchestrator.operations.early_refill import EarlyRefillWorkflow
 from tenantshift.orchestrator.operations.manual_move import ManualMoveWorkflow
+from tenantshift.orchestrator.operations.problems import list_operation_problems
 from tenantshift.orchestrator.operations.progress import ProgressPublisher
 from tenantshift.orchestrator.operations.rebalancer import Rebalancer
 from tenantshift.orchestrator.operations.records import (
     FINISHED_OPERATION_NAMES,
     OPERATIONS,
+    OPERATOR_PAUSE_REASON,
     OperationRecord,
 )
 from tenantshift.orchestrator.operations.views import OperationReader
@@ -43,7 +45,7 @@ from tenantshift.protocol.errors import (
 MAX_OPEN_OPERATIONS = 10_000
 
 _ACTION_RESULTS = {
-    "pause": (OperationState.PAUSED, "paused by an operator"),
+    "pause": (OperationState.PAUSED, OPERATOR_PAUSE_REASON),
     "resume": (OperationState.RUNNING, None),
     "cancel": (OperationState.CANCELLED, "cancelled by an operator"),
 }
@@ -64,6 +66,7 @@ class OperationService(OperationReader):
         core.engine.register(HealthCheckWorkflow(context, run_hook))
         core.engine.register(ArchiveWorkflow(context))
         core.engine.register(self._rebalancer)
+        core.problems.register_reporter(partial(list_operation_problems, context))
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import random
 import time
 from collections.abc import Callable
@@ -23,6 +24,7 @@ from tenantshift.verification.faults.results import (
     list_failovers,
 )
 from tenantshift.verification.faults.rolling_rebuild import RollingRebuild
+from tenantshift.verification.faults.status import MAX_UNREPORTED_SECONDS, check_fault_reported
 from tenantshift.verification.process import ClusterProcess
 from tenantshift.verification.recording import Recording
 from tenantshift.verification.report import Report
@@ -179,7 +181,7 @@ class FaultHarness:
                 time.sleep(self._random.expovariate(1 / _MEAN_OVERLAP_DELAY_SECONDS))
                 self._print_progress("  overlapping: {} {}".format(*overlapping))
                 active_faults.enter_context(injector.inject_fault(*overlapping))
-            time.sleep(self._settings.fault_seconds)
+            self._hold_fault(fault, role, process)
         for other in self._cluster.get_processes():
             if not other.is_running():
                 message = f"{other} exited during fault={fault} of {process}"
@@ -193,6 +195,17 @@ class FaultHarness:
         failed_roles = {process.role, *(other.role for _, other in overlapping_faults)}
         result.affects_app_server = Role.APP_SERVER in failed_roles
         return result
+
+    def _hold_fault(self, fault: Fault, role: Role, process: ClusterProcess) -> None:
+        """Waits for `fault_seconds`. An overlapping fault could hide this one from `status`."""
+        seconds = self._settings.fault_seconds
+        ends_at = time.monotonic() + seconds
+        if seconds >= MAX_UNREPORTED_SECONDS and not self._settings.overlap_count:
+            time.sleep(MAX_UNREPORTED_SECONDS)
+            status = self._cluster.run_command("status", "--json")
+            problems = json.loads(status.stdout).get("problems") or [status.stderr]
+            self._violations += check_fault_reported(fault, role, process, problems)
+        time.sleep(max(ends_at - time.monotonic(), 0))
 
     def _choose_overlapping_faults(
         self, first_process: ClusterProcess

@@ -1,0 +1,93 @@
+"""The problems of operations and their moves."""
+
+from collections.abc import Iterator
+
+from tenantshift.orchestrator.operations.context import OperationContext
+from tenantshift.orchestrator.operations.records import (
+    OPERATOR_PAUSE_REASON,
+    PROGRESS,
+    OperationRecord,
+)
+from tenantshift.orchestrator.operations.server_states import is_converting
+from tenantshift.planner.campaign import Stage
+from tenantshift.protocol.admin import OperationState
+from tenantshift.protocol.problems import MOVE_STALLED, Problem
+from tenantshift.protocol.types import MovePhase, ServerState
+
+MAX_ROLLBACK_PROBLEMS = 10
+CLEANUP_TIMEOUT_SECONDS = 120.0
+"""Deleting a large copy can take this long. A stalled copy is reported by its source."""
+
+
+async def list_operation_problems(context: OperationContext) -> list[Problem]:
+    problems = (_find_operation_problem(context, record) for record in context.operations.values())
+    return [
+        *_iterate_stranded_servers(context),
+        *filter(None, problems),
+        *list(_iterate_rollback_problems(context))[:MAX_ROLLBACK_PROBLEMS],
+        *_iterate_stalled_cleanups(context),
+    ]
+
+
+def _find_operation_problem(context: OperationContext, record: OperationRecord) -> Problem | None:
+    progress = context.core.catalog.mirror.get_record(PROGRESS[record.id])
+    if record.state is OperationState.RUNNING and progress and progress.blocked_reason:
+        return Problem(
+            kind="operation_blocked",
+            message=f"{record.id} is blocked: {progress.blocked_reason}",
+            next_step=f"remove that cause, or run `tenantshift cancel {record.id}`",
+            subject=record.id,
+        )
+    is_interrupted = (
+        record.state is OperationState.PAUSED and record.reason != OPERATOR_PAUSE_REASON
+    )
+    if is_interrupted and Stage.CHECKING in record.stages.values():
+        return Problem(
+            kind="health_hook_failed",
+            message=f"{record.id} is paused: {record.reason}",
+            next_step=f"check the server, then run `tenantshift resume {record.id}`",
+            subject=record.id,
+        )
+    return None
+
+
+def _iterate_stranded_servers(context: OperationContext) -> Iterator[Problem]:
+    for server in context.core.fleet.servers.values():
+        if server.state is ServerState.REBUILDING and not is_converting(server):
+            owner = context.operations.get(server.operation_id or "")
+            is_resumable = owner is not None and not owner.state.is_final
+            command = f"resume {server.operation_id}" if is_resumable else f"rebuild {server.name}"
+            yield Problem(
+                kind="conversion_failed",
+                message=f"the conversion of {server.name} has not finished: {server.state_reason}",
+                next_step=f"repair the hook or the server, then run `tenantshift {command}`",
+                server=server.name,
+            )
+
+
+def _iterate_rollback_problems(context: OperationContext) -> Iterator[Problem]:
+    for series in context.history.failures.list_persistent_failures():
+        record = context.operations.get(series.last.operation_id or "")
+        if record is not None and not record.state.is_final:
+            yield Problem(
+                kind="repeated_rollbacks",
+                message=series.describe_failures(),
+                next_step=f"remove that cause; {record.id} retries by itself",
+                subject=record.id,
+            )
+
+
+def _iterate_stalled_cleanups(context: OperationContext) -> Iterator[Problem]:
+    now = context.core.environment.get_wall_time()
+    for move in context.core.fleet.open_moves.values():
+        seconds = now - move.events[-1].time
+        is_copying = move.phase is MovePhase.COPYING and move.abort_reason is None
+        if seconds > CLEANUP_TIMEOUT_SECONDS and not is_copying:
+            yield Problem(
+                kind=MOVE_STALLED,
+                message=f"{move.id} of tenant {move.tenant} has been {move.events[-1].name} "
+                f"for {seconds:.0f} s",
+                next_step=f"repair any problem of {move.source} or {move.target}",
+                server=move.source,
+                subject=move.id,
+            )

@@ -1,0 +1,73 @@
+"""Each condition that needs an operator is among the region's problems, until it ends."""
+
+import asyncio
+
+from tenantshift.protocol import admin
+from tenantshift.protocol.errors import MoveWaitingError
+from tests.simulation.operations.region import simulate_region
+from tests.simulation.operations.test_failed_moves import DRAIN, fail_copies
+
+
+async def get_problems(region):
+    view = await region.call_admin(lambda api: api.region_admin.get_region())
+    assert all(problem.next_step for problem in view.problems)
+    return {problem.kind: problem for problem in view.problems}
+
+
+@simulate_region([1, 0])
+async def test_waiting_move_names_its_condition_and_never_times_out(region):
+    with fail_copies(lambda move: True, error_type=MoveWaitingError):
+        operation_id = await region.submit_operation(DRAIN)
+        await asyncio.sleep(5)
+        assert "injected failure" in (await get_problems(region))["move_stalled"].message
+        await asyncio.sleep(300)
+        (move,) = await region.list_moves()
+        assert "injected failure" in move.waiting_for
+    await region.wait_for_state(operation_id, "succeeded")
+    await asyncio.sleep(2)
+    assert await get_problems(region) == {}
+
+
+@simulate_region([1, 0])
+async def test_repeated_rollbacks_and_their_blocked_operation_are_problems(region):
+    with fail_copies(lambda move: True, "tenant"):
+        operation_id = await region.submit_operation(DRAIN)
+        await asyncio.sleep(15)
+        problems = await get_problems(region)
+    assert problems.keys() == {"operation_blocked", "repeated_rollbacks"}
+    assert all("tenant t0-0" in problem.message for problem in problems.values())
+    await region.wait_for_state(operation_id, "succeeded")
+    assert await get_problems(region) == {}
+
+
+@simulate_region([1, 0])
+async def test_failed_hook_stays_a_problem_after_its_rebuild_is_cancelled(region):
+    region.failing_hooks.add("convert")
+    spec = admin.RebuildSpec(servers=["db-0"], hook="convert")
+    view = await region.run_operation(spec, "paused")
+    assert f"resume {view.id}" in (await get_problems(region))["conversion_failed"].next_step
+    await region.control_operation(view.id, "cancel")
+    await asyncio.sleep(5)
+    assert "rebuild db-0" in (await get_problems(region))["conversion_failed"].next_step
+    region.failing_hooks.clear()
+    await region.run_operation(spec)
+    assert await get_problems(region) == {}
+
+
+@simulate_region([1, 0])
+async def test_failed_health_hook_is_a_problem(region):
+    region.failing_hooks.add("health")
+    await region.run_operation(admin.RebuildSpec(servers=["db-0"], health_hook="health"), "paused")
+    assert (await get_problems(region)).keys() == {"health_hook_failed"}
+
+
+@simulate_region([1, 0], file_count=200)
+async def test_nearly_full_budget_and_dead_server_are_problems(region):
+    file_count = (await region.get_server_fields("file_count"))[0]
+    await region.update_server("db-0", file_budget=file_count + 5)
+    assert (await get_problems(region)).keys() == {"file_budget_nearly_full"}
+    region.members[0].kill()
+    await asyncio.sleep(5)
+    assert (await get_problems(region))["server_unavailable"].is_critical
+    region.members[0].start()
+    await asyncio.sleep(10)
