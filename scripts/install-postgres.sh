@@ -7,7 +7,7 @@ set -euo pipefail
 root=/opt/tenantshift
 [ "$EUID" -eq 0 ] || root="$HOME/.local/share/tenantshift"
 
-"$(dirname "$0")/install-packages.sh" postgresql pgbouncer pgcopydb
+"$(dirname "$0")/install-packages.sh" postgresql pgbouncer etcd-server pgcopydb
 
 umask 022
 installer=$(mktemp --directory)

@@ -9,6 +9,7 @@ import psycopg
 from tenantshift.router import connect_router
 from tenantshift.router.postgres import PostgresClient
 from tenantshift.verification.polling import wait_until
+from tests.postgres.patroni import expire_leader_lock, find_patroni
 
 MAJOR_VERSION = int(os.environ.get("TEST_POSTGRES_VERSION", "15"))
 COPY_IDENTITY = (
@@ -87,7 +88,7 @@ def list_databases(cluster, server):
 
 
 def assert_nothing_leaked(cluster):
-    """Each server has exactly its tenants' databases and no replication slot. Templates expire."""
+    """Each server has exactly its tenants' databases and standbys' slots. Templates expire."""
     cluster.assert_converged()
     tenants = cluster.get_tenants().values()
     for server in cluster.get_servers():
@@ -95,7 +96,9 @@ def assert_nothing_leaked(cluster):
         names = list_databases(cluster, server)
         assert {name for name in names if not name.startswith("tenantshift_template_")} == expected
         with connect_to_server(cluster, server) as connection:
-            assert fetch_value(connection, "SELECT count(*) FROM pg_replication_slots") == 0
+            query = "SELECT ARRAY(SELECT slot_name::text FROM pg_replication_slots)"
+            standby_slots = {name.replace("-", "_") for name in get_sql_ports(cluster, server)}
+            assert set(fetch_value(connection, query)) <= standby_slots
 
 
 def get_standby_agent(cluster, server):
@@ -120,19 +123,38 @@ def list_instances(cluster, server):
     return [cluster.get_process(name) for name in get_sql_ports(cluster, f"{server}-postgres-")]
 
 
+def is_primary_instance(cluster, instance):
+    with (
+        contextlib.suppress(psycopg.OperationalError),
+        connect_to_instance(cluster, instance, connect_timeout=2) as connection,
+    ):
+        return not fetch_value(connection, "SELECT pg_is_in_recovery()")
+    return False
+
+
 def promote_standby(cluster, old_primary):
-    """Promotes the standby with the latest WAL position, and returns its process."""
+    """Returns the standby that Patroni promotes, without waiting for the leader lock's TTL.
 
-    def fetch_position(standby):
-        with connect_to_instance(cluster, standby) as connection:
-            lsn = "greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn())"
-            return fetch_value(connection, f"SELECT {lsn} - '0/0'")
-
+    If `old_primary` still runs, its Patroni is paused, so that PostgreSQL remains a primary.
+    """
+    if patroni := find_patroni(old_primary):
+        patroni.suspend()
     standbys = [item for item in list_instances(cluster, old_primary.server) if item != old_primary]
-    standby = max(standbys, key=fetch_position)
-    with connect_to_instance(cluster, standby) as connection:
-        assert fetch_value(connection, "SELECT pg_promote()")
-    return standby
+
+    def find_new_primary():
+        expire_leader_lock(cluster, old_primary)
+        return next((item for item in standbys if is_primary_instance(cluster, item)), None)
+
+    return wait_until(find_new_primary, f"a standby of {old_primary} is promoted")
+
+
+def flip_wal_bit(instance, marker):
+    """Damages the WAL record that contains `marker`."""
+    for path in sorted(instance.data_directory.glob("pgdata/pg_wal/" + "?" * 24), reverse=True):
+        if (offset := path.read_bytes().rfind(marker.encode())) >= 0:
+            with path.open("r+b") as file:
+                return os.pwrite(file.fileno(), bytes([ord(marker[0]) ^ 1]), offset)
+    raise AssertionError(f"{marker=} is not in the WAL of {instance}")
 
 
 def wait_for_standbys(cluster, server):

@@ -16,7 +16,6 @@ import psycopg
 import pytest
 
 from tenantshift.protocol.errors import UnavailableError
-from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS
 from tenantshift.runtime.libpq import abort_connection
 from tenantshift.verification.faults.partitions import PacketFilter
 from tenantshift.verification.polling import wait_until
@@ -269,7 +268,6 @@ async def test_superseded_primary_answers_no_client_that_has_not_heard_of_the_pr
         assert await read_through_library(client, tenant) == b"old"
         cleanup.enter_context(partition_processes(packet_filter, [old_primary], standbys))
         cleanup.callback(old_primary.kill)
-        await asyncio.sleep(PRIMARY_LEASE_SECONDS)  # as a failover manager must
         new_primary = promote_standby(cluster, old_primary)
         with connect_to_instance(cluster, new_primary, tenant, "tenant_owner") as writer:
             writer.execute(

@@ -7,7 +7,6 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import psycopg
 import pytest
 
 from tenantshift.postgres.programs import find_client_program
@@ -116,29 +115,6 @@ def test_promoted_primary_keeps_its_data_if_it_restarts_beside_the_old_one(creat
 
     with connect_to_instance(cluster, new_primary) as connection:
         assert fetch_value(connection, "SELECT to_regrole('marker')")
-
-
-def test_standby_that_is_ahead_of_the_promoted_one_is_cloned_again(create_cluster):
-    cluster = create_postgres_cluster(create_cluster, 1, {"replica_count": 3}, app_server_count=0)
-    primary, lagging, ahead = list_instances(cluster, "db-0")
-    lagging.kill(signal.SIGTERM)
-    with connect_to_instance(cluster, primary) as connection:
-        connection.execute("SET synchronous_commit = remote_apply; CREATE ROLE marker")
-    primary.kill(signal.SIGTERM)
-    lagging.start()
-
-    def try_promotion():
-        with (
-            contextlib.suppress(psycopg.OperationalError),
-            connect_to_instance(cluster, lagging) as connection,
-        ):
-            return fetch_value(connection, "SELECT pg_promote()")
-
-    wait_until(try_promotion, f"{lagging} is promoted")
-
-    wait_until(lambda: list(ahead.data_directory.glob("diverged-*")), f"{ahead} keeps its old data")
-    cluster.start()
-    wait_for_standbys(cluster, "db-0")
 
 
 def test_move_does_not_wait_for_a_wal_archiver(create_cluster, tmp_path):

@@ -3,7 +3,6 @@
 import psutil
 import pytest
 
-from tenantshift.orchestrator.operations.move_history import MAX_ROLLBACKS_PER_TENANT
 from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
 from tenantshift.verification.polling import wait_until
 from tests.postgres.pgbench import check_pgbench
@@ -104,7 +103,7 @@ def test_operation_finishes_although_agent_restarts_roll_back_its_moves(create_c
     cluster = create_postgres_cluster(create_cluster, app_server_count=0)
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     steps = ["postgres.after_first_round", "server.before_import_prepared"]  # source, then target
-    restart_count = MAX_ROLLBACKS_PER_TENANT + 1
+    restart_count = 6
     # They would take over from a paused agent before the next failpoint is armed.
     standby_agents = [get_standby_agent(cluster, server) for server in cluster.get_servers()]
     for agent in standby_agents:

@@ -110,7 +110,8 @@ class Cluster:
         """Refuse to stop a healthy member of a server or catalog that already lacks another."""
         processes = {p.name: p for p in (*self.file.processes, *self.file.remote_processes)}
         own = processes.pop(name)
-        if own.role not in (Role.CATALOG, Role.DB_SERVER) or self._check_process(own):
+        replicated_roles = Role.CATALOG, Role.DB_SERVER, Role.PATRONI_ETCD
+        if own.role not in replicated_roles or self._check_process(own):
             return
         for peer in processes.values():
             is_member = (peer.role, peer.region, peer.server) == (own.role, own.region, own.server)

@@ -31,7 +31,7 @@ def install_fleet(
     """Return the deployment of `fleet`, with its secrets stored in `state`."""
     deployment = apply_fleet(state, fleet, fleet_path, host)
     if host is None:
-        secret_files.create_local_secrets(fleet, state)
+        secret_files.create_local_secrets(state)
     else:
         directory = secrets_directory or secret_files.get_default_secrets_directory(fleet_path)
         secret_files.install_host_secrets(directory, host, state)

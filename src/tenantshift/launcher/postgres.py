@@ -4,12 +4,18 @@ import itertools
 
 from msgspec.structs import replace
 
+from tenantshift.catalog.etcd.settings import MEMBER_COUNT
+from tenantshift.launcher.etcd import build_etcd_member
 from tenantshift.launcher.fleet import Parameters, ServerConfig
 from tenantshift.launcher.layout import Layout, ProcessIdentity, ProcessSpec
 from tenantshift.launcher.state import Role
 from tenantshift.pgbouncer.instance.settings import PoolerSettings
 from tenantshift.pgbouncer.settings import SidecarSettings
-from tenantshift.postgres.instance.settings import InstanceAddress, InstanceSettings
+from tenantshift.postgres.instance.settings import (
+    InstanceAddress,
+    InstanceSettings,
+    PatroniSettings,
+)
 from tenantshift.postgres.settings import AgentSettings
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.postgres import (
@@ -23,7 +29,7 @@ from tenantshift.protocol.types import DriverName
 
 
 def build_postgres_server(layout: Layout, server: ServerConfig) -> list[ProcessSpec]:
-    """Return the two agents, then the instances unless the server already exists elsewhere."""
+    """Return the two agents, then the instances and etcd unless the server exists elsewhere."""
     members, instances = layout.list_members(server), list_instances(layout, server)
     addresses = tuple(
         InstanceAddress(item.name, layout.get_address(item, "rpc"), layout.get_address(item, "sql"))
@@ -36,10 +42,37 @@ def build_postgres_server(layout: Layout, server: ServerConfig) -> list[ProcessS
         replace(members[index % len(members)], name=f"{server.name}-{index}")
         for index in range(AGENT_COUNT)
     ]
+    etcd_members = _list_etcd_members(layout, server)
     return [
         *(_build_agent(layout, server, identity, url) for identity in agents),
         *(_build_instance(layout, server, identity, addresses) for identity in instances),
+        *(build_etcd_member(layout, identity, etcd_members) for identity in etcd_members),
     ]
+
+
+def _list_etcd_members(layout: Layout, server: ServerConfig) -> list[ProcessIdentity]:
+    """Each server has its own etcd on its own hosts, so no other host's failure affects it."""
+    instances = list_instances(layout, server)
+    if len(instances) < 2:
+        return []
+    return [
+        replace(instance, name=f"{server.name}-etcd-{index}", role=Role.PATRONI_ETCD)
+        for index, instance in zip(range(MEMBER_COUNT), itertools.cycle(instances))
+    ]
+
+
+def _build_patroni_settings(
+    layout: Layout, server: ServerConfig, identity: ProcessIdentity
+) -> PatroniSettings | None:
+    if not (members := _list_etcd_members(layout, server)):
+        return None
+    return PatroniSettings(
+        scope=server.name,
+        # Not in the range of the instance's role, whose later ports are in use since 0.1.0.
+        api_address=layout.get_address(replace(identity, role=Role.PATRONI_ETCD), "patroni"),
+        etcd_addresses=tuple(layout.get_address(member, "etcd-client") for member in members),
+        tls_directory=str(layout.state.tls_directory),
+    )
 
 
 def list_instances(layout: Layout, server: ServerConfig) -> list[ProcessIdentity]:
@@ -86,6 +119,8 @@ def _build_instance(
         instances=addresses,
         major_version=server.postgres_version,
         parameters=_format_parameters(layout.fleet.postgres.parameters),
+        patroni=_build_patroni_settings(layout, server, identity),
+        removed_directory=str(layout.state.removed_directory),
     )
     return ProcessSpec(identity, "tenantshift.postgres.instance", settings)
 

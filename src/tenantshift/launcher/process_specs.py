@@ -33,7 +33,8 @@ def build_process_specs(layout: Layout) -> list[ProcessSpec]:
 
 def _build_catalog(layout: Layout, identity: ProcessIdentity) -> ProcessSpec:
     if layout.fleet.catalog == "etcd":
-        return build_etcd_member(layout, identity)
+        members = layout.list_processes(Role.CATALOG, identity.region)
+        return build_etcd_member(layout, identity, members)
     settings = CatalogSettings(
         **layout.get_common_settings(identity),
         data_directory=str(layout.get_data_directory(identity)),

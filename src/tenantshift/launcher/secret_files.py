@@ -55,10 +55,10 @@ def _create_credentials(path: Path) -> None:
         write_json_file(path, credentials)
 
 
-def create_local_secrets(fleet: Fleet, state: StateDirectory) -> None:
-    """Create what is missing for a fleet on loopback, where only etcd uses TLS."""
+def create_local_secrets(state: StateDirectory) -> None:
+    """Create what is missing for a fleet on loopback, where only etcd and Patroni use TLS."""
     _create_credentials(state.credentials_file)
-    if fleet.catalog == "etcd" and not (state.tls_directory / CERTIFICATE_FILE_NAME).exists():
+    if not (state.tls_directory / CERTIFICATE_FILE_NAME).exists():
         CertificateAuthority(state.tls_directory).issue_certificate([], state.tls_directory)
 
 

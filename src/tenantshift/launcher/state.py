@@ -22,6 +22,7 @@ class Role(StrEnum):
     DB_SERVER = "db_server"
     APP_SERVER = "app_server"
     PGBOUNCER = "pgbouncer"
+    PATRONI_ETCD = "patroni_etcd"
 
 
 class ProcessEndpoint(msgspec.Struct, kw_only=True):

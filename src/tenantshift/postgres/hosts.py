@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import psycopg
@@ -33,6 +33,16 @@ class PrimaryHost(NamedTuple):
 
     def __str__(self) -> str:
         return f"{self.parameters['host']}:{self.parameters['port']}"
+
+
+@contextlib.contextmanager
+def close_after_timeout(session: Session, timeout_seconds: float) -> Iterator[None]:
+    """Cancelling a query would wait for the server that does not answer."""
+    timer = asyncio.get_running_loop().call_later(timeout_seconds, session.close)
+    try:
+        yield
+    finally:
+        timer.cancel()
 
 
 def build_connection_parameters(connection_string: str, password: str | None) -> dict[str, Any]:

@@ -1,6 +1,8 @@
 """Compares a server's settings with what its moves need."""
 
+import shlex
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from tenantshift.postgres.server import APPLICATION_NAME, PostgresServer
 from tenantshift.protocol.postgres import Finding
@@ -11,6 +13,23 @@ CONNECTIONS_PER_MOVE = 5
 MAX_KEEPALIVE_IDLE_SECONDS = 300
 LOCKS_PER_MOVE = 1000
 """pg_dump locks every table of a tenant until it has finished."""
+LAUNCHED_SETTING = "tenantshift.launched"
+"""Set on the instances that `up` starts."""
+PATRONI_DYNAMIC_PARAMETERS = frozenset(
+    {
+        "max_connections",
+        "max_locks_per_transaction",
+        "max_prepared_transactions",
+        "max_replication_slots",
+        "max_wal_senders",
+        "max_worker_processes",
+        "track_commit_timestamp",
+        "wal_keep_size",
+        "wal_level",
+        "wal_log_hints",
+    }
+)
+"""Patroni takes these only from its dynamic configuration."""
 
 _REQUIRED_SETTINGS = {
     "wal_level": ("logical", "moves use dump, which pauses a large tenant for too long"),
@@ -23,26 +42,55 @@ _OTHER_REPLICATION_QUERY = f"""
 SELECT (SELECT count(*) FROM pg_replication_slots WHERE NOT temporary), count(*)
 FROM pg_stat_replication WHERE NOT starts_with(application_name, '{APPLICATION_NAME}')
 """
+_MANAGER_QUERY = f"""
+SELECT current_setting('{LAUNCHED_SETTING}', true) IS NOT NULL, (
+    SELECT current_setting('cluster_name') FROM pg_stat_activity JOIN pg_roles r ON r.oid = usesysid
+    WHERE starts_with(application_name, 'Patroni') AND rolsuper LIMIT 1)
+"""
+
+
+class SettingsManager(NamedTuple):
+    """What writes a server's configuration, and so overrides `ALTER SYSTEM`."""
+
+    is_launched: bool
+    patroni_scope: str | None
+
+    def describe_change(self, name: str, value: object, needs_restart: bool) -> str:
+        if self.is_launched:
+            return (
+                f'set {name} = "{value}" in [postgres] parameters of the fleet file, '
+                "then run `tenantshift up` and `tenantshift restart`"
+            )
+        if self.patroni_scope is None:
+            action = "restart them, standbys first" if needs_restart else "reload them"
+            return f"ALTER SYSTEM SET {name} = '{value}' on all instances, and {action}"
+        scope = shlex.quote(self.patroni_scope)
+        restart = f", then `patronictl restart {scope} --pending`" if needs_restart else ""
+        return f"run `patronictl edit-config {scope} --pg {name}={value}`{restart}"
 
 
 async def check_settings(server: PostgresServer, limits: ServerLimits) -> list[Finding]:
     rows = await server.fetch_rows(_SETTINGS_QUERY)
     ((slot_count, sender_count),) = await server.fetch_rows(_OTHER_REPLICATION_QUERY)
-    return list(_compare_settings(rows, limits, slot_count, sender_count))
+    manager = SettingsManager(*(await server.fetch_rows(_MANAGER_QUERY))[0])
+    return list(_compare_settings(rows, manager, limits, slot_count, sender_count))
 
 
 def _compare_settings(
-    rows: list[tuple[str, str, str]], limits: ServerLimits, slot_count: int, sender_count: int
+    rows: list[tuple[str, str, str]],
+    manager: SettingsManager,
+    limits: ServerLimits,
+    slot_count: int,
+    sender_count: int,
 ) -> Iterator[Finding]:
     """`slot_count` and `sender_count` are in use without any move."""
     values = {name: value for name, value, _ in rows}
     restarting = {name for name, _, context in rows if context == "postmaster"}
 
     def describe_setting(name: str, consequence: str, value: object) -> tuple[str, str]:
-        action = "restart them, standbys first" if name in restarting else "reload them"
         return (
             f"{name} = {values[name]}, so {consequence}",
-            f"ALTER SYSTEM SET {name} = '{value}' on all instances, and {action}",
+            manager.describe_change(name, value, name in restarting),
         )
 
     for name, (expected, consequence) in _REQUIRED_SETTINGS.items():

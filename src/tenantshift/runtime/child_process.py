@@ -51,6 +51,7 @@ class ServiceDirectory:
         argv: Sequence[object],
         stop_signal: signal.Signals = signal.SIGTERM,
         variables: Mapping[str, str] | None = None,
+        descriptors: Sequence[int] = (),
     ) -> None:
         """The child writes to this process's log, and a cancellation stops it."""
         process = await asyncio.create_subprocess_exec(
@@ -58,7 +59,7 @@ class ServiceDirectory:
             *map(str, argv),
             cwd=self.path,
             env={"PATH": os.environ.get("PATH", os.defpath), **(variables or {})},
-            pass_fds=[self._descriptor],
+            pass_fds=[self._descriptor, *descriptors],
         )
         try:
             if status := await process.wait():

@@ -1,6 +1,7 @@
 """Connection strings for the PostgreSQL servers and PgBouncers of a local cluster."""
 
 import json
+import re
 
 import psycopg
 from psycopg.conninfo import make_conninfo
@@ -20,10 +21,15 @@ class PostgresServers:
         self._superuser_password = passwords["postgres"]
         self.owner_login = {"user": "tenant_owner", "password": passwords["tenant_owner"]}
 
-    def get_conninfo(self, server: str, database: str = "postgres", index: int = 0) -> str:
-        """Returns the superuser's URL for one instance of `server`."""
-        port = self._ports[_HOST][f"{server}-postgres-{index}/sql"]
-        return f"postgresql://postgres:{self._superuser_password}@{_HOST}:{port}/{database}"
+    def get_conninfo(self, server: str, database: str = "postgres") -> str:
+        """Returns the superuser's URL for the primary of `server`."""
+        hosts = ",".join(
+            f"{_HOST}:{port}"
+            for key, port in self._ports[_HOST].items()
+            if re.fullmatch(rf"{re.escape(server)}-postgres-\d+/sql", key)
+        )
+        query = "?target_session_attrs=primary" if "," in hosts else ""
+        return f"postgresql://postgres:{self._superuser_password}@{hosts}/{database}{query}"
 
     def wait_for_pooled_conninfo(self, tenant: str) -> str:
         """Returns the owner's connection string through PgBouncer, once it works."""

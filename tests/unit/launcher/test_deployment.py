@@ -34,7 +34,7 @@ def create_fleet(*server_names, hosts=(), **server_keys):
 def save_fleet(directory, fleet, host=None):
     """Does what `up` does before it starts processes. Returns the addresses by process name."""
     state = StateDirectory(directory)
-    create_local_secrets(fleet, state)
+    create_local_secrets(state)
     cluster = Cluster(state, apply_fleet(state, fleet, directory / "fleet.toml", host))
     cluster.save_files()
     processes = cluster.file.processes + cluster.file.remote_processes

@@ -150,8 +150,8 @@ def check_etcd_executable() -> None:
         output = subprocess.run(["etcd", "--version"], capture_output=True, text=True).stdout
     except OSError as error:
         raise InvalidRequestError(
-            f"cannot run etcd: {error.strerror}. Install etcd (apt-get install "
-            'etcd-server), or use catalog = "sqlite".'
+            f"cannot run etcd: {error.strerror}. Install etcd (apt-get install etcd-server), or "
+            'use catalog = "sqlite" and, for PostgreSQL servers, replica_count = 1.'
         ) from None
     check_etcd_version(output)
 

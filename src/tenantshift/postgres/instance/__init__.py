@@ -1,1 +1,1 @@
-"""Runs one PostgreSQL server process for `tenantshift up`."""
+"""Runs one PostgreSQL instance for `tenantshift up`: under Patroni, if its server has several."""

@@ -15,8 +15,15 @@ class InstanceAddress(Struct, frozen=True):
     sql_address: str
 
 
+class PatroniSettings(Struct, frozen=True):
+    scope: str
+    api_address: str
+    etcd_addresses: tuple[str, ...]
+    tls_directory: str  # Patroni's API and etcd always require TLS.
+
+
 class InstanceSettings(ProcessSettings, frozen=True, kw_only=True):
-    """Runs one PostgreSQL instance. The first of `instances` starts as the primary."""
+    """Runs one PostgreSQL instance. The first of `instances` initializes a new server."""
 
     data_directory: str
     instances: Annotated[
@@ -28,6 +35,22 @@ class InstanceSettings(ProcessSettings, frozen=True, kw_only=True):
     parameters: Annotated[
         dict[str, str], Meta(description="JSON object of PostgreSQL settings")
     ] = field(default_factory=dict)
+    patroni: Annotated[
+        PatroniSettings | None, Meta(description="JSON object; required with several instances")
+    ] = None
+    removed_directory: Annotated[
+        str, Meta(description="receives data that does not belong in the data directory")
+    ]
+
+    def __post_init__(self) -> None:
+        if len(self.instances) > 1 and self.patroni is None:
+            raise ValueError(f"--instances lists {len(self.instances)}, which requires --patroni")
+
+    def get_own_address(self) -> InstanceAddress:
+        return next(item for item in self.instances if item.name == self.name)
+
+    def list_peers(self) -> list[InstanceAddress]:
+        return [item for item in self.instances if item.name != self.name]
 
 
 class Installation(Struct, frozen=True):
@@ -36,17 +59,38 @@ class Installation(Struct, frozen=True):
     format_version: int = FORMAT_VERSION
 
 
-class InstanceStatus(Struct, frozen=True):
-    installation: Installation
-    has_data: bool
-    is_ready: bool
+class WalState(Struct, frozen=True, kw_only=True):
+    """What a running PostgreSQL reports. LSNs are byte offsets."""
+
     is_primary: bool
     timeline: int
+    flush_lsn: int
+    replay_lsn: int
+    is_streaming: bool = False
+    is_waiting_for_wal: bool = False  # It has replayed all valid WAL on its disk.
+    upstream_addresses: frozenset[str] = frozenset()  # from which it receives or requests WAL
+    is_verified: bool = False
+    """Since its start it has been a primary or caught up with one, so its disk is not old."""
 
     @property
-    def history_order(self) -> tuple[int, int]:
-        """Rises with each reinstallation and each promotion."""
-        return self.installation.ended_incarnation, self.timeline
+    def position(self) -> tuple[int, int]:
+        return self.timeline, self.flush_lsn
+
+
+class InstanceStatus(Struct, frozen=True):
+    installation: Installation
+    system_identifier: int | None  # None without a complete data directory
+    wal: WalState | None  # None while PostgreSQL does not answer
+    is_stopped: bool = False  # Otherwise an instance without `wal` may be a paused primary.
+
+    @property
+    def may_be_primary(self) -> bool:
+        return self.wal.is_primary if self.wal else not self.is_stopped
+
+    @property
+    def is_ready(self) -> bool:
+        wal = self.wal
+        return wal is not None and wal.is_verified and (wal.is_primary or wal.is_streaming)
 
 
 class ProbeInstance(Request[InstanceStatus], frozen=True):

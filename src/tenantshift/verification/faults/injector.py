@@ -96,7 +96,7 @@ class FaultInjector:
                 return Role.POSTGRES_STANDBY if is_standby else Role.POSTGRES_PRIMARY
             return Role.PRIMARY if process is primary else Role.STANDBY
 
-        processes = self._cluster.get_processes(server=server["name"])
+        processes = self._cluster.get_processes("db_server", server=server["name"])
         return self._random.choice([item for item in processes if get_role(item) is role])
 
     def prepare_fault(self, fault: Fault, process: ClusterProcess) -> None:

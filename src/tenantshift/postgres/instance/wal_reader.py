@@ -1,0 +1,124 @@
+"""Reads an instance's role and WAL position, and tracks whether its disk is known to be current."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from datetime import datetime
+
+from msgspec.structs import replace
+from psycopg.conninfo import conninfo_to_dict
+
+from tenantshift.postgres.hosts import close_after_timeout
+from tenantshift.postgres.instance.settings import WalState
+from tenantshift.postgres.session import Session, SessionLostError, SqlError
+from tenantshift.protocol.postgres import SUPERUSER_ROLE, format_connection_url
+
+QUERY_TIMEOUT_SECONDS = 2.0
+
+_STATE_QUERY = """
+SELECT pg_postmaster_start_time(), NOT pg_is_in_recovery(), current_setting('primary_conninfo'),
+    sender_host || ':' || sender_port, coalesce(status = 'streaming', false), EXISTS (
+        SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
+        AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval'))
+FROM (SELECT) one_row LEFT JOIN pg_stat_wal_receiver ON true
+"""
+_PRIMARY_POSITION_QUERY = """
+SELECT left(pg_walfile_name(lsn), 8), lsn::text FROM pg_current_wal_flush_lsn() lsn
+"""
+_RECEIVER_POSITION_QUERY = """
+SELECT received_tli, greatest(flushed_lsn, pg_last_wal_replay_lsn())::text
+FROM pg_stat_wal_receiver WHERE status = 'streaming'
+"""
+
+
+def _parse_lsn(text: str) -> int:
+    high, low = text.split("/")
+    return int(high, 16) << 32 | int(low, 16)
+
+
+class WalReader:
+    def __init__(self, sql_address: str, get_password: Callable[[], str]) -> None:
+        self._sql_address = sql_address
+        self._get_password = get_password
+        self._lock = asyncio.Lock()
+        self._session: Session | None = None
+        self._start_time: datetime | None = None
+        self._is_verified = False
+        self._verification_target: WalState | None = None
+
+    def close(self) -> None:
+        if self._session:
+            self._session.close()
+            self._session = None
+
+    async def read_state(self) -> WalState | None:
+        async with self._lock:
+            try:
+                self._session = self._session or await self._connect(self._sql_address)
+                with close_after_timeout(self._session, QUERY_TIMEOUT_SECONDS):
+                    state = await self._query_state(self._session)
+            except (SessionLostError, SqlError):
+                self.close()
+                return None
+            target = self._verification_target
+            self._is_verified |= state.is_primary or (
+                target is not None
+                and state.is_streaming
+                and state.timeline == target.timeline
+                and state.replay_lsn >= target.flush_lsn
+            )
+            return replace(state, is_verified=self._is_verified)
+
+    def set_verification_target(self, primary: WalState) -> None:
+        """`primary` must have been read after the last call of `read_state`."""
+        target = self._verification_target
+        if target is None or target.timeline != primary.timeline:
+            self._verification_target = primary
+
+    async def stop_streaming(self) -> None:
+        """Patroni removes this setting when it next makes the instance follow a leader."""
+        with (
+            contextlib.suppress(SessionLostError, SqlError),
+            contextlib.closing(await self._connect(self._sql_address)) as session,
+            close_after_timeout(session, QUERY_TIMEOUT_SECONDS),
+        ):
+            await session.execute("ALTER SYSTEM SET primary_conninfo = ''")
+            await session.execute("SELECT pg_reload_conf()")
+
+    async def identify_system(self, sql_address: str) -> tuple[int, str]:
+        """Return the timeline and the end of the WAL. No SQL function has them on a standby."""
+        session = await self._connect(sql_address, replication="true")
+        with contextlib.closing(session), close_after_timeout(session, QUERY_TIMEOUT_SECONDS):
+            ((_, timeline, lsn, _),) = await session.fetch_rows("IDENTIFY_SYSTEM")
+        return timeline, lsn
+
+    async def _connect(self, sql_address: str, **parameters: str) -> Session:
+        url = format_connection_url(SUPERUSER_ROLE, [sql_address], "postgres")
+        defaults = {"conninfo": url, "connect_timeout": 2, "client_encoding": "UTF8"}
+        return await Session.connect({**defaults, "password": self._get_password(), **parameters})
+
+    async def _query_state(self, session: Session) -> WalState:
+        """The position is read last, so it is final if the standby was already detached."""
+        (row,) = await session.fetch_rows(_STATE_QUERY)
+        start_time, is_primary, conninfo, sender, is_streaming, is_waiting_for_wal = row
+        if start_time != self._start_time:
+            self._start_time, self._is_verified, self._verification_target = start_time, False, None
+        if is_primary:
+            ((timeline, text),) = await session.fetch_rows(_PRIMARY_POSITION_QUERY)
+            lsn = _parse_lsn(text)
+            return WalState(
+                is_primary=True, timeline=int(timeline, 16), flush_lsn=lsn, replay_lsn=lsn
+            )
+        replay_lsn = await session.fetch_value("SELECT pg_last_wal_replay_lsn()::text")
+        rows = await session.fetch_rows(_RECEIVER_POSITION_QUERY)
+        timeline, flush_lsn = rows[0] if rows else await self.identify_system(self._sql_address)
+        configured = conninfo and "{host}:{port}".format_map(conninfo_to_dict(conninfo))
+        return WalState(
+            is_primary=False,
+            timeline=timeline,
+            flush_lsn=_parse_lsn(flush_lsn),
+            replay_lsn=_parse_lsn(replay_lsn),
+            is_streaming=is_streaming,
+            is_waiting_for_wal=is_waiting_for_wal,
+            upstream_addresses=frozenset(filter(None, (configured, sender))),
+        )

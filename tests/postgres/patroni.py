@@ -1,0 +1,56 @@
+"""Operates the Patroni of a test cluster's PostgreSQL instances."""
+
+import base64
+import contextlib
+import http.client
+import json
+import subprocess
+
+import psutil
+
+from tenantshift.runtime.tls import create_client_context
+from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
+
+
+def find_child(process, *arguments):
+    """Returns the first descendant whose command line has `arguments`, or None."""
+    for child in process.list_process_tree():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if set(arguments) <= set(child.cmdline()):
+                return child
+    return None
+
+
+def find_patroni(instance):
+    return find_child(instance, "-m", "patroni")
+
+
+def find_postmaster(instance):
+    return find_child(instance, "-D", "--hot_standby=on")
+
+
+def run_patronictl(instance, *arguments):
+    configuration = instance.data_directory / "patronictl.yml"
+    argv = [DEFAULT_EXECUTABLE.with_name("patronictl"), "-c", configuration, *arguments]
+    return subprocess.run(argv, capture_output=True, text=True, check=True).stdout
+
+
+def expire_leader_lock(cluster, instance):
+    """Deletes the leader key if `instance` holds it, as etcd does 20 s after its last renewal."""
+    paths = cluster.state_directory.glob(f"data/{instance.server}-postgres-*/patronictl.yml")
+    configuration = json.loads(next(paths).read_text())
+    key, name = (
+        base64.b64encode(text.encode()).decode()
+        for text in (f"{configuration['namespace']}{instance.server}/leader", instance.name)
+    )
+    transaction = {
+        "compare": [{"key": key, "target": "VALUE", "value": name}],
+        "success": [{"request_delete_range": {"key": key}}],
+    }
+    context = create_client_context(cluster.state_directory / "tls")
+    for address in configuration["etcd3"]["hosts"]:
+        connection = http.client.HTTPSConnection(address, timeout=2, context=context)
+        with contextlib.suppress(OSError), contextlib.closing(connection):
+            connection.request("POST", "/v3/kv/txn", json.dumps(transaction))
+            if connection.getresponse().status == 200:
+                return

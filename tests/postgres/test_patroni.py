@@ -1,0 +1,235 @@
+"""Instances under Patroni that return with an old, damaged or diverged disk, or in any order."""
+
+import contextlib
+import signal
+import time
+
+import psycopg
+import pytest
+
+from tenantshift.verification.polling import wait_until
+from tests.postgres.patroni import find_patroni, find_postmaster
+from tests.postgres.support import (
+    connect_to_instance,
+    connect_to_server,
+    connect_to_tenant,
+    connect_to_url,
+    create_postgres_cluster,
+    fetch_value,
+    flip_wal_bit,
+    get_password,
+    get_primary_instance,
+    get_sql_ports,
+    is_primary_instance,
+    list_instances,
+    promote_standby,
+    wait_for_standbys,
+)
+
+COUNT_QUERY = "SELECT count(*) FROM note"
+
+
+@pytest.fixture(scope="module")
+def cluster(create_shared_cluster):
+    return create_postgres_cluster(
+        create_shared_cluster, 1, {"replica_count": 3}, app_server_count=0, orchestrator_count=1
+    )
+
+
+@pytest.fixture
+def tenant(cluster):
+    cluster.start()
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    with connect_to_tenant(cluster, tenant) as connection:
+        connection.execute("CREATE TABLE note (id serial PRIMARY KEY, body text)")
+    wait_for_standbys(cluster, "db-0")
+    return tenant
+
+
+def get_instances(cluster):
+    """Returns the primary, then the standbys."""
+    primary = get_primary_instance(cluster, "db-0")
+    return [primary, *(item for item in list_instances(cluster, "db-0") if item != primary)]
+
+
+def execute_when_available(cluster, tenant, query):
+    """Returns the first value of the first answer through PgBouncer."""
+
+    (port,) = get_sql_ports(cluster, "pgbouncer").values()
+    url = f"postgresql://tenant_owner@127.0.0.1:{port}/{tenant}"
+
+    def try_query():
+        with (
+            contextlib.suppress(psycopg.OperationalError),
+            connect_to_url(url, password=get_password(cluster)) as connection,
+        ):
+            return connection.execute(query).fetchone()
+
+    return wait_until(try_query, f"{tenant} answers")[0]
+
+
+def insert_row(cluster, tenant, body=""):
+    query = f"INSERT INTO note (body) VALUES ('{body}') RETURNING id"
+    return execute_when_available(cluster, tenant, query)
+
+
+def assert_instances_have_rows(cluster, tenant, expected_count):
+    assert execute_when_available(cluster, tenant, COUNT_QUERY) == expected_count
+    cluster.start()
+    insert_row(cluster, tenant)
+    wait_for_standbys(cluster, "db-0")
+    for instance in list_instances(cluster, "db-0"):
+        with connect_to_instance(cluster, instance, tenant) as connection:
+            assert fetch_value(connection, COUNT_QUERY) == expected_count + 1
+
+
+def assert_no_primary(cluster, instances, seconds):
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        assert not any(is_primary_instance(cluster, instance) for instance in instances)
+        time.sleep(0.1)
+
+
+def test_primary_with_an_old_disk_serves_nobody(cluster, tenant):
+    primary, *_ = get_instances(cluster)
+    snapshot = primary.snapshot_disk()
+    for _ in range(100):
+        insert_row(cluster, tenant)
+
+    primary.restore_disk(snapshot)
+    primary.start()
+
+    assert_instances_have_rows(cluster, tenant, 100)
+
+
+def test_crashed_primary_with_a_flipped_wal_bit_loses_no_commit(cluster, tenant):
+    """Only PostgreSQL crashes, so Patroni still holds the leader lock."""
+    primary, *_ = get_instances(cluster)
+    insert_row(cluster, tenant, f"<{tenant}>")
+    flip_wal_bit(primary, f"<{tenant}>")
+
+    postmaster = find_postmaster(primary)
+    postmaster.send_signal(signal.SIGQUIT)
+    wait_until(lambda: not postmaster.is_running(), "the postmaster has exited")
+
+    assert_instances_have_rows(cluster, tenant, 1)
+
+
+def test_old_disk_waits_for_the_only_standby_that_has_the_commits(cluster, tenant):
+    """The old disk and the lagging standby are a majority, and agree."""
+    primary, lagging, current = get_instances(cluster)
+    lagging.kill(signal.SIGTERM)
+    snapshot = primary.snapshot_disk()
+    insert_row(cluster, tenant)
+    current.kill()
+    primary.restore_disk(snapshot)
+
+    primary.start()
+    lagging.start()
+    assert_no_primary(cluster, [primary, lagging], seconds=10)
+    current.start()
+
+    assert_instances_have_rows(cluster, tenant, 1)
+
+
+def test_old_primary_that_starts_first_after_a_power_loss_becomes_a_standby(cluster, tenant):
+    old_primary, *others = get_instances(cluster)
+    old_primary.kill(signal.SIGTERM)
+    promote_standby(cluster, old_primary)
+    insert_row(cluster, tenant)
+    for instance in others:
+        instance.kill()
+
+    old_primary.start()
+    assert_no_primary(cluster, [old_primary], seconds=10)
+    for instance in others:
+        instance.start()
+
+    assert_instances_have_rows(cluster, tenant, 1)
+
+
+def test_diverged_primary_keeps_no_second_copy_in_its_data_directory(cluster, tenant):
+    def count_files(instance):
+        return sum("pg_wal" not in path.parts for path in instance.data_directory.rglob("*"))
+
+    old_primary, *_ = get_instances(cluster)
+    new_primary = promote_standby(cluster, old_primary)
+    with connect_to_instance(cluster, old_primary, tenant) as connection:
+        connection.execute("SET synchronous_commit = local; INSERT INTO note DEFAULT VALUES")
+    old_primary.kill()
+    (old_primary.data_directory / "diverged-1/base").mkdir(parents=True)  # as left by 0.1.0
+
+    cluster.start()
+
+    assert_instances_have_rows(cluster, tenant, 0)
+    assert count_files(old_primary) < count_files(new_primary) * 1.1
+    assert not list(old_primary.data_directory.glob("diverged-*"))
+    assert (cluster.state_directory / f"removed/{old_primary.name}.diverged-1/base").is_dir()
+
+
+def test_killed_patroni_and_empty_standby_do_not_interrupt_clients(cluster, tenant):
+    primary, standby, _ = get_instances(cluster)
+    with connect_to_server(cluster, "db-0") as connection:
+        patroni = find_patroni(primary)
+        patroni.kill()
+        standby.wipe_disk()
+        cluster.start()
+        wait_until(lambda: find_patroni(primary) not in (None, patroni), "Patroni has restarted")
+        assert_instances_have_rows(cluster, tenant, 0)
+        assert not fetch_value(connection, "SELECT pg_is_in_recovery()")
+
+
+@pytest.mark.parametrize("seconds", [12, pytest.param(45, marks=pytest.mark.extended)])
+def test_etcd_outage_demotes_nobody(cluster, tenant, seconds):
+    """Patroni gives up on etcd after 9 s, and the leader lock expires after 20 s."""
+    with connect_to_server(cluster, "db-0", tenant) as connection:
+        for process in cluster.get_processes("patroni_etcd"):
+            process.kill()
+        for _ in range(seconds):
+            connection.execute("INSERT INTO note DEFAULT VALUES")
+            time.sleep(1)
+        assert_instances_have_rows(cluster, tenant, seconds)
+        assert not fetch_value(connection, "SELECT pg_is_in_recovery()")
+
+
+@pytest.mark.parametrize("max_slot_wal_keep_size", ["1GB", "16MB"])
+def test_standby_that_missed_much_wal_streams_again(create_cluster, max_slot_wal_keep_size):
+    """Its slot retains the WAL. Beyond `max_slot_wal_keep_size`, it is cloned again."""
+    parameters = {
+        "wal_keep_size": "16MB",
+        "max_wal_size": "32MB",
+        "min_wal_size": "32MB",
+        "max_slot_wal_keep_size": max_slot_wal_keep_size,
+    }
+    cluster = create_postgres_cluster(
+        create_cluster,
+        1,
+        {"replica_count": 3},
+        app_server_count=0,
+        postgres={"parameters": parameters},
+    )
+    _, standby, other = get_instances(cluster)
+    with connect_to_server(cluster, "db-0") as connection:
+        query = "SELECT count(*) FROM pg_replication_slots WHERE active"
+        wait_until(lambda: fetch_value(connection, query) == 2, "both standbys have a slot")
+        standby.kill()
+        for _ in range(6):
+            connection.execute("SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()")
+            connection.execute("CHECKPOINT")
+
+        cluster.start()
+
+        wait_for_standbys(cluster, "db-0")
+        other.kill()
+        connection.execute("CREATE ROLE marker")
+    was_cloned = "standby_cannot_stream" in standby.log_file.read_text()
+    assert was_cloned == (max_slot_wal_keep_size == "16MB")
+
+
+def test_invalid_setting_fails_up(create_cluster):
+    postgres = {"parameters": {"work_mem": "plenty"}}
+    cluster = create_postgres_cluster(
+        create_cluster, 1, {"replica_count": 2}, start=False, postgres=postgres
+    )
+    assert cluster.run_command("up", cluster.fleet_file).returncode == 1
+    assert any("work_mem" in item.log_file.read_text() for item in list_instances(cluster, "db-0"))

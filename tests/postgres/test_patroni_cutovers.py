@@ -1,0 +1,80 @@
+"""Patroni changes the source's or the target's primary at each step of a cutover.
+
+The default run has each combination at one step. `-m extended` runs every step.
+"""
+
+import itertools
+
+import pytest
+
+from tests.postgres.cutover_steps import SERVERS, assert_move_ends, list_cases, pause_move_at
+from tests.postgres.patroni import run_patronictl
+from tests.postgres.support import (
+    connect_to_instance,
+    create_postgres_cluster,
+    fetch_value,
+    get_primary_instance,
+    promote_standby,
+    wait_for_standbys,
+)
+from tests.postgres.writers import check_writers
+
+REPLICATION_MODES = {
+    "asynchronous": (2, {"synchronous_standby_names": ""}),
+    "quorum": (3, {}),
+}
+
+
+@pytest.fixture(scope="module", params=REPLICATION_MODES)
+def cluster(request, create_shared_cluster):
+    replica_count, parameters = REPLICATION_MODES[request.param]
+    cluster = create_postgres_cluster(
+        create_shared_cluster,
+        2,
+        {"replica_count": replica_count},
+        app_server_count=0,
+        orchestrator_count=1,
+        postgres={"parameters": parameters},
+    )
+    yield cluster
+    cluster.stop()
+
+
+def switch_over(cluster, old_primary):
+    run_patronictl(old_primary, "switchover", f"--leader={old_primary.name}", "--force")
+
+
+def fail_over(cluster, old_primary):
+    """The standbys are current first, because an asynchronous one may lose any later commit."""
+    with connect_to_instance(cluster, old_primary) as connection:
+        if not fetch_value(connection, "SHOW synchronous_standby_names"):
+            clients = "FROM pg_stat_activity WHERE usename = 'tenant_owner'"
+            connection.execute("ALTER ROLE tenant_owner NOLOGIN")
+            connection.execute(f"SELECT pg_terminate_backend(pid, 60000) {clients}")
+            wait_for_standbys(cluster, old_primary.server)
+    old_primary.kill()
+    new_primary = promote_standby(cluster, old_primary)
+    with connect_to_instance(cluster, new_primary) as connection:
+        connection.execute("SET synchronous_commit = local; ALTER ROLE tenant_owner LOGIN")
+
+
+@pytest.mark.parametrize(
+    ("step", "side", "change_primary"),
+    list_cases(itertools.product(SERVERS, [switch_over, fail_over])),
+)
+def test_primary_changes_during_cutover(cluster, step, side, change_primary):
+    cluster.start()
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    old_primary = get_primary_instance(cluster, SERVERS[side])
+
+    with check_writers(cluster, tenant) as writers:
+        with pause_move_at(cluster, tenant, step) as operation:
+            change_primary(cluster, old_primary)
+        old_primary.start()
+        cluster.wait_for_operation(operation.id)
+        cluster.start()
+        assert_move_ends(cluster, tenant, operation)
+
+    assert get_primary_instance(cluster, SERVERS[side]) != old_primary
+    case = f"{side} {change_primary.__name__} {step}"
+    print(f"longest write gap: {writers.get_longest_gap_seconds():.2f} s {case}")
