@@ -82,8 +82,8 @@ class MockSource:
         self._endpoint = ServerEndpoint("db-0", 0, 0, (address,))
         self.location = asyncio.get_running_loop().create_future()
 
-    def pause_tenant(self, tenant, timeout_seconds=30):
-        request = PauseTenant(CopyId(tenant, 1), self._endpoint, timeout_seconds)
+    def pause_tenant(self, tenant, timeout_seconds=30, epoch=1):
+        request = PauseTenant(CopyId(tenant, epoch), self._endpoint, timeout_seconds)
         return self._network.call(self._sidecar_address, request, 60)
 
     def end_cutovers(self, location=None):

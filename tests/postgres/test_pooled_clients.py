@@ -8,19 +8,22 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from msgspec.structs import replace
 
-from tenantshift.protocol.postgres import get_shard_index
+from tenantshift.protocol.postgres import DatabaseLocation, get_shard_index
 from tenantshift.verification.polling import wait_until
 from tests.postgres.poolers import (
     POOLER,
     get_pooler_address,
     list_sidecars,
+    open_mock_source,
     repeat_action,
     wait_for_problem,
     wait_for_refusal,
 )
 from tests.postgres.support import (
     COPY_IDENTITY,
+    MAJOR_VERSION,
     connect_to_server,
     connect_to_tenant,
     create_postgres_cluster,
@@ -122,6 +125,25 @@ def test_role_name_that_another_server_uses_locks_nobody_out_silently(cluster):
     assert_login_works(cluster, second, "first")
 
 
+def test_password_of_a_shared_role_is_changed_without_a_command(cluster):
+    servers = ("db-0", "db-1")
+    tenants = [adopt_tenant(cluster, server, role="shared") for server in servers]
+    cluster.run_json("role", "sync", "shared", "--from=db-0")
+    for tenant in tenants:
+        assert_login_works(cluster, tenant, "first")
+    wait_until(lambda: cluster.run_json("status")["healthy"], "PgBouncer has the common hash")
+
+    execute_on_server(cluster, "db-0", "ALTER ROLE shared PASSWORD 'second'")
+    wait_for_problem(cluster, "pgbouncer_password_conflict")
+    repeat_action(lambda: assert_login_works(cluster, tenants[1], "first"), duration_seconds=2.5)
+    execute_on_server(cluster, "db-1", "ALTER ROLE shared PASSWORD 'second'")
+
+    wait_until(lambda: cluster.run_json("status")["healthy"], "the hashes are equal again")
+    for tenant, server in zip(tenants, servers, strict=True):
+        assert_login_works(cluster, tenant, "second")
+        connect_to_server(cluster, server, tenant, "shared", password="second").close()
+
+
 def test_move_waits_for_the_sidecars_of_its_own_shard_only(cluster):
     held, other = create_tenant(cluster, 0), create_tenant(cluster, 1)
     with connect_to_tenant(cluster, held) as connection:
@@ -175,6 +197,53 @@ def test_cutover_ends_after_both_sidecars_have_failed(cluster):
         state = cluster.wait_for_operation(move.id)["state"]
         has_moved = fetch_value(connection, f"SELECT {COPY_IDENTITY}") != source_copy
         assert has_moved == (state == "succeeded")
+
+
+async def test_changed_type_oids_end_only_that_tenants_clients(cluster):
+    """Logins are in progress throughout, which older PgBouncers mishandle during KILL."""
+    tenant, other = create_tenant(cluster), create_tenant(cluster)
+    url, password = cluster.get_tenants()[tenant]["connection_url"], get_password(cluster)
+    with connect_to_server(cluster, "db-0") as connection:
+        location = DatabaseLocation("127.0.0.1", connection.info.port, tenant, 1, 1)
+    is_finished = threading.Event()
+
+    def log_in_repeatedly():
+        while not is_finished.is_set():
+            with (
+                contextlib.suppress(psycopg.OperationalError),
+                psycopg.connect(url, password=password, autocommit=True) as connection,
+            ):
+                assert fetch_value(connection, "SELECT current_database()") == tenant
+
+    with contextlib.ExitStack() as cleanup:
+        unaffected = cleanup.enter_context(connect_to_tenant(cluster, other))
+        executor = cleanup.enter_context(ThreadPoolExecutor())
+        cleanup.callback(is_finished.set)
+        logins = [executor.submit(log_in_repeatedly) for _ in range(3)]
+        for epoch in range(2, 12):
+            client = cleanup.enter_context(contextlib.closing(connect_to_tenant(cluster, tenant)))
+            types_epoch = epoch - epoch % 2  # Every second move changes them.
+            async with open_mock_source(cluster) as source:
+                assert await source.pause_tenant(tenant, epoch=epoch - 1)
+                changes = {"epoch": epoch, "types_epoch": types_epoch, "major_version": MAJOR_VERSION}
+                source.end_cutovers(replace(location, **changes))
+            is_ended = types_epoch == epoch
+            with pytest.raises(psycopg.OperationalError) if is_ended else contextlib.nullcontext():
+                client.execute("SELECT")
+            assert fetch_value(unaffected, "SELECT current_database()") == other
+    for login in logins:
+        login.result()
+
+
+@pytest.mark.extended
+def test_clients_are_served_after_a_downgrade(create_cluster):
+    """PgBouncer 1.26 caches `scram_iterations`, which PostgreSQL 15 lacks."""
+    servers = [{"name": "db-0", "postgres_version": 17}, {"name": "db-1", "postgres_version": 15}]
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0, servers=servers)
+    tenant = create_tenant(cluster)
+    cluster.run_json("move", tenant, "--to=db-1", "--allow-downgrade")
+    with connect_to_tenant(cluster, tenant) as connection:
+        assert fetch_value(connection, "SHOW server_version").startswith("15")
 
 
 def create_session_tenant(cluster):

@@ -86,6 +86,11 @@ class PoolerRegistry:
             address for address, is_stopped in zip(addresses, results, strict=True) if is_stopped
         }
 
+    def list_conflicting_roles(self) -> set[str]:
+        now = self._get_time()
+        recent = (request for request, time in self._announcements.values() if time > now)
+        return {role for request in recent for role in request.conflicting_roles}
+
     def list_problems(self) -> list[Problem]:
         problems = []
         for shard_index, instances in enumerate(self.get_shards()):

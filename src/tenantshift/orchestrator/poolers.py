@@ -9,6 +9,8 @@ from msgspec.structs import replace
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.leases import MOVE_SHARD
+from tenantshift.orchestrator.password_rotation import complete_rotation
 from tenantshift.orchestrator.pooler_registry import NO_SIDECAR
 from tenantshift.protocol import postgres
 from tenantshift.protocol.admin import TenantView
@@ -22,10 +24,12 @@ from tenantshift.protocol.types import CopyId, DriverName
 REPLY_TIMEOUT_SECONDS = 2.0
 ANNOUNCEMENT_POLL_SECONDS = 0.05
 PROBE_INTERVAL_SECONDS = 0.5
+ROTATION_INTERVAL_SECONDS = 1.0
 
 
 class PoolerMonitor:
     def __init__(self, core: Core) -> None:
+        self._core = core
         self._registry = core.fleet.heartbeats.poolers
         core.problems.register_reporter(partial(list_pooler_problems, core))
 
@@ -34,9 +38,18 @@ class PoolerMonitor:
         dispatcher.register(GetPoolers, self._get_shards)
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._complete_rotations())
+            while True:
+                await self._registry.probe_poolers()
+                await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+
+    async def _complete_rotations(self) -> None:
         while True:
-            await self._registry.probe_poolers()
-            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+            await asyncio.sleep(ROTATION_INTERVAL_SECONDS)
+            if self._core.leases.is_owner(MOVE_SHARD):
+                for role in self._registry.list_conflicting_roles():
+                    await complete_rotation(self._core, role)
 
     async def _store_announcement(self, request: AnnouncePoolers) -> None:
         self._registry.add_announcement(request)

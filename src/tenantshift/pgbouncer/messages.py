@@ -33,6 +33,7 @@ class GetStoredRoutes(Request[RouteSet], frozen=True):
 class PoolerReport(Struct, frozen=True):
     boot_id: str
     problems: list[Problem]
+    conflicting_roles: list[str]
 
 
 class GetPoolerReport(Request[PoolerReport], frozen=True):

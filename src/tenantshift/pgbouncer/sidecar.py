@@ -69,9 +69,13 @@ class Sidecar:
 
     async def _announce_periodically(self, address: str) -> None:
         while True:
-            problems = self._report.problems if self._report else []
+            report = self._report or PoolerReport("", [], [])
             request = AnnouncePoolers(
-                self._settings.shards, self._address, self._report is not None, problems
+                self._settings.shards,
+                self._address,
+                self._report is not None,
+                report.problems,
+                report.conflicting_roles,
             )
             with contextlib.suppress(TenantshiftError):
                 await self._network.call(address, request, ANNOUNCEMENT_INTERVAL_SECONDS)

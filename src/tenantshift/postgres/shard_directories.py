@@ -8,8 +8,15 @@ from typing import NamedTuple
 import msgspec
 import xxhash
 
+from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.protocol.poolers import POOL_MODE_SETTING, PoolMode
+from tenantshift.protocol.poolers import (
+    POOL_MODE_SETTING,
+    GetVerifierHistory,
+    PoolMode,
+    ReplaceVerifier,
+    VerifierHistory,
+)
 from tenantshift.protocol.postgres import (
     POOLER_ADMIN_ROLE,
     DatabaseDirectory,
@@ -18,6 +25,7 @@ from tenantshift.protocol.postgres import (
 )
 
 MAX_AGE_SECONDS = 0.5
+MAX_EARLIER_VERIFIERS = 8
 
 _ROLES_QUERY = f"""
 WITH RECURSIVE grants(datname, role) AS (
@@ -50,6 +58,7 @@ class _LoginRole(NamedTuple):
     verifier: str
     only_database: str | None  # if it owns, or was granted, exactly one
     used_databases: frozenset[str]  # also those where it has had a session or an object
+    earlier_verifiers: tuple[str, ...]
 
 
 class _ServerSnapshot(NamedTuple):
@@ -78,14 +87,34 @@ class ShardDirectories:
         self._directories: dict[tuple[int, int], DatabaseDirectory] = {}
 
     async def get_directory(self, shard_index: int, shard_count: int) -> DatabaseDirectory:
+        await self._refresh_snapshot()
+        if (shard := (shard_index, shard_count)) not in self._directories:
+            self._directories[shard] = self._build_directory(*shard)
+        return self._directories[shard]
+
+    async def get_verifier_history(self, request: GetVerifierHistory) -> VerifierHistory | None:
+        await self._refresh_snapshot()
+        role = self._snapshot.roles.get(request.role)
+        if role and role.used_databases:
+            return VerifierHistory(role.verifier, role.earlier_verifiers)
+        return None
+
+    async def replace_verifier(self, request: ReplaceVerifier) -> None:
+        """`ALTER ROLE` cannot compare and swap."""
+        role, expected, new = map(quote_literal, (request.role, request.expected, request.verifier))
+        async with self._server.borrow_session() as session:
+            await session.commit_durably(
+                f"UPDATE pg_authid SET rolpassword = {new} "
+                f"WHERE rolname = {role} AND rolpassword = {expected} AND NOT rolsuper"
+            )
+        self.invalidate()
+
+    async def _refresh_snapshot(self) -> None:
         oldest_time, version = self._get_time() - MAX_AGE_SECONDS, self._get_version()
         async with self._lock:
             is_current = self._read_version in (version, self._get_version())
             if self._read_at < oldest_time or not is_current:
                 await self._read_snapshot()
-        if (shard := (shard_index, shard_count)) not in self._directories:
-            self._directories[shard] = self._build_directory(*shard)
-        return self._directories[shard]
 
     def invalidate(self) -> None:
         self._read_at = -math.inf
@@ -102,7 +131,9 @@ class ShardDirectories:
             previous = known.used_databases if known else ()
             used = active.intersection([*granted, *connected, other, *previous])
             only_database = granted[0] if len(granted) == 1 else None
-            roles[name] = _LoginRole(verifier, only_database, frozenset(used))
+            seen = (*known.earlier_verifiers, known.verifier) if known else ()
+            earlier = tuple(item for item in seen if item != verifier)[-MAX_EARLIER_VERIFIERS:]
+            roles[name] = _LoginRole(verifier, only_database, frozenset(used), earlier)
         pool_modes = dict(await self._server.fetch_rows(_POOL_MODES_QUERY))
         self._read_at, self._read_version = read_at, version
         if (snapshot := _ServerSnapshot(locations, roles, pool_modes)) != self._snapshot:

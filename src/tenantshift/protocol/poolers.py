@@ -28,6 +28,7 @@ class AnnouncePoolers(Request[None], frozen=True):
     address: str  # of the sender's PgBouncer
     is_responsive: bool
     problems: list[Problem]
+    conflicting_roles: list[str]  # whose password hash differs between servers
 
 
 class GetPoolers(Request[PoolerShards], frozen=True):
@@ -72,3 +73,24 @@ class ConfirmPrimary(ServerRequest[PrimaryConfirmation], frozen=True):
 class SetPoolMode(ServerRequest[None], frozen=True):
     copy: CopyId
     pool_mode: PoolMode
+
+
+class VerifierHistory(Struct, frozen=True):
+    """A role's password hashes, as far as the serving agent has seen them."""
+
+    current: str
+    earlier: tuple[str, ...]
+
+
+class GetVerifierHistory(ServerRequest[VerifierHistory | None], frozen=True):
+    """The reply is None if no tenant of the server uses the role."""
+
+    role: str
+
+
+class ReplaceVerifier(ServerRequest[None], frozen=True):
+    """Does nothing unless the role's hash is `expected`."""
+
+    role: str
+    expected: str
+    verifier: str

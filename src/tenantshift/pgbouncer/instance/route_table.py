@@ -94,7 +94,7 @@ class RouteTable(Struct):
         for role, by_server in (unused | used).items():
             candidates = list(by_server.values())
             is_unchanged = previous.get(role) in candidates
-            self.verifiers[role] = previous[role] if is_unchanged else candidates[0]
+            self.verifiers[role] = previous[role] if is_unchanged else min(candidates)
         self.conflicts = {
             role: servers
             for role, by_server in used.items()

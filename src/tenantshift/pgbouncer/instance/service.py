@@ -87,9 +87,15 @@ class PoolerService:
 
     async def _build_report(self, request: messages.GetPoolerReport) -> messages.PoolerReport:
         await self._console.run_command("SHOW VERSION")
-        return messages.PoolerReport(self._boot_id, list(self._list_problems()))
+        passwords, verifiers = self._get_passwords(), self._table.verifiers
+        roles = [
+            role
+            for role in self._table.conflicts
+            if role not in passwords or files.is_verifier_used(role, verifiers[role])
+        ][:MAX_REPORTED_CONFLICTS]
+        return messages.PoolerReport(self._boot_id, list(self._list_problems(roles)), roles)
 
-    def _list_problems(self) -> Iterator[Problem]:
+    def _list_problems(self, conflicting_roles: list[str]) -> Iterator[Problem]:
         table = self._table
         for server in {table.servers.get(t, "") for t in self._pooler.loaded.fenced_tenants}:
             yield Problem(
@@ -99,17 +105,13 @@ class PoolerService:
                 server=server or None,
                 is_critical=True,
             )
-        passwords = self._get_passwords()
-        conflicts = [
-            (role, servers)
-            for role, servers in table.conflicts.items()
-            if role not in passwords or files.is_verifier_used(role, table.verifiers[role])
-        ]
-        for role, servers in conflicts[:MAX_REPORTED_CONFLICTS]:
+        for role in conflicting_roles:
+            servers = table.conflicts[role]
             yield Problem(
                 kind="pgbouncer_password_conflict",
                 message=f'cannot log in to {", ".join(servers)} as "{role}", because tenants on '
                 "another server use a role of that name with another password hash",
-                next_step=f"run `tenantshift role sync {role} --from SERVER`, or rename one role",
+                next_step="change its password on all of those servers, "
+                f"run `tenantshift role sync {role} --from SERVER`, or rename one role",
                 is_critical=True,
             )
