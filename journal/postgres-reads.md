@@ -48,3 +48,55 @@ removing it.
 
 The first version of the query exceeded PgBouncer's 512-byte packet buffer. Every server login then
 failed, and the log showed only the clients' timeouts.
+
+## The check query was itself a fault
+
+A notification that arrives during `server_check_query` leaves the connection marked ready, so a client got
+the check's results: 108 of 13,020 failing INSERTs reported success while another client used `LISTEN`. The
+check also cut reads to a quarter, and its 2 s idle timeout made idle tenants log in again. Every test had
+asked whether a stale read was possible; none compared a client's reply with its own query.
+
+| Option | Result |
+|---|---|
+| Run the check after each transaction, and reuse it for 250 ms | Prototype: 0.62 ms per read against 0.33. Still a query on the clients' connections. |
+| A backend on the primary that terminates sessions when its commits stall | Not built. A paused primary is the usual reason for a promotion, and on resuming that backend races the clients' backends. |
+| Sidecars send `KILL` when a lease expires | Not built. Unsafe with both sidecars paused; and stopping PgBouncer without them makes them a point of failure. |
+| A packet filter with expiring entries | Not built. Exact, but needs `CAP_NET_ADMIN`. |
+| A kernel timer that sends PgBouncer `SIGSTOP` | Not built. Whoever resumes a paused host also resumes PgBouncer. |
+| **The supervisor fences routes; a kernel timer kills PgBouncer if it is late** | Built. |
+
+`timer_create` can send `SIGKILL`, also to a stopped process, but only to its own. So PgBouncer's parent is a
+small watchdog that arms the timer, and PgBouncer has `SIGKILL` as its parent-death signal. The deadline is
+the earliest expiry among the primaries that PgBouncer may still reach. A fleet without standbys has none.
+
+`PAUSE` cannot be the fence: a paused sidecar that wakes up could `RESUME`, or load a route to a primary
+without a lease. The fence is a route to a socket that does not exist, and the supervisor became the only
+writer of the configuration. That removed the sidecars' file lock and drift repair, and cutovers now end
+without them. Open transactions are ended too, because `COMMIT; SELECT ...` begins a new one without
+returning the connection to the pool.
+
+Agents renew leases for all PgBouncers with at most four commits a second. Alone, that would stop all
+traffic while both agents are down, so a supervisor then commits by itself.
+
+| `pgbench -S -c4`, seven alternating runs, load average 30 | Median tps | Range | A query every 3 s |
+|---|---|---|---|
+| Stock PgBouncer 1.18 | 14,397 | 4,979-16,637 | 0.9-1.1 ms, 1 backend |
+| Lease | 14,249 | 6,769-16,416 | 0.8-1.5 ms, 1 backend |
+| Check query | 3,924 | 1,875-4,226 | 20-27 ms, 4 backends |
+
+The costs: the lease grew from 3 s to 4 s, to leave a busy supervisor a second before the kill; a quorum
+outage of 3 s now disconnects tenants with open transactions; and a client that writes directly to the new
+primary is no longer ordered against PgBouncer's reads, unless the promotion itself waits for the lease.
+
+## What else PgBouncer's source decided
+
+- Before 1.26.2, `KILL` frees a pool that a client in mid-login still points to. `DISABLE` rejects that
+  login before it touches the pool, so the tenant stays disabled until those clients are gone.
+- `server_fast_close` ends a session only if it is idle at one of three maintenance passes a second, which
+  a saturated client can outlast. A cutover therefore also switches the tenant to transaction pooling, and
+  disconnects the clients that lost their session that way.
+- `auth_query` would give each database its own hashes, but in 1.18 it runs in the tenant's database: it
+  needs a function there or a superuser, a `pg_hba.conf` rule and a second pool per tenant. The hashes
+  stayed in `auth_file`, one per role name, taken from the servers where tenants use the role.
+- Copying a changed hash to all servers at once would let one server lock out the tenants of another. The
+  orchestrator makes hashes equal only after every server has replaced the one they shared.

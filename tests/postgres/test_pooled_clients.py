@@ -225,7 +225,11 @@ async def test_changed_type_oids_end_only_that_tenants_clients(cluster):
             types_epoch = epoch - epoch % 2  # Every second move changes them.
             async with open_mock_source(cluster) as source:
                 assert await source.pause_tenant(tenant, epoch=epoch - 1)
-                changes = {"epoch": epoch, "types_epoch": types_epoch, "major_version": MAJOR_VERSION}
+                changes = {
+                    "epoch": epoch,
+                    "types_epoch": types_epoch,
+                    "major_version": MAJOR_VERSION,
+                }
                 source.end_cutovers(replace(location, **changes))
             is_ended = types_epoch == epoch
             with pytest.raises(psycopg.OperationalError) if is_ended else contextlib.nullcontext():

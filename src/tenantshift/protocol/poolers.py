@@ -62,7 +62,7 @@ class PrimaryConfirmation(Struct, frozen=True):
     host: str
     port: int
     timeline: int
-    age_seconds: float
+    age_seconds: float  # infinite from an agent that does not serve this primary yet
     maintenance_database: str
 
 

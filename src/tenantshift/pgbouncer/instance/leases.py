@@ -6,6 +6,7 @@ agents serve its successor only `PRIMARY_LEASE_SECONDS` after that one has commi
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Callable, Container, Mapping
 from typing import NamedTuple
@@ -13,12 +14,12 @@ from typing import NamedTuple
 import psycopg
 import structlog
 
+from tenantshift.concurrency.tasks import gather_all
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.network import Network
 from tenantshift.protocol.poolers import TIMELINE_QUERY, ConfirmPrimary
 from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS, DatabaseLocation
-from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import ServerEndpoint
 from tenantshift.router.postgres_primary import confirm_primary
 from tenantshift.runtime.libpq import NETWORK_TIMEOUTS, describe_error, open_connection
@@ -29,6 +30,8 @@ DIRECT_RENEWAL_AGE_SECONDS = 1.25
 """When the agents have renewed nothing for this long, the supervisor commits by itself."""
 DIRECT_RENEWAL_INTERVAL_SECONDS = 0.25
 RETENTION_SECONDS = 5.0
+SUPERSEDED_SECONDS = 30.0
+"""A primary gets no lease for this long after an agent has reported a later timeline."""
 
 logger = structlog.get_logger()
 
@@ -58,23 +61,39 @@ class _RenewedLease:
         self._key = key
         self._notify = notify
         self._database = "postgres"
+        self._superseded_until = 0.0
 
     def _extend(self, start_time: float) -> None:
+        if get_boot_time() < self._superseded_until:
+            return
         self.expiry = max(self.expiry, start_time + PRIMARY_LEASE_SECONDS)
         self.is_granted.set()
         self._notify()
 
-    async def renew_through_agents(self, client: ServerClient) -> None:
+    async def renew_through_agents(self, network: Network) -> None:
+        """Ask both: during a partition, each may have a different primary."""
         while True:
-            start_time = get_boot_time()
+            next_time = get_boot_time() + RENEWAL_INTERVAL_SECONDS
             if endpoint := self.endpoint:
                 request = ConfirmPrimary(server=endpoint.name, incarnation=endpoint.incarnation)
-                with contextlib.suppress(TenantshiftError):
-                    reply = await client.call(endpoint, request, AGENT_TIMEOUT_SECONDS)
-                    if (reply.host, reply.port, reply.timeline) == self._key:
-                        self._database = reply.maintenance_database
-                        self._extend(start_time - reply.age_seconds)
-            await asyncio.sleep(start_time + RENEWAL_INTERVAL_SECONDS - get_boot_time())
+                await gather_all(
+                    self._ask_agent(network, item, request) for item in endpoint.addresses
+                )
+            await asyncio.sleep(next_time - get_boot_time())
+
+    async def _ask_agent(self, network: Network, address: str, request: ConfirmPrimary) -> None:
+        start_time = get_boot_time()
+        with contextlib.suppress(TenantshiftError):
+            reply = await network.call(address, request, AGENT_TIMEOUT_SECONDS)
+            if reply.timeline > self._key.timeline:
+                self._superseded_until = get_boot_time() + SUPERSEDED_SECONDS
+            elif (
+                reply.host,
+                reply.port,
+                reply.timeline,
+            ) == self._key and reply.age_seconds < math.inf:
+                self._database = reply.maintenance_database
+                self._extend(start_time - reply.age_seconds)
 
     async def renew_directly(self, get_parameters: Callable[[], Mapping[str, str]]) -> None:
         """Keep clients served while no agent answers."""
@@ -120,7 +139,7 @@ class PrimaryLeases:
     """`get_parameters` returns the libpq parameters of a direct renewal, without the address."""
 
     def __init__(self, network: Network, get_parameters: Callable[[], Mapping[str, str]]) -> None:
-        self._client = ServerClient(network)
+        self._network = network
         self._get_parameters = get_parameters
         self._leases: dict[PrimaryKey, _RenewedLease] = {}
         self.renewal = Wakeup()
@@ -135,7 +154,7 @@ class PrimaryLeases:
         if (lease := self._leases.get(key)) is None:
             self._leases[key] = lease = _RenewedLease(key, expiry, self.renewal.notify)
             lease.tasks = [
-                asyncio.create_task(lease.renew_through_agents(self._client)),
+                asyncio.create_task(lease.renew_through_agents(self._network)),
                 asyncio.create_task(lease.renew_directly(self._get_parameters)),
             ]
         lease.endpoint, lease.requested_at = endpoint or lease.endpoint, get_boot_time()
