@@ -66,5 +66,7 @@ REQUEST_ROUTES: dict[type, Callable[[AgentPrimary], Callable[[Any], Awaitable[An
     postgres.ListUnmanagedDatabases: lambda primary: primary.directory.list_unmanaged_databases,
     poolers.ConfirmPrimary: lambda primary: primary.directory.confirmer.confirm_primary,
     poolers.SetPoolMode: lambda primary: primary.directory.set_pool_mode,
+    poolers.GetVerifierHistory: lambda primary: primary.directory.shards.get_verifier_history,
+    poolers.ReplaceVerifier: lambda primary: primary.directory.shards.replace_verifier,
     postgres.SetRoleVerifier: lambda primary: primary.directory.set_role_verifier,
 }
