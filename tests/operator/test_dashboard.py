@@ -1,21 +1,11 @@
 """The dashboard in headless Chromium, against a real cluster of two regions."""
 
-import shutil
-
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from tenantshift.verification.polling import wait_until
+from tests.support.dashboard import click_button, open_dashboard
 
-TIMEOUT_MS = 120_000
-CHROMIUM_FLAGS = [
-    "--disable-gpu",
-    "--disable-quic",
-    "--no-first-run",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-sync",
-]
 SERVERS = [{"name": f"{r}-{index}", "region": r} for r in ("eu", "us") for index in range(2)]
 
 
@@ -26,26 +16,21 @@ def cluster(create_shared_cluster):
 
 @pytest.fixture
 def page(cluster):
-    expect.set_options(timeout=TIMEOUT_MS)
-    with sync_playwright() as playwright:
-        executable = shutil.which("chromium")
-        page = playwright.chromium.launch(
-            executable_path=executable, args=CHROMIUM_FLAGS
-        ).new_page()
-        page.set_default_timeout(TIMEOUT_MS)
-        errors, request_urls = [], []
-        page.on("pageerror", lambda error: errors.append(error))
-        page.on("request", lambda request: request_urls.append(request.url))
-        url = cluster.run_json("dashboard")["url"]
-        page.goto(url)
+    with open_dashboard(cluster) as page:
         yield page
-        page.unroute_all(behavior="ignoreErrors")
-    assert errors == []
-    assert all(request_url.startswith(url.partition("#")[0]) for request_url in request_urls)
 
 
-def click_button(scope, name):
-    scope.get_by_role("button", name=name, exact=True).click()
+def assert_is_read_only(page):
+    expect(page.get_by_text("read-only", exact=True)).to_be_visible()
+    page.locator(".cell").first.click()
+    expect(page.get_by_label("Details")).to_contain_text("File budget")
+    expect(page.get_by_role("button", name="Drain…")).to_have_count(0)
+    message = page.evaluate(
+        """import("./assets/api.js")
+        .then((api) => api.callApi("eu", "cordon", "POST", {servers: ["eu-0"]}))
+        .catch((error) => error.message)"""
+    )
+    assert "read-only token cannot" in message
 
 
 def test_drain_in_another_region_is_previewed_paused_and_cancelled(cluster, page):
@@ -55,9 +40,12 @@ def test_drain_in_another_region_is_previewed_paused_and_cancelled(cluster, page
     click_button(page.get_by_role("region", name="Servers", exact=True), "us-0")
     click_button(page, "Drain…")
     expect(page.get_by_label("Confirmation")).to_contain_text("The plan has 3 moves")
+    expect(page.get_by_label("Confirmation")).to_contain_text("are paused, so the drain will wait")
     assert cluster.run_json("operations", "--region", "us") == []
 
     click_button(page, "Drain us-0")
+    expect(page.get_by_label("Confirmation")).to_be_hidden()
+    click_button(page, "Close")
     for verb, state in (("Pause", "paused"), ("Cancel", "cancelled")):
         click_button(page.get_by_label("Operations"), f"{verb}…")
         click_button(page, f"{verb} operation")
@@ -73,8 +61,19 @@ def test_search_finds_a_moved_tenant_and_the_move_has_a_timeline(cluster, page):
     click_button(page, "Close")
     expect(page.locator("#summary")).to_contain_text("p50")
     page.get_by_label("Find a tenant").fill(tenant.upper())
-    click_button(page.locator("#search-results"), tenant)
-    expect(page.get_by_label("Details")).to_contain_text("Servereu-1Epoch2")
+    expect(page.locator("#search-results")).to_contain_text("eu-1")
+    cluster.run_json("move", tenant, "--to", "eu-0")
+    expect(page.locator("#search-results")).to_contain_text("eu-0")
+    page.keyboard.press("Enter")
+    details = page.get_by_label("Details")
+    expect(details).to_contain_text("Servereu-0Epoch3")
+    expect(details.locator("tbody td:first-child")).to_have_text(["eu-0", "eu-1", "eu-0"])
+    first, second, third = cluster.run_json("tenant", "show", tenant)["copies"]
+    assert first["live_until"] == second["live_from"] < second["live_until"] == third["live_from"]
+    click_button(details, "eu-0")
+    expect(details).to_contain_text("File budget")
+    page.go_back()
+    expect(details).to_contain_text("Live copies")
 
 
 def test_wrong_token_is_asked_for_again_and_read_only_token_cannot_drain(cluster, page):
@@ -86,18 +85,67 @@ def test_wrong_token_is_asked_for_again_and_read_only_token_cannot_drain(cluster
     expect(page.get_by_text("The token was not accepted.")).to_be_visible()
     page.get_by_label("Token").fill(cluster.run_json("token", "show", "read-only")["token"])
     click_button(page, "Sign in")
-    page.locator(".cell").first.click()
-    click_button(page, "Drain…")
-    click_button(page, "Drain eu-0")
-    expect(page.get_by_label("Confirmation")).to_contain_text("read-only token cannot")
+    assert_is_read_only(page)
+
+
+def test_token_url_replaces_the_token_of_an_open_tab(cluster, page):
+    expect(page.locator(".cell")).to_have_count(len(SERVERS))
+    base_url = page.url
+    page.goto(f"{base_url}#token={cluster.run_json('token', 'show', 'read-only')['token']}")
+    assert_is_read_only(page)
+    assert "token" not in page.url
+    page.goto(f"{base_url}#token=truncated…")
+    expect(page.get_by_text("The token was not accepted.")).to_be_visible()
+
+
+def test_sign_out_forgets_the_token(page):
+    expect(page.locator(".cell")).to_have_count(len(SERVERS))
+    click_button(page, "Sign out")
+    expect(page.get_by_label("Token")).to_be_visible()
+    expect(page.locator(".cell")).to_have_count(0)
 
 
 def test_region_that_is_down_is_reported(cluster, page):
     cluster.get_process("orchestrator-us-0").kill()
     expect(page.get_by_role("alert")).to_contain_text("Region us is unavailable")
-    expect(page.get_by_role("status")).to_have_text("live")
+    expect(page.get_by_role("status")).to_have_text("partial")
+    expect(page.locator("#summary")).to_contain_text("1 not current")
+    page.get_by_label("Find a tenant").fill("absent")
+    expect(page.locator("#search-results")).to_have_text("Region us could not be searched.")
     cluster.start()
     expect(page.locator("#notices")).not_to_contain_text("unavailable")
+    expect(page.locator("#search-results")).to_contain_text("No tenant's name starts with")
+
+
+def test_paused_orchestrator_makes_every_figure_unknown(cluster, page):
+    expect(page.get_by_role("status")).to_have_text("live")
+    with cluster.get_process("orchestrator-eu-0").keep_paused():
+        expect(page.get_by_role("status")).to_have_text("disconnected")
+        expect(page.locator("#servers .badge")).to_have_text(["unknown"] * len(SERVERS))
+        expect(page.get_by_role("alert")).to_contain_text("does not answer")
+    expect(page.get_by_role("status")).to_have_text("live")
+
+
+def test_health_filter_and_preview_of_a_dead_server(cluster, page):
+    cluster.get_process("us-1-0").kill()
+    page.get_by_label("Filter servers").fill("unhealthy")
+    click_button(page.locator("#servers"), "us-1")
+    click_button(page, "Drain…")
+    expect(page.get_by_label("Confirmation")).to_contain_text("is unknown")
+    click_button(page, "Back")
+    click_button(page, "Close")
+    page.get_by_label("Filter servers").fill("healthy")
+    expect(page.locator("#servers tbody tr")).to_have_count(len(SERVERS) - 1)
+    cluster.start()
+
+
+def test_search_results_fit_a_phone(cluster, page):
+    page.set_viewport_size({"width": 390, "height": 800})
+    cluster.run_json("tenant", "create", "w" * 48, "--server", "eu-0")
+    page.get_by_label("Find a tenant").fill("w")
+    expect(page.locator("#search-results button")).to_be_visible()
+    box = page.locator("#search-results button").bounding_box()
+    assert 0 <= box["x"] < box["x"] + box["width"] <= 390
 
 
 def test_3000_servers_are_drawn_and_filtered(page):

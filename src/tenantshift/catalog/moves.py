@@ -10,6 +10,7 @@ orchestrator has advanced the move, changes nothing.
 from msgspec.structs import replace
 
 from tenantshift.catalog.admission import get_move_keys
+from tenantshift.catalog.copy_history import record_handoff_entry
 from tenantshift.catalog.keys import (
     FINISHED_MOVES,
     LEDGERS,
@@ -167,6 +168,7 @@ class MoveTransitions:
         assert placement.workflow_id == self.move.id, f"{self.move.id} does not own {placement}"
         if server != placement.server:
             placement = replace(placement, moved_at=self._transaction.wall_time)
+            record_handoff_entry(self._transaction, self.move, epoch)
         placement = replace(placement, server=server, epoch=epoch, workflow_id=None)
         write_placement(self._transaction, self.move.tenant, placement)
 

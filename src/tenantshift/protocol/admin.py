@@ -17,6 +17,7 @@ from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import DriverName, MovePhase, ServerState, Strategy
 
 ACTOR_HEADER = "Tenantshift-Actor"
+ACCESS_HEADER = "Tenantshift-Access"  # in a response: `admin` or `read-only`
 MAX_PAGE_SIZE = 10_000
 MAX_BATCH_SIZE = 5_000
 MAX_LABEL_COUNT = 64
@@ -210,8 +211,21 @@ class TenantQuery(Input, frozen=True, kw_only=True):
     limit: PageSize = 1000
 
 
+class LiveCopyView(View, frozen=True, kw_only=True):
+    """When `server` held a tenant. `live_from` is null for the earliest copy that is known."""
+
+    server: str
+    epoch: int
+    live_from: datetime | None
+    live_until: datetime | None
+    move_id: str | None
+
+
 class TenantView(View, frozen=True, kw_only=True):
-    """A tenant's placement and usage. The usage is null if its server does not answer."""
+    """A tenant's placement and usage. The usage is null if its server does not answer.
+
+    `copies` is the tenant's history, oldest first. Lists of tenants omit it.
+    """
 
     name: str
     region: str
@@ -224,6 +238,7 @@ class TenantView(View, frozen=True, kw_only=True):
     selector: dict[str, str] = {}
     move_id: str | None = None
     connection_url: str | None = None
+    copies: list[LiveCopyView] = []
 
 
 class TenantPage(View, frozen=True, kw_only=True):
@@ -385,6 +400,7 @@ class OperationView(View, frozen=True, kw_only=True):
     running_move_count: int = 0
     rolled_back_move_count: int = 0
     server_steps: dict[str, str] = {}
+    server_timelines: dict[str, list[TimelineEntry]] = {}  # not in lists of operations
     queued_moves: list[QueuedMoveView] = []
 
 

@@ -7,7 +7,14 @@ from typing import Annotated
 
 import typer
 
-from tenantshift.cli.formatting import format_bytes, format_fields, format_labels, format_table
+from tenantshift.cli.formatting import (
+    format_bytes,
+    format_fields,
+    format_labels,
+    format_table,
+    format_time,
+    join_sections,
+)
 from tenantshift.cli.parameters import (
     SelectorOption,
     TenantArgument,
@@ -55,7 +62,7 @@ def create_tenant(
 
 
 def show_tenant(session: Session, name: TenantArgument) -> None:
-    """Show a tenant's server, epoch and size."""
+    """Show a tenant's server, epoch and size, and the servers that have held it."""
     _, tenant = session.fleet.find_tenant(name)
     _print_tenant(session, tenant)
 
@@ -72,7 +79,18 @@ def _print_tenant(session: Session, tenant: admin.TenantView) -> None:
         "Open move": tenant.move_id,
         "Connection URL": tenant.connection_url,
     }
-    session.print_result(tenant, format_fields(fields))
+    copies = (
+        {
+            "SERVER": copy.server,
+            "EPOCH": copy.epoch,
+            "LIVE FROM": format_time(copy.live_from) if copy.live_from else "earlier",
+            "UNTIL": format_time(copy.live_until) if copy.live_until else "now",
+            "MOVE": copy.move_id,
+        }
+        for copy in tenant.copies
+    )
+    history = format_table(copies, "") if len(tenant.copies) > 1 else ""
+    session.print_result(tenant, join_sections(format_fields(fields), history))
 
 
 def _format_pin(tenant: admin.TenantView) -> str | None:

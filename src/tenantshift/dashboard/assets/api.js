@@ -3,52 +3,72 @@
 import { getElement } from "./dom.js";
 
 const TOKEN_KEY = "tenantshift-token";
-const REQUEST_TIMEOUT_MS = 30_000;
-let localRegion = null;
+const TOKEN_PATTERN = /^[!-~]+$/;
+const READ_TIMEOUT_MS = 5000;
+const CHANGE_TIMEOUT_MS = 30_000;
+
+export const session = { localRegion: null, localUrls: [], isReadOnly: false };
+
+/** The orchestrator that served the page did not answer, so nothing is known about any region. */
+export class ConnectionError extends Error {}
+
+/** Replaces the tab's token, and reloads so that nothing of the previous one remains. */
+function replaceToken(token) {
+  sessionStorage.setItem(TOKEN_KEY, token);
+  location.replace(location.pathname);
+}
 
 /** Takes the token from the URL that `tenantshift dashboard` prints, or from the sign-in form. */
 export function initializeToken() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (token) {
-    sessionStorage.setItem(TOKEN_KEY, token);
+  const readUrlToken = () => new URLSearchParams(location.hash.slice(1)).get("token");
+  if (readUrlToken() !== null) {
+    sessionStorage.setItem(TOKEN_KEY, readUrlToken());
     history.replaceState(null, "", location.pathname);
   }
-  getElement("sign-in").addEventListener("submit", () => {
-    sessionStorage.setItem(TOKEN_KEY, getElement("token").value.trim());
-  });
+  addEventListener("hashchange", () => readUrlToken() !== null && replaceToken(readUrlToken()));
+  getElement("sign-in").addEventListener("submit", () => replaceToken(getElement("token").value.trim()));
+  getElement("sign-out").addEventListener("click", () => replaceToken(""));
 }
 
-function waitForSignIn(errorText) {
-  const dialog = getElement("sign-in");
-  getElement("sign-in-error").textContent = errorText;
-  dialog.showModal();
-  return new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
+/** Never resolves, because signing in reloads the page. */
+function showSignIn(token) {
+  getElement("sign-in-error").textContent = token ? "The token was not accepted." : "";
+  getElement("sign-in").showModal();
+  return new Promise(() => {});
 }
 
 export async function listRegions() {
-  if (!sessionStorage.getItem(TOKEN_KEY)) await waitForSignIn("");
-  const directory = await callApi(localRegion, "regions");
-  localRegion = directory.region;
-  return [...new Set([...Object.keys(directory.urls), localRegion])];
+  const directory = await callApi(null, "regions");
+  session.localRegion = directory.region;
+  session.localUrls = directory.urls[directory.region] ?? [];
+  return [...new Set([...Object.keys(directory.urls), directory.region])];
 }
 
 export async function callApi(region, path, method = "GET", body = undefined) {
-  const prefix = region === localRegion ? "" : `regions/${region}/`;
-  const response = await fetch(`${prefix}v1/${path}`, {
-    method,
-    body: JSON.stringify(body),
-    headers: {
-      Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`,
-      "Content-Type": "application/json",
-      "Tenantshift-Actor": "dashboard",
-    },
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-  });
-  if (response.status === 401 && region === localRegion) {
-    await waitForSignIn("The token was not accepted.");
-    return callApi(region, path, method, body);
+  const token = sessionStorage.getItem(TOKEN_KEY) ?? "";
+  if (!TOKEN_PATTERN.test(token)) return showSignIn(token);
+  const isLocal = region === session.localRegion;
+  const timeoutMs = method === "GET" ? READ_TIMEOUT_MS : CHANGE_TIMEOUT_MS;
+  let response, reply;
+  try {
+    response = await fetch(`${isLocal ? "" : `regions/${region}/`}v1/${path}`, {
+      method,
+      body: JSON.stringify(body),
+      headers: {
+        Authorization: `Bearer ${token}`,
+        "Content-Type": "application/json",
+        "Tenantshift-Actor": "dashboard",
+      },
+      signal: AbortSignal.timeout(timeoutMs),
+    });
+    reply = await response.json();
+  } catch {
+    const outcome = method === "GET" ? "" : ", so the request's outcome is unknown";
+    if (isLocal) throw new ConnectionError(`The orchestrator at ${location.host} does not answer${outcome}.`);
+    throw new Error(`no answer came within ${timeoutMs / 1000} s${outcome}`);
   }
-  const reply = await response.json();
+  if (response.status === 401 && isLocal) return showSignIn(token);
   if (!response.ok) throw new Error(reply.message);
+  if (isLocal) session.isReadOnly = response.headers.get("Tenantshift-Access") === "read-only";
   return reply;
 }

@@ -1,12 +1,14 @@
 // Elements that several panels use.
 
+import { session } from "./api.js";
 import { createElement } from "./dom.js";
+import { formatInteger } from "./format.js";
 
 const TONES = {
-  good: ["active", "healthy", "succeeded", "live"],
-  warning: ["cordoned", "drained", "blocked", "paused", "degraded", "lagging"],
+  good: ["active", "healthy", "succeeded", "live", "done"],
+  warning: ["cordoned", "drained", "blocked", "paused", "degraded", "lagging", "partial", "waiting", "draining"],
   bad: ["quarantined", "unhealthy", "failed", "aborted", "rolled_back", "disconnected"],
-  neutral: ["cancelled", "connecting"],
+  neutral: ["cancelled", "connecting", "unknown", "pending"],
 };
 
 export const getTone = (state) =>
@@ -23,9 +25,21 @@ export const createNotice = (tone, text) => createElement("p", { class: `notice 
 export const createButton = (action, region, name, attributes, ...children) =>
   createElement(
     "button",
-    { "data-action": action, "data-region": region, "data-name": name, ...attributes },
+    {
+      "data-key": `${action}/${region}/${name}`,
+      "data-action": action,
+      "data-region": region,
+      "data-name": name,
+      ...attributes,
+    },
     children,
   );
+
+/** A button that changes the fleet. A read-only token gets none. */
+export const createChangeButton = (...parameters) => !session.isReadOnly && createButton(...parameters);
+
+export const createMoreButton = (panel, omittedCount) =>
+  omittedCount > 0 && createLink("show-more", "", panel, `Show more (${formatInteger(omittedCount)})`);
 
 export const createLink = (action, region, name, text = name) =>
   createButton(action, region, name, { class: "link" }, text);
@@ -39,16 +53,28 @@ export function createBar(used, pending, total) {
 
 /** `columns` maps each heading to a function from an item to its cell. */
 export function createTable(items, columns) {
-  const createRow = (tag, cells) =>
-    createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
-  const getCells = (item) => Object.values(columns).map((getCell) => getCell(item));
+  const createCells = (tag, cells) => cells.map((cell) => createElement(tag, {}, cell));
+  const createRow = (item) =>
+    createElement(
+      "tr",
+      { "data-key": `${item.region}/${item.id ?? item.name}` },
+      createCells("td", Object.values(columns).map((getCell) => getCell(item))),
+    );
   return createElement(
     "table",
     {},
-    createElement("thead", {}, createRow("th", Object.keys(columns))),
-    createElement("tbody", {}, items.map((item) => createRow("td", getCells(item)))),
+    createElement("thead", {}, createElement("tr", {}, createCells("th", Object.keys(columns)))),
+    createElement("tbody", {}, items.map(createRow)),
   );
 }
+
+export const createProblemNotice = (region, { message, next_step, server, is_critical }) =>
+  createNotice(is_critical ? "bad" : "warning", [
+    server && [createLink("show-server", region, server), ": "],
+    `${message}. `,
+    createElement("b", {}, "Next step: "),
+    next_step,
+  ]);
 
 /** Omits the fields whose value is null or empty. */
 export function createFields(fields) {

@@ -18,25 +18,35 @@ function setAttribute(element, name, value) {
   else element.setAttribute(name, value);
 }
 
-/** Changes only the nodes that differ, so focus, selection and clicks survive a refresh. */
+/**
+ * Changes only the nodes that differ, so focus, selection and clicks survive a refresh. An element
+ * with `data-key` is only ever updated from one with that key, so a control keeps its subject.
+ */
 export function renderInto(id, ...children) {
   patchChildren(getElement(id), createElement("div", {}, children));
 }
 
 function patchChildren(current, next) {
-  const existingChildren = [...current.childNodes];
-  const nextChildren = [...next.childNodes];
-  for (const surplus of existingChildren.slice(nextChildren.length)) surplus.remove();
-  nextChildren.forEach((child, index) => {
-    const existing = existingChildren[index];
-    if (!existing) current.append(child);
-    else if (!existing.isEqualNode(child)) patchNode(existing, child);
+  const getKey = (node) => node.dataset?.key ?? node.nodeName;
+  const unmatched = Map.groupBy(current.childNodes, getKey);
+  const children = [...next.childNodes].map((child) => {
+    const existing = unmatched.get(getKey(child))?.shift();
+    if (existing && !existing.isEqualNode(child)) patchNode(existing, child);
+    return existing ?? child;
   });
+  for (const surplus of [...unmatched.values()].flat()) surplus.remove();
+  const focused = document.activeElement;
+  let position = current.firstChild;
+  for (const child of children) {
+    if (child === position) position = position.nextSibling;
+    else current.insertBefore(child, position);
+  }
+  if (focused !== document.activeElement) focused?.focus({ preventScroll: true }); // It was moved.
 }
 
 function patchNode(current, next) {
-  if (current.nodeName !== next.nodeName || next instanceof Text) {
-    current.replaceWith(next);
+  if (next instanceof Text) {
+    current.data = next.data;
     return;
   }
   for (const name of current.getAttributeNames()) {

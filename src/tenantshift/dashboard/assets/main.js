@@ -1,98 +1,61 @@
-// Polls each region independently, so one that is down does not delay the others, and renders.
+// Renders the regions' latest replies, and connects the page's controls.
 
-import { cancelMove, controlOperation, drainServer, uncordonServer } from "./actions.js";
-import { callApi, initializeToken, listRegions } from "./api.js";
+import { controlMove, controlOperation, drainServer, uncordonServer } from "./actions.js";
+import { initializeToken, listRegions, session } from "./api.js";
 import { createBadge, createNotice } from "./components.js";
+import { DETAILS_LOADERS, initializeDetails, refreshDetails, showDetails } from "./details.js";
 import { getElement, renderInto } from "./dom.js";
-import { compareNames } from "./format.js";
-import { createMoveTable, loadMoveDetails } from "./moves.js";
+import { createMoveTable } from "./moves.js";
 import { createOperationList } from "./operations.js";
-import {
-  METRICS, createHeatMap, createLegend, createServerTable, loadServerDetails,
-} from "./servers.js";
+import { POLL_INTERVAL_MS, isCurrent, listItems, pollRegion, regions, waitForNextPoll } from "./regions.js";
+import { METRICS, createHeatMap, createLegend, createServerTable } from "./servers.js";
 import { createAppServerTable, createNotices, createSummary } from "./summary.js";
-import { loadTenantDetails, searchTenants } from "./tenants.js";
+import { initializeSearch, refreshSearchResults } from "./tenants.js";
 
-const POLL_INTERVAL_MS = 2000;
 const RENDER_DELAY_MS = 50;
+const INITIAL_ROW_LIMITS = { servers: 10, operations: 5, moves: 8 };
 
-let regions = [];
-let loadDetails = null;
+const rowLimits = { ...INITIAL_ROW_LIMITS };
 let renderTimer = null;
 
 const ACTIONS = {
-  "show-server": (region, name) => showDetails(() => loadServerDetails(region, name)),
-  "show-tenant": (region, name) => showDetails(() => loadTenantDetails(region, name)),
-  "show-move": (region, id) => showDetails(() => loadMoveDetails(region, id)),
-  "cancel-move": cancelMove,
   drain: drainServer,
   uncordon: uncordonServer,
-  pause: (region, id) => controlOperation("pause", region, id),
-  resume: (region, id) => controlOperation("resume", region, id),
-  cancel: (region, id) => controlOperation("cancel", region, id),
+  "show-more": (_, panel) => {
+    rowLimits[panel] *= 4;
+    renderFleet();
+  },
 };
-
-const createErrorNotice = (error) => createNotice("bad", error.message);
-
-/** All regions poll at the same instants, so one render serves them. A hidden tab does not poll. */
-async function waitForNextPoll() {
-  const delay = POLL_INTERVAL_MS - (performance.now() % POLL_INTERVAL_MS);
-  await new Promise((resolve) => setTimeout(resolve, delay));
-  await new Promise(requestAnimationFrame);
+for (const verb of ["pause", "resume", "cancel"]) {
+  ACTIONS[`${verb}-operation`] = (_, id) => controlOperation(verb, id);
+  ACTIONS[`${verb}-move`] = (region, id) => controlMove(verb, region, id);
 }
 
-async function pollRegion(region) {
-  for (;;) {
-    try {
-      const [view, servers, operations, moves] = await Promise.all(
-        ["region", "servers", "operations", "moves?limit=100"].map((path) => callApi(region.name, path)),
-      );
-      servers.sort((a, b) => compareNames(a.name, b.name));
-      Object.assign(region, { view, servers, operations, openMoves: moves.items, error: null });
-    } catch (error) {
-      region.error = error.message;
-    }
-    renderTimer ??= setTimeout(renderFleet, RENDER_DELAY_MS);
-    await waitForNextPoll();
-  }
+function getConnectionState() {
+  if (regions.every(isCurrent)) return "live";
+  if (regions.some(isCurrent)) return "partial";
+  return regions.some((region) => region.error || region.servers.length) ? "disconnected" : "connecting";
 }
 
 function renderFleet() {
   renderTimer = null;
-  const collectItems = (getItems) => regions.flatMap((region) => getItems(region) ?? []);
-  const servers = collectItems((region) => region.servers);
-  const finishedMoves = collectItems((region) => region.view.recent_moves);
+  const servers = listItems((region) => region.servers);
   const metric = METRICS[getElement("metric").querySelector(":checked").value];
-  const isLive = regions.some((region) => !region.error);
-  renderInto("connection", createBadge(isLive ? "live" : "disconnected"));
-  renderInto("notices", regions.map(createNotices));
-  renderInto("summary", createSummary(regions, servers));
+  const readFilter = (id) => getElement(id).value.toLowerCase().split(/\s+/).filter(Boolean);
+  getElement("read-only").hidden = !session.isReadOnly;
+  renderInto("connection", createBadge(getConnectionState()));
+  renderInto("notices", createNotices());
+  renderInto("summary", createSummary(servers));
   renderInto("legend", createLegend(metric));
-  renderInto("heat-map", createHeatMap(regions, metric));
-  renderInto("servers", createServerTable(servers, metric, getElement("server-filter").value));
-  renderInto("operations", createOperationList(collectItems((region) => region.operations)));
-  renderInto("moves", createMoveTable(collectItems((region) => region.openMoves), finishedMoves));
-  renderInto("app-servers", createAppServerTable(collectItems((region) => region.view.app_servers)));
+  renderInto("heat-map", createHeatMap(metric));
+  renderInto("servers", createServerTable(servers, metric, readFilter("server-filter"), rowLimits.servers));
+  renderInto("operations", createOperationList(rowLimits.operations));
+  renderInto("moves", createMoveTable(readFilter("move-filter"), rowLimits.moves));
+  renderInto("app-servers", createAppServerTable());
 }
 
-async function showDetails(load) {
-  loadDetails = load;
-  await refreshDetails();
-  getElement("details").showModal();
-}
-
-async function refreshDetails() {
-  const load = loadDetails;
-  const content = await load().catch(createErrorNotice);
-  if (load === loadDetails) renderInto("details-content", content);
-}
-
-async function refreshSearchResults() {
-  const readPrefix = () => getElement("tenant-search").value.trim().toLowerCase();
-  const prefix = readPrefix();
-  const names = regions.filter((region) => !region.error).map((region) => region.name);
-  const content = prefix && (await searchTenants(names, prefix).catch(createErrorNotice));
-  if (prefix === readPrefix()) renderInto("search-results", content);
+function scheduleRender() {
+  renderTimer ??= setTimeout(renderFleet, RENDER_DELAY_MS);
 }
 
 async function discoverRegions() {
@@ -100,21 +63,29 @@ async function discoverRegions() {
     try {
       return await listRegions();
     } catch (error) {
-      renderInto("notices", createErrorNotice(error));
+      renderInto("notices", createNotice("bad", error.message));
       await waitForNextPoll();
     }
   }
 }
 
 initializeToken();
-document.addEventListener("click", (event) => {
-  const target = event.target.closest("[data-action]")?.dataset;
-  if (target) ACTIONS[target.action](target.region, target.name);
-});
-getElement("metric").addEventListener("change", renderFleet);
-getElement("server-filter").addEventListener("input", renderFleet);
-getElement("tenant-search").addEventListener("input", refreshSearchResults);
-setInterval(() => getElement("details").open && refreshDetails(), POLL_INTERVAL_MS);
 renderInto("connection", createBadge("connecting"));
-regions = (await discoverRegions()).map((name) => ({ name, view: {}, servers: [] }));
-regions.forEach(pollRegion);
+for (const name of await discoverRegions()) pollRegion(name, scheduleRender);
+initializeSearch();
+initializeDetails();
+document.addEventListener("click", (event) => {
+  const { action, region, name } = event.target.closest("[data-action]")?.dataset ?? {};
+  if (DETAILS_LOADERS.has(action)) showDetails(action, region, name);
+  else ACTIONS[action]?.(region, name);
+});
+for (const id of ["metric", "server-filter", "move-filter"]) {
+  getElement(id).addEventListener("input", renderFleet);
+}
+// Also renders while no reply arrives, because that is what makes figures old.
+setInterval(scheduleRender, POLL_INTERVAL_MS / 2);
+for (;;) {
+  refreshDetails();
+  refreshSearchResults();
+  await waitForNextPoll();
+}

@@ -1,67 +1,181 @@
-// The list of operations, with progress, finish time and bottleneck.
+// The list of operations, and the details of one. An operation has one part in each of its regions.
 
-import { createBadge, createBar, createButton, createNote, createNotice } from "./components.js";
+import { callApi } from "./api.js";
+import {
+  createBadge, createBar, createChangeButton, createFields, createLink, createMoreButton, createNote,
+  createNotice, getTone,
+} from "./components.js";
 import { createElement } from "./dom.js";
-import { formatCount, formatElapsed, formatInteger, formatLabels, formatTime } from "./format.js";
+import {
+  formatCount, formatElapsed, formatInteger, formatLabels, formatTime, sumField,
+} from "./format.js";
+import { findRegion, isCurrent, listItems } from "./regions.js";
 
-const OPEN_STATES = ["running", "blocked", "paused"];
-const MAX_OPEN_OPERATIONS = 20;
-const MIN_LISTED_OPERATIONS = 3;
+const STATES_BY_URGENCY = ["blocked", "running", "paused", "failed", "cancelled", "succeeded"];
+const MAX_NAMED_SERVERS = 3;
+const MAX_TIMELINE_SERVERS = 200;
 
-const isOpen = (operation) => OPEN_STATES.includes(operation.state);
+export const isOpen = ({ state }) => ["running", "blocked", "paused"].includes(state);
 
-export function describeOperation({ kind, spec, region }) {
+const findLatestTime = (parts, field) =>
+  parts.map((part) => part[field]).filter(Boolean).sort().at(-1);
+
+/** An ID that ends in -xN has N parts, so fewer known parts leave the state unknown. */
+function mergeParts(parts) {
+  const [{ id, kind, created_at }] = parts;
+  const missingPartCount = Number(id.match(/-x(\d+)$/)?.[1] ?? 1) - parts.length;
+  const isKnown = missingPartCount <= 0 && parts.every((part) => !isOpen(part) || isCurrent(findRegion(part.region)));
+  const state = STATES_BY_URGENCY.find((name) => parts.some((part) => part.state === name));
+  const counts = ["total", "succeeded", "running", "rolled_back"].map((name) => [
+    name,
+    sumField(parts, `${name}_move_count`),
+  ]);
+  return { id, kind, created_at, parts, state, isKnown, missingPartCount, counts: Object.fromEntries(counts) };
+}
+
+export const listOperations = () =>
+  [...Map.groupBy(listItems((region) => region.operations), (part) => part.id).values()].map(mergeParts);
+
+/** Reads the operation's parts again. Rejects if one of their regions does not answer. */
+export async function fetchOperation(id, regionNames = []) {
+  const known = listOperations().find((operation) => operation.id === id);
+  const names = new Set([...regionNames, ...(known?.parts ?? []).map((part) => part.region)]);
+  const fetchPart = (region) =>
+    callApi(region, `operations/${id}`).catch((error) => {
+      throw new Error(`Region ${region}: ${error.message}`);
+    });
+  return mergeParts(await Promise.all([...names].map(fetchPart)));
+}
+
+/** An open drain no longer covers a server that was uncordoned. */
+export function listOperationServers(part) {
+  if (part.kind === "rebuild") return Object.keys(part.server_steps);
+  const isUncordoned = (name) =>
+    findRegion(part.region).servers.some((server) => server.name === name && server.state === "active");
+  const names = part.spec.servers ?? [];
+  return part.kind === "drain" && isOpen(part) ? names.filter((name) => !isUncordoned(name)) : names;
+}
+
+export function describeOperation({ kind, parts }) {
+  const [{ spec }] = parts;
   if (kind === "move") return `move ${spec.tenant} to ${spec.target}`;
-  const servers = spec.servers ?? [];
-  const subject = servers.length > 3 ? formatCount(servers.length, "server") : servers.join(", ");
-  return `${kind} ${formatLabels(spec.selector ?? {}) || subject || region}`;
+  const servers = parts.flatMap(listOperationServers);
+  const subject = servers.length > MAX_NAMED_SERVERS ? formatCount(servers.length, "server") : servers.join(", ");
+  return `${kind} ${formatLabels(spec.selector ?? {}) || subject || parts.map((part) => part.region).join(", ")}`;
 }
 
-export function createOperationList(operations) {
-  if (!operations.length) return createNote("No operations. Select a server to drain it.");
-  const sorted = operations.toSorted(
-    (a, b) => isOpen(b) - isOpen(a) || Date.parse(b.created_at) - Date.parse(a.created_at),
-  );
-  const openCount = operations.filter(isOpen).length;
-  const listedCount = Math.max(Math.min(openCount, MAX_OPEN_OPERATIONS), MIN_LISTED_OPERATIONS);
+export function createOperationList(rowLimit) {
+  const operations = listOperations();
+  if (!operations.length) return createNote("No operations are known. Select a server to drain it.");
+  operations.sort((a, b) => isOpen(b) - isOpen(a) || Date.parse(b.created_at) - Date.parse(a.created_at));
   return [
-    sorted.slice(0, listedCount).map(createOperation),
-    openCount > listedCount && createNote(`${formatInteger(openCount - listedCount)} more are open.`),
+    operations.slice(0, rowLimit).map(createOperationCard),
+    createMoreButton("operations", operations.length - rowLimit),
   ];
 }
 
-function createOperation(operation) {
-  const { id, region, state, blocked_reason, bottleneck } = operation;
-  const buttons = isOpen(operation) && [
-    state === "paused"
-      ? createButton("resume", region, id, {}, "Resume…")
-      : createButton("pause", region, id, {}, "Pause…"),
-    createButton("cancel", region, id, {}, "Cancel…"),
+const createStateBadge = (operation) => createBadge(operation.isKnown ? operation.state : "unknown");
+
+function createControls(operation) {
+  const createControl = (verb, text) => createChangeButton(`${verb}-operation`, "", operation.id, {}, text);
+  const openParts = operation.parts.filter(isOpen);
+  return createElement(
+    "div",
+    { class: "buttons" },
+    openParts.some((part) => part.state === "paused") && createControl("resume", "Resume…"),
+    openParts.some((part) => part.state !== "paused") && createControl("pause", "Pause…"),
+    openParts.length > 0 && createControl("cancel", "Cancel…"),
+  );
+}
+
+function createProgress(operation) {
+  const { counts, parts } = operation;
+  const describePart = (part, text) => (parts.length > 1 ? `${part.region}: ${text}` : text);
+  return [
+    isOpen(operation) && createBar(counts.succeeded, counts.running, counts.total),
+    createNote(describeProgress(operation)),
+    parts.map((part) => [
+      part.bottleneck && createNote(describePart(part, `Bottleneck: ${part.bottleneck}`)),
+      part.blocked_reason &&
+        createNotice(part.state === "failed" ? "bad" : "warning", describePart(part, part.blocked_reason)),
+    ]),
   ];
-  const title = createElement("h3", { title: `${id} in ${region}` }, describeOperation(operation));
+}
+
+function createOperationCard(operation) {
+  const { id, parts } = operation;
+  const title = createLink("show-operation", parts[0].region, id, describeOperation(operation));
   return createElement(
     "article",
-    {},
-    createElement("header", {}, title, createBadge(state), createElement("div", { class: "buttons" }, buttons)),
-    isOpen(operation) &&
-      createBar(operation.succeeded_move_count, operation.running_move_count, operation.total_move_count),
-    createNote(describeProgress(operation)),
-    bottleneck && createNote(`Bottleneck: ${bottleneck}`),
-    blocked_reason && createNotice(state === "failed" ? "bad" : "warning", blocked_reason),
+    { "data-key": id },
+    createElement("header", {}, createElement("h3", {}, title), createStateBadge(operation), createControls(operation)),
+    createProgress(operation),
+    createNote(`${id} in ${parts.map((part) => part.region).join(", ")}`),
   );
 }
 
 function describeProgress(operation) {
-  const { estimated_finish_at, finished_at, running_move_count, rolled_back_move_count } = operation;
-  const total = formatCount(operation.total_move_count, "move");
-  const parts = [
-    `${formatInteger(operation.succeeded_move_count)} of ${total}`,
-    running_move_count && `${running_move_count} running`,
-    rolled_back_move_count && `${rolled_back_move_count} rolled back`,
-    estimated_finish_at &&
-      `finishes at ${formatTime(estimated_finish_at)}, in ${formatElapsed(null, estimated_finish_at)}`,
-    finished_at &&
-      `took ${formatElapsed(operation.created_at, finished_at)}, until ${formatTime(finished_at)}`,
+  const { counts, parts } = operation;
+  const steps = parts.flatMap((part) => Object.values(part.server_steps));
+  const doneCount = steps.filter((step) => step === "done").length;
+  const estimate = operation.isKnown && findLatestTime(parts, "estimated_finish_at");
+  const finishedAt = !isOpen(operation) && findLatestTime(parts, "finished_at");
+  return [
+    steps.length && `${doneCount} of ${formatCount(steps.length, "server")} done`,
+    `${formatInteger(counts.succeeded)} of ${formatCount(counts.total, "move")}`,
+    counts.running && `${counts.running} running`,
+    counts.rolled_back && `${counts.rolled_back} rolled back`,
+    estimate && `finishes at ${formatTime(estimate)}, in ${formatElapsed(null, estimate)}`,
+    finishedAt && `took ${formatElapsed(operation.created_at, finishedAt)}, until ${formatTime(finishedAt)}`,
+  ]
+    .filter(Boolean)
+    .join(" · ");
+}
+
+/** One row for each server, with a segment for each of its steps. */
+function createCampaignTimeline(operation) {
+  const start = Date.parse(operation.created_at);
+  const end = isOpen(operation) ? Date.now() : Date.parse(findLatestTime(operation.parts, "finished_at"));
+  const toPercent = (time) => `${((100 * (time - start)) / Math.max(end - start, 1)).toFixed(1)}%`;
+  const createSegments = (entries) =>
+    entries.map(({ time, event }, index) => {
+      const until = entries[index + 1] ? Date.parse(entries[index + 1].time) : end;
+      return createElement("span", {
+        class: getTone(event),
+        title: `${event} from ${formatTime(time)}`,
+        style: `left: ${toPercent(Date.parse(time))}; right: calc(100% - ${toPercent(until)})`,
+      });
+    });
+  const rows = operation.parts.flatMap(({ region, server_steps, server_timelines }) =>
+    Object.entries(server_steps).map(([name, step]) =>
+      createElement(
+        "li",
+        { "data-key": `${region}/${name}` },
+        createLink("show-server", region, name),
+        createElement("div", {}, createSegments(server_timelines[name] ?? [])),
+        createBadge(step),
+      ),
+    ),
+  );
+  const omittedCount = rows.length - MAX_TIMELINE_SERVERS;
+  return [
+    rows.length > 0 &&
+      createElement("ol", { class: "campaign", "aria-label": "Campaign" }, rows.slice(0, MAX_TIMELINE_SERVERS)),
+    omittedCount > 0 && createNote(`${formatCount(omittedCount, "later server")}: see \`tenantshift show\`.`),
   ];
-  return parts.filter(Boolean).join(" · ");
+}
+
+export async function loadOperationDetails(region, id) {
+  const operation = await fetchOperation(id, [region]);
+  return [
+    createElement("h2", {}, describeOperation(operation), createStateBadge(operation)),
+    createFields({
+      ID: id,
+      Regions: operation.parts.map((part) => `${part.region} (${part.state})`).join(", "),
+      Started: formatTime(operation.created_at),
+    }),
+    createProgress(operation),
+    createControls(operation),
+    createCampaignTimeline(operation),
+  ];
 }

@@ -2,19 +2,19 @@
 
 import { callApi } from "./api.js";
 import {
-  createBadge, createBar, createButton, createFields, createLink, createNote, createNotice,
-  createTable, getTone,
+  createBadge, createBar, createButton, createChangeButton, createFields, createLink, createMoreButton,
+  createNote, createNotice, createProblemNotice, createTable, getTone,
 } from "./components.js";
 import { createElement } from "./dom.js";
 import {
   formatBytes, formatCompact, formatCount, formatInteger, formatLabels, formatPercent, formatRate,
   sumField,
 } from "./format.js";
+import { findRegion, isCurrent, regions } from "./regions.js";
 import { createTenantTable } from "./tenants.js";
 
 const HEAT_LEVEL_COUNT = 8;
 const MAX_LABELED_CELLS = 72;
-const MAX_TABLE_ROWS = 10;
 const MAX_LISTED_TENANTS = 20;
 
 // `getHeat` is from 0 to 1. A server at its region's mean load is in the middle of the scale.
@@ -33,10 +33,22 @@ export const METRICS = {
   },
 };
 
+const listProblems = (server) =>
+  (findRegion(server.region).view.problems ?? []).filter((problem) => problem.server === server.name);
+
+export function getHealth(server) {
+  if (!isCurrent(findRegion(server.region))) return "unknown";
+  if (!server.healthy) return server.state === "rebuilding" ? "rebuilding" : "unhealthy";
+  const lacksMember = server.members.some((m) => !m.healthy || !server.in_sync.includes(m.name));
+  return lacksMember || listProblems(server).length ? "degraded" : "healthy";
+}
+
+/** The more important of the server's health and its state. */
 function getCondition(server) {
-  if (!server.healthy && !["rebuilding", "quarantined"].includes(server.state)) return "unhealthy";
-  const isDegraded = server.members.some((m) => !m.healthy || !server.in_sync.includes(m.name));
-  return server.state === "active" && isDegraded ? "degraded" : server.state;
+  const health = getHealth(server);
+  if (health === "unknown") return health;
+  if (server.state === "quarantined" || health === "healthy") return server.state;
+  return health === "degraded" && server.state !== "active" ? server.state : health;
 }
 
 export function createLegend(metric) {
@@ -46,15 +58,16 @@ export function createLegend(metric) {
   return [metric.scaleLabels[0], createElement("span", {}, swatches), metric.scaleLabels[1]];
 }
 
-export function createHeatMap(regions, metric) {
+export function createHeatMap(metric) {
   const isLabeled = regions.flatMap((region) => region.servers).length <= MAX_LABELED_CELLS;
-  return regions.map(({ name, servers, error }) => {
+  return regions.map((region) => {
+    const { name, servers } = region;
     const meanLoad = sumField(servers, "load") / servers.length;
     const cells = servers.map((server) => createCell(server, metric, meanLoad, isLabeled));
-    const note = error ? "unavailable" : formatCount(sumField(servers, "tenant_count"), "tenant");
+    const note = isCurrent(region) ? formatCount(sumField(servers, "tenant_count"), "tenant") : "unknown";
     return createElement(
       "div",
-      { class: error ? "region stale" : "region" },
+      { class: isCurrent(region) ? "region" : "region stale" },
       createElement("div", {}, createElement("h3", {}, name), createNote(note)),
       createElement("div", { class: isLabeled ? "cells labeled" : "cells" }, cells),
     );
@@ -70,6 +83,7 @@ function createCell(server, metric, meanLoad, isLabeled) {
   const attributes = {
     class: `cell heat-${level} ${isActive ? "" : `marked ${getTone(condition)}`}`,
     title: `${server.name}: ${metric.formatValue(value)}, ${condition}`,
+    tabindex: -1, // The keyboard reaches every server through the table.
   };
   const label = isLabeled && [
     createElement("b", {}, server.name),
@@ -78,17 +92,20 @@ function createCell(server, metric, meanLoad, isLabeled) {
   return createButton("show-server", server.region, server.name, attributes, label);
 }
 
-/** Lists the servers that are not simply active first, then the highest values of `metric`. */
-export function createServerTable(servers, metric, filterText) {
-  const terms = filterText.toLowerCase().split(/\s+/);
+/** Lists the servers that need attention or are in a rebuild first, then the highest `metric`. */
+export function createServerTable(servers, metric, terms, rowLimit) {
   const matches = servers.filter((server) => {
-    const text = [server.name, server.region, getCondition(server), formatLabels(server.labels)];
-    return terms.every((term) => text.join(" ").toLowerCase().includes(term));
+    const text = `${server.name} ${server.region} ${formatLabels(server.labels)}`.toLowerCase();
+    const states = [server.state, getHealth(server)];
+    return terms.every((term) => text.includes(term) || states.some((state) => state.startsWith(term)));
   });
-  if (!matches.length) return createNote("No servers.");
-  const isActive = (server) => getCondition(server) === "active";
-  matches.sort((a, b) => isActive(a) - isActive(b) || metric.getValue(b) - metric.getValue(a));
-  const table = createTable(matches.slice(0, MAX_TABLE_ROWS), {
+  if (!matches.length) return createNote(terms.length ? "No server matches." : "No servers are known.");
+  const isSettled = (server) => ["active", "cordoned", "drained", "unknown"].includes(getCondition(server));
+  const settledServers = new Set(matches.filter(isSettled));
+  matches.sort(
+    (a, b) => settledServers.has(a) - settledServers.has(b) || metric.getValue(b) - metric.getValue(a),
+  );
+  const table = createTable(matches.slice(0, rowLimit), {
     Server: (server) => createLink("show-server", server.region, server.name),
     State: (server) => createBadge(getCondition(server)),
     Tenants: (server) => formatInteger(server.tenant_count),
@@ -97,8 +114,7 @@ export function createServerTable(servers, metric, filterText) {
     In: (server) => `${server.inbound_move_count}/${server.max_inbound_moves}`,
     Out: (server) => `${server.outbound_move_count}/${server.max_outbound_moves}`,
   });
-  const omittedCount = matches.length - MAX_TABLE_ROWS;
-  return [table, omittedCount > 0 && createNote(`${formatInteger(omittedCount)} more. Filter to find one.`)];
+  return [table, createMoreButton("servers", matches.length - rowLimit)];
 }
 
 function createFileUsage({ file_count, reserved_file_count, file_budget }) {
@@ -119,6 +135,7 @@ export async function loadServerDetails(region, name) {
   return [
     createElement("h2", {}, name, createBadge(getCondition(server))),
     server.state_reason && createNotice("warning", server.state_reason),
+    listProblems(server).map((problem) => createProblemNotice(region, { ...problem, server: null })),
     createFields({
       Region: region,
       Driver: server.driver,
@@ -128,6 +145,7 @@ export async function loadServerDetails(region, name) {
       "Files reserved": formatInteger(server.reserved_file_count),
       "File budget": formatInteger(server.file_budget),
       Size: formatBytes(server.size_bytes),
+      "Byte budget": server.byte_budget && formatBytes(server.byte_budget),
       Load: formatRate(server.load),
       "Inbound moves": `${server.inbound_move_count} of ${server.max_inbound_moves}`,
       "Outbound moves": `${server.outbound_move_count} of ${server.max_outbound_moves}`,
@@ -149,8 +167,8 @@ function createServerButtons({ region, name, state }) {
     "div",
     { class: "buttons" },
     ["cordoned", "draining", "drained"].includes(state) &&
-      createButton("uncordon", region, name, {}, "Uncordon…"),
+      createChangeButton("uncordon", region, name, {}, "Uncordon…"),
     ["active", "cordoned"].includes(state) &&
-      createButton("drain", region, name, { class: "primary" }, "Drain…"),
+      createChangeButton("drain", region, name, { class: "primary" }, "Drain…"),
   );
 }

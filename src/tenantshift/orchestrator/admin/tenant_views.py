@@ -2,14 +2,16 @@
 
 from collections import defaultdict
 from collections.abc import Mapping
+from datetime import UTC, datetime
 
+from tenantshift.catalog.copy_history import HANDOFF_HISTORY
 from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.catalog.records import Placement
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.poolers import add_connection_urls
-from tenantshift.protocol.admin import TenantView
+from tenantshift.protocol.admin import LiveCopyView, TenantView
 from tenantshift.protocol.commands import ListTenantUsage
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.types import CopyId, TenantUsage
@@ -32,6 +34,26 @@ async def build_tenant_views(core: Core, placements: Mapping[str, Placement]) ->
         if placement.server is not None
     ]
     return await add_connection_urls(core, views)
+
+
+async def list_live_copies(core: Core, tenant: TenantView) -> list[LiveCopyView]:
+    """Follow the handoffs back from the tenant's epoch. Return the copies, oldest first."""
+    entries = await core.catalog.read_page(HANDOFF_HISTORY, name_prefix=f"{tenant.name}/")
+    handoffs = {entry.epoch: entry for entry in entries.values()}
+    copies = []
+    server, epoch, until = tenant.server, tenant.epoch, None
+    while True:
+        entry = handoffs.pop(epoch, None)
+        start = datetime.fromtimestamp(entry.time, UTC) if entry else None
+        move_id = entry.move_id if entry else None
+        copies.append(
+            LiveCopyView(
+                server=server, epoch=epoch, live_from=start, live_until=until, move_id=move_id
+            )
+        )
+        if entry is None:
+            return copies[::-1]
+        server, epoch, until = entry.source, entry.source_epoch, start
 
 
 async def _fetch_usages(core: Core, placements: Mapping[str, Placement]) -> dict[str, TenantUsage]:

@@ -22,7 +22,7 @@ from tenantshift.catalog.servers import (
 )
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.admin.tenant_creation import TenantCreation
-from tenantshift.orchestrator.admin.tenant_views import build_tenant_views
+from tenantshift.orchestrator.admin.tenant_views import build_tenant_views, list_live_copies
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.moves import cancel_move
 from tenantshift.protocol import admin
@@ -56,7 +56,7 @@ class TenantAdmin:
         views = await build_tenant_views(self._core, {name: await self._read_placement(name)})
         if not views:
             raise build_unknown_tenant_error(name)
-        return views[0]
+        return replace(views[0], copies=await list_live_copies(self._core, views[0]))
 
     async def create_tenants(self, specs: list[admin.TenantSpec]) -> admin.TenantBatchResult:
         return await self.create_requested_tenants(list(map(_build_creation_request, specs)))

@@ -16,6 +16,7 @@ from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.event_log import record_event
 from tenantshift.orchestrator.api.routes import Route
 from tenantshift.protocol.admin import (
+    ACCESS_HEADER,
     ACTOR_HEADER,
     ErrorView,
     EventView,
@@ -76,7 +77,7 @@ async def dispatch_request(
     get_credentials: Callable[[], Credentials],
     request: web.Request,
 ) -> web.Response:
-    token_id = authorize_request(request, get_credentials(), is_read_only=route.is_read_only)
+    token = authorize_request(request, get_credentials(), is_read_only=route.is_read_only)
     arguments = await _parse_arguments(route, request)
     received_at = time.time()
     outcome = OutcomeUnknownError.code
@@ -94,14 +95,16 @@ async def dispatch_request(
                 time=datetime.fromtimestamp(received_at, UTC),
                 region=context.region,
                 actor=ascii(request.headers.get(ACTOR_HEADER, "unknown"))[1:-1][:MAX_ACTOR_LENGTH],
-                token_id=token_id,
+                token_id=token.id,
                 client_address=request.remote or "",
                 action=route.handler.__name__,
                 arguments=_summarize_arguments(arguments),
                 outcome=outcome,
             )
             await record_event(context.store, event)
-    return build_json_response(reply) if route.reply_type else web.Response(status=204)
+    response = build_json_response(reply) if route.reply_type else web.Response(status=204)
+    response.headers[ACCESS_HEADER] = "admin" if token.is_admin else "read-only"
+    return response
 
 
 async def _parse_arguments(route: Route, request: web.Request) -> dict[str, Any]:

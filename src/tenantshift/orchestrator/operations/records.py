@@ -29,6 +29,8 @@ class OperationRecord(Record, frozen=True, kw_only=True):
     reason: str | None = None
     finished_at: float | None = None
     stages: dict[str, Stage] = field(default_factory=dict)  # by server, in campaign order
+    # By server, the seconds from `created_at` until each stage began.
+    stage_offsets: dict[str, dict[Stage, float]] = field(default_factory=dict)
     converted_incarnations: dict[str, int] = field(default_factory=dict)  # while converting
     has_passed_canary: bool = False
     is_admitted: bool = False  # a `move` operation has started its one move
@@ -149,4 +151,9 @@ def count_allowed_drains(campaign: OperationRecord) -> int:
 def set_stages(
     transaction: RecordTransaction, record: OperationRecord, stages: dict[str, Stage]
 ) -> None:
-    transaction.put(OPERATIONS[record.id], replace(record, stages=record.stages | stages))
+    offset = transaction.wall_time - record.created_at
+    offsets = record.stage_offsets | {
+        name: record.stage_offsets.get(name, {}) | {stage: offset} for name, stage in stages.items()
+    }
+    changed = replace(record, stages=record.stages | stages, stage_offsets=offsets)
+    transaction.put(OPERATIONS[record.id], changed)

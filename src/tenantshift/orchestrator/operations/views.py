@@ -2,7 +2,9 @@
 
 import asyncio
 from collections import Counter
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
+
+from msgspec.structs import replace
 
 from tenantshift.catalog.records import MoveTotals
 from tenantshift.orchestrator.operations.archive import read_finished_operation, sum_move_totals
@@ -42,9 +44,9 @@ class OperationReader:
         catalog = self._core.catalog
         record = self._context.operations.get(operation_id)
         if record := record or await catalog.read_record(OPERATIONS[operation_id]):
-            return self._build_open_views(record)[0]
+            return _add_timelines(self._build_open_views(record)[0], record)
         if finished := await read_finished_operation(catalog, operation_id):
-            return self._build_finished_view(finished)
+            return _add_timelines(self._build_finished_view(finished), finished.record)
         raise NotFoundError(
             f"operation {operation_id} does not exist; `tenantshift operations` lists operations"
         )
@@ -126,6 +128,17 @@ class OperationReader:
             server_steps=dict(record.stages) if isinstance(record.spec, admin.RebuildSpec) else {},
             queued_moves=list(progress.queued_moves),
         )
+
+
+def _add_timelines(view: admin.OperationView, record: OperationRecord) -> admin.OperationView:
+    timelines = {
+        name: [
+            admin.TimelineEntry(time=view.created_at + timedelta(seconds=offset), event=stage)
+            for stage, offset in sorted(offsets.items(), key=lambda item: item[1])
+        ]
+        for name, offsets in record.stage_offsets.items()
+    }
+    return replace(view, server_timelines=timelines)
 
 
 def _convert_time(unix_time: float | None) -> datetime | None:

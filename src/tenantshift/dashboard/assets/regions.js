@@ -1,0 +1,43 @@
+// The latest reply of each region. Each is polled independently, so that one cannot delay another.
+
+import { callApi } from "./api.js";
+import { compareNames } from "./format.js";
+
+export const POLL_INTERVAL_MS = 2000;
+const MAX_CURRENT_AGE_MS = 3 * POLL_INTERVAL_MS;
+const MAX_OPEN_MOVES = 500;
+
+export const regions = [];
+
+export const findRegion = (name) => regions.find((region) => region.name === name);
+
+/** Whether the region's figures come from a recent poll. */
+export const isCurrent = (region) =>
+  !region.error && performance.now() - region.polledAt < MAX_CURRENT_AGE_MS;
+
+export const listItems = (getItems) => regions.flatMap((region) => getItems(region) ?? []);
+
+/** All regions poll at the same instants, so one render serves them. A hidden tab does not poll. */
+export async function waitForNextPoll() {
+  const delay = POLL_INTERVAL_MS - (performance.now() % POLL_INTERVAL_MS);
+  await new Promise((resolve) => setTimeout(resolve, delay));
+  await new Promise(requestAnimationFrame);
+}
+
+export async function pollRegion(name, onChange) {
+  const region = { name, view: {}, servers: [], operations: [], polledAt: -Infinity };
+  regions.push(region);
+  for (;;) {
+    const polledAt = performance.now();
+    try {
+      const paths = ["region", "servers", "operations", `moves?limit=${MAX_OPEN_MOVES}`];
+      const [view, servers, operations, moves] = await Promise.all(paths.map((path) => callApi(name, path)));
+      servers.sort((a, b) => compareNames(a.name, b.name));
+      Object.assign(region, { view, servers, operations, openMoves: moves.items, polledAt, error: null });
+    } catch (error) {
+      region.error = error;
+    }
+    onChange();
+    await waitForNextPoll();
+  }
+}
