@@ -20,7 +20,7 @@ from tenantshift.protocol.errors import (
 )
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.server_client import ServerClient
-from tenantshift.protocol.types import MoveSpec, UsageReport
+from tenantshift.protocol.types import MoveSpec, Strategy, UsageReport
 
 RETRY_DELAYS_SECONDS = (0.1, 0.4, 1.0, 2.0, 4.0, 8.0, 0.0)
 """The least wait after each failed freeze. Together they outlast a restart of the target."""
@@ -137,7 +137,8 @@ class Cutover:
             check_prepared_lsn(point, prepared_lsn)
         except TimeoutError:
             message = f"not prepared within max_write_pause_ms={move.max_write_pause_ms}"
-            self._record_error(UnavailableError(message))
+            cause = FailureCause.STRATEGY if move.strategy is Strategy.DUMP else None
+            self._record_error(UnavailableError(message, cause=cause))
         except TRANSIENT_ERRORS as error:
             self._record_error(error)
         else:

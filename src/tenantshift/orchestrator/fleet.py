@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.keys import LEDGERS, MOVE_TOTALS, OPEN_MOVES, REGION, REGION_NAME, SERVERS
 from tenantshift.catalog.mirror import Mirror
-from tenantshift.catalog.records import Ledger, MoveTotals, RegionRecord, ServerRecord
+from tenantshift.catalog.records import Ledger, MoveRecord, MoveTotals, RegionRecord, ServerRecord
 from tenantshift.catalog.servers import (
     build_unknown_server_error,
     check_confirmed,
@@ -15,7 +15,7 @@ from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.membership import AssignmentReply, ServerAssignment
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.resources import ServerResources, combine_resources
-from tenantshift.protocol.types import CatalogVersion, ServerEndpoint, ServerState
+from tenantshift.protocol.types import CatalogVersion, MovePhase, ServerEndpoint, ServerState
 
 
 class Fleet:
@@ -85,6 +85,14 @@ class Fleet:
     def find_import_blocker(self, server: ServerRecord) -> Problem | None:
         """Return a reported problem that keeps the server from being the target of a move."""
         return next((p for p in self.list_reported_problems(server) if p.blocks_imports), None)
+
+    def describe_stall(self, move: MoveRecord) -> str | None:
+        """Return why the copy of `move` does not advance, if its source has reported that."""
+        source = self.servers.get(move.source)
+        if source is None or move.phase is not MovePhase.COPYING:
+            return None
+        problems = self.list_reported_problems(source)
+        return next((problem.message for problem in problems if problem.subject == move.id), None)
 
     def list_reported_problems(self, server: ServerRecord) -> list[Problem]:
         """Return the problems in the members' unexpired heartbeats."""

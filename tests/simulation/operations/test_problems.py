@@ -23,6 +23,8 @@ async def test_waiting_move_names_its_condition_and_never_times_out(region):
         await asyncio.sleep(300)
         (move,) = await region.list_moves()
         assert "injected failure" in move.waiting_for
+        view = await region.get_operation(operation_id)
+        assert "injected failure" in view.blocked_reason
     await region.wait_for_state(operation_id, "succeeded")
     await asyncio.sleep(2)
     assert await get_problems(region) == {}

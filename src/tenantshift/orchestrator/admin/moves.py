@@ -75,16 +75,9 @@ class MoveAdmin:
             paused=move.pause.is_paused and move.phase is MovePhase.COPYING,
             error=move.abort_reason,
             failure_cause=move.failure_cause,
-            waiting_for=self._describe_wait(move),
+            waiting_for=self._core.fleet.describe_stall(move),
             timeline=timeline,
         )
-
-    def _describe_wait(self, move: MoveRecord) -> str | None:
-        source = self._core.fleet.servers.get(move.source)
-        if source is None or move.phase is not MovePhase.COPYING:
-            return None
-        problems = self._core.fleet.list_reported_problems(source)
-        return next((problem.message for problem in problems if problem.subject == move.id), None)
 
     async def _read_move(self, move_id: str) -> MoveRecord:
         for key in (OPEN_MOVES[move_id], FINISHED_MOVES[get_history_name(move_id)]):

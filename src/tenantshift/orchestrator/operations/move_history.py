@@ -17,7 +17,6 @@ from tenantshift.protocol.types import MovePhase
 RATE_SETTLING_SECONDS = 120.0
 _MIN_SAMPLED_RATE = 1.0
 _MIN_SAMPLE_COUNT = 10
-MAX_ROLLBACKS_PER_TENANT = 5
 
 
 class MoveHistory:

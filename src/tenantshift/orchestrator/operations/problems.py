@@ -1,5 +1,6 @@
 """The problems of operations and their moves."""
 
+import asyncio
 from collections.abc import Iterator
 
 from tenantshift.orchestrator.operations.context import OperationContext
@@ -66,6 +67,7 @@ def _iterate_stranded_servers(context: OperationContext) -> Iterator[Problem]:
 
 
 def _iterate_rollback_problems(context: OperationContext) -> Iterator[Problem]:
+    context.history.failures.forget_old_failures(asyncio.get_running_loop().time())
     for series in context.history.failures.list_persistent_failures():
         record = context.operations.get(series.last.operation_id or "")
         if record is not None and not record.state.is_final:

@@ -123,11 +123,17 @@ class ProgressPublisher:
 
     def _find_blocked_reason(self, operation_id: str, work: _Work, limit: str | None) -> str | None:
         if work.open_moves or any(queue.admitting for queue in work.queues):
-            servers = list(map(self._context.find_unavailable_server, work.open_moves))
-            return f"server {servers[0]} is unavailable" if servers and all(servers) else None
+            reasons = list(map(self._explain_open_move, work.open_moves))
+            return reasons[0] if reasons and all(reasons) else None
         # A queue behind the moves of other operations is waiting its turn, not blocked.
         is_region_idle = not self._core.fleet.open_moves
         return self._context.get_blocker(operation_id) or (limit if is_region_idle else None)
+
+    def _explain_open_move(self, move: MoveRecord) -> str | None:
+        server = self._context.find_unavailable_server(move)
+        return (
+            f"server {server} is unavailable" if server else self._core.fleet.describe_stall(move)
+        )
 
     def _estimate_remaining_work(self, record: OperationRecord, work: _Work) -> tuple[int, float]:
         """Return the count and cost of unfinished moves. An open move is taken to be half done."""
