@@ -7,20 +7,13 @@ constraint is inactive, from its creation to the end of the script.
 
 import re
 from collections import defaultdict
-from collections.abc import Iterator
 from typing import NamedTuple
 
 from tenantshift.postgres.quoting import quote_literal
-from tenantshift.postgres.schema.script import split_script
+from tenantshift.postgres.schema.script import Address, Entry
 from tenantshift.postgres.session import Session
 
-Address = tuple[int, int]
-"""The OIDs of a system catalog and of a row in it, on the source."""
-
-_ENTRY_HEADER = re.compile(rb"(?:\s|--[^\n]*\n)*-- TOC entry \d+ \(class (\d+) OID (\d+)\)\n")
 _EXTENSION_CREATION = re.compile(rb'\nCREATE EXTENSION IF NOT EXISTS (?:"[^"]*"|[^";])*;')
-# With `--quote-all-identifiers`, pg_dump does not recognize this comment as the default.
-_DEFAULT_COMMENT = b"""\nCOMMENT ON SCHEMA "public" IS 'standard public schema';"""
 
 # A stub is a built-in function that ignores its arguments. It returns NULL, except in a partition
 # key, which must not become a constant. `probin` is otherwise unused in an interpreted function.
@@ -66,7 +59,8 @@ UNION SELECT catalog, id, format('SET search_path = %s;',
     WHERE o.oid >= 16384 AND oprname IN ('=', '<>', '<', '<=', '>', '>=')
         AND d.classid NOT IN ('pg_amop'::regclass, 'pg_operator'::regclass)
     GROUP BY 1, 2
-ORDER BY 3, 4
+-- The path is innermost, so that no catalog update can find an operator of the tenant.
+ORDER BY 3 DESC, 4
 """
 
 # The last column says that the owner was a superuser when it created the extension.
@@ -82,43 +76,30 @@ FROM pg_extension e JOIN pg_roles r ON r.oid = extowner WHERE e.oid >= 16384
 """
 
 
-class _Amendment(NamedTuple):
-    prefix: bytes
-    suffix: bytes
+class Amendments(NamedTuple):
+    surroundings: dict[Address, list[tuple[bytes, bytes]]]  # the statements before and after
+    extension_creations: dict[Address, bytes]
+
+    def amend_entry(self, entry: Entry) -> bytes:
+        text, creation = entry.text, self.extension_creations.get(entry.address)
+        if creation and (match := _EXTENSION_CREATION.search(text)):
+            text = text.replace(match[0], b"\n" + creation, 1)
+        for prefix, suffix in self.surroundings.get(entry.address, ()):
+            text = b"\n".join((b"", prefix, text, suffix))
+        return text
 
 
-async def amend_entries(session: Session, script: bytes) -> bytes:
-    """`session` has the snapshot of `script`, which pg_dump wrote with `--verbose`."""
+async def read_amendments(session: Session) -> Amendments:
+    """`session` has the snapshot of the script."""
     encoding = session.info.encoding
-    amendments = defaultdict[Address, list[_Amendment]](list)
-    for catalog, oid, *statements in await session.fetch_rows(_AMENDMENTS_QUERY):
-        amendments[catalog, oid].append(
-            _Amendment(*(f"\n{statement}".encode(encoding) for statement in statements))
-        )
-    extensions = {
+    surroundings = defaultdict[Address, list[tuple[bytes, bytes]]](list)
+    for catalog, oid, prefix, suffix in await session.fetch_rows(_AMENDMENTS_QUERY):
+        surroundings[catalog, oid].append((prefix.encode(encoding), suffix.encode(encoding)))
+    extension_creations = {
         (catalog, oid): _build_extension_creation(*fields).encode(encoding)
         for catalog, oid, *fields in await session.fetch_rows(_EXTENSIONS_QUERY)
     }
-    parts: list[bytes] = []
-    for address, entry in _split_entries(script):
-        if address in extensions and (match := _EXTENSION_CREATION.search(entry)):
-            entry = entry.replace(match[0], b"\n" + extensions[address], 1)
-        prefixes = (amendment.prefix for amendment in amendments[address])
-        # The path is reset first, so that no operator of the tenant is found for a catalog update.
-        suffixes = (amendment.suffix for amendment in reversed(amendments[address]))
-        parts += [*prefixes, entry, *suffixes]
-    return b"".join(parts)
-
-
-def _split_entries(script: bytes) -> Iterator[tuple[Address, bytes]]:
-    address, pieces = (0, 0), list[bytes]()
-    for piece in split_script(script):
-        if match := _ENTRY_HEADER.match(piece):
-            yield address, b"".join(pieces)
-            address, pieces = (int(match[1]), int(match[2])), []
-        if not piece.endswith(_DEFAULT_COMMENT):
-            pieces.append(piece)
-    yield address, b"".join(pieces)
+    return Amendments(surroundings, extension_creations)
 
 
 def _build_extension_creation(

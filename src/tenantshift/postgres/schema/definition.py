@@ -7,12 +7,14 @@ import zlib
 import msgspec
 from msgspec import Struct
 
-from tenantshift.postgres.schema.amendments import REACTIVATION_SCRIPT, amend_entries
+from tenantshift.postgres.schema.amendments import REACTIVATION_SCRIPT, read_amendments
 from tenantshift.postgres.schema.corrections import build_correction_script
 from tenantshift.postgres.schema.features import read_required_features
+from tenantshift.postgres.schema.index_order import order_indexes, read_index_orders
 from tenantshift.postgres.schema.inventory import Inventory
 from tenantshift.postgres.schema.properties import DatabaseProperties
 from tenantshift.postgres.schema.schema_roles import SchemaRole, normalize_script
+from tenantshift.postgres.schema.script import has_storage_setting, split_entries
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session
 
@@ -60,12 +62,17 @@ async def build_definition(
     """The fingerprint covers the additions to `script` through `inventory`."""
     await session.execute("SET LOCAL quote_all_identifiers = on")
     ending = f"\n{await build_correction_script(session)}{REACTIVATION_SCRIPT}"
-    complete_script = await amend_entries(session, script) + ending.encode(session.info.encoding)
+    amendments = await read_amendments(session)
     await session.execute("RESET quote_all_identifiers")
+    index_orders = [] if has_storage_setting(script) else await read_index_orders(session)
+    encoding = session.info.encoding
     required_features = await read_required_features(session)
 
     def hash_and_compress() -> SchemaDefinition:
-        contents = hash_inventory(inventory, properties) + normalize_script(script, roles)
+        entries = order_indexes(split_entries(script), index_orders)
+        complete_script = b"".join(map(amendments.amend_entry, entries)) + ending.encode(encoding)
+        contents = hash_inventory(inventory, properties)
+        contents += normalize_script(b"".join(entry.text for entry in entries), roles)
         return SchemaDefinition(
             hashlib.sha256(contents).hexdigest()[:32],
             zlib.compress(complete_script, 1),

@@ -16,7 +16,7 @@ from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.schema.definition import SchemaDefinition
 from tenantshift.postgres.schema.inventory import find_different_object
 from tenantshift.postgres.schema.schema_roles import SchemaRole
-from tenantshift.postgres.schema.script import split_script
+from tenantshift.postgres.schema.script import has_storage_setting, split_script
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session, SqlError
 from tenantshift.protocol.errors import FailureCause, RefusedError
@@ -36,7 +36,8 @@ _NAME = rb'(?:"[^"]*"|[^\s"])++'
 _INDEX = re.compile(
     _PREFIX
     + rb"(?:CREATE (?:UNIQUE )?INDEX %s ON (%s) USING" % (_NAME, _NAME)
-    + rb"|ALTER TABLE ONLY (%s)\s+ADD CONSTRAINT %s (?:PRIMARY KEY|UNIQUE))" % (_NAME, _NAME)
+    + rb"|ALTER TABLE ONLY (%s)\s+ADD CONSTRAINT %s (?:PRIMARY KEY|UNIQUE|EXCLUDE))"
+    % (_NAME, _NAME)
 )
 _TABLE = re.compile(_PREFIX + rb"CREATE (?:UNLOGGED )?TABLE ")
 _TABLE_ADDITION = re.compile(
@@ -44,7 +45,6 @@ _TABLE_ADDITION = re.compile(
     + rb"(?:(?:CREATE|ALTER) SEQUENCE |COMMENT ON "
     + rb"|ALTER TABLE %s (?:OWNER TO|ALTER COLUMN %s ADD GENERATED) )" % (_NAME, _NAME)
 )
-_STORAGE_SETTING = re.compile(rb"""\nSET default_table(?:space|_access_method) = (?!'';|"heap";)""")
 _PATH_SETTING = re.compile(_PREFIX + rb"SET search_path = ('';)?")
 
 Stage = list[list[int]]
@@ -59,7 +59,7 @@ class SchemaMismatchError(RefusedError):
 
 def plan_parallel_stages(pieces: list[bytes]) -> list[Stage]:
     """Return the stages in the script's order. Their sessions lack the script's settings."""
-    if any(map(_STORAGE_SETTING.search, pieces)):
+    if any(map(has_storage_setting, pieces)):
         return []
     pieces = list(_hide_path_dependent_pieces(pieces))
     return sorted(filter(None, [*_group_table_statements(pieces), _group_index_statements(pieces)]))

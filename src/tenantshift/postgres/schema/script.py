@@ -1,12 +1,43 @@
 """Splits the script of pg_dump."""
 
 import re
+from typing import NamedTuple
+
+Address = tuple[int, int]
+"""The OIDs of a system catalog and of a row in it, on the source."""
 
 # A piece is a statement, or part of a rule or function body that has unquoted semicolons.
 _PIECE = re.compile(
     rb"""(?:(?:--|\\)[^\n]*|'[^']*'|"[^"]*"|(\$\w*\$).*?\1|[^;'"$\\-]+|[^;])*;?""", re.DOTALL
 )
+_ENTRY_HEADER = re.compile(rb"(?:\s|--[^\n]*\n)*-- TOC entry \d+ \(class (\d+) OID (\d+)\)\n")
+_STORAGE_SETTING = re.compile(rb"""\nSET default_table(?:space|_access_method) = (?!'';|"heap";)""")
+# With `--quote-all-identifiers`, pg_dump does not recognize this comment as the default.
+_DEFAULT_COMMENT = b"""\nCOMMENT ON SCHEMA "public" IS 'standard public schema';"""
+
+
+class Entry(NamedTuple):
+    """The statements for one object. Comments and privileges have the address (0, 0)."""
+
+    address: Address
+    text: bytes
+
+
+def has_storage_setting(script: bytes) -> bool:
+    """Return whether `script` selects a tablespace or an access method for later statements."""
+    return bool(_STORAGE_SETTING.search(script))
 
 
 def split_script(script: bytes) -> list[bytes]:
     return [match[0] for match in _PIECE.finditer(script)]
+
+
+def split_entries(script: bytes) -> list[Entry]:
+    """`script` is the output of `pg_dump --verbose`."""
+    groups: list[tuple[Address, list[bytes]]] = [((0, 0), [])]
+    for piece in split_script(script):
+        if match := _ENTRY_HEADER.match(piece):
+            groups.append(((int(match[1]), int(match[2])), []))
+        if not piece.endswith(_DEFAULT_COMMENT):
+            groups[-1][1].append(piece)
+    return [Entry(address, b"".join(pieces)) for address, pieces in groups]
