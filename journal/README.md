@@ -15,6 +15,7 @@ as it is now, read [docs/](../docs).
 - [Admission and catalog transactions](admission.md)
 - [Workflow engine](workflow-engine.md)
 - [Catalog recovery](catalog-recovery.md)
+- [A server that returns with old state](old-disks.md)
 - [Reaching etcd: JSON gateway or gRPC](etcd-client.md)
 - [Restarting etcd members safely](etcd-membership.md)
 - [Bottlenecks on the way to the whole fleet](fleet-scale.md)

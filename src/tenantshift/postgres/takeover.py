@@ -13,6 +13,7 @@ from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition
 
 GENERATIONS_PER_TIMELINE = 10**6
 GENERATIONS_PER_INCARNATION = 10**10
+MAX_LOG_INDEX = 2**62
 FAILURE_TIMEOUT_SECONDS = 2.5
 ACTIVITY_POLL_SECONDS = 0.05
 
@@ -30,6 +31,11 @@ def _compute_generation_floor(incarnation: int, timeline: int) -> int:
     """
     floor = (incarnation - 1) * GENERATIONS_PER_INCARNATION
     return floor + (timeline - 1) * GENERATIONS_PER_TIMELINE
+
+
+def compute_timeline_start(assignment: ServerAssignment, timeline: int) -> LogPosition:
+    """Return a position after those of earlier timelines, and before those of `timeline`."""
+    return LogPosition(_compute_generation_floor(assignment.incarnation, timeline), MAX_LOG_INDEX)
 
 
 def choose_generation(stored_generation: int, assignment: ServerAssignment, timeline: int) -> int:

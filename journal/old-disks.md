@@ -1,0 +1,72 @@
+# A server that returns with old state
+
+## Problem
+
+The catalog quarantined a server whose log ended before its last reported position. An independent
+check found three gaps in that.
+
+- **Nothing is reported while the orchestrators are down**, and a cutover needs none. A source that
+  was rolled back then became a second writer: two app servers diverged by 974 writes in 90 s. A
+  target that was rolled back by 0.3 s lost the tenant, because the orchestrator trusted the
+  source's cached activation report and deleted the intact source.
+- **"Activated" did not mean "replicated".** A move to a PostgreSQL server without its standby
+  deleted the source, and a promotion then lost the whole database.
+- **Quarantine was all or nothing.** One move that an asynchronous standby lacked stopped 11 other
+  tenants, and the only command on offer deleted them.
+
+## Decisions
+
+**One rule for deletion.** `confirm_live_copy` asks the server of the tenant's current placement
+whether the copy is activated and stored at the required redundancy. The move, `server remove`, the
+repair and `server delete-copy` all call it. It asks about the placement and not the move's target,
+because the tenant may have moved on while the source was down. The source then records the role
+`deleting` before it removes a file, so that role is durable proof of a confirmation: a slot release
+or a seal can rely on it without waiting for the files. The cost is one request for each move,
+outside the write pause.
+
+**The token names the prepared LSN.** A freeze can time out after the target has prepared. The
+source then takes more writes and prepares again. With one token for each copy, a target rolled back
+to the first prepare was activated without those writes, and passed the confirmation. This was found
+on paper, and `test_earlier_prepare_on_an_old_disk_is_not_activated` reproduces it.
+
+**A server that may be old asks before it serves.** `CheckLedger` sends its active copies. The
+orchestrator compares them with the placements, and asks the targets of open moves. A single member
+does this at every start, since its promotion needs the catalog anyway. An agent does it on a new
+PostgreSQL timeline. If a target does not answer, the source serves, because the bound on the write
+pause forbids waiting. The source or the orchestrator fences the copy when the target answers.
+
+**A fenced copy is kept.** It may have acknowledged writes before it was fenced: on PostgreSQL a
+direct client can connect before any agent. `status` lists it until an operator deletes it.
+
+**Who accepts the loss.** A new timeline shows that someone chose to promote or restore, so the
+agent continues unattended. An old disk on the same timeline, or of a stand-in server, may be an
+accident with the right disk still available. It waits for `server accept-rollback`.
+
+**The repair compares state, and does not replay history.** Each pass reads the server's inventory
+and its placements, and takes one step for each copy that disagrees.
+
+| Copy | Placement | Step |
+|---|---|---|
+| Active | A later epoch, or deleted | Fence it |
+| Active | An earlier epoch | Fence that one, then publish this one |
+| Retired | This server, with no later copy | Discard the target's import, then revive it |
+| Retired or prepared | A confirmed live copy | Delete it |
+| Importing or being created | Elsewhere | Delete it |
+| Anything else | | Report it |
+
+## Rejected
+
+| Option | Why not |
+|---|---|
+| Run a catalog recovery, which also rebuilds from inventories | It needs every server and pauses the region |
+| Keep retired copies for a fixed time | No time is long enough for a standby that stays down, and it delays every rebuild |
+| Quarantine on the evidence in the `CheckLedger` request | A delayed duplicate lists copies that have since moved, and would blame an intact disk. The server reports what it has fenced instead |
+| Let a restarted source revoke the target's prepare | A delayed revocation invalidates a later, legitimate token |
+| Revive a fenced copy automatically when the live one is missing | It can be a day old, while a later backup of the other server exists |
+
+## Limits
+
+A tenant that arrived after a restored backup, and whose source was deleted, is reported as missing.
+The repair assumes a current catalog. With an old disk and an old catalog together, copies that
+nothing proves obsolete are kept and reported, but a retired copy whose target has discarded its
+import looks like that of a deleted tenant.
