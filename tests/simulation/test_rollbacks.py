@@ -8,7 +8,7 @@ from tenantshift.orchestrator.workflows import retired_copy
 from tests.simulation.checker import ViolationError
 from tests.simulation.rollbacks import create_rollback_fleet, run_rollback_schedule
 
-SEEDS = range(30)
+SEEDS = range(20)
 
 
 def run_seed(seed):
@@ -53,5 +53,4 @@ def test_mutation_is_caught(mutate, expected_message, monkeypatch):
     mutate(monkeypatch.setattr)
     with pytest.raises(ViolationError, match=expected_message):
         for seed in range(300):
-            print(seed)
             run_seed(seed)

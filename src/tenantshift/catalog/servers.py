@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.keys import LEDGERS, REGION, SERVERS
 from tenantshift.catalog.records import Ledger, RegionRecord, ServerRecord
+from tenantshift.catalog.server_states import change_server_state
 from tenantshift.catalog.tables import AnyKey
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.protocol.errors import NotFoundError, RefusedError, UnavailableError
@@ -87,9 +88,7 @@ def set_server_state(
     server = read_server(transaction, name).server
     may_be_sealed = server.needs_unseal or server.state in _POSSIBLY_SEALED_STATES
     changed = replace(
-        server,
-        state=state,
-        state_reason=reason,
+        change_server_state(server, state, reason),
         operation_id=operation_id,
         needs_seal=server.needs_seal and state is ServerState.DRAINED,
         needs_unseal=may_be_sealed and state in _UNSEALED_STATES,

@@ -10,7 +10,7 @@ Class names and fields are a stored format.
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tenantshift.handoff.state import Export, Handoff, LedgerState
+from tenantshift.handoff.state import Handoff, LedgerState, OpenExport
 from tenantshift.handoff.tokens import hash_token
 from tenantshift.protocol.commands import CopyEntry
 from tenantshift.protocol.errors import (
@@ -224,7 +224,7 @@ class ExportStarted(BaseRecord, frozen=True):
             raise MoveLimitError(f"move {move.move_id} would exceed max_outbound_moves={limit}")
 
     def apply(self, state: LedgerState) -> None:
-        state.exports[self.move.tenant] = Export(self.move)
+        state.exports[self.move.tenant] = OpenExport(self.move)
 
 
 class ExportPauseSet(BaseRecord, frozen=True):

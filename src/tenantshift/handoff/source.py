@@ -102,9 +102,9 @@ class Source:
         if export and (reason := export.abort_reason) is not None:
             jobs.start(("roll_back", move.target_copy), lambda: self._roll_back(cutover, reason))
         elif export or state.get_role(move.source_copy) is CopyRole.RETIRED:
-            jobs.start(("export", move.target_copy), lambda: self._export(cutover))
+            jobs.start(("export", move.target_copy), lambda: self._run_cutover(cutover))
 
-    async def _export(self, cutover: Cutover) -> None:
+    async def _run_cutover(self, cutover: Cutover) -> None:
         move = cutover.move
         if self._primary.state.find_export(move):
             try:
@@ -120,9 +120,11 @@ class Source:
                         await self._fence(move, None)
                 await self._abort(move, str(error) or repr(error), None)
         if self._primary.state.is_handed_off(move):
-            self._primary.jobs.start(("finish", move.target_copy), lambda: self._finish(cutover))
+            self._primary.jobs.start(
+                ("finish", move.target_copy), lambda: self._deliver_token(cutover)
+            )
 
-    async def _finish(self, cutover: Cutover) -> None:
+    async def _deliver_token(self, cutover: Cutover) -> None:
         move, primary = cutover.move, self._primary
 
         async def send_token_while_retired() -> None:

@@ -15,7 +15,7 @@ from tenantshift.protocol.types import (
 )
 
 
-class Export(Struct):
+class OpenExport(Struct):
     """An outbound move. It holds a slot until it is handed off, or aborted and closed."""
 
     move: MoveSpec
@@ -39,7 +39,7 @@ class LedgerState(Struct):
     limits: ServerLimits | None = None  # None until the catalog has sent them
     limits_revision: int = 0
     copies: dict[CopyId, CopyEntry] = {}
-    exports: dict[str, Export] = {}  # by tenant
+    exports: dict[str, OpenExport] = {}  # by tenant
     handoffs: dict[str, Handoff] = {}  # by tenant
     epoch_floors: dict[str, int] = {}  # by tenant; nothing starts at or below the floor
     sealed: bool = False
@@ -54,7 +54,7 @@ class LedgerState(Struct):
         entry = self.copies.get(copy)
         return entry.role if entry else None
 
-    def find_export(self, move: MoveSpec) -> Export | None:
+    def find_export(self, move: MoveSpec) -> OpenExport | None:
         export = self.exports.get(move.tenant)
         return export if export and export.move.epoch == move.epoch else None
 

@@ -18,6 +18,7 @@ from tenantshift.catalog.placements import (
 )
 from tenantshift.catalog.records import Placement, ServerRecord
 from tenantshift.catalog.server_lifecycle import build_server_record, get_lifecycle_keys
+from tenantshift.catalog.server_states import change_server_state
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.tasks import gather_all
@@ -103,7 +104,7 @@ def _restore_server(
         begin_recovery(transaction, RECOVERY_REASON, new_identity)
     lost_cordon = (ServerState.ACTIVE, backup.incarnation)
     if server and backup.cordoned and (server.state, server.incarnation) == lost_cordon:
-        cordoned = replace(server, state=ServerState.CORDONED, state_reason=RECOVERY_REASON)
+        cordoned = change_server_state(server, ServerState.CORDONED, RECOVERY_REASON)
         transaction.put(SERVERS[name], cordoned)
 
 

@@ -21,6 +21,7 @@ from tenantshift.catalog.records import (
     Reservation,
     ServerRecord,
 )
+from tenantshift.catalog.server_states import change_server_state
 from tenantshift.catalog.servers import ServerRecords, apply_report
 from tenantshift.protocol.commands import CopyEntry, Inventory
 from tenantshift.protocol.types import (
@@ -232,5 +233,5 @@ def _match_seal(server: ServerRecord, inventory: Inventory) -> ServerRecord:
     else:
         return server
     return replace(
-        server, state=state, state_reason=ABORT_REASON, operation_id=None, needs_seal=False
+        change_server_state(server, state, ABORT_REASON), operation_id=None, needs_seal=False
     )

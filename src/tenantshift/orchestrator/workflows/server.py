@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.keys import REGION, SERVERS
 from tenantshift.catalog.records import ServerRecord
+from tenantshift.catalog.server_states import change_server_state
 from tenantshift.catalog.servers import get_server_keys, read_server, write_server
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.command_sender import get_recipient
@@ -131,5 +132,5 @@ def _record_limits(server: ServerRecord, refusal: RefusedError | None) -> Server
 def _record_seal(server: ServerRecord, refusal: RefusedError | None) -> ServerRecord:
     if refusal:
         state = ServerState.CORDONED if server.needs_seal else ServerState.DRAINED
-        server = replace(server, state=state, state_reason=str(refusal))
+        server = change_server_state(server, state, str(refusal))
     return replace(server, needs_seal=False, needs_unseal=False)

@@ -1,0 +1,44 @@
+"""The legal changes of a server's state. Every change goes through `change_server_state`."""
+
+from msgspec.structs import replace
+
+from tenantshift.catalog.records import ServerRecord
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.types import ServerState
+
+SERVER_TRANSITIONS: dict[ServerState, set[ServerState]] = {
+    ServerState.ACTIVE: {
+        ServerState.CORDONED,  # `cordon`, or a catalog backup with a cordon
+        ServerState.DRAINING,  # a drain or rebuild claims it
+        ServerState.DRAINED,  # it refuses to unseal, or a recovery finds it sealed
+    },
+    ServerState.CORDONED: {
+        ServerState.ACTIVE,  # `uncordon`
+        ServerState.DRAINING,
+        ServerState.DRAINED,
+    },
+    ServerState.DRAINING: {
+        ServerState.ACTIVE,  # `uncordon`, or a cancelled rebuild
+        ServerState.CORDONED,  # its operation has ended
+        ServerState.DRAINED,  # it has sealed itself
+    },
+    ServerState.DRAINED: {
+        ServerState.ACTIVE,
+        ServerState.CORDONED,  # a cancelled rebuild, or it has lost its seal
+        ServerState.REBUILDING,  # its conversion starts
+    },
+    ServerState.REBUILDING: {
+        ServerState.ACTIVE,  # its conversion has finished
+        ServerState.CORDONED,  # a recovery finds it refilled
+    },
+}
+"""`QUARANTINED` is never stored: `ServerRecord.visible_state` derives it."""
+
+
+def change_server_state(
+    server: ServerRecord, state: ServerState, reason: str | None
+) -> ServerRecord:
+    """Return `server` in `state`, which may be its current one. Refuse an illegal change."""
+    if state is not server.state and state not in SERVER_TRANSITIONS[server.state]:
+        raise RefusedError(f"server {server.name} is {server.state}, and cannot become {state}")
+    return replace(server, state=state, state_reason=reason)
