@@ -54,6 +54,13 @@ and its placements, and takes one step for each copy that disagrees.
 | Importing or being created | Elsewhere | Delete it |
 | Anything else | | Report it |
 
+**Epoch floors are pruned by revision, not by age.** A server kept a floor and a redirect for every
+tenant that had ever left it. A floor refuses one tenant's delayed commands. A start command now
+carries the version of a ledger that holds its reservation, so once that workflow has ended, one
+`pruned_revision` refuses the same commands. The latest 8,192 floors stay, for their redirects. A
+recovery starts all epochs above the highest pruned floor. A timeout would have made safety depend
+on a clock, and a server cannot prune alone: it does not know when the catalog has learned of an abort.
+
 ## Rejected
 
 | Option | Why not |

@@ -23,6 +23,7 @@ from tenantshift.orchestrator.recovery.unexpected_copies import (
     delete_unexpected_copy,
     revive_unexpected_copy,
 )
+from tenantshift.protocol.data import RowOperation, RowRequest
 from tenantshift.protocol.errors import RowNotFoundError, TenantshiftError
 from tenantshift.protocol.types import CopyId, CopyRole
 from tests.simulation import scenario
@@ -32,6 +33,7 @@ from tests.simulation.fleet import TENANT_NAMES, Fleet
 from tests.simulation.tenant_lifecycle import RECREATED_TENANT, TenantLifecycle
 
 WRITE_RATE = 40
+STALE_READ_COUNT = 50
 
 logger = structlog.get_logger()
 
@@ -194,7 +196,25 @@ async def _roll_back_disk(fleet, injector):
     checker.published_epochs = _read_published_epochs(fleet)
     for restart in restarts:
         fleet.loop.call_later(random.random(), restart, context=contextvars.Context())
-    await asyncio.sleep(1)
+    for _ in range(STALE_READ_COUNT):
+        await asyncio.sleep(random.uniform(0, 0.05))
+        fleet.start_background_task(_read_superseded_copies(fleet, node))
+
+
+async def _read_superseded_copies(fleet, node):
+    """Act as a router that has missed every route change. A redirect is the only allowed reply."""
+
+    async def read_copy(request, _):
+        return await fleet.network.call(node.name, request, 1)
+
+    for tenant in TENANT_NAMES:
+        for epoch in range(1, fleet.checker.published_epochs[tenant])[-2:]:
+            request = RowRequest(RowOperation.GET, tenant, "inserts", b"absent", epoch=epoch)
+            try:
+                await fleet.call_rows(partial(read_copy, request))
+            except TenantshiftError as error:
+                is_served = isinstance(error, RowNotFoundError)
+                fleet.checker.require(not is_served, f"stale read of copy {tenant}.{epoch}")
 
 
 def _read_published_epochs(fleet):

@@ -41,11 +41,12 @@ def fence_without_quarantine(patch):
         patch(module, "report_rollback", lambda txn, name, _: moves.request_repair(txn, name))
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize(
     ("mutate", "expected_message"),
     [
         (delete_without_confirmation, "without a confirmed successor"),
-        (serve_without_verdict, "two writers"),
+        (serve_without_verdict, "stale read|two writers"),
         (fence_without_quarantine, "never quarantined"),
     ],
 )

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tenantshift.catalog.keys import CREATIONS, DELETIONS, OPEN_MOVES, PLACEMENTS
 from tenantshift.catalog.placements import (
     build_unknown_tenant_error,
+    compute_next_epoch,
     read_placement,
     write_placement,
 )
@@ -121,7 +122,7 @@ def admit_move(transaction: RecordTransaction, move_id: str, request: MoveReques
         source_epoch=placement.epoch,
         target=request.target,
         target_incarnation=target.server.incarnation,
-        epoch=placement.last_epoch + 1,
+        epoch=compute_next_epoch(transaction, placement),
         strategy=choose_strategy(request),
         footprint=request.footprint,
         phase=MovePhase.COPYING,
@@ -158,7 +159,7 @@ def admit_creations(
     specs, refusals = [], {}
     for request in requests:
         previous = read_placement(transaction, request.tenant)
-        copy = CopyId(request.tenant, previous.last_epoch + 1)
+        copy = CopyId(request.tenant, compute_next_epoch(transaction, previous))
         reservation = Reservation(creation_id, is_move=False, footprint=request.footprint)
         try:
             _check_idle(request.tenant, previous, expected_server=None)

@@ -18,7 +18,7 @@ from tenantshift.catalog.keys import (
     OPEN_MOVES,
     get_history_name,
 )
-from tenantshift.catalog.placements import read_placement, write_placement
+from tenantshift.catalog.placements import compute_next_epoch, read_placement, write_placement
 from tenantshift.catalog.records import Ledger, MoveEvent, MoveRecord, MoveTotals, Placement
 from tenantshift.catalog.rollbacks import report_rollback, request_repair
 from tenantshift.catalog.servers import (
@@ -118,7 +118,7 @@ class MoveTransitions:
         move = self.move
         placement = read_placement(self._transaction, move.tenant)
         if is_latest_move(move, placement) and move.phase is not MovePhase.ABORTED:
-            epoch = placement.last_epoch + 1
+            epoch = compute_next_epoch(self._transaction, placement)
             reopened = replace(placement, last_epoch=epoch, workflow_id=move.id)
             write_placement(self._transaction, move.tenant, reopened)
             self._save(replace(move, revival_epoch=epoch), "revival_started", f"epoch={epoch}")

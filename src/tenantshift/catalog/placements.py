@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.keys import LEDGERS, PLACEMENTS, TENANT_INDEX
 from tenantshift.catalog.records import Placement, TenantEntry
+from tenantshift.catalog.servers import read_region
 from tenantshift.catalog.tables import Key
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.protocol.errors import TenantNotFoundError
@@ -25,6 +26,11 @@ def get_index_key(server: str, tenant: str) -> Key[TenantEntry]:
 
 def read_placement(transaction: RecordTransaction, tenant: str) -> Placement:
     return transaction.get(PLACEMENTS[tenant]) or _UNUSED_PLACEMENT
+
+
+def compute_next_epoch(transaction: RecordTransaction, placement: Placement) -> int:
+    """Return an epoch that the tenant has never had. `REGION` must be declared."""
+    return max(placement.last_epoch, read_region(transaction).pruned_epoch) + 1
 
 
 def write_placement(transaction: RecordTransaction, tenant: str, placement: Placement) -> None:

@@ -30,6 +30,7 @@ class RegionRecord(Record, frozen=True, kw_only=True):
     recovery_attempt_id: str | None = None  # only this attempt may write; new evidence clears it
     expected_server_count: int = 0  # as remembered by members; cleared when moves are resumed
     moves_paused_reason: str | None = None
+    pruned_epoch: int = 0  # a recovery could not learn which epochs up to this one were issued
 
 
 class ServerRecord(Record, frozen=True, kw_only=True):

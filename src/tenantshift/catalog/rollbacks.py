@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from tenantshift.catalog.keys import LEDGERS, SERVERS
-from tenantshift.catalog.placements import read_placement, write_placement
+from tenantshift.catalog.placements import compute_next_epoch, read_placement, write_placement
 from tenantshift.catalog.records import Ledger, Placement, ServerRecord
 from tenantshift.catalog.servers import read_server, write_ledger, write_server
 from tenantshift.catalog.transaction import RecordTransaction
@@ -78,7 +78,7 @@ def issue_revival_epoch(
 ) -> int:
     """Return the epoch for a copy on server `name`, whose repair publishes it once it is active."""
     _check_unchanged(transaction, tenant, expected)
-    epoch = expected.last_epoch + 1
+    epoch = compute_next_epoch(transaction, expected)
     write_placement(transaction, tenant, replace(expected, last_epoch=epoch, revival_epoch=epoch))
     write_ledger(transaction, name, read_server(transaction, name).ledger)
     request_repair(transaction, name)

@@ -13,6 +13,7 @@ from tenantshift.protocol.commands import (
     GetUsageReport,
     Inventory,
     ListTenantUsage,
+    PruneFloors,
     RunConversion,
     SetLimits,
     SetSealed,
@@ -47,6 +48,11 @@ class Administration:
             records.SealSet(command.sealed, command.catalog.revision, catalog=command.catalog)
         )
         return self._primary.build_report()
+
+    async def prune_floors(self, command: PruneFloors) -> None:
+        await self._primary.commit(
+            records.FloorsPruned(command.floors, command.catalog.revision, catalog=command.catalog)
+        )
 
     async def set_suspended(self, command: SetSuspended) -> None:
         self._primary.set_suspension(command.reason, command.catalog.revision)
@@ -120,4 +126,5 @@ class Administration:
             sealed=state.sealed,
             conversion_started=state.conversion_started,
             disks=disks,
+            pruned_epoch=state.pruned_epoch,
         )

@@ -68,9 +68,17 @@ def _require_limits(state: LedgerState) -> ServerLimits:
     return state.limits
 
 
-def _check_new_copy(state: LedgerState, copy: CopyId) -> None:
+def _require_recent(state: LedgerState, catalog: CatalogVersion | None) -> None:
+    if catalog and catalog.revision < state.pruned_revision:
+        raise CatalogMismatchError(
+            f"revision={catalog.revision} is older than pruned_revision={state.pruned_revision}"
+        )
+
+
+def _check_new_copy(state: LedgerState, copy: CopyId, catalog: CatalogVersion | None) -> None:
     if copy in state.copies:
         raise AlreadyAppliedError(f"copy {copy} exists")
+    _require_recent(state, catalog)
     _require_unfenced(state, copy)
     if state.sealed:
         raise RefusedError(f"the server is sealed and cannot accept copy {copy}")
@@ -134,7 +142,7 @@ class CreationStarted(BaseRecord, frozen=True):
     spec: TenantSpec
 
     def check(self, state: LedgerState) -> None:
-        _check_new_copy(state, self.spec.copy)
+        _check_new_copy(state, self.spec.copy, self.catalog)
 
     def apply(self, state: LedgerState) -> None:
         state.put_copy(CopyEntry(self.spec.copy, CopyRole.CREATING, self.spec.footprint))
@@ -154,7 +162,7 @@ class ImportStarted(BaseRecord, frozen=True):
     move: MoveSpec
 
     def check(self, state: LedgerState) -> None:
-        _check_new_copy(state, self.move.target_copy)
+        _check_new_copy(state, self.move.target_copy, self.catalog)
         limit = _require_limits(state).max_inbound_moves
         if state.inbound_move_count >= limit:
             raise MoveLimitError(f"move {self.move.move_id} would exceed max_inbound_moves={limit}")
@@ -216,6 +224,7 @@ class ExportStarted(BaseRecord, frozen=True):
         move = self.move
         if state.find_export(move) or state.is_fenced(move.target_copy):
             raise AlreadyAppliedError(f"move {move.move_id} has started or ended")
+        _require_recent(state, self.catalog)
         _require_role(state, move.source_copy, CopyRole.ACTIVE)
         if move.tenant in state.exports:
             raise MoveLimitError(f"tenant {move.tenant} has another open export")
@@ -376,6 +385,21 @@ class CopyRevived(BaseRecord, frozen=True):
         state.put_copy(CopyEntry(self.revived, CopyRole.ACTIVE))
 
 
+class FloorsPruned(BaseRecord, frozen=True):
+    """Forgets tenants whose workflows on this server had all ended at `revision`."""
+
+    floors: dict[str, int]
+    revision: int
+
+    def apply(self, state: LedgerState) -> None:
+        state.pruned_revision = max(state.pruned_revision, self.revision)
+        for tenant, floor in self.floors.items():
+            if state.epoch_floors.get(tenant) == floor:
+                del state.epoch_floors[tenant]
+                state.handoffs.pop(tenant, None)
+                state.pruned_epoch = max(state.pruned_epoch, floor)
+
+
 def _check_seal_revision(state: LedgerState, revision: int) -> None:
     if revision < state.seal_revision:
         raise RefusedError(f"revision={revision} is older than seal_revision={state.seal_revision}")
@@ -440,6 +464,7 @@ Record = (
     | TenantDeleted
     | DeletionFinished
     | CopyRevived
+    | FloorsPruned
     | SealSet
     | ConversionStarted
     | ConversionFinished

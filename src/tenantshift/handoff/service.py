@@ -51,6 +51,7 @@ _ROUTES: dict[type, Callable[[_Handlers], Callable[[Any], Awaitable[Any]]]] = {
     commands.ActivateImport: lambda handlers: handlers.target.activate_import,
     commands.DiscardImport: lambda handlers: handlers.target.discard_import,
     commands.SetLimits: lambda handlers: handlers.administration.set_limits,
+    commands.PruneFloors: lambda handlers: handlers.administration.prune_floors,
     commands.SetSealed: lambda handlers: handlers.administration.set_sealed,
     commands.SetSuspended: lambda handlers: handlers.administration.set_suspended,
     commands.RunConversion: lambda handlers: handlers.administration.run_conversion,

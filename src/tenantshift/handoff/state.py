@@ -41,7 +41,9 @@ class LedgerState(Struct):
     copies: dict[CopyId, CopyEntry] = {}
     exports: dict[str, OpenExport] = {}  # by tenant
     handoffs: dict[str, Handoff] = {}  # by tenant
-    epoch_floors: dict[str, int] = {}  # by tenant; nothing starts at or below the floor
+    epoch_floors: dict[str, int] = {}  # by tenant, oldest first; nothing starts at or below it
+    pruned_revision: int = 0  # replaces the pruned floors: no earlier command starts anything
+    pruned_epoch: int = 0  # the highest pruned floor
     sealed: bool = False
     seal_revision: int = 0
     conversion_started: bool = False
@@ -72,6 +74,7 @@ class LedgerState(Struct):
 
     def raise_epoch_floor(self, copy: CopyId) -> None:
         if not self.is_fenced(copy):
+            self.epoch_floors.pop(copy.tenant, None)
             self.epoch_floors[copy.tenant] = copy.epoch
 
     def put_copy(self, entry: CopyEntry) -> None:

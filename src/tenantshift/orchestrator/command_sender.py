@@ -53,6 +53,17 @@ class CommandSender:
         header = self._build_header(self._fleet.get_server(server_name), ledger.version)
         return {**header, "incarnation": incarnation, "released_revision": ledger.released_version}
 
+    def get_start_header(
+        self, server_name: str, incarnation: int, workflow_id: str
+    ) -> CommandHeader:
+        """Like `get_header`, for a command that starts an import, export or creation.
+
+        Its revision is that of a ledger with the workflow's reservation. See `floor_pruning`.
+        """
+        if workflow_id not in self._fleet.get_ledger(server_name).workflow_ids:
+            raise UnavailableError(f"{workflow_id} has no reservation on server {server_name}")
+        return self.get_header(server_name, incarnation)
+
     def get_state_header(self, server: ServerRecord) -> CommandHeader:
         """Return the common fields of a command that this very `server` record authorizes.
 

@@ -10,6 +10,7 @@ from tenantshift.orchestrator.admin.servers import ServerAdmin
 from tenantshift.orchestrator.admin.tenants import TenantAdmin
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.failover import Failover
+from tenantshift.orchestrator.floor_pruning import prune_floors_periodically
 from tenantshift.orchestrator.monitor import ServerMonitor
 from tenantshift.orchestrator.operations.service import OperationService
 from tenantshift.orchestrator.poolers import PoolerMonitor
@@ -60,6 +61,7 @@ class Services:
                 self.operations,
             ):
                 tasks.create_task(service.run())
+            tasks.create_task(prune_floors_periodically(self.core))
             await self.core.catalog.mirror.wait_until(
                 lambda: fleet.region.identity != fleet.identity
             )

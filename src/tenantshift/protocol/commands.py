@@ -195,6 +195,15 @@ class SetLimits(Command[UsageReport], frozen=True):
     limits: ServerLimits
 
 
+class PruneFloors(Command[None], frozen=True):
+    """Forget the epoch floors and redirects in `floors`, unless they have risen.
+
+    From then on, a command older than this one starts no import, export or creation.
+    """
+
+    floors: dict[str, int]
+
+
 class SetSealed(Command[UsageReport], frozen=True):
     """Seal or unseal. Refused if a command with a higher `catalog.revision` did either.
 
@@ -258,6 +267,7 @@ class Inventory(Struct, frozen=True):
     sealed: bool
     conversion_started: bool
     disks: list[DiskScan]
+    pruned_epoch: int = 0  # no tenant's floor was higher when it was pruned
 
 
 class GetInventory(ServerRequest[Inventory], frozen=True):

@@ -60,12 +60,14 @@ class Reconstruction:
         self._outbound_move_ids: dict[str, list[str]] = defaultdict(list)
         self._placement_counts: Counter[str | None] = Counter()
         self._servers_to_repair: set[str] = set()
+        self.pruned_epoch = 0
         self.last_epochs: dict[str, int] = {}
         self.moves: list[MoveRecord] = []
         self.creations: list[CreationRecord] = []
 
     def add_inventory(self, server: str, inventory: Inventory) -> None:
         self._inventories[server] = replace(inventory, copies=[])
+        self.pruned_epoch = max(self.pruned_epoch, inventory.pruned_epoch)
         for tenant, floor in inventory.epoch_floors.items():
             self._raise_last_epoch(tenant, floor)
         for entry in inventory.copies:

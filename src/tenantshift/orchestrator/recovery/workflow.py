@@ -93,7 +93,12 @@ class _Attempt:
             partial(self._replace_server, rebuilt), servers, MAX_CONCURRENT_CALLS
         )
         reach_failpoint("orchestrator.before_finish_recovery")
-        await self._transact([], partial(_finish_recovery, server_count=len(survivors)))
+        await self._transact(
+            [],
+            partial(
+                _finish_recovery, server_count=len(survivors), pruned_epoch=rebuilt.pruned_epoch
+            ),
+        )
 
     def _claim_recovery(self, transaction: RecordTransaction) -> None:
         region = read_region(transaction)
@@ -191,7 +196,7 @@ def _write_records(transaction: RecordTransaction, writes: Mapping[AnyKey, objec
     transaction.writes.update(writes)
 
 
-def _finish_recovery(transaction: RecordTransaction, server_count: int) -> None:
+def _finish_recovery(transaction: RecordTransaction, server_count: int, pruned_epoch: int) -> None:
     region = read_region(transaction)
     expected_count = max(server_count, region.expected_server_count)
     reason = (
@@ -200,4 +205,7 @@ def _finish_recovery(transaction: RecordTransaction, server_count: int) -> None:
         "Check them, then run `tenantshift region resume`"
     )
     finished = replace(region, recovery_reason=None, recovery_attempt_id=None)
-    transaction.put(REGION, replace(finished, moves_paused_reason=reason))
+    pruned_epoch = max(pruned_epoch, region.pruned_epoch)
+    transaction.put(
+        REGION, replace(finished, moves_paused_reason=reason, pruned_epoch=pruned_epoch)
+    )

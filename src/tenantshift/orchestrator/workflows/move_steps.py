@@ -55,14 +55,20 @@ class MoveSteps:
 
     async def copy_tenant(self) -> None:
         """Start both sides, and learn of the handoff from whichever server answers."""
-        spec = self._build_spec()
+        spec, move, get_header = (
+            self._build_spec(),
+            self._move,
+            self._core.commands.get_start_header,
+        )
         with attribute_errors(FailureCause.TARGET):
-            target_status = await self._send(StartImport(spec, **self._get_target_header()))
+            header = get_header(move.target, move.target_incarnation, move.id)
+            target_status = await self._send(StartImport(spec, **header))
         if target_status.role is CopyRole.ACTIVE:
             with contextlib.suppress(*TRANSIENT_ERRORS):  # The release of the source repeats it.
                 await self.fence_source(PROMPT_ACTIVATION_SECONDS)
         try:
-            export = RunExport(spec, LONG_POLL_SECONDS, **self._get_source_header())
+            header = get_header(move.source, move.source_incarnation, move.id)
+            export = RunExport(spec, LONG_POLL_SECONDS, **header)
             with attribute_errors(FailureCause.SOURCE):
                 status = await self._send(export)
         except TRANSIENT_ERRORS:

@@ -49,7 +49,7 @@ class CreationWorkflow(Workflow[CreationRecord]):
         refusals: dict[str, tuple[str, str]] = {}
         while not self._core.fleet.is_lost(creation.server):
             specs = tuple(spec for spec in creation.specs if spec.copy.tenant not in refusals)
-            header = commands.get_header(creation.server, creation.incarnation)
+            header = commands.get_start_header(creation.server, creation.incarnation, creation.id)
             status = await commands.send(CreateTenants(specs, LONG_POLL_SECONDS, **header))
             refusals |= status.refusals
             if status.is_finished:
