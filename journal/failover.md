@@ -135,6 +135,19 @@ One of 2,000 schedules with more traffic took the third path, a flush above the 
 replay. That flush waits too, and writes do not wait for memory meanwhile, or each would block the other.
 Review found a fourth path: a resumed move flushed its backlog. It now streams those changes.
 
+## A model of table files
+
+`tests/model/table_files.py` follows one table's file through flushes, snapshots and repairs, and requires that
+every state has a fault-free path to three intact copies. Removing any one of its nine rules yields a
+counterexample; they cover the losses above. The four flush paths are two rules there, because the model does not
+distinguish why a member flushes. It is separate from the log's model, and bounded by schedules of events: an
+unbounded search with one write did not finish in 200 s.
+
+Writing down when an acknowledgement counts exposed one more loss, which the model and a directed test confirm.
+A standby acknowledged a write and lost its disk, the other standby left `in_sync`, and the write committed on
+the old acknowledgement. The primary then flushed it into its corrupt file. A restart now voids a standby's
+acknowledgements.
+
 ## A forced start that lost a write
 
 `server force-start` was documented as safe while the catalog is intact. It let any two members vouch for

@@ -5,14 +5,6 @@ from collections.abc import Sequence
 from itertools import product
 from typing import NamedTuple
 
-from tests.model.state import State, build_initial_state
-from tests.model.transitions import Model
-
-EVENT_KINDS = ("write", "propose", "promote", "crash", "lose_disk", "roll_back", "confirm")
-"""Steps that occur only where a schedule lists them. All others occur any number of times."""
-
-_Node = tuple[State, tuple[str, ...]]  # with the remaining events
-
 
 class Schedule(NamedTuple):
     in_sync: str  # of the initial state
@@ -24,26 +16,33 @@ class SearchResult(NamedTuple):
     counterexample: list[str]  # the labels of a shortest one, then the violation; empty if none
 
 
-def list_schedules(event_count: int) -> list[Schedule]:
+def list_schedules(model, event_count: int) -> list[Schedule]:
     """Return every schedule of `event_count` events that has a write, and so can fail."""
     return [
         Schedule(in_sync, events)
-        for events in product(EVENT_KINDS, repeat=event_count)
+        for events in product(model.event_kinds, repeat=event_count)
         if "write" in events
-        for in_sync in ("AB", "AC", "ABC")
+        for in_sync in model.initial_in_sync_sets
     ]
 
 
-def search_schedule(model: Model, schedule: Schedule) -> SearchResult:
-    """Visit every interleaving of the schedule's events with the other steps, breadth first."""
-    queue = deque([(build_initial_state(schedule.in_sync), tuple(schedule.events))])
-    parents: dict[_Node, tuple[_Node, str] | None] = dict.fromkeys(queue)
+def parse_schedule(in_sync: str, events: str) -> Schedule:
+    return Schedule(in_sync, events.split(", "))
+
+
+def search_schedule(model, schedule: Schedule) -> SearchResult:
+    """Visit every interleaving of the schedule's events with the other steps, breadth first.
+
+    Steps of `model.event_kinds` occur only where the schedule lists them, all others at any time.
+    """
+    queue = deque([(model.build_initial_state(schedule.in_sync), tuple(schedule.events))])
+    parents = dict.fromkeys(queue)
     while queue:
         state, events = node = queue.popleft()
-        if state.violation:
-            return SearchResult(len(parents), [*_trace_labels(parents, node), state.violation])
+        if violation := model.find_violation(state):
+            return SearchResult(len(parents), [*_trace_labels(parents, node), violation])
         for label, successor in model.generate_steps(state):
-            if label.partition(" ")[0] not in EVENT_KINDS:
+            if label.partition(" ")[0] not in model.event_kinds:
                 child = (successor, events)
             elif events and f"{label} ".startswith(f"{events[0]} "):
                 child = (successor, events[1:])
@@ -55,7 +54,7 @@ def search_schedule(model: Model, schedule: Schedule) -> SearchResult:
     return SearchResult(len(parents), [])
 
 
-def _trace_labels(parents: dict[_Node, tuple[_Node, str] | None], node: _Node) -> list[str]:
+def _trace_labels(parents, node) -> list[str]:
     labels = []
     while parent := parents[node]:
         node, label = parent

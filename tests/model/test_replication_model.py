@@ -2,14 +2,9 @@
 
 import pytest
 
-from tests.model.search import Schedule, list_schedules, search_schedule
+from tests.model.search import list_schedules, parse_schedule, search_schedule
 from tests.model.state import Rule
 from tests.model.transitions import Model
-
-
-def parse_schedule(in_sync: str, events: str) -> Schedule:
-    return Schedule(in_sync, events.split(", "))
-
 
 SCHEDULES = {
     Rule.WAIT_FOR_ALL_MEMBERS: parse_schedule(
@@ -56,5 +51,5 @@ def test_schedule_is_safe_only_with_its_rule(rule):
 
 
 def test_every_schedule_of_three_events_is_safe():
-    for schedule in list_schedules(event_count=3):
+    for schedule in list_schedules(Model(), event_count=3):
         assert search_schedule(Model(), schedule).counterexample == [], schedule

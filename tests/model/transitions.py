@@ -4,8 +4,8 @@ The model allows more than the code does. The catalog promotes a member at any t
 configuration and proposal can arrive at any later time, and an old disk can hold any log that a
 primary has had. An empty catalog is rebuilt from a member's configuration, so it is a rollback too.
 
-Simplifications: a call between two members is atomic, and a log is durable at once. Liveness, table
-files, snapshots, incarnations and `server force-start` are not modelled.
+Simplifications: a call between two members is atomic, and a log is durable at once. Liveness,
+incarnations and `server force-start` are not modelled. `table_files.py` has files and snapshots.
 """
 
 from collections.abc import Collection, Iterator
@@ -23,6 +23,7 @@ from tests.model.state import (
     Rule,
     Starting,
     State,
+    build_initial_state,
     get_log_end,
 )
 
@@ -62,8 +63,15 @@ def is_generation_confirmed(state: State, generation: int, names: Collection[str
 
 
 class Model:
+    event_kinds = ("write", "propose", "promote", "crash", "lose_disk", "roll_back", "confirm")
+    initial_in_sync_sets = ("AB", "AC", "ABC")
+    build_initial_state = staticmethod(build_initial_state)
+
     def __init__(self, removed_rules: Collection[Rule] = ()) -> None:
         self._removed = tuple(removed_rules)
+
+    def find_violation(self, state: State) -> str | None:
+        return state.violation
 
     def generate_steps(self, state: State) -> Steps:
         yield from self._change_catalog(state)

@@ -40,6 +40,15 @@ def counts_towards_commit(confirmed_change_count: int, change_count: int) -> boo
     return confirmed_change_count == change_count
 
 
+def keeps_acknowledgements(previous_boot_id: int, boot_id: int) -> bool:
+    """Return whether a standby's earlier acknowledgements still count after its latest reply.
+
+    A restarted standby may have lost its files. If the other standby then left `in_sync`, the
+    primary would commit and flush a write that only its own, possibly corrupt, file holds.
+    """
+    return boot_id == previous_boot_id
+
+
 def get_confirmed_read_count(read_count: int, counts_by_peer: Iterable[int]) -> int:
     """Return how many of `read_count` reads every required peer has confirmed."""
     return min(counts_by_peer, default=read_count)

@@ -242,7 +242,10 @@ class StandbyLink:
         """Send `request`. Its reply confirms the reads, configuration and boot known before it."""
         read_count = self._owner.read_count
         change_count, catalog_boot_id = self._change_count, self._group.catalog_boot_id
-        self.state = state = await self._group.call_member(self.name, request, timeout_seconds)
+        state = await self._group.call_member(self.name, request, timeout_seconds)
+        if not rules.keeps_acknowledgements(self._get_boot_id(), state.boot_id):
+            self.acknowledged_index, self._confirmed_change_count = 0, -1
+        self.state = state
         self._has_replied, self._is_unreachable = True, False
         if state.generation == primary.generation:
             self._confirmed_change_count = max(self._confirmed_change_count, change_count)

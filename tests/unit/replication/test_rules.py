@@ -8,6 +8,7 @@ from tenantshift.protocol.membership import ProposeInSync, ReadAssignment
 from tenantshift.replication import rules
 from tenantshift.replication.messages import FenceMember
 from tenantshift.replication.rules import apply_in_sync_proposal
+from tests.simulation.disk import Volume
 from tests.unit.replication.harness import CATALOG, SafetyViolationError, run_scenario
 
 MUTATIONS = {
@@ -215,3 +216,23 @@ def test_schedule_fails_only_without_the_rule(mutation, monkeypatch):
     monkeypatch.setattr(rules, *MUTATIONS[mutation])
     with pytest.raises(SafetyViolationError):
         run_scenario(SCHEDULES[mutation])
+
+
+def test_acknowledgement_from_before_a_lost_disk_commits_nothing(monkeypatch):
+    async def commit_without_second_copy(server):
+        primary, emptied, isolated = server.get_roles()
+        server.isolate(isolated)
+        write = asyncio.create_task(server.write_record(primary, timeout_seconds=5.0))
+
+        def replace_disk():
+            emptied.restart(Volume())
+            primary.process.pause()
+
+        await run_at_reply(server, ProposeInSync, replace_disk)
+        emptied.state_machine.has_files = False
+        primary.process.resume()
+        return await write
+
+    assert not run_scenario(commit_without_second_copy)
+    monkeypatch.setattr(rules, "keeps_acknowledgements", lambda *_: True)
+    assert run_scenario(commit_without_second_copy)

@@ -41,6 +41,7 @@ INVALID_HISTORIES = {
     Promise.SINGLE_WRITER: {
         "one epoch on two servers": [ON_SOURCE, create_insert(2, 3, "db-1", epoch=1, lsn=2)],
         "one LSN twice": [ON_SOURCE, create_insert(0, 3, "db-1", epoch=2, lsn=1)],
+        "one write count twice": [ON_SOURCE, create_insert(2, 3, "db-1", epoch=2, lsn=2**32 + 1)],
         "overlapping copies": [ON_TARGET, create_insert(2, 3, "db-0", epoch=1, lsn=3)],
         "LSN decreases": [ON_TARGET, create_insert(4, 5, "db-1", epoch=2, lsn=1)],
         "old copy serves a read": [

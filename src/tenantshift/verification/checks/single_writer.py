@@ -6,6 +6,8 @@ from collections.abc import Callable, Iterator
 from tenantshift.verification.checks.violation import Promise, Violation, group_by
 from tenantshift.verification.history import History, Method, Operation, Origin
 
+_MAX_LOST_WRITE_COUNT = 1024  # Thousands of unrecorded writes could imitate a larger loss.
+
 
 def check_single_writer(history: History) -> Iterator[Violation]:
     for operation in history.operations:
@@ -36,8 +38,15 @@ def _check_lsns(writes: list[Operation]) -> Iterator[Violation]:
             yield _create_violation("two acknowledged writes have one LSN", earlier, later)
         elif earlier.epoch > later.epoch:
             yield _create_violation("an old copy wrote past a newer copy's LSN", earlier, later)
+        elif _repeats_write_count(later.lsn - earlier.lsn):
+            yield _create_violation("a new primary lacks an acknowledged write", earlier, later)
     for pair in _find_regressions(writes, lambda write: write.lsn):
         yield _create_violation("a later write has a lower LSN", *pair)
+
+
+def _repeats_write_count(lsn_step: int) -> bool:
+    """A new stand-in primary skips at least 2^32 LSNs, but their low 16 bits count the writes."""
+    return lsn_step >= 1 << 31 and -lsn_step % (1 << 16) < _MAX_LOST_WRITE_COUNT
 
 
 def _find_regressions(
