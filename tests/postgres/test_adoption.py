@@ -73,6 +73,7 @@ def run_failing_command(fleet, *arguments, expected_status=1):
 
 
 def test_adopt_drain_and_release(existing, fleet):
+    create_database(existing, "db-1", "unmanaged")  # It keeps a move from changing app's password.
     for name in ("acme", "O'Brien & Söhne"):
         create_database(existing, "db-0", name)
     with connect_as_app(existing, "db-0", "acme") as connection:
@@ -90,7 +91,7 @@ def test_adopt_drain_and_release(existing, fleet):
     assert fleet.run_json("tenant", "adopt", "acme", "--server=db-0") == []
 
     fixes = " ".join(finding["fix"] for finding in run_failing_command(fleet, "doctor"))
-    assert "wal_level = 'logical'" in fixes and "tenantshift role sync app" in fixes
+    assert 'wal_level = "logical"' in fixes and "tenantshift role sync app" in fixes
     assert fleet.run_command("move", "acme", "--to=db-1").returncode == 1
     assert 'role "app"' in fleet.list_moves()[0]["error"]
 
@@ -168,6 +169,7 @@ def test_doctor_names_the_differences_between_servers(existing, fleet):
     with connect_to_server(existing, "db-0") as connection:
         connection.execute("CREATE ROLE dba SUPERUSER; ALTER ROLE app BYPASSRLS")
         connection.execute("CREATE DATABASE acme OWNER dba")
+        connection.execute("GRANT CONNECT ON DATABASE acme TO app")
         connection.execute("ALTER SYSTEM SET TimeZone = 'Asia/Tokyo'")
     with connect_to_server(existing, "db-0", "acme") as connection:
         connection.execute("CREATE COLLATION pg_catalog.custom FROM pg_catalog.ucs_basic")

@@ -154,7 +154,7 @@ def test_databases_of_format_version_1_keep_working(create_cluster):
         "db-0",
         "ALTER DATABASE created RENAME TO created_e1",
         'ALTER DATABASE "Moved" RENAME TO moved_e1',
-        "DROP TABLE tenantshift.databases",
+        "DROP TABLE tenantshift.databases, tenantshift.logins, tenantshift.roles",
         "CREATE TABLE tenantshift.original_names (tenant, epoch, name, is_in_use) AS "
         "VALUES ('moved', 1::bigint, 'Moved', false), ('unmoved', 1, 'Unmoved', true)",
         "UPDATE tenantshift.server SET format_version = 1",

@@ -93,6 +93,7 @@ COMMAND_SECTIONS = {
         Command("tenant release", "adoption:release_tenant", "Stop managing a database."),
         Command("tenant pool-mode", "postgres:set_pool_mode", "Pool sessions or transactions."),
         Command("tenant accept-difference", "postgres:accept_difference", "Override a refusal."),
+        Command("tenant roles", "adoption:update_tenant_roles", "List or add the roles to carry."),
         Command("routes export", "adoption:export_routes", "Write where each tenant is, as CSV."),
         Command("role sync", "postgres:synchronize_role", "Copy a password hash to all servers."),
         Command("role password", "postgres:set_role_password", "Store a role's password."),

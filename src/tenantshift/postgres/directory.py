@@ -90,16 +90,6 @@ class Directory:
             await session.commit_durably(f"ALTER DATABASE {database} SET {setting}")
         self.shards.invalidate()
 
-    async def set_role_verifier(self, request: postgres.SetRoleVerifier) -> bool:
-        query = "SELECT FROM pg_roles WHERE rolname = %s AND rolcanlogin AND NOT rolsuper"
-        if not await self._server.fetch_rows(query, request.role):
-            return False
-        role, verifier = quote_identifier(request.role), quote_literal(request.verifier)
-        async with self._server.borrow_session() as session:
-            await session.commit_durably(f"ALTER ROLE {role} PASSWORD {verifier}")
-        self.shards.invalidate()
-        return True
-
     async def get_owners(self, request: postgres.GetDatabaseOwners) -> dict[str, str]:
         return await self._read_owners(request.copies)
 
@@ -131,7 +121,7 @@ class Directory:
             entry.name,
             copy.epoch,
             server.generation,
-            0,
+            entry.types_epoch,
             server.major_version,
             self.confirmer.timeline,
         )

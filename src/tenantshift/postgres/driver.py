@@ -3,9 +3,11 @@
 import asyncio
 from collections.abc import Callable, Mapping
 
+from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff import records
 from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.handoff.service import ServerService
+from tenantshift.postgres.access.transfer import AccessExport, AccessImport, ProvideAccess
 from tenantshift.postgres.audit import list_unmanaged_data, scan_server
 from tenantshift.postgres.committer import Committer
 from tenantshift.postgres.databases import (
@@ -71,11 +73,13 @@ class PostgresDriver:
             self.names,
             self.usage,
             self.templates,
-            self.lifecycle.provide_roles,
+            self.lifecycle.roles.provide_roles,
             service.extend_reservation,
         )
         self._exports: dict[CopyId, Export] = {}  # by the target's copy
         self._imports: dict[CopyId, Import] = {}
+        self._access_exports: dict[CopyId, AccessExport] = {}  # by the target's copy
+        self._access_imports: dict[CopyId, AccessImport] = {}
         self._interrupted_imports = {
             copy
             for copy, entry in self.ledger.state.copies.items()
@@ -99,6 +103,7 @@ class PostgresDriver:
         self.templates.discard_templates(await self.server.fetch_column(query, TEMPLATE_PREFIX))
 
     async def run_maintenance(self) -> None:
+        await self.lifecycle.roles.run_maintenance()
         await self.usage.refresh()
         await self.templates.drop_idle_templates()
 
@@ -126,7 +131,10 @@ class PostgresDriver:
         match record:
             case records.HandoffCommitted(move=MoveSpec(source_copy=copy)):
                 self._rename = self.names.plan_rename(copy, format_retired_name(copy))
-                return build_rename_effects(self._rename, is_allowed=False)
+                effects = build_rename_effects(self._rename, is_allowed=False)
+                if access := self._access_exports.get(record.move.target_copy):
+                    effects += access.build_password_check()
+                return effects
             case records.ImportActivated(copy=copy) | records.CreationFinished(copy=copy):
                 await self._close_import(copy)
                 self._rename = await self.lifecycle.plan_activation(copy)
@@ -207,20 +215,30 @@ class PostgresDriver:
         self.usage.reserved_databases.discard(name)
 
     async def copy_until_caught_up(self, move: MoveSpec, report_progress: ProgressCallback) -> None:
+        await self._get_fence(move).check_open()
+        access = self._access_exports.setdefault(
+            move.target_copy,
+            AccessExport(self.server, self._export_context.network, self.names, move),
+        )
         if move.target_copy not in self._exports:
+            await access.send_changes()
             database = self.names.get_name(move.source_copy)
-            await self._get_fence(move).check_open()
             footprint = await self.usage.measure_database(database)
             original_name = self.names.get_original_name(move.source_copy)
             self._exports[move.target_copy] = Export(
                 self._export_context, self._pacer, move, database, footprint, original_name
             )
         await self._exports[move.target_copy].catch_up(report_progress)
-        await self._export_context.poolers.prepare_cutover(move)
+        await access.prepare_cutover(await self._export_context.poolers.prepare_cutover(move))
 
     async def freeze(self, move: MoveSpec) -> FreezePoint:
         self._cutovers[move.source_copy] = asyncio.Event()
-        return await self._exports[move.target_copy].freeze()
+        access = self._access_exports[move.target_copy]
+        point, _ = await gather_all(
+            [self._exports[move.target_copy].freeze(), access.send_changes()]
+        )
+        assert point is not None
+        return point
 
     async def unfreeze(self, move: MoveSpec) -> None:
         if export := self._exports.get(move.target_copy):
@@ -238,6 +256,7 @@ class PostgresDriver:
 
     async def close_export(self, move: MoveSpec) -> None:
         await self._stop_export(move)
+        self._access_exports.pop(move.target_copy, None)
         # A backend does not notice a closed connection while it runs a query.
         await self.server.terminate_own_sessions(self.names.get_name(move.source_copy))
 
@@ -246,12 +265,20 @@ class PostgresDriver:
             await export.close()
             self._exports.pop(move.target_copy, None)
 
-    async def apply_batch(self, request: ApplyBatch) -> list[str] | None:
-        copy = request.copy
+    def _require_import(self, copy: CopyId) -> None:
         if self.ledger.state.get_role(copy) not in records.IMPORT_ROLES:
             raise StaleEpochError(f"copy {copy} is not being imported")
         if copy in self._interrupted_imports:
             raise build_interruption_error(copy)
+
+    async def provide_access(self, request: ProvideAccess) -> None:
+        self._require_import(request.copy)
+        access = AccessImport(self.server, self.names, self.lifecycle.roles, request.copy)
+        await self._access_imports.setdefault(request.copy, access).provide_access(request.access)
+
+    async def apply_batch(self, request: ApplyBatch) -> list[str] | None:
+        copy = request.copy
+        self._require_import(copy)
         if copy not in self._imports:
             self._imports[copy] = Import(self._import_context, copy, request.transfer_id)
         return await self._imports[copy].apply_batch(request)
@@ -260,8 +287,11 @@ class PostgresDriver:
         if copy not in self._imports:
             raise build_interruption_error(copy)
         self._imports[copy].check_freeze_point(point)
+        await self._access_imports[copy].verify_access()
 
     async def _close_import(self, copy: CopyId) -> None:
+        if access := self._access_imports.pop(copy, None):
+            await access.close()
         if copy in self._imports:
             await self._imports[copy].close()
             self._imports.pop(copy, None)

@@ -5,11 +5,12 @@ import shlex
 from collections.abc import Container, Iterator, Mapping
 from typing import Any
 
+from tenantshift.postgres.access.commands import collect_required_roles, list_enabled_roles
+from tenantshift.postgres.access.registry import find_using_databases
 from tenantshift.postgres.driver import PostgresDriver
 from tenantshift.postgres.hosts import connect_to_primaries, describe_superseded_primary
 from tenantshift.postgres.programs import find_client_program
 from tenantshift.postgres.schema.features import read_features
-from tenantshift.postgres.schema.roles import list_roles_needing_equal_verifier, read_roles
 from tenantshift.postgres.session import SqlError
 from tenantshift.postgres.settings_check import check_settings
 from tenantshift.protocol.errors import RefusedError
@@ -45,8 +46,9 @@ async def collect_facts(
     databases = await driver.names.list_databases()
     facts = ServerFacts(
         findings=await check_settings(server, driver.ledger.state.limits or ServerLimits()),
-        roles=await read_roles(server),
-        roles_needing_equal_verifier=set(await list_roles_needing_equal_verifier(server)),
+        roles=await list_enabled_roles(server),
+        required_roles=(required_roles := await collect_required_roles(server, databases)),
+        role_databases=await find_using_databases(server, required_roles),
         features=await read_features(server),
         session_defaults=dict(await server.fetch_rows(_SESSION_DEFAULTS_QUERY)),
     )

@@ -8,6 +8,7 @@ import structlog
 
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.handoff.service import ServerService
+from tenantshift.postgres.access.registry import RoleRegistry
 from tenantshift.postgres.databases import (
     DatabaseEntry,
     DatabaseNames,
@@ -18,13 +19,12 @@ from tenantshift.postgres.drop_queue import DropQueue
 from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.row_tables import create_row_table, create_seeded_database
-from tenantshift.postgres.schema.roles import provide_roles, read_roles
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SessionLostError
 from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.commands import CopyEntry
 from tenantshift.protocol.errors import NotFoundError, RefusedError
-from tenantshift.protocol.postgres import OWNER_ROLE, ROW_TABLE, Role, estimate_seeded_footprint
+from tenantshift.protocol.postgres import OWNER_ROLE, ROW_TABLE, estimate_seeded_footprint
 from tenantshift.protocol.types import CopyId, TenantSpec
 
 MAX_CONCURRENT_CHANGES = 8
@@ -65,31 +65,20 @@ class DatabaseLifecycle:
         self._deletion_slots = asyncio.Semaphore(MAX_CONCURRENT_CHANGES)
         self._drop_queue = DropQueue(server, usage, lambda: bool(ledger.state.exports))
         self._adoption_lock = asyncio.Lock()
-        self._role_lock = asyncio.Lock()
+        self.roles = RoleRegistry(server, ledger, names)
         self._table_lock = asyncio.Lock()
 
-    async def provide_roles(self, roles: list[Role]) -> None:
-        async with self._role_lock:
-            await provide_roles(self._server, roles)
-
     async def create_database(self, spec: TenantSpec) -> None:
-        name = self._names.get_name(spec.copy)
+        copy, owner = spec.copy, OWNER_ROLE
+        name = self._names.get_name(copy)
         required = estimate_seeded_footprint(spec.seed_file_count, spec.seed_size_bytes)
-        await self._service.extend_reservation(spec.copy, required)
+        await self._service.extend_reservation(copy, required)
         async with self._creation_slots:
-            await self._names.store_original_name(
-                spec.copy, self._names.get_original_name(spec.copy)
-            )
-            await self._create_owner_role()
+            await self._names.store_original_name(copy, self._names.get_original_name(copy))
+            await self.roles.provide_owner(copy, owner, self._get_passwords().get(owner))
             await self._usage.drop_database(name)  # An earlier primary may have started it.
             await create_seeded_database(self._server, name, spec)
             await self._usage.measure_database(name)
-
-    async def _create_owner_role(self) -> None:
-        async with self._role_lock, self._server.borrow_session() as session:
-            if not await read_roles(self._server, [OWNER_ROLE]):
-                verifier = session.compute_verifier(OWNER_ROLE, self._get_passwords()[OWNER_ROLE])
-                await provide_roles(self._server, [Role(OWNER_ROLE, "LOGIN", verifier, [], [])])
 
     async def adopt_database(self, copy: CopyId, name: str) -> None:
         async with self._adoption_lock:
@@ -98,6 +87,7 @@ class DatabaseLifecycle:
             if name not in await self._names.list_unmanaged_databases():
                 raise NotFoundError(f'database "{name}" does not exist, or is already a tenant')
             await Fence(self._server, name).check_open()
+            await self.roles.enable_database_roles(name)
             self._usage.reserved_databases.discard(self._names.get_name(copy))
             await self._names.store_entry(copy, DatabaseEntry(name, name, copy.epoch))
             await self._usage.measure_database(name)
@@ -121,10 +111,12 @@ class DatabaseLifecycle:
             if entry.keep_data:
                 await self._restore_name(copy)
             elif not (names.has_original_name(copy) and entry.reservation):
+                role_names = await self.roles.release_roles(copy, entry.reservation is None)
                 # A repeated DROP of the original name could reach somebody else's new database.
                 if names.has_original_name(copy) and await names.has_database(names.get_name(copy)):
                     await self._rename_database(copy, format_retired_name(copy), is_allowed=False)
                 await self._drop_queue.drop_database(names.get_name(copy))
+                await self.roles.disable_unused_roles(role_names)
             await names.delete_entry(copy)
 
     async def get_release_name(self, copy: CopyId) -> str:

@@ -11,7 +11,12 @@ CREATE TABLE tenantshift.databases (
     tenant text, epoch bigint, name name NOT NULL, original_name name NOT NULL,
     types_epoch bigint NOT NULL, is_frozen boolean NOT NULL DEFAULT false,
     PRIMARY KEY (tenant, epoch));
-CREATE INDEX ON tenantshift.databases (name)
+CREATE INDEX ON tenantshift.databases (name);
+CREATE TABLE tenantshift.logins (
+    database_oid oid, role_name name, is_carried boolean NOT NULL,
+    PRIMARY KEY (database_oid, role_name));
+CREATE INDEX ON tenantshift.logins (role_name);
+CREATE TABLE tenantshift.roles (role_oid oid PRIMARY KEY, is_disabled boolean NOT NULL)
 """
 
 

@@ -18,7 +18,6 @@ from tenantshift.postgres.schema.properties import read_properties
 from tenantshift.postgres.schema.roles import (
     DatabaseRoles,
     read_database_roles,
-    refuse_additional_members,
 )
 from tenantshift.postgres.schema.tablespaces import read_used_tablespaces
 from tenantshift.postgres.session import Session, SessionLostError, SqlError
@@ -110,7 +109,7 @@ class Preflight:
             findings = [
                 *preflight.find_missing_features(required.features, features),
                 *await _convert_refusal(check_preloaded_libraries(server, required.settings)),
-                *await _convert_refusal(refuse_additional_members(server, required.roles)),
+                *await _convert_refusal(self._driver.lifecycle.roles.check_roles(required.roles)),
             ]
             if required.database in unmanaged_databases:
                 findings += await _convert_refusal(

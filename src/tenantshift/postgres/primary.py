@@ -7,6 +7,8 @@ from typing import Any
 import structlog
 
 from tenantshift.handoff.service import ServerService
+from tenantshift.postgres.access.commands import RoleCommands
+from tenantshift.postgres.access.transfer import ProvideAccess
 from tenantshift.postgres.directory import Directory
 from tenantshift.postgres.driver import PostgresDriver
 from tenantshift.postgres.preflight import Preflight
@@ -25,6 +27,9 @@ class AgentPrimary:
         self.driver = driver
         self.directory = Directory(driver, service)
         self.preflight = Preflight(driver)
+        self.roles = RoleCommands(
+            driver.server, driver.ledger, driver.names, self.directory.shards.invalidate
+        )
         self.incarnation = incarnation
         self._service = service
         self._stored_assignment: ServerAssignment | None = None
@@ -68,5 +73,8 @@ REQUEST_ROUTES: dict[type, Callable[[AgentPrimary], Callable[[Any], Awaitable[An
     poolers.SetPoolMode: lambda primary: primary.directory.set_pool_mode,
     poolers.GetVerifierHistory: lambda primary: primary.directory.shards.get_verifier_history,
     poolers.ReplaceVerifier: lambda primary: primary.directory.shards.replace_verifier,
-    postgres.SetRoleVerifier: lambda primary: primary.directory.set_role_verifier,
+    ProvideAccess: lambda primary: primary.driver.provide_access,
+    postgres.GetRoleVerifier: lambda primary: primary.roles.get_verifier,
+    postgres.SetRoleVerifier: lambda primary: primary.roles.set_verifier,
+    postgres.UpdateTenantRoles: lambda primary: primary.roles.update_tenant_roles,
 }

@@ -1,7 +1,9 @@
 """What PostgreSQL agents share with routers, PgBouncer sidecars and orchestrators."""
 
+import shlex
 import zlib
 from collections.abc import Iterable
+from enum import StrEnum
 from typing import Literal, NamedTuple
 from urllib.parse import quote
 
@@ -161,6 +163,14 @@ class Finding(Struct, frozen=True):
     fix: str
 
 
+class RoleKind(StrEnum):
+    """What a move requires of a role on the target."""
+
+    TENANT = "tenant"  # It is created there, or is equal.
+    SERVER = "server"  # It reads, monitors or provisions all databases, and does so there too.
+    ADMINISTRATOR = "administrator"  # It only manages the tenant's roles, and may be absent.
+
+
 class RoleConflict(NamedTuple):
     problem: str
     fix: str
@@ -175,16 +185,53 @@ class Role(Struct, frozen=True):
     parameter_grants: list[str] = []  # GRANT ... ON PARAMETER statements
     security_labels: dict[str, str] = {}  # by provider
     comment: str | None = None
+    valid_until: str = "infinity"  # of the password
+    server_rights: list[str] = []  # its own and those of its groups; they reach other databases
+    kind: RoleKind = RoleKind.TENANT
 
     @property
     def is_superuser(self) -> bool:
         return self.attributes.startswith("SUPERUSER")
 
-    def find_conflict(self, other: "Role", needs_equal_verifier: bool) -> RoleConflict | None:
-        """Return why a database that uses this role cannot move to the server of `other`."""
+    @property
+    def can_log_in(self) -> bool:
+        return "LOGIN" in self.attributes.split()
+
+    @property
+    def needs_equal_password(self) -> bool:
+        """PgBouncer knows `OWNER_ROLE`'s password. Standbys depend on a replication role's."""
+        is_exempt = self.name == OWNER_ROLE or {"SUPERUSER", "REPLICATION"} & {
+            *self.attributes.split()
+        }
+        return self.kind is RoleKind.TENANT and self.can_log_in and not is_exempt
+
+    def has_password_of(self, other: "Role") -> bool:
+        return (self.verifier, self.valid_until) == (other.verifier, other.valid_until)
+
+    def find_conflict(self, other: "Role | None") -> RoleConflict | None:
+        """Return why a database that uses this role cannot move to the server of `other`.
+
+        `other` is None if that server lacks the role. Passwords are not compared.
+        """
         subject = f'role "{self.name}"'
+        if self.kind is RoleKind.ADMINISTRATOR or (other is None and not self.server_rights):
+            return None
+        if other is None:
+            return RoleConflict(
+                f"{subject} is missing, and a move never grants its server-wide rights "
+                f"({', '.join(self.server_rights)})",
+                "create it with those rights, or revoke them",
+            )
         if self.is_superuser and other.is_superuser:
             return None
+        if self.can_log_in and not other.can_log_in:
+            return RoleConflict(f"{subject} is NOLOGIN", "give it LOGIN with ALTER ROLE")
+        if not other.is_superuser and (rights := {*self.server_rights} - {*other.server_rights}):
+            return RoleConflict(f"{subject} lacks {', '.join(sorted(rights))}", "grant that")
+        return self._compare_definitions(other) if self.kind is RoleKind.TENANT else None
+
+    def _compare_definitions(self, other: "Role") -> RoleConflict | None:
+        subject = f'role "{self.name}"'
         if (self.attributes, self.settings) != (other.attributes, other.settings):
             expected, actual = (" ".join([r.attributes, *r.settings]) for r in (self, other))
             return RoleConflict(
@@ -201,26 +248,55 @@ class Role(Struct, frozen=True):
                 f"{subject} has the labels {other.security_labels}, not {self.security_labels}",
                 "make them equal with SECURITY LABEL",
             )
-        if needs_equal_verifier and self.verifier != other.verifier:
-            return RoleConflict(
-                f"{subject} has another password hash, so PgBouncer could not log in",
-                f"run `tenantshift role sync {self.name} --from SERVER`",
-            )
         return None
+
+    def find_password_conflict(self, other: "Role", database: str | None) -> RoleConflict | None:
+        """Return why a move can neither keep nor replace the password of `other`.
+
+        `database` is another one that uses `other`, if there is any.
+        """
+        if not self.needs_equal_password or self.has_password_of(other):
+            return None
+        if database is None and not other.server_rights:
+            return None
+        cause = f'database "{database}" uses it' if database else "it has server-wide rights"
+        if self.verifier == other.verifier:
+            return RoleConflict(
+                f'role "{self.name}" is VALID UNTIL {other.valid_until} instead of '
+                f"{self.valid_until}, and {cause}",
+                "make them equal with ALTER ROLE",
+            )
+        return RoleConflict(
+            f'role "{self.name}" has another password hash, and {cause}',
+            f"run `tenantshift role sync {shlex.quote(self.name)} --from SERVER`, "
+            "which changes the password for all of the role's clients",
+        )
 
 
 class ServerFacts(Struct, frozen=True):
     """What `doctor` compares between servers."""
 
     findings: list[Finding]
-    roles: list[Role]
-    roles_needing_equal_verifier: set[str]
+    roles: list[Role]  # without those that an agent has disabled
+    required_roles: dict[str, Role]  # what moves from this server carry, by name
+    role_databases: dict[str, str]  # a database that uses the role, by role
     features: list[str]  # such as "extension citext 1.6"
     session_defaults: dict[str, str]  # server-wide settings that change what queries return
 
 
 class GetServerFacts(ServerRequest[ServerFacts], frozen=True):
     pass
+
+
+class GetRoleVerifier(ServerRequest[str], frozen=True):
+    role: str
+
+
+class UpdateTenantRoles(ServerRequest[dict[str, str]], frozen=True):
+    """The reply has the `RoleKind` of each role that a move of `copy` requires."""
+
+    copy: CopyId
+    logins: dict[str, bool]  # by role: list it, or exclude it
 
 
 class SetRoleVerifier(ServerRequest[bool], frozen=True):

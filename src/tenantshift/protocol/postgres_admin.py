@@ -78,6 +78,20 @@ class DifferencesView(View, frozen=True, kw_only=True):
     accepted: list[str]
 
 
+class TenantRolesUpdate(Input, frozen=True, kw_only=True):
+    """Login roles that use a tenant only through PUBLIC or server-wide rights."""
+
+    add: Patterns = field(default_factory=list)
+    exclude: Patterns = field(default_factory=list)
+
+
+class TenantRoleView(View, frozen=True, kw_only=True):
+    """A move carries a `tenant` role. A `server` role must exist on the target."""
+
+    name: str
+    kind: str
+
+
 class FindingView(View, frozen=True, kw_only=True):
     """A problem of a PostgreSQL server. An error makes some moves fail."""
 

@@ -16,6 +16,7 @@ WRITE_INTERVAL_SECONDS = 0.01
 SECTION_NAMES = (
     "database options",  # of CREATE DATABASE
     "server setup",  # a script for the superuser, before the database exists
+    "target setup",  # the same on the target, for roles with server-wide rights
     "setup",  # a script for the owner
     "superuser setup",  # a script that follows the owner's
     "during move",  # one transaction per line, repeated before, during and after the move
@@ -48,6 +49,7 @@ class DatabasePair:
         self.role_prefix = self.tenant.replace("-", "_")
         self._reference = self._create_database(REFERENCE, f"{self.tenant}_reference")
         self._create_database(SOURCE, self.tenant)
+        self._run_scripts(servers.get_conninfo(TARGET), case["target setup"])
         self._pooled = servers.wait_for_pooled_conninfo(self.tenant)
         self.write_to_both(case["during move"])
 

@@ -167,6 +167,10 @@ CREATE ROLE :tenant_contractor LOGIN IN ROLE :tenant_writers;
 CREATE ROLE :tenant_analyst IN ROLE :tenant_writers, pg_read_all_data;
 GRANT SET ON PARAMETER log_statement TO :tenant_analyst;
 
+-- target setup
+CREATE ROLE :tenant_analyst IN ROLE pg_read_all_data;
+GRANT SET ON PARAMETER log_statement TO :tenant_analyst;
+
 -- setup
 CREATE TABLE item ();
 GRANT INSERT ON item TO :tenant_writers;
@@ -203,7 +207,7 @@ def test_revocation_during_move_rolls_it_back(servers, revocation):
 def test_role_label_without_provider_is_refused(servers):
     """No label provider is bundled, so the test writes the label into the catalog."""
     pair = DatabasePair(servers, ROLE_CASE)
-    role = f"{pair.role_prefix}_analyst"
+    role = f"{pair.role_prefix}_contractor"
     values = f"'{role}'::regrole, 'pg_authid'::regclass, 'anon', 'MASKED'"
     execute_statements(servers, [SOURCE], f"INSERT INTO pg_shseclabel VALUES ({values})")
     pair.assert_move_is_refused("dump", role)

@@ -87,6 +87,30 @@ def release_tenant(session: Session, name: TenantArgument, yes: YesOption = Fals
     )
 
 
+def update_tenant_roles(
+    session: Session,
+    name: TenantArgument,
+    add: Annotated[
+        list[str] | None, typer.Option(metavar="ROLE", help="Carry this login role too.")
+    ] = None,
+    exclude: Annotated[
+        list[str] | None,
+        typer.Option(metavar="ROLE", help="Ignore this role, unless the database names it."),
+    ] = None,
+) -> None:
+    """List the roles that a move of a PostgreSQL tenant carries or requires.
+
+    Add a role that has access only through PUBLIC, and whose sessions are too short to be seen.
+    """
+    client, _ = session.fleet.find_tenant(name)
+    update = postgres_admin.TenantRolesUpdate(add=add or [], exclude=exclude or [])
+    views = client.call(
+        "POST", f"/v1/tenants/{name}/roles", list[postgres_admin.TenantRoleView], update
+    )
+    rows = ({"ROLE": view.name, "KIND": view.kind} for view in views)
+    session.print_result(views, lambda: format_table(rows, "No roles."))
+
+
 def export_routes(
     session: Session,
     output_file: Annotated[

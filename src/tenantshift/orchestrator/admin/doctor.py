@@ -9,14 +9,15 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.orchestrator.admin.adoption import fetch_directory, get_postgres_recipient
+from tenantshift.orchestrator.admin.adoption import get_postgres_recipient
 from tenantshift.orchestrator.admin.preflight import inspect_databases
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.poolers import diagnose_poolers
-from tenantshift.protocol.errors import NotFoundError, TenantshiftError
+from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.postgres import (
     Finding,
+    GetRoleVerifier,
     GetServerFacts,
     Role,
     ServerFacts,
@@ -36,9 +37,9 @@ def _list_postgres_servers(core: Core) -> list[ServerRecord]:
 
 async def copy_role_verifier(core: Core, source: str, role: str) -> list[str]:
     """Return the servers that have `role`."""
-    verifier = (await fetch_directory(core, source)).verifiers.get(role)
-    if verifier is None:
-        raise NotFoundError(f"{role!r} is not an ordinary login role with a password on {source}")
+    verifier = await core.commands.send(
+        GetRoleVerifier(role, **get_postgres_recipient(core, source))
+    )
     servers = _list_postgres_servers(core)
     results = await gather_all(
         core.commands.send(SetRoleVerifier(role, verifier, **get_recipient(s))) for s in servers
@@ -119,21 +120,19 @@ async def _check_databases(
 
 
 def _compare_roles(facts: Mapping[str, ServerFacts]) -> Iterator[tuple[str, Finding]]:
-    """Compare each server with the first one that has a role."""
-    roles: dict[str, tuple[str, Role]] = {}
-    for server, source in sorted(facts.items()):
-        for role in source.roles:
-            roles.setdefault(role.name, (server, role))
+    """Compare each server with the first one whose databases use a role. Ignore other roles."""
+    required: dict[str, tuple[str, Role]] = {}
+    for server, source in sorted(facts.items(), reverse=True):
+        required |= {name: (server, role) for name, role in source.required_roles.items()}
     for server, target in facts.items():
-        for role in target.roles:
-            first_server, first = roles[role.name]
-            if conflict := first.find_conflict(
-                role, role.name in target.roles_needing_equal_verifier
-            ):
-                yield (
-                    server,
-                    Finding("error", f"unlike on {first_server}, {conflict.problem}", conflict.fix),
-                )
+        existing = {role.name: role for role in target.roles}
+        for name, (first_server, role) in sorted(required.items()):
+            conflict = role.find_conflict(actual := existing.get(name))
+            if actual and not conflict:
+                conflict = role.find_password_conflict(actual, target.role_databases.get(name))
+            if conflict:
+                problem = f"unlike on {first_server}, {conflict.problem}"
+                yield server, Finding("error", problem, conflict.fix)
 
 
 def _compare_session_defaults(facts: Mapping[str, ServerFacts]) -> Iterator[tuple[str, Finding]]:

@@ -6,7 +6,7 @@ from tenantshift.orchestrator.api.routes import RouteTable
 from tenantshift.protocol import admin, postgres_admin
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.poolers import SetPoolMode
-from tenantshift.protocol.postgres import GetReleaseName
+from tenantshift.protocol.postgres import GetReleaseName, UpdateTenantRoles
 from tenantshift.protocol.preflight import SetDifferenceAcceptance
 from tenantshift.protocol.types import CopyId
 
@@ -69,6 +69,21 @@ async def set_pool_mode(
     request = SetPoolMode(CopyId(name, tenant.epoch), body.pool_mode, **recipient)
     await services.core.commands.send(request)
     return body
+
+
+@routes.add_route("POST", "/v1/tenants/{name}/roles")
+async def update_tenant_roles(
+    context: AdminContext, name: admin.Name, body: postgres_admin.TenantRolesUpdate
+) -> list[postgres_admin.TenantRoleView]:
+    """Add or exclude login roles, and list the roles that a move of the tenant requires."""
+    services = context.get_services()
+    tenant = await services.tenants.get_tenant(name)
+    recipient = adoption.get_postgres_recipient(services.core, tenant.server)
+    logins = dict.fromkeys(body.add, True) | dict.fromkeys(body.exclude, False)
+    kinds = await services.core.commands.send(
+        UpdateTenantRoles(CopyId(name, tenant.epoch), logins, **recipient)
+    )
+    return [postgres_admin.TenantRoleView(name=role, kind=kind) for role, kind in kinds.items()]
 
 
 @routes.add_route("POST", "/v1/servers/{name}/sync-role")

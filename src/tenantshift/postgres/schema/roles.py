@@ -2,16 +2,32 @@
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.privileges import build_annotation_statements, build_set_clause
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlError
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.postgres import OWNER_ROLE, Role
+from tenantshift.protocol.postgres import Role, RoleConflict, RoleKind
+
+INTERNAL_ROLE_PREFIX = "tenantshift_"
 
 # to_jsonb reads the membership options that PostgreSQL 16 added.
 _ROLES_QUERY = """
+WITH selected AS (
+    SELECT oid FROM pg_authid WHERE coalesce(rolname = ANY(%s::name[]), true) OR rolname ~ '^pg_'),
+server_rights(holder, name) AS MATERIALIZED (
+    SELECT oid, unnest(array_remove(ARRAY[
+        CASE WHEN rolname ~ '^pg_' THEN nullif(rolname, 'pg_database_owner')::text END,
+        CASE WHEN rolsuper THEN 'SUPERUSER' END,
+        CASE WHEN rolcreaterole THEN 'CREATEROLE' END,
+        CASE WHEN rolreplication THEN 'REPLICATION' END,
+        CASE WHEN rolbypassrls THEN 'BYPASSRLS' END], NULL))
+    FROM pg_authid
+    WHERE rolname ~ '^pg_' OR rolsuper OR rolcreaterole OR rolreplication OR rolbypassrls
+    UNION SELECT grantee, 'ALTER SYSTEM' FROM pg_parameter_acl, aclexplode(paracl)
+    WHERE privilege_type = 'ALTER SYSTEM' AND grantee <> 0)
 SELECT rolname,
     concat_ws(' ',
         CASE WHEN rolsuper THEN 'SUPERUSER' END,
@@ -21,8 +37,7 @@ SELECT rolname,
         CASE WHEN rolcreatedb THEN 'CREATEDB' END,
         CASE WHEN rolreplication THEN 'REPLICATION' END,
         CASE WHEN rolbypassrls THEN 'BYPASSRLS' END,
-        'CONNECTION LIMIT ' || nullif(rolconnlimit, -1),
-        'VALID UNTIL ' || quote_literal(rolvaliduntil)),
+        'CONNECTION LIMIT ' || nullif(rolconnlimit, -1)),
     CASE WHEN NOT rolsuper THEN rolpassword END,
     (SELECT coalesce(json_agg(json_build_array(name, options) ORDER BY name), '[]')
      FROM (SELECT pg_get_userbyid(roleid) AS name, concat_ws(', ',
@@ -39,13 +54,27 @@ SELECT rolname,
           ORDER BY 1),
     (SELECT coalesce(json_object_agg(provider, label), '{}') FROM pg_shseclabel
      WHERE (classoid, objoid) = (r.tableoid, r.oid)),
-    shobj_description(r.oid, 'pg_authid')
+    shobj_description(r.oid, 'pg_authid'),
+    coalesce(rolvaliduntil, 'infinity')::text,
+    CASE WHEN rolsuper THEN '{SUPERUSER}' ELSE ARRAY(
+        SELECT DISTINCT name COLLATE "C" FROM server_rights
+        WHERE holder = r.oid OR (NOT rolcreaterole OR name ~ '^pg_')
+            AND pg_has_role(r.oid, holder, CASE WHEN rolcreaterole THEN 'USAGE' ELSE 'MEMBER' END)
+        ORDER BY 1) END
 FROM pg_authid r WHERE oid IN (TABLE selected) AND rolname !~ '^pg_' ORDER BY rolname
 """
 
-# The roles that the database names, their members, and whatever those are members of.
-_DATABASE_ROLES = """
+# users: the roles that the database names, and their members.
+# clients: the roles that were seen connecting to it, or that the operator has listed.
+# readers: the roles that can read or write every database.
+# carried: users and clients with their groups, except for the accounts of other databases.
+_DATABASE_ROLES_QUERY = f"""
 WITH RECURSIVE db AS (SELECT oid, datdba FROM pg_database WHERE datname = %s),
+access AS NOT MATERIALIZED (
+    SELECT roleid, member FROM pg_auth_members m JOIN pg_authid r ON r.oid = member
+    WHERE NOT (rolsuper OR rolcreaterole OR starts_with(rolname, '{INTERNAL_ROLE_PREFIX}'))
+        AND coalesce(
+            (to_jsonb(m) -> 'inherit_option')::bool OR (to_jsonb(m) -> 'set_option')::bool, true)),
 users(oid) AS (
     SELECT datdba FROM db
     UNION SELECT refobjid FROM pg_shdepend
@@ -53,25 +82,53 @@ users(oid) AS (
     UNION SELECT refobjid FROM pg_shdepend
         WHERE dbid = 0 AND classid = 'pg_database'::regclass AND objid = (SELECT oid FROM db)
     UNION SELECT setrole FROM pg_db_role_setting WHERE setdatabase = (SELECT oid FROM db)
-    UNION SELECT member FROM pg_auth_members JOIN users ON roleid = users.oid),
-selected(oid) AS (
-    TABLE users UNION SELECT roleid FROM pg_auth_members JOIN selected ON member = selected.oid)
-"""
-
-_ROLES_NEEDING_VERIFIER_QUERY = """
-SELECT rolname FROM pg_authid WHERE rolcanlogin AND NOT rolsuper AND EXISTS (
-    SELECT FROM pg_hba_file_rules WHERE auth_method IN ('scram-sha-256', 'md5', 'password'))
+    UNION SELECT member FROM access JOIN users ON roleid = users.oid),
+readers(oid) AS (
+    SELECT oid FROM pg_authid WHERE rolname IN ('pg_read_all_data', 'pg_write_all_data')
+    UNION SELECT member FROM access JOIN readers ON roleid = readers.oid),
+logins AS (
+    SELECT r.oid, is_carried FROM tenantshift.logins JOIN pg_authid r ON rolname = role_name
+    WHERE database_oid = (SELECT oid FROM db)),
+clients AS (
+    SELECT r.oid, is_carried IS NULL OR rolcreaterole OR (
+        pg_has_role(r.oid, 'pg_read_all_stats', 'USAGE') AND r.oid NOT IN (TABLE readers))
+        AS is_server_role
+    FROM (SELECT oid FROM logins UNION TABLE readers) candidates
+    LEFT JOIN logins USING (oid) JOIN pg_authid r USING (oid)
+    WHERE is_carried IS NOT FALSE AND rolcanlogin AND NOT rolsuper
+        AND has_database_privilege(r.oid, (SELECT oid FROM db), 'CONNECT')),
+carried(oid) AS (
+    TABLE users UNION SELECT oid FROM clients WHERE NOT is_server_role
+    UNION SELECT roleid FROM pg_auth_members JOIN carried ON member = carried.oid
+        JOIN pg_authid m ON m.oid = member JOIN pg_authid g ON g.oid = roleid
+    WHERE NOT m.rolcreaterole AND NOT g.rolcanlogin
+        AND NOT EXISTS (SELECT FROM tenantshift.roles WHERE role_oid = roleid AND is_disabled)
+        AND NOT EXISTS (
+            SELECT FROM pg_shdepend
+            WHERE (refclassid, refobjid, deptype) = (g.tableoid, roleid, 'o'))),
+kinds(oid, kind) AS (
+    SELECT oid, '{RoleKind.TENANT}' FROM carried
+    UNION ALL SELECT oid, '{RoleKind.SERVER}' FROM clients
+    UNION ALL SELECT member, '{RoleKind.ADMINISTRATOR}' FROM pg_auth_members
+        JOIN pg_authid r ON r.oid = member WHERE rolcreaterole AND roleid IN (TABLE carried))
+SELECT rolname, max(kind), oid IN (TABLE users) AND NOT rolsuper
+FROM kinds JOIN pg_authid r USING (oid) WHERE rolname !~ '^pg_' GROUP BY oid, rolname, rolsuper
 """
 
 # A group that another database already uses is shared, and has other tenants' members too.
-_ADDITIONAL_MEMBERS_QUERY = """
+_ADDITIONAL_MEMBERS_QUERY = f"""
 SELECT format('REVOKE %%I FROM %%I', g.rolname, m.rolname)
 FROM pg_auth_members JOIN pg_authid g ON g.oid = roleid JOIN pg_authid m ON m.oid = member
-WHERE g.rolname = ANY(%s::name[]) AND m.rolname <> ALL(%s::name[]) AND NOT m.rolsuper
+WHERE g.rolname = ANY(%s::name[]) AND m.rolname <> ALL(%s::name[])
+    AND NOT (m.rolsuper OR m.rolcreaterole OR starts_with(m.rolname, '{INTERNAL_ROLE_PREFIX}'))
     AND NOT EXISTS (
         SELECT FROM pg_shdepend
         JOIN pg_database d ON d.oid = dbid OR (classid, objid) = (d.tableoid, d.oid)
         WHERE refclassid = g.tableoid AND refobjid IN (g.oid, m.oid) AND datallowconn)
+"""
+_DISABLED_ROLES_QUERY = """
+SELECT rolname FROM tenantshift.roles JOIN pg_authid ON oid = role_oid
+WHERE is_disabled AND NOT rolcanlogin AND coalesce(rolname = ANY(%s::name[]), true)
 """
 
 
@@ -81,76 +138,123 @@ class DatabaseRoles(Struct, frozen=True):
 
 
 async def read_database_roles(server: PostgresServer, database: str) -> DatabaseRoles:
-    query = "SELECT rolname FROM pg_authid WHERE oid IN (TABLE users) AND NOT rolsuper"
-    privileged_names = await server.fetch_column(_DATABASE_ROLES + query, database)
-    return DatabaseRoles(await _read_required_roles(server, database), privileged_names)
-
-
-async def _read_required_roles(server: PostgresServer, database: str) -> list[Role]:
-    return _convert_roles(await server.fetch_rows(_DATABASE_ROLES + _ROLES_QUERY, database))
+    rows = await server.fetch_rows(_DATABASE_ROLES_QUERY, database)
+    kinds = {name: RoleKind(kind) for name, kind, _ in rows}
+    return DatabaseRoles(
+        [replace(role, kind=kinds[role.name]) for role in await read_roles(server, list(kinds))],
+        sorted(name for name, _, is_privileged in rows if is_privileged),
+    )
 
 
 async def check_roles_unchanged(
     server: PostgresServer, database: str, expected: DatabaseRoles
 ) -> None:
-    """A role that the database no longer requires has lost a membership, or its last object."""
-    previous = {role.name: role for role in expected.roles}
-    current = {role.name: role for role in await _read_required_roles(server, database)}
-    if current.keys() < previous.keys():
-        current = {role.name: role for role in await read_roles(server, list(previous))}
-    for name in sorted(previous | current):
-        if previous.get(name) != current.get(name):
-            raise RefusedError(f'the schema changed during the move: role "{name}"')
+    """New passwords and new roles are no change, because the cutover carries them."""
+    current = await read_roles_by_name(server, [role.name for role in expected.roles])
+    for role in expected.roles:
+        actual = current.get(role.name)
+        if actual:
+            actual = replace(actual, verifier=role.verifier, valid_until=role.valid_until)
+        if role.kind is RoleKind.TENANT and actual != role:
+            raise RefusedError(
+                f'the schema changed during the move: role "{role.name}" of database "{database}"'
+            )
 
 
 async def read_roles(server: PostgresServer, names: list[str] | None = None) -> list[Role]:
     """Return the roles called `names`, with their memberships in each other. None selects all."""
-    selection = """WITH selected AS (
-        SELECT oid FROM pg_authid
-        WHERE coalesce(rolname = ANY(%s::name[]), true) OR rolname ~ '^pg_')
-    """
-    return _convert_roles(await server.fetch_rows(selection + _ROLES_QUERY, names))
-
-
-def _convert_roles(rows: list[tuple[object, ...]]) -> list[Role]:
-    fields = [dict(zip(Role.__struct_fields__, row, strict=True)) for row in rows]
+    rows = await server.fetch_rows(_ROLES_QUERY, names)
+    fields = [dict(zip(Role.__struct_fields__, row, strict=False)) for row in rows]
     return msgspec.convert(fields, list[Role])
 
 
-async def list_roles_needing_equal_verifier(server: PostgresServer) -> list[str]:
-    """PgBouncer has only `OWNER_ROLE`'s password. A hash works only where it is the same."""
-    names = await server.fetch_column(_ROLES_NEEDING_VERIFIER_QUERY)
-    return [name for name in names if name != OWNER_ROLE]
+async def read_roles_by_name(server: PostgresServer, names: list[str]) -> dict[str, Role]:
+    return {role.name: role for role in await read_roles(server, names)}
+
+
+def refuse_conflict(conflict: RoleConflict | None) -> None:
+    if conflict:
+        raise RefusedError(f"on the target, {conflict.problem}: {conflict.fix}")
+
+
+async def list_disabled_roles(server: PostgresServer, names: list[str] | None = None) -> list[str]:
+    """Return those of `names` that an agent has set to NOLOGIN. None selects all."""
+    return await server.fetch_column(_DISABLED_ROLES_QUERY, names)
+
+
+async def plan_role_changes(
+    server: PostgresServer, required: list[Role]
+) -> tuple[dict[str, Role], list[str]]:
+    """Return the missing roles and grants. Refuse a role that differs in more than its password."""
+    existing = await read_roles_by_name(server, [role.name for role in required])
+    disabled = await list_disabled_roles(server, list(existing))
+    for role in required:
+        if role.name in disabled and not role.server_rights:  # An import replaces these fields.
+            fields = {"attributes": role.attributes, "settings": role.settings}
+            existing[role.name] = replace(existing[role.name], **fields)
+        refuse_conflict(role.find_conflict(existing.get(role.name)))
+    missing = {r.name: r for r in required if r.kind is RoleKind.TENANT and r.name not in existing}
+    grants = [
+        grant
+        for role in required
+        if role.name in missing or role.name in existing
+        for grant in _plan_grants(role, existing, set(missing), server.major_version)
+    ]
+    return missing, grants
 
 
 async def provide_roles(server: PostgresServer, required: list[Role]) -> None:
-    """Create the missing roles. Refuse to change one that exists, since other tenants use it."""
-    existing = {role.name: role for role in await read_roles(server, [r.name for r in required])}
-    missing = {role.name: role for role in required if role.name not in existing}
-    needing_verifier = await list_roles_needing_equal_verifier(server)
-    grants = []
-    for role in required:
-        if role.name in existing:
-            _compare_roles(role, existing[role.name], role.name in needing_verifier)
-        for group, options in role.memberships:
-            grant = f"GRANT {quote_identifier(group)} TO {quote_identifier(role.name)}"
-            grant += f" WITH {options}" if options else ""
-            if role.name in missing or group in missing:
-                grants.append(grant)
-            elif (group, options) not in existing[role.name].memberships:
-                raise RefusedError(f'role "{role.name}" lacks a membership on the target: {grant}')
+    missing, grants = await plan_role_changes(server, required)
     if not missing:
         return
     async with server.borrow_session() as session:
         await session.execute("BEGIN")
         for role in missing.values():
             try:
-                await session.execute(*_build_role_statements(role))
+                await session.execute(
+                    *build_role_statements("CREATE", role), *role.parameter_grants
+                )
             except SqlError as error:
                 raise RefusedError(
                     f'the target cannot create role "{role.name}": {error}'
                 ) from None
-        await session.execute(*grants, "COMMIT")
+        await session.execute(*grants, build_tracking_statement(list(missing)), "COMMIT")
+
+
+def _plan_grants(
+    role: Role, existing: dict[str, Role], missing_names: set[str], major_version: int
+) -> list[str]:
+    """Return the memberships to add: only those of a new role, or in a new role."""
+    name, actual, grants = quote_identifier(role.name), existing.get(role.name), []
+    is_compared = actual is not None and role.kind is RoleKind.TENANT and not role.is_superuser
+    for group, options in role.memberships:
+        grant = f"GRANT {quote_identifier(group)} TO {name}"
+        grant += f" WITH {options}" if options else ""
+        if actual is None and group in existing and (rights := existing[group].server_rights):
+            raise RefusedError(
+                f"a move never grants server-wide rights, and on the target {grant} would give "
+                f"{', '.join(rights)}: create role {name} there"
+            )
+        if actual is None or group in missing_names:
+            is_supported = major_version >= 16 or options in ("", "ADMIN OPTION")
+            is_optional = role.kind is not RoleKind.TENANT
+            if not is_optional or (is_supported and actual and "CREATEROLE" in actual.attributes):
+                grants.append(grant)
+        elif is_compared and group not in _list_groups(actual, options):
+            raise RefusedError(f"role {name} lacks a membership on the target: {grant}")
+    if actual and is_compared:
+        for group in sorted(dict(actual.memberships).keys() - dict(role.memberships)):
+            raise RefusedError(
+                f"role {name} has an additional membership on the target: "
+                f"REVOKE {quote_identifier(group)} FROM {name}"
+            )
+    return grants
+
+
+def _list_groups(role: Role, options: str) -> list[str]:
+    """The options of a role with CREATEROLE depend on the version that created its groups."""
+    is_administrator = "CREATEROLE" in role.attributes
+    return [group for group, actual in role.memberships if is_administrator or actual == options]
 
 
 async def refuse_additional_members(server: PostgresServer, required: DatabaseRoles) -> None:
@@ -164,24 +268,28 @@ async def refuse_additional_members(server: PostgresServer, required: DatabaseRo
         )
 
 
-def _compare_roles(expected: Role, actual: Role, needs_equal_verifier: bool) -> None:
-    if conflict := expected.find_conflict(actual, needs_equal_verifier):
-        raise RefusedError(f"on the target, {conflict.problem}: {conflict.fix}")
-    groups = sorted(dict(actual.memberships).keys() - dict(expected.memberships))
-    if groups and not expected.is_superuser:
-        name, group = quote_identifier(expected.name), quote_identifier(groups[0])
-        raise RefusedError(
-            f"role {name} has an additional membership on the target: REVOKE {group} FROM {name}"
-        )
+def build_password_clause(role: Role) -> str:
+    return f"PASSWORD {quote_literal(role.verifier)} VALID UNTIL {quote_literal(role.valid_until)}"
 
 
-def _build_role_statements(role: Role) -> list[str]:
+def build_role_statements(verb: str, role: Role) -> list[str]:
+    """`verb` is CREATE, or ALTER for a role that has the default attributes and no settings."""
     name = quote_identifier(role.name)
-    if role.is_superuser:
-        raise RefusedError(f"the superuser role {name} does not exist on the target: create it")
+    password = build_password_clause(role)
+    if verb == "CREATE":
+        password = password.removesuffix(" VALID UNTIL 'infinity'")
     return [
-        f"CREATE ROLE {name} {role.attributes} PASSWORD {quote_literal(role.verifier)}",
+        f"{verb} ROLE {name} {role.attributes} {password}",
         *(f"ALTER ROLE {name} {build_set_clause(setting)}" for setting in role.settings),
-        *role.parameter_grants,
         *build_annotation_statements(f"ROLE {name}", role.comment, role.security_labels),
     ]
+
+
+def build_tracking_statement(names: list[str]) -> str:
+    """The agent then disables those of `names` that can log in, once no database uses them."""
+    array = f"ARRAY[{', '.join(map(quote_literal, names))}]::name[]"
+    return (
+        "INSERT INTO tenantshift.roles SELECT oid, false FROM pg_authid "
+        f"WHERE rolcanlogin AND rolname = ANY({array}) "
+        "ON CONFLICT (role_oid) DO UPDATE SET is_disabled = false"
+    )

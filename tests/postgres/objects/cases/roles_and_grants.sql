@@ -5,7 +5,6 @@ CREATE ROLE :tenant_readers;
 CREATE ROLE :tenant_migrations ROLE tenant_owner;
 CREATE ROLE ":tenant_Ana ""A""" LOGIN NOINHERIT CONNECTION LIMIT 3 VALID UNTIL '2100-01-01+00' PASSWORD 'md5a3556571e93b0d20722ba62be61e8c2d';
 GRANT :tenant_readers TO ":tenant_Ana ""A""" WITH ADMIN OPTION;
-GRANT pg_monitor TO :tenant_readers;
 DO $$ BEGIN IF current_setting('server_version_num')::int >= 160000 THEN
   EXECUTE 'GRANT :tenant_migrations TO :tenant_readers WITH INHERIT FALSE, SET FALSE';
 END IF; END $$;

@@ -4,6 +4,9 @@
 CREATE ROLE :tenant_auditor BYPASSRLS;
 CREATE ROLE :tenant_guest;
 
+-- target setup
+CREATE ROLE :tenant_auditor BYPASSRLS;
+
 -- setup
 CREATE TABLE document (id serial PRIMARY KEY, is_hidden bool);
 ALTER TABLE document ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;

@@ -1,0 +1,229 @@
+"""Changes a server's roles as tenants arrive and leave.
+
+A role is changed only while no other database uses it, and never if it has server-wide rights.
+One that its last database has left is set to NOLOGIN rather than dropped, which can be undone.
+"""
+
+import asyncio
+from collections.abc import Collection
+
+import structlog
+
+from tenantshift.handoff.ledger import LocalLedger
+from tenantshift.postgres.access.logins import delete_orphaned_logins, record_logins
+from tenantshift.postgres.databases import TEMPLATE_PREFIX, DatabaseNames
+from tenantshift.postgres.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.schema import roles as role_sql
+from tenantshift.postgres.schema.roles import DatabaseRoles
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.protocol.errors import InvalidRequestError, RefusedError
+from tenantshift.protocol.postgres import (
+    OWNER_ROLE,
+    SUPERUSER_ROLE,
+    Role,
+    RoleKind,
+    format_password_key,
+)
+from tenantshift.protocol.types import CopyId
+
+_USING_DATABASES_QUERY = f"""
+WITH RECURSIVE databases AS MATERIALIZED (
+    SELECT oid, datname FROM pg_database
+    WHERE datname <> ALL(%s::name[]) AND NOT starts_with(datname, '{TEMPLATE_PREFIX}')),
+groups(name, oid) AS (
+    SELECT rolname, oid FROM pg_authid WHERE rolname = ANY(%s::name[])
+    UNION SELECT name, roleid FROM pg_auth_members JOIN groups ON member = groups.oid)
+SELECT name, min(datname::text) FROM groups, LATERAL (
+    SELECT oid FROM (
+        SELECT CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END FROM pg_shdepend
+        WHERE refclassid = 'pg_authid'::regclass AND refobjid = groups.oid
+        UNION ALL SELECT setdatabase FROM pg_db_role_setting WHERE setrole = groups.oid
+        UNION ALL SELECT database_oid FROM tenantshift.logins WHERE role_name = name) uses(oid)
+    WHERE (oid IN (SELECT oid FROM databases)) IS TRUE LIMIT 1) used
+JOIN databases ON databases.oid = used.oid GROUP BY name
+"""
+_TRACKED_ROLES_QUERY = """
+SELECT rolname FROM tenantshift.roles JOIN pg_authid ON oid = role_oid
+WHERE NOT is_disabled AND rolcanlogin AND coalesce(rolname = ANY(%s::name[]), true)
+"""
+_FORGET_STATEMENT = """
+DELETE FROM tenantshift.roles WHERE NOT EXISTS (
+    SELECT FROM pg_authid WHERE oid = role_oid AND rolcanlogin <> is_disabled)
+"""
+CLEANUP_INTERVAL_SECONDS = 60.0
+
+logger = structlog.get_logger()
+
+
+async def find_using_databases(
+    server: PostgresServer, names: Collection[str], ignored_databases: Collection[str] = ()
+) -> dict[str, str]:
+    """Return a database that uses each of `names`, where there is one."""
+    query = _USING_DATABASES_QUERY
+    return dict(await server.fetch_rows(query, list(ignored_databases), list(names)))
+
+
+class RoleRegistry:
+    def __init__(self, server: PostgresServer, ledger: LocalLedger, names: DatabaseNames) -> None:
+        self._server = server
+        self._ledger = ledger
+        self._names = names
+        self._lock = asyncio.Lock()
+        self._reserved_names: dict[CopyId, set[str]] = {}  # while the database is being built
+        self._next_cleanup_time = 0.0
+
+    async def run_maintenance(self) -> None:
+        """The cleanup covers a deletion that a crash interrupted, and an operator's changes."""
+        await record_logins(self._server)
+        if (now := asyncio.get_running_loop().time()) >= self._next_cleanup_time:
+            self._next_cleanup_time = now + CLEANUP_INTERVAL_SECONDS
+            await delete_orphaned_logins(self._server)
+            async with self._lock:
+                await self._server.execute(_FORGET_STATEMENT)
+            await self.disable_unused_roles(None)
+
+    async def provide_roles(self, roles: list[Role]) -> None:
+        async with self._lock:
+            await role_sql.provide_roles(self._server, roles)
+
+    async def provide_owner(self, copy: CopyId, name: str, password: str | None) -> None:
+        """Create the role `name` if it is missing."""
+        is_internal = name.startswith(
+            (role_sql.INTERNAL_ROLE_PREFIX, "pg_", format_password_key(""))
+        )
+        if is_internal or name == SUPERUSER_ROLE:
+            raise InvalidRequestError(f"owner={name} is a reserved role name: use another")
+        async with self._lock:
+            self._reserved_names[copy] = {name}
+            if await role_sql.read_roles(self._server, [name]):
+                await self._enable_roles([name])
+                return
+            if password is None:
+                raise RefusedError(
+                    f'the server has no role "{name}": create it there, or store its password '
+                    "with `tenantshift role password`"
+                )
+            async with self._server.borrow_session() as session:
+                verifier = session.compute_verifier(name, password)
+            await role_sql.provide_roles(self._server, [Role(name, "LOGIN", verifier, [], [])])
+
+    async def enable_database_roles(self, database: str) -> None:
+        """An adopted database may use a role that an earlier tenant has left."""
+        required = await role_sql.read_database_roles(self._server, database)
+        async with self._lock:
+            await self._enable_roles(required.privileged_names)
+
+    async def _enable_roles(self, names: list[str]) -> None:
+        if disabled := await role_sql.list_disabled_roles(self._server, names):
+            await self._server.execute(
+                *(f"ALTER ROLE {quote_identifier(name)} LOGIN" for name in disabled),
+                role_sql.build_tracking_statement(disabled),
+            )
+
+    async def import_roles(self, copy: CopyId, required: DatabaseRoles) -> None:
+        """Give the roles of `copy` the definitions and passwords that they have on its source."""
+        async with self._lock:
+            roles = {role.name: role for role in required.roles if role.kind is RoleKind.TENANT}
+            self._reserved_names.setdefault(copy, set()).update(roles)
+            await role_sql.refuse_additional_members(self._server, required)
+            await self._replace_disabled_roles(roles)
+            await role_sql.provide_roles(self._server, required.roles)
+            await self._replace_passwords(copy, roles)
+
+    async def _replace_disabled_roles(self, roles: dict[str, Role]) -> None:
+        if not (names := await role_sql.list_disabled_roles(self._server, list(roles))):
+            return
+        for actual in await role_sql.read_roles(self._server, names):
+            role, name = roles[actual.name], quote_identifier(actual.name)
+            if not (role.server_rights or actual.server_rights):
+                await self._server.execute(
+                    f"ALTER ROLE {name} INHERIT NOCREATEDB CONNECTION LIMIT -1",
+                    f"ALTER ROLE {name} RESET ALL",
+                    *role_sql.build_role_statements("ALTER", role),
+                    role_sql.build_tracking_statement([role.name]),
+                )
+
+    async def _replace_passwords(self, copy: CopyId, roles: dict[str, Role]) -> None:
+        for role in await self._find_outdated_passwords(copy, roles):
+            clause = role_sql.build_password_clause(role)
+            await self._server.execute(f"ALTER ROLE {quote_identifier(role.name)} {clause}")
+            logger.info("password_replaced", copy=str(copy), role=role.name)
+
+    async def _find_outdated_passwords(
+        self, copy: CopyId | None, roles: dict[str, Role]
+    ) -> list[Role]:
+        """Return those of `roles` that have another password here. Refuse one that is in use."""
+        names = [name for name, role in roles.items() if role.needs_equal_password]
+        existing = await role_sql.read_roles(self._server, names) if names else []
+        outdated = [role for role in existing if not role.has_password_of(roles[role.name])]
+        if outdated:
+            databases = await self._find_password_users(copy, [role.name for role in outdated])
+            for actual in outdated:
+                conflict = roles[actual.name].find_password_conflict(
+                    actual, databases.get(actual.name)
+                )
+                role_sql.refuse_conflict(conflict)
+        return [roles[actual.name] for actual in outdated]
+
+    async def check_roles(self, required: DatabaseRoles) -> None:
+        """Raise what `import_roles` would raise now, and change nothing."""
+        await role_sql.refuse_additional_members(self._server, required)
+        await role_sql.plan_role_changes(self._server, required.roles)
+        await self._find_outdated_passwords(None, {role.name: role for role in required.roles})
+
+    async def _find_password_users(self, copy: CopyId | None, names: list[str]) -> dict[str, str]:
+        """A retired copy has no clients. An import from the same source has the same passwords."""
+        copies = self._ledger.state.copies
+        own_move = copies[copy].move if copy and copy in copies else None
+        ignored = {
+            other
+            for other, entry in copies.items()
+            if entry.move
+            and (
+                entry.move.source_copy == other
+                or (own_move and entry.move.source.name == own_move.source.name)
+            )
+        }
+        reserved = {
+            name: self._names.get_name(other)
+            for other, reserved_names in self._get_reservations().items()
+            if other not in ignored
+            for name in reserved_names
+        }
+        ignored_databases = [self._names.get_name(other) for other in ignored]
+        return reserved | await find_using_databases(self._server, names, ignored_databases)
+
+    def _get_reservations(self) -> dict[CopyId, set[str]]:
+        copies = self._ledger.state.copies
+        self._reserved_names = {
+            copy: names
+            for copy, names in self._reserved_names.items()
+            if copy in copies and copies[copy].reservation is not None
+        }
+        return self._reserved_names
+
+    async def release_roles(self, copy: CopyId, was_active: bool) -> list[str]:
+        """Call this before dropping the database, and `disable_unused_roles` with the result after.
+
+        Of an import's roles, only those that an agent has created or enabled are disabled.
+        """
+        required = await role_sql.read_database_roles(self._server, self._names.get_name(copy))
+        if was_active:
+            await self._server.execute(role_sql.build_tracking_statement(required.privileged_names))
+        return [*self._reserved_names.pop(copy, ()), *(role.name for role in required.roles)]
+
+    async def disable_unused_roles(self, names: list[str] | None) -> None:
+        """None selects all roles that tenants have used here."""
+        async with self._lock:
+            unused = set(await self._server.fetch_column(_TRACKED_ROLES_QUERY, names))
+            unused = unused.difference([OWNER_ROLE], *self._get_reservations().values())
+            if unused:
+                unused -= (await find_using_databases(self._server, unused)).keys()
+            for role in await role_sql.read_roles(self._server, list(unused)) if unused else []:
+                if not role.server_rights:
+                    await self._server.execute(
+                        f"ALTER ROLE {quote_identifier(role.name)} NOLOGIN",
+                        "UPDATE tenantshift.roles SET is_disabled = true FROM pg_authid "
+                        f"WHERE oid = role_oid AND rolname = {quote_literal(role.name)}",
+                    )
+                    logger.info("role_disabled", role=role.name)

@@ -1,0 +1,188 @@
+"""Gives a move's target the tenant's roles and passwords, and checks that clients can log in."""
+
+import asyncio
+import contextlib
+import hashlib
+
+from msgspec import Struct
+
+from tenantshift.postgres.access.hba import Login, select_admitted_logins
+from tenantshift.postgres.access.logins import read_logins, record_logins, store_logins
+from tenantshift.postgres.access.registry import RoleRegistry
+from tenantshift.postgres.databases import DatabaseNames
+from tenantshift.postgres.quoting import quote_literal
+from tenantshift.postgres.schema.roles import (
+    DatabaseRoles,
+    check_roles_unchanged,
+    read_database_roles,
+    read_roles_by_name,
+    refuse_conflict,
+)
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.protocol.commands import ServerRequest
+from tenantshift.protocol.errors import RefusedError, StaleEpochError, UnavailableError
+from tenantshift.protocol.network import Network
+from tenantshift.protocol.postgres import RoleKind
+from tenantshift.protocol.server_client import ServerClient
+from tenantshift.protocol.types import CopyId, MoveSpec
+
+REPLY_TIMEOUT_SECONDS = 5.0
+
+# Every table has a row type and an array type. Those count only if a column or function uses them.
+_HAS_OWN_TYPES_QUERY = """
+SELECT EXISTS (
+    SELECT FROM pg_type t LEFT JOIN pg_class c ON c.oid = typrelid
+    WHERE t.oid >= 16384 AND typarray <> 0 AND NOT pg_is_other_temp_schema(typnamespace) AND (
+        typrelid = 0 OR relkind = 'c' OR EXISTS (
+            SELECT FROM pg_depend
+            WHERE refclassid = t.tableoid AND refobjid IN (t.oid, typarray) AND deptype = 'n')))
+"""
+
+
+class TenantAccess(Struct, frozen=True):
+    roles: DatabaseRoles
+    logins: dict[str, bool]  # as from `read_logins`
+    pooler_logins: list[Login]  # those that the source admits
+    original_name: str
+    types_epoch: int  # as in `DatabaseLocation`
+
+
+class ProvideAccess(ServerRequest[None], frozen=True):
+    """Source to target: before the copy, and before the cutover whenever `access` has changed."""
+
+    copy: CopyId
+    access: TenantAccess
+
+
+class AccessExport:
+    """The source's side of one move."""
+
+    def __init__(
+        self, server: PostgresServer, network: Network, names: DatabaseNames, move: MoveSpec
+    ) -> None:
+        self._server = server
+        self._client = ServerClient(network)
+        self._move = move
+        self._entry = names.get_entry(move.source_copy)
+        self._types_epoch: int | None = None
+        self._pooler_addresses: list[str] = []
+        self._sent: TenantAccess | None = None
+        self._is_confirmed = False  # The target has stored `_sent`.
+
+    async def prepare_cutover(self, pooler_addresses: list[str]) -> None:
+        """Call this once the schema is copied, because a later new type rolls the move back."""
+        self._pooler_addresses = [item for item in pooler_addresses if item[0] not in "/@"]  # TCP
+        if self._types_epoch is None:
+            with contextlib.closing(await self._server.open_session(self._entry.name)) as session:
+                has_own_types = await session.fetch_value(_HAS_OWN_TYPES_QUERY)
+            self._types_epoch = self._move.epoch if has_own_types else self._entry.types_epoch
+            self._is_confirmed = False  # The import's database exists only now.
+        await self.send_changes()
+
+    async def send_changes(self) -> None:
+        access, target = await self._read_access(), self._move.target
+        if self._is_confirmed and access == self._sent:
+            return
+        if self._sent:
+            await check_roles_unchanged(self._server, self._entry.name, self._sent.roles)
+        self._sent, self._is_confirmed = access, False
+        request = ProvideAccess(
+            self._move.target_copy, access, server=target.name, incarnation=target.incarnation
+        )
+        await self._client.call(target, request, REPLY_TIMEOUT_SECONDS)
+        self._is_confirmed = True
+
+    async def _read_access(self) -> TenantAccess:
+        server, database = self._server, self._entry.name
+        await record_logins(server)
+        required = await read_database_roles(server, database)
+        roles = {
+            role.name: role
+            for role in required.roles
+            if role.kind is RoleKind.TENANT and role.can_log_in and not role.is_superuser
+        }
+        logins = [Login(name, address) for name in roles for address in self._pooler_addresses]
+        return TenantAccess(
+            required,
+            await read_logins(server, database),
+            await select_admitted_logins(server, database, logins, roles),
+            self._entry.original_name,
+            self._move.epoch if self._types_epoch is None else self._types_epoch,
+        )
+
+    def build_password_check(self) -> list[str]:
+        """Return statements for the handoff's transaction, which fail after a later rotation."""
+        roles = [r for r in self._sent.roles.roles if r.needs_equal_password] if self._sent else []
+        if not roles:
+            return []
+        names = ", ".join(quote_literal(role.name) for role in roles)
+        digest = hashlib.sha256("".join(role.verifier or "" for role in roles).encode()).hexdigest()
+        check = f"""BEGIN
+            IF '\\x{digest}' <> (
+                SELECT sha256(coalesce(string_agg(rolpassword, '' ORDER BY rolname), '')::bytea)
+                FROM pg_authid WHERE rolname = ANY(ARRAY[{names}]::name[]))
+            THEN RAISE 'a password changed during the cutover: move the tenant again';
+            END IF; END"""
+        return [f"DO {quote_literal(check)}"]
+
+
+class AccessImport:
+    """The target's side of one move."""
+
+    def __init__(
+        self, server: PostgresServer, names: DatabaseNames, registry: RoleRegistry, copy: CopyId
+    ) -> None:
+        self._server = server
+        self._names = names
+        self._registry = registry
+        self._copy = copy
+        self._access: TenantAccess | None = None
+        self._lock = asyncio.Lock()
+        self._is_closed = False
+
+    async def provide_access(self, access: TenantAccess) -> None:
+        async with self._lock:
+            if self._is_closed:
+                raise StaleEpochError(f"copy {self._copy} is not being imported")
+            await self._store_access(access)
+
+    async def close(self) -> None:
+        """Return once no request can store the import's name any more."""
+        async with self._lock:
+            self._is_closed = True
+
+    async def _store_access(self, access: TenantAccess) -> None:
+        self._access = None
+        names, copy = self._names, self._copy
+        await names.check_name_unused(access.original_name)
+        await self._registry.import_roles(copy, access.roles)
+        await self._check_logins(access)
+        await store_logins(self._server, names.get_name(copy), access.logins)
+        entry = names.get_entry(copy)
+        await names.store_entry(
+            copy, entry._replace(original_name=access.original_name, types_epoch=access.types_epoch)
+        )
+        self._access = access
+
+    async def verify_access(self) -> None:
+        """Repeat the checks just before the commit point."""
+        if self._access is None:
+            raise UnavailableError(f"copy {self._copy} has not received its roles")
+        await self._check_logins(self._access)
+
+    async def _check_logins(self, access: TenantAccess) -> None:
+        required = access.roles.roles
+        existing = await read_roles_by_name(self._server, [role.name for role in required])
+        for role in required:
+            if role.kind is RoleKind.TENANT and role.name not in existing:
+                raise RefusedError(f'role "{role.name}" was dropped on the target')
+            refuse_conflict(role.find_conflict(existing.get(role.name)))
+            if role.needs_equal_password and not role.has_password_of(existing[role.name]):
+                raise RefusedError(f'the password of role "{role.name}" changed on the target')
+        database, logins = access.original_name, access.pooler_logins
+        admitted = await select_admitted_logins(self._server, database, logins, existing)
+        if login := min(set(logins).difference(admitted), default=None):
+            raise RefusedError(
+                f'pg_hba.conf of the target does not admit role "{login.role}" to database '
+                f'"{database}" from PgBouncer at {login.address}: add a rule, and reload the server'
+            )
