@@ -1,6 +1,7 @@
 """A target's disk is too small for a drain. These tests mount a tmpfs, which needs root."""
 
 from tenantshift.verification.polling import wait_until
+from tests.support.cluster import BULK_FILE_COUNT, COPY_FAILPOINT
 from tests.support.mounts import limit_free_space, mount_data_directory
 
 
@@ -21,3 +22,17 @@ def test_drain_passes_over_a_full_disk_whose_tenants_keep_writing(create_cluster
         (problem,) = wait_until(lambda: cluster.run_json("status")["problems"], "status reports it")
         assert "the disk of db-1-0" in problem
         assert "Next: add disk space" in problem
+
+
+def test_running_import_rolls_back_when_its_disk_fills(create_cluster):
+    cluster = create_cluster(2, start=False, app_server_count=0)
+    with mount_data_directory(cluster, "db-1-0") as disk, cluster:
+        (tenant,) = cluster.create_tenants("db-0", file_count=BULK_FILE_COUNT)
+        with cluster.pause_operation_at(COPY_FAILPOINT, "move", tenant, "--to=db-1") as operation:
+            limit_free_space(disk, 1 << 20)
+            wait_until(lambda: cluster.list_moves()[0]["error"], "the move is being aborted")
+        operation.assert_ends_in("failed")
+        (move,) = cluster.list_moves()
+        assert move["failure_cause"] == "target"
+        assert "disk is full" in move["error"]
+        cluster.assert_converged()

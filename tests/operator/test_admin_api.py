@@ -135,6 +135,8 @@ def test_metrics_cover_the_alert_rules_and_name_no_tenant(cluster, pytestconfig)
     rules = (pytestconfig.rootpath / "deploy" / "alerts.yml").read_text()
     exported_names = set(re.findall(r"^\w+", metrics, re.MULTILINE))
     assert set(re.findall(r"tenantshift_\w+", rules)) <= exported_names
+    # `increase()` would miss the first rollbacks of a series that did not exist.
+    assert 'tenantshift_moves_total{phase="rolled_back",strategy="stream"} 0' in metrics
     assert not any(tenant in metrics for tenant in cluster.tenants)
 
 

@@ -2,8 +2,11 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import MoveWaitingError
+from tenantshift.protocol.server_problems import iterate_server_problems
 from tests.simulation.operations.region import simulate_region
 from tests.simulation.operations.test_failed_moves import DRAIN, fail_copies
 
@@ -68,6 +71,9 @@ async def test_nearly_full_budget_and_dead_server_are_problems(region):
     file_count = (await region.get_server_fields("file_count"))[0]
     await region.update_server("db-0", file_budget=file_count + 5)
     assert (await get_problems(region)).keys() == {"file_budget_nearly_full"}
+    view = await region.call_admin(lambda api: api.servers.get_server("db-0"))
+    (exceeded,) = iterate_server_problems(replace(view, file_count=view.file_budget + 1))
+    assert (exceeded.kind, exceeded.is_critical) == ("file_budget_exceeded", True)
     region.members[0].kill()
     await asyncio.sleep(5)
     assert (await get_problems(region))["server_unavailable"].is_critical

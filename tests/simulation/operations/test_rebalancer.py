@@ -73,3 +73,13 @@ async def test_dead_target_does_not_stop_rebalancing(region):
     region.handle_failpoint = lambda *_: None
     region.members[1].start()
     await asyncio.sleep(10)
+
+
+@simulate_region([0, 4], file_budget=200, orchestrator_settings=ENABLED)
+async def test_cooldown_does_not_keep_tenants_on_a_server_that_is_about_to_fill(region):
+    for index in range(4):
+        await region.run_operation(MoveSpec(tenant=f"t1-{index}", target="db-0"))
+    for index in range(260):
+        await region.write_row((f"t1-{index % 4}", f"table-{index}", b"key"))
+        await asyncio.sleep(0.5)
+    assert 0 not in await region.get_server_fields("tenant_count")
