@@ -29,7 +29,7 @@ async def read_receiver_state(connection):
     with contextlib.closing(PostgresServer(parameters, 15, generation)) as server:
         session = await server.open_session("postgres")
         stream = ChangeStream(server, await server.open_session("postgres", replication="database"))
-        await stream.start()
+        await stream.try_start(timeout_seconds=45)
         await stream.begin_snapshot(session)
         (await stream.read_changes(session, {})).close()
         await stream.send_status()

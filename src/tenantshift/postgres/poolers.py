@@ -41,9 +41,6 @@ class PoolerClient:
         self._preferred_sidecars: dict[PoolerInstance, str] = {}
         self._waiting_since: dict[CopyId, float] = {}  # by the target's copy
 
-    async def find_sidecars(self, tenant: str) -> list[str]:
-        return []
-
     async def prepare_cutover(self, move: MoveSpec) -> list[str]:
         """Return the IP address from which each serving PgBouncer reaches the target.
 
@@ -64,7 +61,7 @@ class PoolerClient:
         self._waiting_since.pop(move.target_copy, None)
         return replies
 
-    async def pause_tenant(self, sidecars: list[str], move: MoveSpec, grace_seconds: float) -> None:
+    async def pause_tenant(self, move: MoveSpec, grace_seconds: float) -> None:
         request = PauseTenant(move.source_copy, move.source, grace_seconds)
         timeout_seconds = grace_seconds + REQUEST_TIMEOUT_SECONDS
         if not all(await self._call_poolers(move, request, timeout_seconds)):

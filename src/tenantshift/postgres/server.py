@@ -64,8 +64,6 @@ class PostgresServer:
         """Return a session that the caller closes."""
         session = await self._connect(dbname=database, client_encoding=encoding, **parameters)
         try:
-            if self.major_version >= 17:  # An older server would reject it as a start-up option.
-                await session.execute("SET transaction_timeout = 0")
             async with self.borrow_session() as maintenance:
                 await self.check_generation(maintenance)
         except BaseException:
@@ -118,6 +116,8 @@ class PostgresServer:
         """Run `pg_dump` or `psql`, with the password in its environment, and return its output."""
         # A dump sets its own path, but the script of postgis_topology returns to this one.
         options = f"{SESSION_OPTIONS} -c search_path=public"
+        if self.major_version >= 17:
+            options += " -c transaction_timeout=0"
         parameters = self._parameters | {"dbname": database, "options": options}
         password = parameters.pop("password", None)
         process = await asyncio.create_subprocess_exec(

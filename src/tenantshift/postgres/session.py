@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
-from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import psycopg
@@ -57,8 +57,18 @@ SESSION_OPTIONS = " ".join(f"-c {name}={value}" for name, value in _SETTINGS.ite
 """Start-up options take precedence over the settings of a tenant's database."""
 
 
+def embed_bytes(text: bytes) -> str:
+    """Return a part of a statement that reaches the server as exactly `text`.
+
+    Python's codecs lack some characters of the server's encodings, so values are never decoded.
+    """
+    return text.decode("ascii", "surrogateescape")
+
+
 class SqlError(RefusedError):
     """The server rejected a statement, which therefore had no effect."""
+
+    sqlstate: str | None = None
 
 
 class SessionLostError(UnavailableError):
@@ -87,7 +97,14 @@ class Session:
         except psycopg.Error as error:
             cause = describe_error(error)
             raise SessionLostError(f"cannot connect to PostgreSQL: {cause}") from None
-        return cls(connection)
+        session = cls(connection)
+        try:
+            if session.major_version >= 17:  # An older server would reject it as a start-up option.
+                await session.execute("SET transaction_timeout = 0")
+        except BaseException:
+            session.close()
+            raise
+        return session
 
     @property
     def is_idle(self) -> bool:
@@ -115,17 +132,22 @@ class Session:
         except psycopg.Error as error:
             message = describe_error(error)
             if error.diag.severity_nonlocalized == "ERROR":
-                raise SqlError(message) from None
+                rejection = SqlError(message)
+                rejection.sqlstate = error.sqlstate
+                raise rejection from None
             raise SessionLostError(f"lost the connection to PostgreSQL: {message}") from None
         finally:
             self._operation_count -= 1
             if self._is_aborted:
                 self.close()
 
+    def _encode_statements(self, statements: Sequence[str]) -> bytes:
+        return ";\n".join(statements).encode(self.info.encoding, "surrogateescape")
+
     async def execute(self, *statements: str) -> None:
         """Run `statements` in one round trip, and in one transaction unless they control it."""
         with self._run_operation():
-            await self._connection.execute(";\n".join(statements))
+            await self._connection.execute(self._encode_statements(statements))
 
     async def commit_durably(self, *statements: str) -> None:
         """Like `execute`, but return only once the disk and the synchronous standbys have it."""
@@ -159,29 +181,27 @@ class Session:
             async with self._connection.cursor().copy(statement) as copy:
                 await copy.write(data)
 
-    async def copy_out(self, statement: str) -> AsyncIterator[bytes]:
-        """Yield whole rows, about `COPY_CHUNK_BYTES` at a time."""
-        await self.start_copy(statement)
-        chunk = bytearray()
-        while rows := await self.read_copy_messages():
-            chunk += b"".join(rows)
-            if len(chunk) >= COPY_CHUNK_BYTES:
-                yield bytes(chunk)
-                chunk.clear()
-        if chunk:
-            yield bytes(chunk)
-
     # psycopg's own COPY interface awaits once per row, and rejects the replication protocol.
 
-    async def start_copy(self, statement: str) -> None:
-        """Start `COPY ... TO STDOUT` or `START_REPLICATION`."""
+    async def start_copy(self, *statements: str) -> None:
+        """Send `statements`, which include `COPY ... TO STDOUT` or `START_REPLICATION`."""
         with self._run_operation():
-            await send_query(self._connection, statement.encode(self.info.encoding))
-            await read_result(self._connection)
-            self._is_copy_finished = False
+            await send_query(self._connection, self._encode_statements(statements))
+            await self._skip_to_copy()
+
+    async def _skip_to_copy(self) -> None:
+        try:
+            while (result := await read_result(self._connection)) is not None:
+                if result.status in (pq.ExecStatus.COPY_OUT, pq.ExecStatus.COPY_BOTH):
+                    break
+        except psycopg.Error as error:
+            if error.diag.severity_nonlocalized == "ERROR":
+                await read_result(self._connection)  # The session is then usable again.
+            raise
+        self._is_copy_finished = result is None
 
     async def read_copy_messages(self) -> list[memoryview]:
-        """Return at least one message, or none at the end of the copy."""
+        """Return at least one message, all of one statement, or none after the last statement."""
         messages: list[memoryview] = []
         size_bytes, get_copy_data = 0, self._pgconn.get_copy_data
         await asyncio.sleep(0)  # A fast server would otherwise starve the other tasks.
@@ -191,13 +211,12 @@ class Session:
                 if length > 0:
                     messages.append(message)
                     size_bytes += length
-                elif length < 0:
-                    self._is_copy_finished = True
-                    while await read_result(self._connection):
-                        pass
-                elif messages:
+                    continue
+                if length < 0:
+                    await self._skip_to_copy()
+                if messages:
                     break
-                else:
+                if length == 0:
                     await receive_input(self._connection)
         return messages
 

@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Collection, Mapping, Sequence
 from typing import NamedTuple
 
 from tenantshift.concurrency.tasks import gather_all
+from tenantshift.postgres.confinement import run_tenant_code
 from tenantshift.postgres.schema.settings import build_setting_statement, read_owner_settings
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session, SqlError
@@ -19,7 +20,7 @@ from tenantshift.protocol.errors import FailureCause, RefusedError
 
 # Each entry of such an index is a function of one stored row, computed by PostgreSQL's own code.
 # The operator classes of arrays, ranges and records call those of their elements.
-_IS_INDEPENDENT_OF_BUILD_TIME = r"""
+IS_INDEPENDENT_OF_BUILD_TIME = r"""
 indexprs IS NULL
 AND (indpred IS NULL OR indpred::text !~ '\{(?!(VAR|NULLTEST|BOOLEXPR|BOOLEANTEST) )')
 AND indclass::oid[] <@ ARRAY(
@@ -28,13 +29,17 @@ AND indclass::oid[] <@ ARRAY(
     WHERE oc.oid < 16384 AND amname IN ('btree', 'hash')
         AND (typtype <> 'p' OR t.oid = 'anyenum'::regtype))
 """
+# A write evaluates parts of the expressions of a live index, even one that is not ready. Sessions
+# reread a table's list of indexes only when its own row changes.
 _SUSPEND_STATEMENT = f"""
-UPDATE pg_index SET indisready = false, indisvalid = false FROM pg_class c
+WITH suspended AS (
+UPDATE pg_index SET indislive = false, indisready = false, indisvalid = false FROM pg_class c
 WHERE c.oid = indexrelid AND relkind = 'i' AND c.oid >= 16384 AND relpersistence <> 't'
     AND relnamespace <> 'pg_toast'::regnamespace
     AND coalesce(indrelid = ANY(%s::regclass[]), true)
-    AND (indrelid = ANY(%s::regclass[]) OR NOT ({_IS_INDEPENDENT_OF_BUILD_TIME}))
-RETURNING indexrelid
+    AND (indrelid = ANY(%s::regclass[]) OR NOT ({IS_INDEPENDENT_OF_BUILD_TIME}))
+RETURNING indrelid)
+UPDATE pg_class SET relchecks = relchecks WHERE oid IN (TABLE suspended) RETURNING oid
 """
 _INTERPRETED_FUNCTIONS = """
 SELECT p.oid FROM pg_proc p JOIN pg_language l ON l.oid = prolang
@@ -100,10 +105,16 @@ class IndexBuilder:
             self.has_suspended_indexes = True
 
     async def build_indexes(
-        self, admin_session: Session, build_sessions: Sequence[Session]
+        self,
+        admin_session: Session,
+        build_sessions: Sequence[Session],
+        analyzed_tables: Collection[str] = (),
     ) -> None:
-        """Build every suspended index. All rows must be committed, and all sessions idle."""
-        if not self.has_suspended_indexes:
+        """Build every suspended index, and then analyze `analyzed_tables`.
+
+        All rows must be committed, and all sessions idle.
+        """
+        if not self.has_suspended_indexes and not analyzed_tables:
             return
         settings = await read_owner_settings(self._server, self._database)
         rows = await admin_session.fetch_rows(_SUSPENDED_INDEXES_QUERY)
@@ -114,11 +125,17 @@ class IndexBuilder:
             while remaining_names:
                 await _build_index(session, remaining_names.popleft(), settings)
 
+        async def analyze_remaining_tables(session: Session) -> None:
+            while remaining_names:
+                await _analyze_table(session, remaining_names.popleft(), settings)
+
         async with _adjust_catalogs(admin_session, settings["search_path"]):
             await gather_all(map(build_remaining_indexes, build_sessions))
             # A query locks every index of its tables, so concurrent builds could deadlock.
             remaining_names.extend(index.name for index in indexes if index.may_read_tables)
             await build_remaining_indexes(build_sessions[0])
+            remaining_names.extend(sorted(analyzed_tables))
+            await gather_all(map(analyze_remaining_tables, build_sessions))
         self.has_suspended_indexes = False
 
 
@@ -131,13 +148,17 @@ async def _adjust_catalogs(admin_session: Session, search_path: str) -> AsyncIte
     await admin_session.execute(*(reverse for _, reverse in adjustments))
 
 
+async def _analyze_table(session: Session, name: str, settings: Mapping[str, str]) -> None:
+    """An expression that fails here would also fail in autovacuum, so the move continues."""
+    with contextlib.suppress(SqlError):
+        setting_statement = build_setting_statement(settings, is_local=True)
+        await run_tenant_code(session, f"table {name}", setting_statement, f"ANALYZE {name}")
+
+
 async def _build_index(session: Session, name: str, settings: Mapping[str, str]) -> None:
     try:
-        await session.execute(
-            "SET LOCAL session_replication_role = replica",  # No event trigger fires.
-            build_setting_statement(settings, is_local=True),
-            f"REINDEX INDEX {name}",
-        )
+        setting_statement = build_setting_statement(settings, is_local=True)
+        await run_tenant_code(session, f"index {name}", setting_statement, f"REINDEX INDEX {name}")
     except SqlError as error:
         # IVFFlat needs the memory that the session which created the index had.
         match = _REQUIRED_MEMORY.search(str(error))

@@ -1,11 +1,15 @@
-"""The relations that store rows, and the SQL that reads, replaces and hashes those rows."""
+"""The relations that store rows, and the form in which each column's values travel."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection
+from typing import Literal
 
 import msgspec
 from msgspec import Struct
 
 from tenantshift.postgres.session import Session
+
+ALL_ROWS = "true"
+COMPILED_LANGUAGES = "(SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal'))"
 
 _STORED_RELATIONS = "c.relkind IN ('r', 'm') AND c.relpersistence <> 't' AND c.oid >= 16384"
 
@@ -14,82 +18,118 @@ SELECT format('%I.%I', nspname, relname), concat_ws(' ', c.xmin, relfilenode)
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE {_STORED_RELATIONS}
 """
 
-# A function in an index or a generated column may rely on the path that the application has.
-_OWNER_SEARCH_PATH = """
-SELECT replace(coalesce((
-    SELECT substr(setting, length('search_path=') + 1)
-    FROM pg_db_role_setting, unnest(setconfig) setting
-    WHERE starts_with(setting, 'search_path=')
-        AND setdatabase IN (0, d.oid) AND setrole IN (0, datdba)
-    ORDER BY setrole DESC, setdatabase DESC LIMIT 1), '"$user", public'),
-    '"$user"', datdba::regrole::text)
-FROM pg_database d WHERE datname = current_database()
+_SIZES_QUERY = """
+SELECT name, heap_bytes / current_setting('block_size')::int,
+    heap_bytes + CASE WHEN heap_bytes > 0
+        THEN coalesce(pg_relation_size(reltoastrelid), 0) ELSE 0 END,
+    relispopulated
+FROM unnest(%s::text[]) name JOIN pg_class c ON c.oid = name::regclass,
+    coalesce(pg_relation_size(c.oid), 0) heap_bytes
 """
 
-# Each row has a table, a statement that lets the copy write to it, and the statement's reverse.
-_WRITE_ADJUSTMENTS = f"""
-SELECT oid, format('ALTER TABLE ONLY %s DISABLE %s', oid::regclass, name),
-    format('ALTER TABLE ONLY %s ENABLE %s %s', oid::regclass,
-           CASE mode WHEN 'A' THEN 'ALWAYS' ELSE 'REPLICA' END, name)
-    FROM (SELECT tgrelid, format('TRIGGER %I', tgname), tgenabled FROM pg_trigger
-          UNION ALL SELECT ev_class, format('RULE %I', rulename), ev_enabled FROM pg_rewrite
-         ) fired_on_replica(oid, name, mode) WHERE mode IN ('A', 'R')
--- A stored row can fail a check that is NOT VALID, reads another table or reads the clock.
-UNION ALL SELECT oid, format(statement, 0, oid::regclass),
-    format(statement, relchecks, oid::regclass)
-    FROM pg_class, concat('UPDATE pg_class SET relchecks = %s WHERE oid = %L::regclass') statement
-    WHERE relchecks > 0
--- A published table without a replica identity rejects DELETE.
-UNION ALL SELECT oid, format(statement, oid::regclass, 'FULL'),
-    format(statement, oid::regclass, CASE relreplident WHEN 'n' THEN 'NOTHING' ELSE 'DEFAULT' END)
-    FROM pg_class, concat('ALTER TABLE ONLY %s REPLICA IDENTITY %s') statement
-    WHERE relkind = 'r' AND relreplident IN ('d', 'n') AND oid NOT IN (SELECT oid FROM keys)
-        AND EXISTS (SELECT FROM pg_publication WHERE pubdelete)
-UNION ALL SELECT DISTINCT part.refobjid,
-    format('SELECT set_config(%L, %L, false)', 'search_path', ({_OWNER_SEARCH_PATH})),
-    'RESET search_path'
-    FROM pg_depend part JOIN pg_depend call USING (classid, objid)
-    WHERE part.refclassid = 'pg_class'::regclass AND call.refclassid = 'pg_proc'::regclass
-        AND classid IN ('pg_class'::regclass, 'pg_attrdef'::regclass)
-"""
-
-_TABLES_QUERY = f"""
-WITH RECURSIVE columns AS (
-    SELECT attrelid AS oid, json_agg(json_build_array(
-        quote_ident(attname), format_type(atttypid, atttypmod), attgenerated <> '')
-        ORDER BY attnum) AS items
-    FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
-    WHERE {_STORED_RELATIONS} AND attnum > 0 AND NOT attisdropped GROUP BY 1),
+BASE_TYPES = """
 domains(type_id, base_id) AS (
     SELECT d.oid, b.oid FROM pg_type d JOIN pg_type b ON b.oid = d.typbasetype
     WHERE d.typtype = 'd' AND b.typtype <> 'd'
-    UNION ALL SELECT oid, base_id FROM pg_type JOIN domains ON typbasetype = type_id),
-keys AS (
-    SELECT indrelid AS oid, json_agg(json_build_array(
-        quote_ident(attname),
-        format_type(coalesce((SELECT base_id FROM domains WHERE type_id = atttypid), atttypid), -1),
-        (SELECT format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname)
-         FROM pg_opclass oc
-         JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy)
-                       = (opcfamily, opcintype, opcintype, 3)
-         JOIN pg_operator o ON o.oid = amopopr WHERE oc.oid = indclass[position]),
-        coalesce('COLLATE ' || nullif(indcollation[position], 0)::regcollation, ''))) AS items
+    UNION ALL SELECT oid, base_id FROM pg_type JOIN domains ON typbasetype = type_id)
+"""
+"""A recursive common table expression with the type that each domain is finally based on."""
+
+# The binary form of an array or a record contains the OIDs of its elements' types. That of another
+# extension's type may contain OIDs too. The text form of xml omits its declaration, and that of
+# tsquery its parentheses.
+_TYPE_FORMS = """
+type_parts(type_id, part_id) AS (
+    SELECT DISTINCT type_id, type_id FROM attributes
+    UNION SELECT type_id, part.id FROM type_parts JOIN pg_type t ON t.oid = part_id, LATERAL (
+        SELECT unnest(ARRAY[typbasetype, typelem])
+        UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)
+        UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
+    ) part(id) WHERE part.id <> 0),
+type_forms AS (
+    SELECT type_id, format_type(type_id, -1) AS type_name,
+        NOT bool_or(t.oid IN ('xml'::regtype, 'tsquery'::regtype)) AS has_exact_text,
+        CASE WHEN type_id IN ('xml'::regtype, 'xml[]'::regtype) THEN 'xml'
+        WHEN bool_and(typsend::oid <> 0 AND typreceive::oid <> 0 AND typelem < 10000 AND CASE
+            WHEN typtype <> 'b' THEN typtype IN ('e', 'r', 'm')
+            WHEN t.oid < 10000 THEN typname !~ '^(reg|xml$|int2vector$|oidvector$)'
+            ELSE EXISTS (
+                SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+                WHERE (classid, objid, deptype) = ('pg_type'::regclass, t.oid, 'e') AND extname
+                    IN ('citext', 'cube', 'hstore', 'ltree', 'postgis', 'vector')) END)
+        THEN 'binary' ELSE 'text' END AS form
+    FROM type_parts JOIN pg_type t ON t.oid = part_id GROUP BY 1)
+"""
+
+# These operator classes hash an OID, so a row can belong to another partition on the target.
+# Routing it there must evaluate no expression, and must not write to a foreign table.
+_ROUTED_PARTITIONS = """
+routed AS (
+    SELECT DISTINCT ON (relid) relid::oid AS oid, partrelid::regclass::text AS parent
+    FROM pg_partitioned_table p, pg_partition_tree(partrelid)
+    WHERE partstrat = 'h' AND EXISTS (
+        SELECT FROM pg_opclass oc JOIN pg_type t ON t.oid = opcintype
+        WHERE oc.oid = ANY(partclass) AND (typtype = 'p' OR typname = 'oid'))
+    AND NOT EXISTS (
+        SELECT FROM pg_partition_tree(p.partrelid) tree JOIN pg_class c ON c.oid = tree.relid
+        LEFT JOIN pg_partitioned_table below ON below.partrelid = c.oid
+        WHERE relkind = 'f' OR below.partexprs IS NOT NULL)
+    ORDER BY relid, level DESC)
+"""
+
+_KEYS = f"""
+unique_keys AS (
+    SELECT indrelid AS oid, indexrelid, indisprimary, indimmediate AND CASE relreplident
+            WHEN 'i' THEN indisreplident WHEN 'd' THEN indisprimary ELSE relreplident = 'f' END
+        AS is_logged,
+        json_agg(json_build_array(
+            quoted_name, type_name,
+            format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname),
+            coalesce('COLLATE ' || nullif(indcollation[position], 0)::regcollation::text, '')))
+        AS items
     FROM pg_index JOIN pg_class c ON c.oid = indrelid
     CROSS JOIN generate_series(0, indnkeyatts - 1) position
-    JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[position]
-    WHERE {_STORED_RELATIONS} AND indimmediate AND CASE relreplident
-        WHEN 'i' THEN indisreplident WHEN 'n' THEN false ELSE indisprimary END
-    GROUP BY 1),
-adjustments AS (
-    SELECT oid, json_agg(json_build_array(statement, reverse)) AS items
-    FROM ({_WRITE_ADJUSTMENTS}) a(oid, statement, reverse) GROUP BY 1)
+    JOIN attributes ON attrelid = indrelid AND attnum = indkey[position]
+    JOIN type_forms USING (type_id)
+    JOIN pg_opclass oc ON oc.oid = indclass[position]
+    JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy)
+                  = (opcfamily, opcintype, opcintype, 3)
+    JOIN pg_operator o ON o.oid = amopopr JOIN pg_proc p ON p.oid = oprcode
+    WHERE indisunique AND NOT indisexclusion AND indisvalid AND indpred IS NULL
+        AND attnotnull AND has_exact_text AND prolang IN {COMPILED_LANGUAGES}
+        AND (indrelid NOT IN (SELECT oid FROM routed) OR pg_partition_root(indrelid) IN (
+            SELECT indrelid FROM pg_index root
+            WHERE root.indexrelid = pg_partition_root(pg_index.indexrelid)))
+        AND (indisprimary OR indrelid NOT IN (
+            SELECT conrelid FROM pg_constraint WHERE contype = 'n' AND NOT convalidated))
+    GROUP BY 1, 2, 3, 4, indnkeyatts HAVING count(*) = indnkeyatts),
+keys AS (
+    SELECT DISTINCT ON (oid) * FROM unique_keys
+    ORDER BY oid, is_logged DESC, indisprimary DESC, indexrelid)
+"""
+
+_TABLES_QUERY = f"""
+WITH RECURSIVE {BASE_TYPES},
+attributes AS (
+    SELECT attrelid, attnum, attname, attnotnull, attgenerated,
+        -- A name can be a keyword of the target's version.
+        concat('"', replace(attname::text, '"', '""'), '"') AS quoted_name,
+        coalesce(base_id, atttypid) AS type_id
+    FROM pg_attribute JOIN pg_class c ON c.oid = attrelid LEFT JOIN domains ON type_id = atttypid
+    WHERE {_STORED_RELATIONS} AND attnum > 0 AND NOT attisdropped AND attgenerated <> 'v'),
+{_TYPE_FORMS}, {_ROUTED_PARTITIONS}, {_KEYS},
+columns AS (
+    SELECT attrelid AS oid, bool_or(attgenerated <> '') AS has_generated_column,
+        json_agg(json_build_array(quoted_name, type_name, form, has_exact_text)
+                 ORDER BY attname) AS items
+    FROM attributes JOIN type_forms USING (type_id) GROUP BY 1)
 SELECT coalesce(json_agg(json_strip_nulls(json_build_object(
     'name', format('%I.%I', nspname, relname),
     'columns', columns.items,
     'key', keys.items,
-    'write_adjustments', adjustments.items,
-    'size_bytes', pg_relation_size(c.oid) + CASE WHEN pg_relation_size(c.oid) > 0
-        THEN coalesce(pg_relation_size(reltoastrelid), 0) ELSE 0 END,
+    'is_key_logged', keys.is_logged,
+    'routing_parent', routed.parent,
+    'has_generated_column', has_generated_column,
     'is_logged', relpersistence = 'p',
     'is_materialized_view', relkind = 'm',
     'is_extension_member', c.oid IN (
@@ -98,18 +138,20 @@ SELECT coalesce(json_agg(json_strip_nulls(json_build_object(
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 LEFT JOIN columns ON columns.oid = c.oid
 LEFT JOIN keys ON keys.oid = c.oid
-LEFT JOIN adjustments ON adjustments.oid = c.oid
+LEFT JOIN routed ON routed.oid = c.oid
 WHERE {_STORED_RELATIONS}
 """
-
-Literals = tuple[str, ...]
-"""The SQL literals of one row or key."""
 
 
 class Column(Struct, frozen=True, array_like=True):
     name: str
-    type_name: str
-    is_generated: bool = False
+    type_name: str  # never a domain
+    form: Literal["binary", "text", "xml"] = "binary"  # xml travels as its stored text
+    has_exact_text: bool = True  # whether the type's input function reverses its output function
+
+    @property
+    def transfer_type(self) -> str:
+        return self.type_name if self.form == "binary" else "text"
 
 
 class KeyColumn(Struct, frozen=True, array_like=True):
@@ -119,91 +161,55 @@ class KeyColumn(Struct, frozen=True, array_like=True):
     collate_clause: str = ""
 
 
-class WriteAdjustment(Struct, frozen=True, array_like=True):
-    """Runs on the target around each write to a table."""
+class TableSize(Struct, frozen=True, array_like=True):
+    page_count: int = 0
+    size_bytes: int = 0  # with TOAST
+    is_populated: bool = True  # false for a materialized view WITH NO DATA
 
-    statement: str
-    reverse_statement: str
 
-
-class Table(Struct, frozen=True):
+class Table(Struct, frozen=True, omit_defaults=True):
     """A table, partition or materialized view. All names are quoted."""
 
     name: str
-    columns: list[Column] = []
-    key: list[KeyColumn] = []  # empty unless the change stream identifies updated rows
-    write_adjustments: list[WriteAdjustment] = []
-    size_bytes: int = 0  # with TOAST
+    columns: list[Column] = []  # the stored ones, in an order that all partitions share
+    key: list[KeyColumn] = []  # unique and never NULL
+    is_key_logged: bool = False  # whether the change stream has the old key of each change
+    routing_parent: str | None = None  # the target stores the rows through this partitioned table
+    size: TableSize = TableSize()
+    has_generated_column: bool = False
     is_logged: bool = True
     is_materialized_view: bool = False
     is_extension_member: bool = False  # the extension's script may have inserted rows
+    row_filter: str = ALL_ROWS
+    after_insert: str = ""  # a statement that reads the affected rows from `changed`
+    after_delete: str = ""
 
     @property
-    def stored_columns(self) -> list[Column]:
-        return [column for column in self.columns if not column.is_generated]
+    def target_name(self) -> str:
+        return self.routing_parent or self.name
 
-    def build_key_condition(self, keys: Iterable[Literals]) -> str:
-        comparisons = " AND ".join(
-            f"t.{c.name}::{c.type_name} {c.equality_operator} k.{c.name} {c.collate_clause}"
-            for c in self.key
-        )
-        return f"EXISTS (SELECT FROM ({_build_values(self.key, keys)}) k WHERE {comparisons})"
+    @property
+    def is_binary(self) -> bool:
+        return all(column.form == "binary" for column in self.columns)
 
-    def build_key_hash(self) -> str:
-        return _build_row_hash(self.key)
-
-    def build_delete(self, condition: str) -> str:
-        return f"DELETE FROM ONLY {self.name} t WHERE {condition}"
-
-    def build_copy_out(self, condition: str) -> str:
-        columns = _join_names(self.stored_columns)
-        return f"COPY (SELECT {columns} FROM ONLY {self.name} t WHERE {condition}) TO STDOUT"
-
-    def build_copy_in(self) -> str:
-        return f"COPY {self.name} FROM STDIN"
-
-    def build_digest_query(self, condition: str) -> str:
-        return _build_digest_query(self.columns, f"ONLY {self.name} t WHERE {condition}")
-
-    def build_append(self, rows: Iterable[Literals]) -> tuple[str, str]:
-        """Return a query for the digest of `rows`, and an INSERT that returns the same digest."""
-        columns = self.stored_columns
-        values = _build_values(columns, rows)
-        digest_query = _build_digest_query(columns, "t")
-        insert = (
-            f"INSERT INTO {self.name} ({_join_names(columns)}) OVERRIDING SYSTEM VALUE {values}"
-        )
-        return (
-            f"WITH t AS ({values}) {digest_query}",
-            f"WITH t AS ({insert} RETURNING *) {digest_query}",
-        )
-
-
-def _join_names(columns: Iterable[Column | KeyColumn]) -> str:
-    return ", ".join(column.name for column in columns)
-
-
-def _build_values(columns: Sequence[Column | KeyColumn], rows: Iterable[Literals]) -> str:
-    """The casts of the first row give the other rows' literals their types."""
-    first_row, *other_rows = rows
-    casts = tuple(f"{v}::{column.type_name}" for v, column in zip(first_row, columns, strict=True))
-    values = "), (".join(map(", ".join, (casts, *other_rows)))
-    return f"SELECT * FROM (VALUES ({values})) v({_join_names(columns)})"
-
-
-def _build_row_hash(columns: Iterable[Column | KeyColumn]) -> str:
-    return f'hashtextextended(ROW({_join_names(columns)})::text COLLATE "C", 0)'
-
-
-def _build_digest_query(columns: list[Column], source: str) -> str:
-    """The digest is independent of the order of the rows."""
-    row_hash = _build_row_hash(columns)
-    return f"SELECT count(*) || ' rows, hash ' || coalesce(sum({row_hash}), 0) FROM {source}"
+    @property
+    def is_streamed(self) -> bool:
+        """Whether the change stream identifies its changed rows, or its inserted values."""
+        if self.key:
+            return self.is_logged and self.is_key_logged
+        return self.is_logged and all(column.has_exact_text for column in self.columns)
 
 
 async def read_tables(session: Session) -> dict[str, Table]:
+    """Return the tables without their sizes."""
     tables = msgspec.json.decode(await session.fetch_value(_TABLES_QUERY), type=list[Table])
     return {table.name: table for table in tables}
+
+
+async def read_table_sizes(session: Session, names: Collection[str]) -> dict[str, TableSize]:
+    """A size that is read after a snapshot was taken covers all rows of that snapshot."""
+    rows = await session.fetch_rows(_SIZES_QUERY, list(names))
+    return {name: TableSize(*size) for name, *size in rows}
 
 
 async def read_table_versions(session: Session) -> dict[str, str]:

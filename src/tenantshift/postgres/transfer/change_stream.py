@@ -9,13 +9,15 @@ from typing import NamedTuple
 
 from tenantshift.postgres.schema.tables import Table
 from tenantshift.postgres.server import POLL_INTERVAL_SECONDS, PostgresServer
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import Session, SqlError
 from tenantshift.postgres.transfer.changes import ChangeSet
 from tenantshift.protocol.errors import RefusedError
 
 BEGIN_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
 SLOT_PREFIX = "tenantshift_"
-SLOT_CREATION_TIMEOUT_SECONDS = 45.0
+
+_LOCK_TIMEOUT_SQLSTATE = "55P03"
+_NO_FREE_SLOT_SQLSTATE = "53400"
 
 _WAL_DATA_HEADER = struct.Struct("!cQQQ")
 _STATUS_UPDATE = struct.Struct("!cQQQQ?")
@@ -25,6 +27,10 @@ SELECT description FROM (
     FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND datname IS NOT NULL
     UNION ALL SELECT transaction, format('prepared transaction %L', gid) FROM pg_prepared_xacts
 ) writers(xid, description) ORDER BY age(xid) DESC LIMIT 1
+"""
+_OWN_WRITERS_QUERY = """
+SELECT backend_xid::text::int8 FROM pg_stat_activity WHERE datname = %s AND backend_xid IS NOT NULL
+UNION ALL SELECT transaction::text::int8 FROM pg_prepared_xacts WHERE database = %s
 """
 
 
@@ -50,7 +56,9 @@ class ChangeStream:
         self._server = server
         self._walsender = walsender
         self.slot_name = SLOT_PREFIX + secrets.token_hex(8)
-        self._is_streaming = False
+        self.is_started = False
+        self.obstacle = ""
+        """Why the last attempt to start failed."""
         self._consumed_lsn = 0
         self._messages: deque[memoryview] = deque()
         self._awaited_xids: list[int] = []
@@ -58,26 +66,40 @@ class ChangeStream:
         self._deferred_changes: ChangeSet | None = None
         self._snapshot = self._previous_snapshot = Snapshot(0, frozenset())
 
-    async def start(self) -> None:
+    @property
+    def covers_previous_snapshot(self) -> bool:
+        return self._previous_snapshot.next_xid > 0
+
+    async def try_start(self, timeout_seconds: float) -> None:
+        """Set `is_started`, or else `obstacle`.
+
+        Creating a slot waits for the open write transactions of all databases, for at most
+        `timeout_seconds` each.
+        """
+        await self._walsender.execute(f"SET lock_timeout = {int(timeout_seconds * 1000)}")
         try:
-            async with asyncio.timeout(SLOT_CREATION_TIMEOUT_SECONDS):
-                await self._walsender.execute(
-                    f"CREATE_REPLICATION_SLOT {self.slot_name} TEMPORARY "
-                    "LOGICAL test_decoding (SNAPSHOT 'nothing')"
-                )
-        except TimeoutError:
-            writers = await self._server.fetch_column(_OLDEST_WRITER_QUERY)
-            raise RefusedError(
-                f"a replication slot cannot be created before {''.join(writers)} ends"
-            ) from None
+            await self._walsender.execute(
+                f"CREATE_REPLICATION_SLOT {self.slot_name} TEMPORARY "
+                "LOGICAL test_decoding (SNAPSHOT 'nothing')"
+            )
+        except SqlError as error:
+            if error.sqlstate == _LOCK_TIMEOUT_SQLSTATE:
+                writers = await self._server.fetch_column(_OLDEST_WRITER_QUERY)
+                writer = next(iter(writers), "a transaction")
+                self.obstacle = f"a replication slot cannot be created before {writer} ends"
+            elif error.sqlstate == _NO_FREE_SLOT_SQLSTATE:
+                self.obstacle = str(error)
+            else:
+                raise
+            return
+        await self._walsender.execute("SET lock_timeout = 0")
         await self._walsender.start_copy(
             f"START_REPLICATION SLOT {self.slot_name} LOGICAL 0/0 (\"skip-empty-xacts\" 'on')"
         )
-        self._is_streaming = True
         # A commit that precedes the slot stays invisible while it waits for a standby.
-        self._awaited_xids = await self._server.fetch_column(
-            "SELECT transactionid::text::int8 FROM pg_locks WHERE locktype = 'transactionid'"
-        )
+        database = self._walsender.info.dbname
+        self._awaited_xids = await self._server.fetch_column(_OWN_WRITERS_QUERY, database, database)
+        self.is_started = True
 
     async def begin_snapshot(self, session: Session) -> None:
         """Open the transaction whose snapshot `read_changes` catches up with."""
@@ -100,20 +122,18 @@ class ChangeStream:
         encoding = self._walsender.info.encoding
         while True:
             message = await self._read_message()
-            data = bytes(message[_WAL_DATA_HEADER.size :])
-            # An application's message can be binary, and Python's codecs lack some characters.
-            line = data.decode(encoding, "replace")
-            if line.startswith("BEGIN "):
-                xid = int(line.removeprefix("BEGIN "))
+            line = bytes(message[_WAL_DATA_HEADER.size :])
+            if line.startswith(b"BEGIN "):
+                xid = int(line.removeprefix(b"BEGIN "))
                 destination = None if self._previous_snapshot.includes(xid) else changes
                 if not self._snapshot.includes(xid):
                     destination = self._deferred_changes
                     self._awaited_xids.append(xid)
-            elif line.startswith("message:") and line.endswith(barrier):
+            elif line.startswith(b"message:") and line.endswith(barrier.encode()):
                 self._consumed_lsn = _WAL_DATA_HEADER.unpack_from(message)[1]
                 return changes
             elif destination:
-                destination.add_change(line, line.encode(encoding, "replace") == data)
+                destination.add_decoded_change(line, encoding)
 
     async def _write_barrier(self, session: Session) -> str:
         """Log a message that follows the commit of every transaction in the snapshot."""
@@ -140,7 +160,7 @@ class ChangeStream:
         A receiver that reports a flush position counts as a synchronous standby if its name
         matches, and could then acknowledge commits. So under `*`, the slot keeps its WAL.
         """
-        if self._is_streaming:
+        if self.is_started:
             lsn = self._consumed_lsn
             (standby_names,) = await self._server.fetch_column("SHOW synchronous_standby_names")
             flush_lsn = 0 if "*" in standby_names else lsn

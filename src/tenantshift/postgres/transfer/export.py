@@ -11,15 +11,19 @@ from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.poolers import PoolerClient
 from tenantshift.postgres.schema.properties import read_properties
+from tenantshift.postgres.schema.settings import read_owner_settings
 from tenantshift.postgres.server import APPLICATION_NAME, PostgresServer
 from tenantshift.postgres.session import Session, SessionLostError, SqlError
 from tenantshift.postgres.transfer.change_stream import ChangeStream
 from tenantshift.postgres.transfer.pacing import CopyPacer
+from tenantshift.postgres.transfer.reader import SourceReader
 from tenantshift.postgres.transfer.rounds import RoundCopier
 from tenantshift.postgres.transfer.schema_export import SchemaExport
 from tenantshift.postgres.transfer.sender import StepSender
 from tenantshift.protocol.commands import FreezePoint
 from tenantshift.protocol.errors import (
+    FailureCause,
+    MoveWaitingError,
     NotPrimaryError,
     RefusedError,
     TenantshiftError,
@@ -36,6 +40,12 @@ MIN_ROUND_SPEEDUP = 1.25
 GRACE_FRACTION = 0.25
 """The part of `max_write_pause` that a freeze waits for open transactions."""
 WATCHDOG_INTERVAL_SECONDS = 0.5
+MIN_SLOT_WAIT_SECONDS = 1.0
+MAX_SLOT_WAIT_SECONDS = 8.0
+SLOT_WAIT_BYTES_PER_SECOND = 100 << 20
+"""A large tenant waits longer for its slot, because it costs more to begin without one."""
+MAX_UNSTREAMED_ROUND_SECONDS = 1.0
+"""A `stream` move without a slot cuts over nevertheless if its rounds are this short."""
 
 _WATCHDOG_QUERY = f"""
 WITH own AS (
@@ -85,7 +95,7 @@ class Export:
         self._sender = StepSender(context.network, move, lambda count: self._report_progress(count))
         self._sessions: list[Session] = []
         self._stream: ChangeStream | None = None
-        self._sidecars: list[str] = []
+        self._cleanup = contextlib.ExitStack()
         self._failure: TenantshiftError | None = None
         self._tasks: set[asyncio.Task[None]] = set()
         self._fencing: asyncio.Task[None] | None = None
@@ -96,7 +106,6 @@ class Export:
     async def catch_up(self, report_progress: ProgressCallback) -> None:
         self._report_progress = report_progress
         await self._wait_for_task(self._copying)
-        self._sidecars = await self._context.poolers.find_sidecars(self._move.tenant)
         if blocker := await self._fence.find_long_transaction(self._grace_seconds):
             raise UnavailableError(f"the cutover waits, because {blocker}")
         self._copying = self._start_task(self._shorten_rounds())
@@ -119,6 +128,7 @@ class Export:
         self._stop(RefusedError("the export was closed"))
         if self._tasks:
             await asyncio.wait(self._tasks)
+        self._cleanup.close()
 
     def _stop(self, failure: TenantshiftError) -> None:
         self._failure = self._failure or failure
@@ -168,7 +178,10 @@ class Export:
         async def start_stream() -> Session:
             walsender = await open_session(replication="database")
             self._stream = ChangeStream(server, walsender)
-            await self._stream.start()
+            wait_seconds = footprint.size_bytes / SLOT_WAIT_BYTES_PER_SECOND
+            await self._stream.try_start(
+                min(MIN_SLOT_WAIT_SECONDS + wait_seconds, MAX_SLOT_WAIT_SECONDS)
+            )
             return walsender
 
         streams = [start_stream()] if self._move.strategy is Strategy.STREAM else []
@@ -177,30 +190,56 @@ class Export:
         )
         self._fence = Fence(server, database, [own.pid for own in self._sessions])
         schema = SchemaExport(server, database, properties, schema_session, self._sender)
-        self._rounds = RoundCopier(self._session, schema, self._stream, self._sender)
+        settings = await read_owner_settings(server, database)
+        reader = SourceReader(self._session, settings["search_path"])
+        await reader.prepare_session()
+        self._rounds = RoundCopier(self._session, reader, schema, self._stream, self._sender)
+        self._cleanup.callback(self._rounds.close)
         await self._rounds.copy_everything(footprint, original_name)
         reach_failpoint("postgres.after_first_round")
-        if self._stream:
-            await self._rounds.copy_changes(verify_whole_tables=True)
+        await self._rounds.copy_changes(verify_whole_tables=True)
 
     async def _shorten_rounds(self) -> None:
+        seconds = await self._repeat_rounds()
+        max_seconds = self._move.max_write_pause_ms / 1000
+        stream = self._stream
+        is_slow = seconds > min(MAX_UNSTREAMED_ROUND_SECONDS, max_seconds)
+        if stream and not stream.is_started and is_slow:
+            await stream.try_start(MIN_SLOT_WAIT_SECONDS)
+            if not stream.is_started:
+                raise MoveWaitingError(stream.obstacle)
+            await self._rounds.copy_changes()  # The stream covers the rounds after this one.
+            await self._rounds.copy_changes()
+            seconds = await self._repeat_rounds()
+        if seconds > max_seconds:
+            raise self._build_pause_error(seconds)
+
+    async def _repeat_rounds(self) -> float:
+        """Return the duration of a round, once it no longer decreases."""
         while True:
             previous_seconds = self._rounds.last_round_seconds
             await self._rounds.copy_changes()
             seconds = self._rounds.last_round_seconds
             if seconds < SHORT_ROUND_SECONDS or seconds * MIN_ROUND_SPEEDUP > previous_seconds:
-                break
-        if min(seconds, previous_seconds) * 1000 > self._move.max_write_pause_ms:
-            cause = "rows change faster than they are copied: move the tenant when it is less busy"
-            if tables := ", ".join(self._rounds.recopied_tables[:3]):
-                cause = f"each change to {tables} needs a full copy: give the table a primary key"
-            raise RefusedError(
-                f"the write pause would last {seconds:.1f} s, because {cause}, "
-                "or raise max_write_pause_ms"
-            )
+                return min(seconds, previous_seconds)
+
+    def _build_pause_error(self, seconds: float) -> RefusedError:
+        cause = FailureCause.TENANT
+        if tables := ", ".join(self._rounds.recopied_keyless_tables[:3]):
+            reason = f"each change to {tables} needs a full copy: give the table a primary key"
+        elif self._stream:
+            reason = "rows change faster than they are copied: move the tenant when it is less busy"
+        else:
+            reason = "each round of a dump scans every table: use the stream strategy"
+            cause = FailureCause.STRATEGY
+        return RefusedError(
+            f"the write pause would last {seconds:.1f} s, because {reason}, "
+            "or raise max_write_pause_ms",
+            cause=cause,
+        )
 
     async def _block_writes(self) -> None:
-        await self._context.poolers.pause_tenant(self._sidecars, self._move, self._grace_seconds)
+        await self._context.poolers.pause_tenant(self._move, self._grace_seconds)
         reach_failpoint("postgres.after_pause")
         session = self._session
         # Routed transactions then wait before their first statement, where a retry is safe.

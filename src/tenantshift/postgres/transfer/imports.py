@@ -1,12 +1,11 @@
 """The target's side of one move: runs the source's steps, in order and exactly once."""
 
 import asyncio
-import contextlib
 import itertools
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
-from tenantshift.concurrency.tasks import cancel_tasks, discard_future, gather_all, map_concurrently
+from tenantshift.concurrency.tasks import cancel_tasks, gather_all, map_concurrently
 from tenantshift.postgres.databases import DatabaseNames, format_database_name
 from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.schema.definition import SchemaDefinition
@@ -19,8 +18,8 @@ from tenantshift.postgres.schema.tablespaces import provide_tablespace
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session, SessionLostError, SqlError
 from tenantshift.postgres.transfer import messages
-from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT
 from tenantshift.postgres.transfer.templates import SKIP_WAL_ZEROING, TemplateCache
+from tenantshift.postgres.transfer.writer import TargetWriter
 from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.commands import FreezePoint
 from tenantshift.protocol.errors import RefusedError, UnavailableError
@@ -32,6 +31,12 @@ MAX_SESSION_COUNT = 8
 SHARED_SESSION_COUNT = 24
 MIN_SESSION_SHARE = 3
 BYTES_PER_SESSION = 10 << 20
+_SESSION_SETUP = (
+    "SET session_replication_role = replica",
+    "SET constraint_exclusion = off",
+    "SET deadlock_timeout = '20ms'",  # Then a statement cancels an autovacuum that blocks it.
+    SKIP_WAL_ZEROING,
+)
 
 
 @dataclass(frozen=True)
@@ -54,7 +59,10 @@ def _is_parallel(step: messages.Step) -> bool:
 
 
 class Import:
-    """Commits are asynchronous. The ledger's `ImportPrepared` record flushes them."""
+    """Commits are asynchronous. The ledger's `ImportPrepared` record flushes them.
+
+    The first session runs the sequential steps. The others run parallel steps and tenant code.
+    """
 
     def __init__(self, context: ImportContext, copy: CopyId, transfer_id: bytes) -> None:
         self._context = context
@@ -67,7 +75,6 @@ class Import:
         self._partial_data = b""
         self._early_steps: list[messages.Step] | None = []  # None once the schema is confirmed
         self._has_early_error = False
-        self._verification: asyncio.Task[None] | None = None
 
     async def apply_batch(self, request: messages.ApplyBatch) -> list[str] | None:
         if request.transfer_id != self._transfer_id:
@@ -94,9 +101,6 @@ class Import:
     async def close(self) -> None:
         if self._batch:
             await cancel_tasks(self._batch)
-        if self._verification:
-            await cancel_tasks(self._verification)
-            discard_future(self._verification)
         self._close_sessions()
 
     def _close_sessions(self, kept_count: int = 0) -> None:
@@ -132,46 +136,75 @@ class Import:
         return steps
 
     async def _run_parallel_steps(self, steps: list[messages.Step]) -> list[str | None]:
-        idle_indexes = list(range(len(self._sessions)))
+        idle_sessions = self._sessions[1:]
+        session_count = len(idle_sessions)
 
         async def run_step(step: messages.Step) -> str | None:
-            index = idle_indexes.pop()
+            session = idle_sessions.pop()
             try:
-                return await self._run_step(step, index)
+                return await self._run_step(step, session)
             finally:
-                idle_indexes.append(index)
+                idle_sessions.append(session)
 
-        copies = [step for step in steps if isinstance(step, messages.CopyIn)]
-        others = [step for step in steps if not isinstance(step, messages.CopyIn)]
-        await map_concurrently(run_step, copies, len(self._sessions))
-        return await map_concurrently(run_step, others, len(self._sessions))
+        await self._writer.prepare_tables(
+            step.table for step in steps if isinstance(step, messages.TableStep)
+        )
+        loads = [step for step in steps if isinstance(step, messages.LoadRows)]
+        others = [step for step in steps if not isinstance(step, messages.LoadRows)]
+        await map_concurrently(run_step, loads, session_count)
+        return await map_concurrently(run_step, others, session_count)
 
-    async def _run_step(self, step: messages.Step, session_index: int = 0) -> str | None:
+    async def _run_step(self, step: messages.Step, session: Session | None = None) -> str | None:
         try:
             match step:
                 case messages.BeginImport():
                     await self._begin_import(step)
                 case messages.CreateDatabase():
                     await self._create_database(step.schema)
+                case messages.TableStep():
+                    return await self._run_table_step(step, session or self._sessions[0])
+                case messages.LoadStatistics():
+                    await self._writer.load_statistics(step)
+                case messages.AnalyzeTables():
+                    self._writer.unanalyzed_names.update(step.table_names)
                 case messages.Execute():
-                    await self._sessions[session_index].execute(*step.statements)
+                    await self._sessions[0].execute(step.statement)
                 case messages.Evaluate():
-                    return str(await self._sessions[session_index].fetch_value(step.query))
-                case messages.CopyIn(is_partial=True):
-                    self._partial_data += step.data
-                case messages.CopyIn():
-                    data, self._partial_data = self._partial_data + step.data, b""
-                    await self._sessions[session_index].copy_in(step.statement, data)
-                case messages.FinishFirstRound():
-                    await self._finish_first_round()
+                    return str(await self._sessions[0].fetch_value(step.query))
+                case messages.FinishRound():
+                    await self._finish_round()
         except (SqlError, SessionLostError) as error:
             raise RefusedError(f"the target cannot store {step.subject}: {error}") from None
         return None
 
-    async def _finish_first_round(self) -> None:
-        if self._verification:
-            await self._verification
-        self._close_sessions(kept_count=1)
+    async def _run_table_step(self, step: messages.TableStep, session: Session) -> str | None:
+        writer, table = self._writer, step.table
+        await writer.prepare_tables([table])
+        match step:
+            case messages.ClearTable():
+                await writer.clear_table(table)
+            case messages.DeleteRows():
+                return await writer.delete_rows(table, step.keys)
+            case messages.HashRows():
+                return await writer.hash_rows(session, table, step.keys)
+            case messages.LoadRows(is_partial=True):
+                self._partial_data += step.data
+            case messages.LoadRows():
+                data, self._partial_data = self._partial_data + step.data, b""
+                if step.is_hashed:
+                    return await writer.load_and_hash_rows(table, data)
+                await writer.load_rows(session, table, data)
+        return None
+
+    async def _finish_round(self) -> None:
+        is_first_round = self._writer.is_first_round
+        await self._writer.finish_round(self._sessions[1:])
+        if is_first_round:
+            self._close_sessions(kept_count=2)
+            verification = verify_schema(self._sessions[0], self._schema, self._roles)
+            await gather_all([verification, self._extend_reservation()])
+
+    async def _extend_reservation(self) -> None:
         footprint = await self._context.usage.measure_database(self._database)
         await self._context.extend_reservation(self._copy, footprint)
 
@@ -191,27 +224,22 @@ class Import:
             self._database, step, self._roles
         )
         if self._predicted_template:
-            await self._open_sessions(needs_verification=True)
+            await self._open_sessions()
 
     async def _create_database(self, schema: SchemaDefinition) -> None:
         templates, predicted = self._context.templates, self._predicted_template
+        self._schema = schema
         early_steps, self._early_steps = self._early_steps or [], None
         is_copy = predicted is not None and templates.check_prediction(predicted, schema)
         if not is_copy or self._has_early_error:
             if predicted:
                 self._close_sessions()
                 await self._context.usage.drop_database(self._database)
-            is_copy = await templates.create_database(
-                self._database, self._first_step, self._roles, schema
-            )
-            await self._open_sessions(needs_verification=is_copy)
+            await templates.create_database(self._database, self._first_step, self._roles, schema)
+            await self._open_sessions()
             await self._run_parallel_steps(early_steps)
-        if is_copy:  # The snapshot hides the catalog changes that surround later writes.
-            await self._sessions[-1].execute(BEGIN_SNAPSHOT, "SELECT")
-            verification = self._verify_schema(self._sessions.pop(), schema)
-            self._verification = asyncio.create_task(verification)
 
-    async def _open_sessions(self, needs_verification: bool) -> None:
+    async def _open_sessions(self) -> None:
         """Then give the database its properties, which also blocks other sessions."""
         context, step = self._context, self._first_step
         properties = step.properties
@@ -224,14 +252,12 @@ class Import:
         async def open_session() -> None:
             session = await context.server.open_session(self._database, properties.client_encoding)
             self._sessions.append(session)
-            await session.execute("SET session_replication_role = replica", SKIP_WAL_ZEROING)
+            await session.execute(*_SESSION_SETUP)
 
-        session_count = min(fair_count, useful_count, MAX_SESSION_COUNT) + needs_verification
+        session_count = min(fair_count, useful_count, MAX_SESSION_COUNT) + 1
         await gather_all(open_session() for _ in range(session_count))
         await apply_properties(context.server, self._database, properties)
         own_pids = [session.pid for session in self._sessions]
         await Fence(context.server, self._database, own_pids).terminate_sessions()
-
-    async def _verify_schema(self, session: Session, schema: SchemaDefinition) -> None:
-        with contextlib.closing(session):
-            await verify_schema(session, schema, self._roles)
+        self._writer = TargetWriter(context.server, self._database, *self._sessions[:2])
+        await self._writer.read_catalogs()

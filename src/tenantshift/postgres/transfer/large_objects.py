@@ -1,74 +1,54 @@
-"""Copies large objects, which the change stream omits because they are in system catalogs."""
+"""The catalogs that store large objects. They are copied like tables that no stream covers."""
 
-import msgspec
-from msgspec import Struct
-
-from tenantshift.postgres.quoting import quote_identifier, quote_literal
-from tenantshift.postgres.schema.privileges import (
-    Grant,
-    build_grant_statements,
-    build_grants_query,
-)
 from tenantshift.postgres.schema.tables import Column, KeyColumn, Table
-from tenantshift.postgres.session import Session
-from tenantshift.postgres.transfer.rows import RowCopier
-from tenantshift.postgres.transfer.scans import SCAN_BATCH_SIZE
-from tenantshift.postgres.transfer.sender import StepSender
 
-_PAGES = Table(
-    "pg_catalog.pg_largeobject",
-    [Column("loid", "oid"), Column("pageno", "integer"), Column("data", "bytea")],
-    [KeyColumn("loid", "oid")],
-)
+_DATABASE = "(SELECT oid FROM pg_database WHERE datname = current_database())"
+_CLASS = "'pg_catalog.pg_largeobject'::regclass"
 
-_OBJECTS_QUERY = f"""
-SELECT coalesce(json_object_agg(m.oid, json_build_array(
-    pg_get_userbyid(lomowner),
-    CASE WHEN lomacl IS NOT NULL THEN {build_grants_query("lomacl")} END,
-    description,
-    (SELECT sum(hashtextextended(concat(p.xmin, p.ctid), 0))::text
-     FROM pg_largeobject p WHERE loid = m.oid))), '{{}}')::text
-FROM pg_largeobject_metadata m
-LEFT JOIN pg_description ON objoid = m.oid AND classoid = 'pg_largeobject'::regclass
+# PostgreSQL records no dependency on a built-in role.
+_INSERT_ROLE_DEPENDENCIES = f"""
+INSERT INTO pg_shdepend
+SELECT {_DATABASE}, {_CLASS}, changed.oid, 0, 'pg_authid'::regclass, role,
+    CASE role WHEN lomowner THEN 'o' ELSE 'a' END::"char"
+FROM changed, LATERAL (
+    SELECT lomowner UNION SELECT unnest(ARRAY[grantor, grantee]) FROM aclexplode(lomacl)) r(role)
+WHERE role >= 16384
+"""
+_DELETE_ROLE_DEPENDENCIES = f"""
+DELETE FROM pg_shdepend USING changed
+WHERE (dbid, classid, objid) = ({_DATABASE}, {_CLASS}, changed.oid)
 """
 
-
-class _LargeObject(Struct, frozen=True, array_like=True):
-    owner: str
-    grants: list[Grant] | None
-    comment: str | None
-    page_versions: str | None
-
-    def build_statements(self, oid: int) -> list[str]:
-        target = f"LARGE OBJECT {oid}"
-        statements = [
-            f"SELECT lo_create({oid})",
-            f"ALTER {target} OWNER TO {quote_identifier(self.owner)}",
-            f"COMMENT ON {target} IS {quote_literal(self.comment)}",
-        ]
-        if self.grants is not None:
-            statements += build_grant_statements(target, self.owner, self.grants)
-        return statements
-
-
-class LargeObjectCopier:
-    def __init__(self, session: Session, sender: StepSender) -> None:
-        self._session = session
-        self._sender = sender
-        self._rows = RowCopier(session, sender)
-        self._target_objects: dict[int, _LargeObject] = {}
-
-    async def copy_changes(self) -> None:
-        document = await self._session.fetch_value(_OBJECTS_QUERY)
-        current = msgspec.json.decode(document, type=dict[int, _LargeObject])
-        previous, self._target_objects = self._target_objects, current
-        for oid in previous:
-            if previous[oid] != current.get(oid):
-                await self._sender.add_statements(f"large object {oid}", f"SELECT lo_unlink({oid})")
-        changed = [oid for oid in current if current[oid] != previous.get(oid)]
-        for oid in changed:
-            statements = current[oid].build_statements(oid)
-            await self._sender.add_statements(f"large object {oid}", *statements)
-        for start in range(0, len(changed), SCAN_BATCH_SIZE):
-            keys = [(f"'{oid}'",) for oid in changed[start : start + SCAN_BATCH_SIZE]]
-            await self._rows.copy_rows(_PAGES, _PAGES.build_key_condition(keys))
+_TABLES = (
+    Table(
+        "pg_catalog.pg_largeobject_metadata",
+        [
+            Column("oid", "oid"),
+            Column("lomowner", "regrole", "text"),
+            Column("lomacl", "aclitem[]", "text"),
+        ],
+        [KeyColumn("oid", "oid")],
+        is_logged=False,
+        after_insert=_INSERT_ROLE_DEPENDENCIES,
+        after_delete=_DELETE_ROLE_DEPENDENCIES,
+    ),
+    Table(
+        "pg_catalog.pg_largeobject",
+        [Column("loid", "oid"), Column("pageno", "integer"), Column("data", "bytea")],
+        [KeyColumn("loid", "oid"), KeyColumn("pageno", "integer")],
+        is_logged=False,
+    ),
+    Table(
+        "pg_catalog.pg_description",
+        [
+            Column("objoid", "oid"),
+            Column("classoid", "oid"),
+            Column("objsubid", "integer"),
+            Column("description", "text"),
+        ],
+        [KeyColumn("objoid", "oid")],
+        is_logged=False,
+        row_filter=f"t.classoid = {_CLASS}",
+    ),
+)
+LARGE_OBJECT_TABLES = {table.name: table for table in _TABLES}

@@ -5,6 +5,7 @@ from msgspec import Struct
 from tenantshift.postgres.schema.definition import SchemaDefinition
 from tenantshift.postgres.schema.properties import DatabaseProperties
 from tenantshift.postgres.schema.roles import DatabaseRoles
+from tenantshift.postgres.schema.tables import Table
 from tenantshift.postgres.schema.tablespaces import Tablespace
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.types import CopyId, Footprint
@@ -15,7 +16,7 @@ BATCH_WAIT_SECONDS = 1.0
 class BaseStep(Struct, frozen=True, tag=True):
     """Steps run in order, except that adjacent ones with `is_parallel` use several sessions.
 
-    Of those, every `CopyIn` finishes before any other starts.
+    Of those, every `LoadRows` finishes before any other starts.
     """
 
     subject: str  # the object that an error message names
@@ -34,7 +35,7 @@ class BeginImport(BaseStep, frozen=True):
 
 
 class CreateDatabase(BaseStep, frozen=True):
-    """Confirms or replaces the predicted database. Only parallel `CopyIn` steps come earlier.
+    """Confirms or replaces the predicted database. Only parallel `LoadRows` steps come earlier.
 
     The target keeps those steps, and runs them now if it had no correct prediction.
     """
@@ -42,30 +43,77 @@ class CreateDatabase(BaseStep, frozen=True):
     schema: SchemaDefinition
 
 
+class TableStep(BaseStep, frozen=True):
+    table: Table
+
+
+class ClearTable(TableStep, frozen=True):
+    """Deletes all rows. The same round then loads the whole table."""
+
+
+class DeleteRows(TableStep, frozen=True):
+    """Adds the number of deleted rows to the reply."""
+
+    keys: list[bytes]
+
+
+class LoadRows(TableStep, frozen=True):
+    data: bytes  # of a `RowChunk`
+    is_hashed: bool = False  # adds the digest of the stored rows to the reply
+    is_partial: bool = False  # the next step continues `data`, which ends inside a row
+    is_parallel: bool = False
+
+
+class HashRows(TableStep, frozen=True):
+    """Adds the digest of the rows with `keys`, or of all rows, to the reply."""
+
+    keys: list[bytes] | None = None
+    is_parallel: bool = False
+
+
+class LoadStatistics(BaseStep, frozen=True):
+    table_names: list[str]
+    document: bytes  # JSON, in the database's encoding
+
+
+class AnalyzeTables(BaseStep, frozen=True):
+    """Takes effect at the end of the round."""
+
+    table_names: list[str]
+
+
 class Execute(BaseStep, frozen=True):
-    statements: list[str]
-    is_parallel: bool = False
+    """Runs as a superuser, so `statement` must not refer to a tenant's table."""
 
-
-class CopyIn(BaseStep, frozen=True):
     statement: str
-    data: bytes
-    is_partial: bool  # the next step continues `data`, which ends inside a row
-    is_parallel: bool = False
 
 
 class Evaluate(BaseStep, frozen=True):
-    """Adds the text value of `query` to the reply."""
+    """Like `Execute`, and adds the text value of `query` to the reply."""
 
     query: str
-    is_parallel: bool = False
 
 
-class FinishFirstRound(BaseStep, frozen=True):
-    """Ends the parallel steps, and extends the reservation to what the import really uses."""
+class FinishRound(BaseStep, frozen=True):
+    """Completes the indexes. Only after this step can the database be activated.
+
+    The first one also verifies the schema, and extends the reservation to what the import uses.
+    """
 
 
-Step = BeginImport | CreateDatabase | Execute | CopyIn | Evaluate | FinishFirstRound
+Step = (
+    BeginImport
+    | CreateDatabase
+    | ClearTable
+    | DeleteRows
+    | LoadRows
+    | HashRows
+    | LoadStatistics
+    | AnalyzeTables
+    | Execute
+    | Evaluate
+    | FinishRound
+)
 
 
 class ApplyBatch(ServerRequest[list[str] | None], frozen=True):

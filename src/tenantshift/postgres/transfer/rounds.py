@@ -5,30 +5,44 @@ that it names; without one, the rows with a new version. The last round runs und
 """
 
 import asyncio
+import contextlib
+from collections.abc import Collection
+
+from msgspec.structs import replace
 
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.postgres.schema.tables import Table, read_table_versions, read_tables
+from tenantshift.postgres.schema.tables import (
+    Table,
+    read_table_sizes,
+    read_table_versions,
+    read_tables,
+)
 from tenantshift.postgres.session import Session
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT, ChangeStream
 from tenantshift.postgres.transfer.changes import ChangeSet
-from tenantshift.postgres.transfer.large_objects import LargeObjectCopier
-from tenantshift.postgres.transfer.messages import FinishFirstRound
-from tenantshift.postgres.transfer.row_versions import RowVersionScanner
-from tenantshift.postgres.transfer.rows import ALL_ROWS, RowCopier
-from tenantshift.postgres.transfer.scans import release_locks_afterwards
+from tenantshift.postgres.transfer.large_objects import LARGE_OBJECT_TABLES
+from tenantshift.postgres.transfer.messages import FinishRound
+from tenantshift.postgres.transfer.reader import SourceReader
+from tenantshift.postgres.transfer.row_versions import MAX_UNTRACKED_BYTES, RowVersionScanner
+from tenantshift.postgres.transfer.rows import RowCopier
 from tenantshift.postgres.transfer.schema_export import SchemaExport
 from tenantshift.postgres.transfer.sender import StepSender
 from tenantshift.postgres.transfer.sequences import SequenceCopier
+from tenantshift.postgres.transfer.statistics import send_statistics
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.types import Footprint
 
 
 class RoundCopier:
-    """After an error, the state of the target is unknown and the move must roll back."""
+    """After an error, the state of the target is unknown and the move must roll back.
+
+    `stream` can start between any two rounds. Until then, row versions identify the changes.
+    """
 
     def __init__(
         self,
         session: Session,
+        reader: SourceReader,
         schema: SchemaExport,
         stream: ChangeStream | None,
         sender: StepSender,
@@ -37,37 +51,34 @@ class RoundCopier:
         self._schema = schema
         self._stream = stream
         self._sender = sender
-        self._rows = RowCopier(session, sender)
-        self._sequences = SequenceCopier(session, sender)
-        self._large_objects = LargeObjectCopier(session, sender)
+        self._rows = RowCopier(reader, sender)
+        self._scanner = RowVersionScanner(reader)
+        self._sequences = SequenceCopier(session, reader, sender)
         self._tables: dict[str, Table] = {}
         self._versions: dict[str, str] = {}
         self._patched_tables: set[str] = set()  # changed row by row since their last full digest
         self._round_started_at = self.last_round_seconds = 0.0
-        self.recopied_tables: list[str] = []
-        """The tables that the last round copied in full."""
+        self.recopied_keyless_tables: list[str] = []
+        """The tables that the last round copied in full for lack of a key."""
+
+    def close(self) -> None:
+        self._scanner.close()
 
     async def copy_everything(self, footprint: Footprint, original_name: str | None) -> None:
         await self._begin_round()
         snapshot = await self._session.fetch_value("SELECT pg_export_snapshot()")
         self._schema.start_copy(snapshot, footprint, original_name)
-        await self._read_catalogs()
-        await self._rows.fill_tables(
-            [
-                table
-                for table in self._tables.values()
-                if table.size_bytes or table.is_extension_member or table.is_materialized_view
-            ]
-        )
-        await self._sender.add_step(FinishFirstRound("the reservation"))
-        await self._finish_round()
-
-    async def _read_catalogs(self) -> None:
-        self._tables = await read_tables(self._session)
+        self._tables = await read_tables(self._session) | LARGE_OBJECT_TABLES
         self._versions = await read_table_versions(self._session)
-        unstreamed = [t for t in self._tables.values() if not (self._stream and t.is_logged)]
-        self._scanner = RowVersionScanner(self._session, unstreamed)
-        await self._scanner.record_snapshot()
+        tables = await self._measure_tables(self._tables)
+        await self._rows.fill_tables(tables)
+        await send_statistics(self._session, self._sender, tables)
+        await self._sender.flush()
+        is_streaming = self._stream and self._stream.is_started
+        await self._scanner.record_tables(
+            [t for t in tables if not (is_streaming and t.is_streamed)]
+        )
+        await self._finish_round()
 
     async def copy_changes(self, verify_whole_tables: bool = False) -> None:
         """Each round verifies the rows that it copies.
@@ -80,49 +91,65 @@ class RoundCopier:
         await gather_all([*checks, self._copy_changed_rows(verify_whole_tables)])
 
     async def _copy_changed_rows(self, verify_whole_tables: bool) -> None:
-        changes = await self._find_changes()
-        try:
-            self._patched_tables |= await self._rows.apply_changes(changes)
-        finally:
-            changes.close()
-        for name in sorted(changes.tables_with_unknown_deletions - changes.invalid_tables):
-            await self._rows.delete_surplus_rows(self._tables[name])
-        self.recopied_tables = sorted(changes.invalid_tables)
-        for name in self.recopied_tables:
-            await self._replace_table(self._tables[name])
-        while verify_whole_tables and self._patched_tables:
-            async with release_locks_afterwards(self._session):
-                await self._rows.verify_rows(self._tables[self._patched_tables.pop()], ALL_ROWS)
+        with contextlib.closing(await self._find_changes()) as changes:
+            replaced_names = self._add_routed_siblings(changes.invalid_tables)
+            patched_names = changes.locator_kinds.keys() - replaced_names
+            patched = [self._tables[name] for name in sorted(patched_names)]
+            failed = await self._rows.apply_changes(changes, patched)
+        replaced_names |= self._add_routed_siblings({table.name for table in failed})
+        replaced = await self._measure_tables(replaced_names)
+        await self._rows.replace_tables(replaced)
+        self.recopied_keyless_tables = [
+            t.name for t in replaced if not t.key and t.size.size_bytes > MAX_UNTRACKED_BYTES
+        ]
+        self._patched_tables = (self._patched_tables | patched_names) - replaced_names
+        if verify_whole_tables:
+            names, self._patched_tables = self._add_routed_siblings(self._patched_tables), set()
+            await self._rows.verify_tables(await self._measure_tables(names))
         await self._finish_round()
+
+    def _add_routed_siblings(self, names: Collection[str]) -> set[str]:
+        """The target mixes the rows of the partitions that share a `routing_parent`."""
+        target_names = {self._tables[name].target_name for name in names}
+        return {name for name, table in self._tables.items() if table.target_name in target_names}
+
+    async def _measure_tables(self, names: Collection[str]) -> list[Table]:
+        """Return the tables with their current sizes, in the order of their creation."""
+        sizes = await read_table_sizes(self._session, names) if names else {}
+        for name, size in sizes.items():
+            self._tables[name] = replace(self._tables[name], size=size)
+        return [table for name, table in self._tables.items() if name in sizes]
 
     async def _begin_round(self) -> None:
         self._round_started_at = asyncio.get_running_loop().time()
-        if self._stream:
+        if self._stream and self._stream.is_started:
             await self._stream.begin_snapshot(self._session)
         else:
             await self._session.execute(BEGIN_SNAPSHOT)
 
     async def _finish_round(self) -> None:
         await self._sender.flush()
-        await self._large_objects.copy_changes()
         await self._sequences.copy_changes()
+        await self._sender.add_step(FinishRound("the indexes and constraints"))
         await self._session.execute("COMMIT")
         await self._sender.verify_results()
         self.last_round_seconds = asyncio.get_running_loop().time() - self._round_started_at
-
-    async def _replace_table(self, table: Table) -> None:
-        async with release_locks_afterwards(self._session):
-            await self._rows.replace_table(table)
-        self._patched_tables.discard(table.name)
 
     async def _find_changes(self) -> ChangeSet:
         previous, self._versions = self._versions, await read_table_versions(self._session)
         for name in sorted(previous.keys() ^ self._versions.keys()):
             raise RefusedError(f"the schema changed during the move: table {name}")
-        if self._stream:
+        rewritten_names = {name for name, _ in previous.items() - self._versions.items()}
+        if self._stream and self._stream.covers_previous_snapshot:
             changes = await self._stream.read_changes(self._session, self._tables)
+            changed_names = changes.unscanned_tables | rewritten_names
+            scanned_names = [
+                name
+                for name, table in self._tables.items()
+                if not table.is_logged or (name in changed_names and not table.is_streamed)
+            ]
         else:
-            changes = ChangeSet(self._tables)
-        changes.invalid_tables.update(name for name, _ in previous.items() - self._versions.items())
-        await self._scanner.collect_changes(changes)
+            changes, scanned_names = ChangeSet(self._tables), list(self._tables)
+        changes.invalid_tables |= rewritten_names
+        await self._scanner.collect_changes(changes, await self._measure_tables(scanned_names))
         return changes

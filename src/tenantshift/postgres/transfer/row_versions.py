@@ -1,69 +1,141 @@
-"""Finds changed rows without a change stream, from PostgreSQL's own row versions."""
+"""Finds changed rows without a change stream, from PostgreSQL's own row versions.
 
-from tenantshift.postgres.quoting import quote_literal
-from tenantshift.postgres.schema.tables import KeyColumn, Table
-from tenantshift.postgres.session import Session
-from tenantshift.postgres.transfer.changes import ChangeSet
-from tenantshift.postgres.transfer.scans import release_locks_afterwards, scan_relations
+A row version is its `ctid` and `xmin`. Each round hashes the versions of each few pages, and
+compares the rows of the pages that differ with those that it recorded. That depends on no index,
+and on the age of no transaction.
+"""
 
-MAX_CHANGED_KEY_COUNT = 50_000
+from collections.abc import AsyncIterator, Sequence
 
-_NONEMPTY_TABLES_QUERY = (
-    "SELECT name FROM unnest(%s::text[]) name WHERE pg_relation_size(name::regclass) > 0"
-)
+import numpy as np
+
+from tenantshift.postgres.schema.tables import Table
+from tenantshift.postgres.transfer.changes import ChangeSet, LocatorKind, open_spool
+from tenantshift.postgres.transfer.reader import SourceReader
+from tenantshift.postgres.transfer.row_queries import build_key_literals
+
+PAGES_PER_BUCKET = 2
+BUCKETS_PER_QUERY = 1024
+MAX_UNTRACKED_BYTES = 64 << 10
+"""The rows of a smaller table are not recorded. After any change it is copied again."""
+
+_VERSIONS_HASH = "int8send(coalesce(bit_xor(hashtidextended(t.ctid, int8in(xidout(t.xmin)))), 0))"
+_EMPTY_HASH = bytes(8)
+_IS_IN_BUCKET = f"""t.ctid >= pg_catalog.format('(%s,0)', bucket.index * {PAGES_PER_BUCKET})::tid
+    AND t.ctid < pg_catalog.format('(%s,0)', (bucket.index + 1) * {PAGES_PER_BUCKET})::tid"""
 
 
-def _build_literal_expression(column: KeyColumn) -> str:
-    """The value is in hexadecimal, because Python's codecs lack characters of some encodings."""
-    return (
-        "format('convert_from(%L, getdatabaseencoding())::%s', "
-        f"convert_to(concat(t.{column.name}), getdatabaseencoding()), "
-        f"{quote_literal(column.type_name)})"
-    )
+def _find_changed_buckets(previous_hashes: bytes, hashes: bytes) -> list[int]:
+    length = max(len(previous_hashes), len(hashes))
+    old, new = (np.frombuffer(h.ljust(length, b"\0"), np.int64) for h in (previous_hashes, hashes))
+    return [int(index) for index in np.flatnonzero(old != new)]
+
+
+def _parse_entries(entries: bytes) -> set[bytes]:
+    return set(entries.split(b"\0")) if entries else set()
 
 
 class RowVersionScanner:
-    """Covers every table of a dump, and the unlogged tables of a stream.
+    """Covers every table of a dump, and under a stream those that it cannot describe."""
 
-    It reads only row headers, which is about nine times as fast as hashing the contents.
-    """
+    def __init__(self, reader: SourceReader) -> None:
+        self._reader = reader
+        self._hashes: dict[str, bytes] = {}  # 8 bytes for each bucket, or for an untracked table
+        self._tracked_tables: set[str] = set()
+        self._spool = open_spool()
+        self._spool.execute("CREATE TABLE buckets (name, bucket, entries, UNIQUE (name, bucket))")
 
-    def __init__(self, session: Session, tables: list[Table]) -> None:
-        self._session = session
-        self._tables = {table.name: table for table in tables}
-        self._stamps: dict[str, str] = {}
-        self._oldest_running_xid = ""
+    def close(self) -> None:
+        self._spool.close()
 
-    async def record_snapshot(self) -> None:
-        """Make the session's snapshot the one that `collect_changes` compares with."""
-        if not self._tables:
-            return
-        rows = await self._session.fetch_rows(_NONEMPTY_TABLES_QUERY, list(self._tables))
-        query = "SELECT sum(hashtidextended(ctid, xmin::text::int8)) FROM ONLY "
-        self._stamps = await scan_relations(self._session, {name: query + name for (name,) in rows})
-        self._oldest_running_xid = await self._session.fetch_value(
-            "SELECT pg_snapshot_xmin(pg_current_snapshot())::xid::text"
+    async def record_tables(self, tables: Sequence[Table]) -> None:
+        """Make the session's snapshot the one that `collect_changes` compares `tables` with."""
+        for table in tables:
+            if table.name in self._tracked_tables:
+                self._tracked_tables.remove(table.name)
+                self._spool.execute("DELETE FROM buckets WHERE name = ?", (table.name,))
+            if table.size.size_bytes > MAX_UNTRACKED_BYTES:
+                self._tracked_tables.add(table.name)
+        self._hashes |= await self._hash_versions(tables)
+        for table in tables:
+            if table.name in self._tracked_tables:
+                buckets = _find_changed_buckets(b"", self._hashes[table.name])
+                async for bucket, entries in self._read_buckets(table, buckets):
+                    self._store_bucket(table, bucket, entries)
+
+    async def collect_changes(self, changes: ChangeSet, tables: Sequence[Table]) -> None:
+        """Add the changes to `tables`, whose sizes must be current."""
+        valid_tables = [table for table in tables if table.name not in changes.invalid_tables]
+        hashes = await self._hash_versions(valid_tables)
+        for table in valid_tables:
+            if hashes[table.name] == self._hashes[table.name]:
+                continue
+            if table.name in self._tracked_tables:
+                buckets = _find_changed_buckets(self._hashes[table.name], hashes[table.name])
+                await self._compare_buckets(changes, table, buckets)
+            else:
+                changes.invalid_tables.add(table.name)
+        self._hashes |= hashes
+        # The hash of a table that stays small is already current.
+        await self.record_tables(
+            [
+                table
+                for table in tables
+                if table.name in changes.invalid_tables
+                and (table.name not in hashes or table.size.size_bytes > MAX_UNTRACKED_BYTES)
+                and not (table.name in hashes and table.name in self._tracked_tables)
+            ]
         )
 
-    async def collect_changes(self, changes: ChangeSet) -> None:
-        """Add a superset of the rows that were inserted or updated since the previous snapshot."""
-        previous_stamps, oldest_xid = self._stamps, self._oldest_running_xid
-        await self.record_snapshot()
-        for name, table in self._tables.items():
-            if self._stamps.get(name) != previous_stamps.get(name):
-                await self._collect_keys(changes, table, oldest_xid)
+    async def _compare_buckets(self, changes: ChangeSet, table: Table, buckets: list[int]) -> None:
+        query = "SELECT entries FROM buckets WHERE name = ? AND bucket = ?"
+        async for bucket, entries in self._read_buckets(table, buckets):
+            (previous,) = self._spool.execute(query, (table.name, bucket)).fetchone() or (b"",)
+            self._store_bucket(table, bucket, entries)
+            old_entries, new_entries = _parse_entries(previous), _parse_entries(entries)
+            old_keys = [entry.split(b" ", 2)[2] for entry in old_entries - new_entries]
+            if old_keys and not table.key:
+                changes.invalid_tables.add(table.name)
+            if table.name not in changes.invalid_tables:
+                new_rows = (entry.split(b" ", 2) for entry in new_entries - old_entries)
+                located_rows = [(key or None, position) for position, _, key in new_rows]
+                changes.add_rows(table.name, LocatorKind.POSITION, old_keys, located_rows)
 
-    async def _collect_keys(self, changes: ChangeSet, table: Table, oldest_xid: str) -> None:
-        if table.key and table.name not in changes.invalid_tables:
-            literals = ", ".join(map(_build_literal_expression, table.key))
-            async with release_locks_afterwards(self._session):
-                keys = await self._session.fetch_rows(
-                    f"SELECT {literals} FROM ONLY {table.name} t "
-                    f"WHERE age(xmin) <= age(xid '{oldest_xid}') LIMIT {MAX_CHANGED_KEY_COUNT}"
+    def _store_bucket(self, table: Table, bucket: int, entries: bytes) -> None:
+        self._spool.execute("REPLACE INTO buckets VALUES (?, ?, ?)", (table.name, bucket, entries))
+
+    def _build_scan(self, table: Table, aggregate: str) -> str:
+        source = self._reader.get_source(table.name)
+        return f"SELECT {aggregate} FROM {source} t WHERE {table.row_filter}"
+
+    async def _hash_versions(self, tables: Sequence[Table]) -> dict[str, bytes]:
+        queries = {}
+        for table in tables:
+            query = self._build_scan(table, _VERSIONS_HASH)
+            if table.name in self._tracked_tables:
+                last_bucket = (table.size.page_count - 1) // PAGES_PER_BUCKET
+                query = (
+                    f"SELECT string_agg(({query} AND {_IS_IN_BUCKET}), ''::bytea ORDER BY index) "
+                    f"FROM generate_series(0, {last_bucket}) bucket(index)"
                 )
-            if len(keys) < MAX_CHANGED_KEY_COUNT:
-                changes.tables_with_unknown_deletions.add(table.name)
-                for key in keys:
-                    changes.add_row(table.name, key)
-                return
-        changes.invalid_tables.add(table.name)
+            if table.size.page_count:
+                queries[table.name] = query
+        hashes = await self._reader.evaluate_queries(queries, "bytea")
+        return {table.name: hashes.get(table.name, _EMPTY_HASH) for table in tables}
+
+    async def _read_buckets(
+        self, table: Table, buckets: list[int]
+    ) -> AsyncIterator[tuple[int, bytes]]:
+        """Yield the entries of each bucket: `CTID XMIN KEY` for each row, separated by NUL."""
+        key = build_key_literals(table) if table.key else "''"
+        entry = f"textsend(pg_catalog.concat_ws(' ', t.ctid, t.xmin, {key}))"
+        scan = self._build_scan(table, rf"string_agg({entry}, '\x00'::bytea)")
+        for start in range(0, len(buckets), BUCKETS_PER_QUERY):
+            indexes = ",".join(map(str, buckets[start : start + BUCKETS_PER_QUERY]))
+            query = (
+                f"SELECT index, ({scan} AND {_IS_IN_BUCKET}) "
+                f"FROM pg_catalog.unnest('{{{indexes}}}'::int[]) bucket(index)"
+            )
+            async for chunk in self._reader.read_query(table.name, query, ["int", "bytea"]):
+                for bucket, entries in chunk.parse_rows():
+                    yield int.from_bytes(bucket), entries

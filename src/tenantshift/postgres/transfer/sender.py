@@ -1,10 +1,9 @@
 """Batches an export's steps, and compares the target's results with the source's."""
 
 import asyncio
-import contextlib
 import secrets
 from collections import deque
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Callable, Coroutine
 from typing import Any
 
 from msgspec.structs import replace
@@ -14,9 +13,7 @@ from tenantshift.concurrency.tasks import discard_future
 from tenantshift.postgres.transfer.messages import (
     BATCH_WAIT_SECONDS,
     ApplyBatch,
-    CopyIn,
-    Evaluate,
-    Execute,
+    LoadRows,
     Step,
 )
 from tenantshift.protocol.commands import FreezePoint
@@ -46,7 +43,6 @@ class StepSender:
         self._sequence = 0
         self._steps: list[Step] = []
         self._size_bytes = 0
-        self._is_parallel = False
         self._batches: deque[asyncio.Task[None]] = deque()  # Each waits for the one before it.
         self._pending_steps: list[asyncio.Task[Step]] = []
         self._deferred_step: asyncio.Task[Step] | None = None
@@ -61,16 +57,10 @@ class StepSender:
     def get_freeze_point(self) -> FreezePoint:
         return FreezePoint(self._sequence, self._transfer_id)
 
-    @contextlib.contextmanager
-    def allow_parallel_steps(self, is_allowed: bool) -> Iterator[None]:
-        self._is_parallel = is_allowed
-        yield
-        self._is_parallel = False
-
     async def add_step(self, step: Step, size_bytes: int = 0) -> None:
         if deferred := self._deferred_step:
             self._early_bytes += size_bytes
-            may_be_early = isinstance(step, CopyIn) and step.is_parallel
+            may_be_early = isinstance(step, LoadRows) and step.is_parallel
             if deferred.done() or not may_be_early or self._early_bytes > MAX_EARLY_BYTES:
                 await self.flush()
                 self._steps.append(await deferred)
@@ -80,40 +70,18 @@ class StepSender:
         if self._size_bytes >= BATCH_BYTES or len(self._steps) >= BATCH_STEP_COUNT:
             await self.flush()
 
-    async def add_statements(self, subject: str, *statements: str) -> None:
-        if statements:
-            await self.add_step(
-                Execute(subject, list(statements), self._is_parallel), sum(map(len, statements))
-            )
-
-    async def add_rows(self, subject: str, statement: str, data: bytes) -> None:
-        is_parallel = self._is_parallel and len(data) <= MAX_STEP_BYTES
-        for start in range(0, len(data), MAX_STEP_BYTES):
-            part = data[start : start + MAX_STEP_BYTES]
-            is_partial = start + len(part) < len(data)
-            await self.add_step(
-                CopyIn(subject, statement, part, is_partial, is_parallel), len(part)
-            )
-
-    async def add_query(self, subject: str, query: str) -> None:
-        """The caller then passes the value that `query` must have to `expect_result`."""
-        await self.add_step(Evaluate(subject, query, self._is_parallel), len(query))
+    async def add_rows(self, step: LoadRows) -> None:
+        """Add `step`, in parts if it has a very large row."""
+        is_parallel = step.is_parallel and len(step.data) <= MAX_STEP_BYTES
+        for start in range(0, len(step.data), MAX_STEP_BYTES):
+            data = step.data[start : start + MAX_STEP_BYTES]
+            is_partial = start + len(data) < len(step.data)
+            part = replace(step, data=data, is_partial=is_partial, is_parallel=is_parallel)
+            await self.add_step(part, len(data))
 
     def expect_result(self, subject: str, value: str) -> None:
+        """Each step that adds to the reply needs one call, in the same order."""
         self._expected.append((subject, value))
-
-    async def fetch_value(self, subject: str, query: str) -> str:
-        """Return the value of `query` on the target, after all earlier steps."""
-        await self.add_query(subject, query)
-        await self._finish_steps()
-        return self._results.pop()
-
-    async def _finish_steps(self) -> None:
-        await self.flush()
-        await self._shorten_queue(0)
-
-    async def wait_for_capacity(self, batch_count: int) -> None:
-        await self._shorten_queue(MAX_QUEUED_BATCH_COUNT - batch_count)
 
     async def _shorten_queue(self, max_length: int) -> None:
         """A failed batch stays in the queue, so every later call fails too."""
@@ -123,7 +91,7 @@ class StepSender:
 
     async def flush(self) -> None:
         """Queue the steps that were added since the last call, as one batch."""
-        await self.wait_for_capacity(1)
+        await self._shorten_queue(MAX_QUEUED_BATCH_COUNT - 1)
         if self._steps:
             self._queue_batch(self._steps, self._size_bytes)
             self._steps, self._size_bytes = [], 0
@@ -135,7 +103,7 @@ class StepSender:
         return self._pending_steps[-1]
 
     def defer_step(self, work: Coroutine[Any, Any, Step]) -> asyncio.Task[Step]:
-        """Start `work`. Until its step is ready, parallel `CopyIn` steps may overtake it."""
+        """Start `work`. Until its step is ready, parallel `LoadRows` steps may overtake it."""
         self._deferred_step = asyncio.create_task(work)
         self._pending_steps.append(self._deferred_step)
         return self._deferred_step
@@ -161,7 +129,8 @@ class StepSender:
 
     async def verify_results(self) -> None:
         """Return once the target has applied every step, with the expected results."""
-        await self._finish_steps()
+        await self.flush()
+        await self._shorten_queue(0)
         for (subject, expected), actual in zip(self._expected, self._results, strict=True):
             if actual != expected:
                 raise RefusedError(

@@ -1,4 +1,4 @@
--- A value that violates its domain cannot be read from text.
+-- A value that violates its domain arrives, and the constraint still applies to new values.
 
 -- setup
 CREATE DOMAIN quantity AS int;
@@ -6,8 +6,9 @@ CREATE TABLE stock (id serial PRIMARY KEY, amount quantity);
 INSERT INTO stock (amount) VALUES (-1);
 ALTER DOMAIN quantity ADD CHECK (VALUE >= 0) NOT VALID;
 
--- must be refused
-stock
+-- check
+SELECT min(amount) FROM stock;
+INSERT INTO stock VALUES (0, -1);
 
 -- during move
 INSERT INTO stock (amount) VALUES (1);

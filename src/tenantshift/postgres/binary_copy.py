@@ -1,0 +1,91 @@
+"""Reads and writes rows in the binary format of COPY, and hashes them."""
+
+import struct
+from collections.abc import AsyncIterator, Iterator
+from typing import NamedTuple
+
+from xxhash import xxh3_64_intdigest
+
+from tenantshift.postgres.session import COPY_CHUNK_BYTES, Session
+
+_HEADER = b"PGCOPY\n\xff\r\n\0" + bytes(8)
+_TRAILER = b"\xff\xff"
+_FIELD_COUNT = struct.Struct("!h")
+_FIELD_LENGTH = struct.Struct("!i")
+
+
+class RowDigest(NamedTuple):
+    """Independent of the order of the rows, and of how they were divided into chunks."""
+
+    row_count: int = 0
+    hash_sum: int = 0
+
+    def combine(self, other: "RowDigest") -> "RowDigest":
+        return RowDigest(self.row_count + other.row_count, (self.hash_sum + other.hash_sum) % 2**64)
+
+    def __str__(self) -> str:
+        return f"{self.row_count} rows, hash {self.hash_sum}"
+
+
+class RowChunk(NamedTuple):
+    data: bytes  # whole rows, without the format's header and trailer
+    digest: RowDigest
+
+    def parse_rows(self) -> Iterator[list[bytes]]:
+        """Yield the fields of each row. NULL is an empty field."""
+        data, offset = self.data, 0
+        while offset < len(data):
+            (field_count,) = _FIELD_COUNT.unpack_from(data, offset)
+            offset += _FIELD_COUNT.size
+            fields = []
+            for _ in range(field_count):
+                start = offset + _FIELD_LENGTH.size
+                offset = start + max(0, _FIELD_LENGTH.unpack_from(data, offset)[0])
+                fields.append(data[start:offset])
+            yield fields
+
+
+def format_copy_out(query: str) -> str:
+    return f"COPY ({query}) TO STDOUT (FORMAT binary)"
+
+
+def _build_chunk(rows: list[memoryview]) -> RowChunk:
+    hash_sum = sum(map(xxh3_64_intdigest, rows)) % 2**64
+    return RowChunk(b"".join(rows), RowDigest(len(rows), hash_sum))
+
+
+async def read_chunks(session: Session, *statements: str) -> AsyncIterator[RowChunk]:
+    """Run `statements` in one round trip, and yield the rows of those that are a binary COPY."""
+    await session.start_copy(*statements)
+    rows: list[memoryview] = []
+    size_bytes, is_first = 0, True
+    while messages := await session.read_copy_messages():
+        if is_first:
+            messages[0] = messages[0][len(_HEADER) :]
+        if is_first := messages[-1] == _TRAILER:
+            messages.pop()
+        rows += messages
+        size_bytes += sum(map(len, messages))
+        if size_bytes >= COPY_CHUNK_BYTES:
+            yield _build_chunk(rows)
+            rows, size_bytes = [], 0
+    if rows:
+        yield _build_chunk(rows)
+
+
+async def hash_chunks(chunks: AsyncIterator[RowChunk]) -> RowDigest:
+    digest = RowDigest()
+    async for chunk in chunks:
+        digest = digest.combine(chunk.digest)
+    return digest
+
+
+async def fetch_fields(session: Session, *statements: str) -> list[list[bytes]]:
+    """Like `read_chunks`, but return the fields of all rows."""
+    return [row async for chunk in read_chunks(session, *statements) for row in chunk.parse_rows()]
+
+
+async def write_rows(session: Session, destination: str, data: bytes) -> None:
+    """`destination` is a table with an optional column list, and `data` that of a `RowChunk`."""
+    statement = f"COPY {destination} FROM STDIN (FORMAT binary)"
+    await session.copy_in(statement, _HEADER + data + _TRAILER)

@@ -1,0 +1,126 @@
+"""Runs statements that can evaluate a tenant's code with only the rights of a tenant's role.
+
+Merely planning a query on a table evaluates parts of its index, statistics and partition
+expressions. SET ROLE is no boundary, because a function can reset it. PostgreSQL forbids that
+inside a SECURITY DEFINER function and inside a security-restricted operation, so reads use the
+first and writes the second. See journal/postgres-tenant-code.md.
+"""
+
+from collections.abc import Mapping, Sequence
+
+from tenantshift.postgres.binary_copy import fetch_fields, format_copy_out
+from tenantshift.postgres.quoting import quote_literal
+from tenantshift.postgres.schema.settings import build_setting_statement
+from tenantshift.postgres.session import Session
+from tenantshift.protocol.errors import FailureCause, RefusedError
+
+SUPPRESS_EVENT_TRIGGERS = "SET LOCAL session_replication_role = replica"
+
+_READ_FUNCTION = """(query text, path text) RETURNS SETOF record LANGUAGE plpgsql SECURITY DEFINER
+AS $$ BEGIN PERFORM set_config('search_path', path, true); RETURN QUERY EXECUTE query; END $$"""
+_RESET_SEARCH_PATH = "SELECT pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true)"
+
+# An index expression must be IMMUTABLE, and only a VOLATILE function can write.
+_WRITE_FUNCTIONS = """
+CREATE OR REPLACE FUNCTION pg_temp.tenantshift_execute() RETURNS int LANGUAGE plpgsql
+AS $$ BEGIN EXECUTE coalesce(current_setting('tenantshift.statement', true), ''); RETURN 0; END $$;
+CREATE OR REPLACE FUNCTION pg_temp.tenantshift_index_value(int) RETURNS int
+LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN RETURN pg_temp.tenantshift_execute(); END $$;
+GRANT EXECUTE ON FUNCTION pg_temp.tenantshift_execute, pg_temp.tenantshift_index_value TO PUBLIC
+"""
+
+# Creating, renaming or enabling any object that holds code writes to one of these catalogs.
+_CATALOG_WRITES_QUERY = """
+SELECT concat(sum(pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id)
+                  + pg_stat_get_xact_tuples_deleted(id)))
+FROM unnest('{pg_depend, pg_attribute, pg_type, pg_proc, pg_operator, pg_constraint, pg_trigger,
+              pg_rewrite, pg_namespace, pg_statistic_ext}'::regclass[]) id
+"""
+
+
+def _format_read_function(role_oid: int) -> str:
+    return f"pg_temp.tenantshift_read_{role_oid}"
+
+
+def build_read_function(role_oid: int, role: str) -> list[str]:
+    """Return the statements that prepare a session for `build_confined_query`. `role` is quoted."""
+    function = _format_read_function(role_oid)
+    return [
+        f"CREATE FUNCTION {function}{_READ_FUNCTION}",
+        f"ALTER FUNCTION {function} OWNER TO {role}",
+    ]
+
+
+def build_confined_query(
+    role_oid: int, search_path: str, query: str, column_types: Sequence[str]
+) -> str:
+    """Return a query for the rows of `query`, which is planned and run as the role.
+
+    The caller must roll back to a savepoint directly afterwards. That discards what the tenant's
+    code could leave for the superuser: settings, temporary objects, deferred triggers and cursors.
+    Prepared statements survive, so the session must not use any.
+
+    Planning uses `search_path`, which an inlined function may need. Execution uses the agent's.
+    """
+    names = [f"c{index}" for index in range(len(column_types))]
+    definitions = ", ".join(["unused bool", *map("{} {}".format, names, column_types)])
+    body = f"SELECT true, * FROM ({query}) q WHERE ({_RESET_SEARCH_PATH}) IS NOT NULL"
+    arguments = f"{quote_literal(body)}, {quote_literal(f'pg_catalog, {search_path}')}"
+    function = _format_read_function(role_oid)
+    return f"SELECT {', '.join(names)} FROM {function}({arguments}) r({definitions})"
+
+
+async def run_tenant_code(session: Session, subject: str, *statements: str) -> None:
+    """Run `statements`, which evaluate tenant code only in a security-restricted operation.
+
+    Refuse if that code changes the schema: it could add a check that a later COPY evaluates.
+    """
+    count_writes = format_copy_out(_CATALOG_WRITES_QUERY)
+    before, after = await fetch_fields(
+        session,
+        "SET LOCAL track_counts = on",
+        SUPPRESS_EVENT_TRIGGERS,
+        count_writes,
+        *statements,
+        _RESET_SEARCH_PATH,
+        count_writes,
+    )
+    if before != after:
+        raise RefusedError(
+            f"a function that {subject} calls changes the schema: remove that statement from it",
+            cause=FailureCause.TENANT,
+        )
+
+
+class ConfinedWriter:
+    """Runs any statement in a security-restricted operation.
+
+    ANALYZE evaluates an index's expression once for each row, as the table's owner. So each role
+    gets a temporary table with one row, and an index whose expression executes the statement.
+    """
+
+    def __init__(self, session: Session) -> None:
+        self._session = session
+        self._tables: dict[str, str] = {}  # by role
+
+    async def execute(
+        self, role: str, settings: Mapping[str, str], subject: str, statement: str
+    ) -> None:
+        """`role` is quoted. `settings` apply only to `statement`."""
+        if role not in self._tables:
+            table = self._tables[role] = f"pg_temp.tenantshift_write_{len(self._tables)}"
+            await self._session.execute(
+                SUPPRESS_EVENT_TRIGGERS,
+                _WRITE_FUNCTIONS,
+                f"CREATE TABLE {table} (id int)",
+                f"CREATE INDEX ON {table} (pg_temp.tenantshift_index_value(id))",
+                f"INSERT INTO {table} VALUES (0)",
+                f"ALTER TABLE {table} OWNER TO {role}",
+            )
+        script = f"{build_setting_statement(settings, is_local=True)}; {statement}"
+        await run_tenant_code(
+            self._session,
+            subject,
+            f"SET LOCAL tenantshift.statement = {quote_literal(script)}",
+            f"ANALYZE {self._tables[role]}",
+        )

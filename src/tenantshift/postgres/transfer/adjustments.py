@@ -1,0 +1,156 @@
+"""Temporary changes to the target's catalogs, under which a write evaluates no expression.
+
+The source's rows are stored as they are: no trigger or rule fires, a generated column keeps its
+value, and no check runs again. A stored row can fail a check that is NOT VALID, reads another table
+or reads the clock. No application can connect to the database while the changes are in effect.
+"""
+
+import msgspec
+from msgspec import Struct
+
+from tenantshift.postgres.schema.index_builds import IS_INDEPENDENT_OF_BUILD_TIME
+from tenantshift.postgres.schema.tables import COMPILED_LANGUAGES
+from tenantshift.postgres.session import Session
+
+# Each row has a relation or 0, the row of a catalog, its new values and its original values.
+_STORAGE_CHANGES = """
+SELECT tgrelid, 'pg_trigger', format('oid = %s', oid),
+    'tgenabled = ''D''', format('tgenabled = %L', tgenabled)
+    FROM pg_trigger WHERE tgenabled IN ('A', 'R')
+UNION ALL SELECT ev_class, 'pg_rewrite', format('oid = %s', oid),
+    'ev_enabled = ''D''', format('ev_enabled = %L', ev_enabled)
+    FROM pg_rewrite WHERE ev_enabled IN ('A', 'R')
+UNION ALL SELECT attrelid, 'pg_attribute',
+    format('(attrelid, attnum) = (%s, %s)', attrelid, attnum),
+    format('attgenerated = %L, attnotnull = false', replace(attgenerated::text, 's', '')),
+    format('attgenerated = %L, attnotnull = %L', attgenerated, attnotnull)
+    FROM pg_attribute WHERE attrelid >= 16384 AND NOT attisdropped AND (
+        attgenerated <> '' OR (attrelid, attnum) IN (
+            SELECT conrelid, conkey[1] FROM pg_constraint WHERE contype = 'n' AND NOT convalidated))
+-- A value may have been stored out of line before its column got STORAGE PLAIN.
+UNION ALL SELECT attrelid, 'pg_attribute',
+    format('(attrelid, attnum) = (%s, %s)', attrelid, attnum),
+    'attstorage = ''m''', 'attstorage = ''p'''
+    FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+    WHERE attrelid >= 16384 AND attstorage = 'p' AND typstorage <> 'p'
+UNION ALL SELECT oid, 'pg_class', format('oid = %s', oid),
+    'relchecks = 0', format('relchecks = %s', relchecks) FROM relations WHERE relchecks > 0
+-- COPY accepts only a table.
+UNION ALL SELECT oid, 'pg_class', format('oid = %s', oid),
+    'relkind = ''r'', relhasrules = false, relispopulated = true',
+    'relkind = ''m'', relhasrules = true'
+    FROM relations WHERE relkind = 'm'
+UNION ALL SELECT oid, 'pg_class', format('oid = %s', oid),
+    'relispartition = false', 'relispartition = true' FROM computed_partitions
+-- The planner evaluates parts of the expressions of statistics and of valid indexes.
+UNION ALL SELECT stxrelid, 'pg_statistic_ext', format('oid = %s', oid),
+    'stxrelid = 0', format('stxrelid = %s', stxrelid)
+    FROM pg_statistic_ext WHERE stxexprs IS NOT NULL
+UNION ALL SELECT indrelid, 'pg_index', format('indexrelid = %s', indexrelid),
+    'indisvalid = false', 'indisvalid = indisready' FROM indexes WHERE is_computed
+UNION ALL SELECT 0, 'pg_constraint', format('oid = ANY(%L)', array_agg(oid)),
+    'contype = ''t''', 'contype = ''c'''
+    FROM pg_constraint WHERE contypid >= 16384 AND contype = 'c' HAVING count(*) > 0
+UNION ALL SELECT 0, 'pg_type', format('oid = ANY(%L)', array_agg(oid)),
+    'typnotnull = false', 'typnotnull = true'
+    FROM pg_type WHERE oid >= 16384 AND typnotnull HAVING count(*) > 0
+-- A publication can forbid DELETE: with a row filter, a column list or no replica identity.
+UNION ALL SELECT 0, 'pg_publication', format('oid = %s', oid),
+    'pubdelete = false', 'pubdelete = true' FROM pg_publication WHERE pubdelete
+"""
+
+_QUERY = f"""
+WITH relations AS (
+    SELECT * FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'm', 'p')
+        AND relpersistence <> 't'),
+interpreted_functions AS (
+    SELECT oid FROM pg_proc WHERE oid >= 16384 AND prolang NOT IN {COMPILED_LANGUAGES}),
+indexes AS (
+    SELECT indrelid, indexrelid, indexprs IS NOT NULL OR indpred IS NOT NULL
+        OR EXISTS (SELECT FROM pg_range WHERE rngsubdiff::oid >= 16384)
+        OR indclass::oid[] && ARRAY(
+            SELECT oc.oid FROM pg_opclass oc JOIN pg_amproc ON amprocfamily = opcfamily
+            WHERE amproc IN (TABLE interpreted_functions)) AS is_computed
+    FROM pg_index WHERE indrelid IN (SELECT oid FROM relations WHERE relkind <> 'p')
+        AND NOT ({IS_INDEPENDENT_OF_BUILD_TIME})),
+computed_partitions AS (
+    SELECT DISTINCT relid::oid AS oid FROM pg_partitioned_table, pg_partition_tree(partrelid)
+    WHERE partexprs IS NOT NULL AND level > 0),
+storage_changes(oid, catalog, condition, new_values, old_values) AS ({_STORAGE_CHANGES}),
+adjustments AS (
+    SELECT oid, json_agg(json_build_array(
+        format('UPDATE %s SET %s WHERE %s', catalog, new_values, condition),
+        format('UPDATE %s SET %s WHERE %s', catalog, old_values, condition))) AS items
+    FROM storage_changes GROUP BY 1),
+superusers AS (SELECT oid FROM pg_roles WHERE rolsuper)
+SELECT (SELECT items FROM adjustments WHERE oid = 0)::text,
+    coalesce(json_agg(json_strip_nulls(json_build_object(
+    'oid', c.oid::int8,
+    'name', format('%I.%I', nspname, relname),
+    'ancestors', (SELECT json_agg(relid) FROM pg_partition_ancestors(c.oid) WHERE relid <> c.oid),
+    'storage_adjustments', items,
+    'has_deferred_index', c.oid IN (SELECT indrelid FROM indexes),
+    'computed_index_oids', (
+        SELECT json_agg(indexrelid::int8) FROM indexes WHERE indrelid = c.oid AND is_computed),
+    'has_computed_partition_key', c.oid IN (TABLE computed_partitions),
+    'role', role::regrole,
+    'role_adjustment', CASE WHEN role <> relowner OR relrowsecurity OR NOT (
+        has_table_privilege(role, c.oid, 'SELECT') AND has_table_privilege(role, c.oid, 'INSERT')
+        AND has_table_privilege(role, c.oid, 'DELETE')) THEN json_build_array(
+            format(statement, role, NULL, false, c.oid),
+            format(statement, relowner, relacl, relrowsecurity, c.oid)) END))), '[]')::text
+FROM relations c JOIN pg_namespace n ON n.oid = relnamespace
+LEFT JOIN adjustments ON adjustments.oid = c.oid,
+    concat('UPDATE pg_class SET relowner = %s, relacl = %L, relrowsecurity = %L WHERE oid = %s')
+    statement,
+    -- An expression of a superuser's table can call a function that another role owns.
+    LATERAL (SELECT coalesce(CASE WHEN relowner IN (TABLE superusers) THEN (
+        SELECT proowner FROM pg_proc WHERE oid >= 16384 AND proowner NOT IN (TABLE superusers)
+        ORDER BY oid IN (
+            SELECT call.refobjid FROM pg_depend part JOIN pg_depend call USING (classid, objid)
+            WHERE (part.refclassid, part.refobjid) = ('pg_class'::regclass, c.oid)) DESC, oid
+        LIMIT 1) END, relowner)) chosen(role)
+WHERE items IS NOT NULL OR c.oid IN (SELECT indrelid FROM indexes)
+"""
+
+
+class Adjustment(Struct, frozen=True, array_like=True):
+    statement: str
+    reverse_statement: str
+
+
+class AdjustedRelation(Struct, frozen=True):
+    """A relation that cannot simply be written to. All names are quoted."""
+
+    oid: int
+    name: str
+    role: str  # evaluates the relation's expressions
+    has_deferred_index: bool  # one that must be built after the rows are loaded
+    has_computed_partition_key: bool  # the adjustments then disable the partition's constraint
+    ancestors: list[str] = []
+    storage_adjustments: list[Adjustment] = []
+    role_adjustment: Adjustment | None = None  # gives `role` all rights on the relation
+    computed_index_oids: list[int] = []  # the indexes whose entries can depend on tenant code
+
+    def build_cache_invalidation(self) -> str:
+        """Sessions reread a relation's triggers and indexes only when its own row changes."""
+        return f"UPDATE pg_class SET relchecks = relchecks WHERE oid = {self.oid}"
+
+    def build_index_statements(self, are_maintained: bool) -> list[str]:
+        """VACUUM would corrupt an index that is not maintained, so that must never commit."""
+        if not self.computed_index_oids:
+            return []
+        oids = ", ".join(map(str, self.computed_index_oids))
+        return [
+            f"UPDATE pg_index SET indislive = {are_maintained} WHERE indexrelid IN ({oids})",
+            self.build_cache_invalidation(),
+        ]
+
+
+async def read_adjustments(session: Session) -> tuple[list[Adjustment], list[AdjustedRelation]]:
+    """Return the adjustments for the whole database, and the relations that need their own."""
+    ((shared, relations),) = await session.fetch_rows(_QUERY)
+    return (
+        msgspec.json.decode(shared or "[]", type=list[Adjustment]),
+        msgspec.json.decode(relations, type=list[AdjustedRelation]),
+    )

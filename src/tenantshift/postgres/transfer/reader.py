@@ -1,0 +1,194 @@
+"""Reads a tenant's relations on the source, without running its code as a superuser."""
+
+from collections import defaultdict
+from collections.abc import AsyncIterator, Mapping, Sequence
+from typing import NamedTuple
+
+from tenantshift.postgres.binary_copy import RowChunk, format_copy_out, read_chunks
+from tenantshift.postgres.confinement import (
+    SUPPRESS_EVENT_TRIGGERS,
+    build_confined_query,
+    build_read_function,
+)
+from tenantshift.postgres.schema.tables import BASE_TYPES, Table
+from tenantshift.postgres.session import Session, SqlError
+from tenantshift.postgres.transfer import row_queries
+from tenantshift.protocol.errors import FailureCause, RefusedError
+
+RELATION_BATCH_SIZE = 100
+"""With its indexes, a batch takes a few hundred of a default server's 6,400 lock table entries."""
+MAX_QUERY_BYTES = 64 << 20
+"""The server buffers the result of a confined query, so a large table is read in parts."""
+
+_CATALOG_PREFIX = "pg_catalog.pg_"
+_EVENT_TRIGGER_QUERY = "SELECT evtname FROM pg_event_trigger WHERE evtenabled IN ('A', 'R')"
+
+# The reading role is the first of these that can name the columns' types. It is a superuser only if
+# the relation is a superuser's, and no other role has a function.
+_ACCESS_QUERY = f"""
+WITH RECURSIVE {BASE_TYPES},
+type_schemas AS (
+    SELECT attrelid, array_agg(DISTINCT typnamespace) AS schemas
+    FROM pg_attribute LEFT JOIN domains ON type_id = atttypid
+    JOIN pg_type t ON t.oid = coalesce(base_id, atttypid)
+    WHERE attrelid >= 16384 AND attnum > 0 AND t.oid >= 16384 GROUP BY 1),
+superusers AS (SELECT oid FROM pg_roles WHERE rolsuper)
+SELECT format('%I.%I', nspname, relname), c.oid, reader, reader::regrole::text,
+    reader = relowner AND reader NOT IN (TABLE superusers)
+    AND NOT (relrowsecurity AND relforcerowsecurity)
+    AND has_table_privilege(reader, c.oid, 'SELECT')
+    AND has_schema_privilege(reader, n.oid, 'USAGE')
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+LEFT JOIN type_schemas ON attrelid = c.oid, LATERAL (
+    SELECT reader FROM unnest(ARRAY[
+        relowner, (SELECT datdba FROM pg_database WHERE datname = current_database()),
+        'pg_database_owner'::regrole]::oid[]) WITH ORDINALITY candidates(reader, rank)
+    WHERE reader NOT IN (TABLE superusers)
+        OR NOT EXISTS (
+            SELECT FROM pg_proc WHERE oid >= 16384 AND proowner NOT IN (TABLE superusers))
+    ORDER BY EXISTS (
+        SELECT FROM unnest(schemas) id WHERE NOT has_schema_privilege(reader, id, 'USAGE')),
+        reader IN (TABLE superusers), rank
+    LIMIT 1) chosen
+WHERE relkind IN ('r', 'm', 'S') AND relpersistence <> 't' AND c.oid >= 16384
+"""
+# Otherwise the views would make the application's DROP and ALTER statements fail.
+_DELETE_VIEW_DEPENDENCIES = """
+DELETE FROM pg_depend d USING pg_class v JOIN pg_rewrite r ON ev_class = v.oid
+WHERE v.oid = ANY('{{{views}}}'::regclass[]) AND deptype = 'n'
+    AND refclassid <> 'pg_namespace'::regclass
+    AND (classid, objid) IN ((v.tableoid, v.oid), (r.tableoid, r.oid))
+"""
+
+
+class _Access(NamedTuple):
+    role_oid: int | None  # None for a system catalog, which has no tenant code
+    source: str
+
+
+class SourceReader:
+    """Each read is one round trip in the session's snapshot, and then releases its locks.
+
+    A query runs as the relation's owner. If that is a superuser, or may not read every row, an
+    unprivileged role reads through a superuser's temporary view.
+    """
+
+    def __init__(self, session: Session, search_path: str) -> None:
+        """`search_path` is that of the database's own sessions."""
+        self._session = session
+        self._search_path = search_path
+        self._access: dict[str, _Access] = {}
+
+    async def prepare_session(self) -> None:
+        """Create the temporary objects. The session must not be in a transaction."""
+        if trigger := await self._session.fetch_value(_EVENT_TRIGGER_QUERY):
+            raise RefusedError(
+                f"event trigger {trigger} would fire during the copy: disable it during the move",
+                cause=FailureCause.TENANT,
+            )
+        roles, views = {}, []
+        for name, oid, role_oid, role, is_direct in await self._session.fetch_rows(_ACCESS_QUERY):
+            roles[role_oid], view = role, f"pg_temp.tenantshift_{oid}"
+            self._access[name] = _Access(role_oid, f"ONLY {name}" if is_direct else view)
+            if not is_direct:
+                views.append((view, name))
+        functions = [text for role in roles.items() for text in build_read_function(*role)]
+        await self._session.execute(SUPPRESS_EVENT_TRIGGERS, *functions)
+        for start in range(0, len(views), RELATION_BATCH_SIZE):
+            await self._create_views(dict(views[start : start + RELATION_BATCH_SIZE]))
+
+    async def _create_views(self, relations: Mapping[str, str]) -> None:
+        await self._session.execute(
+            SUPPRESS_EVENT_TRIGGERS,
+            *(
+                f"CREATE VIEW {view} AS SELECT ctid, xmin, * FROM ONLY {name}"
+                for view, name in relations.items()
+            ),
+            f"GRANT SELECT ON {', '.join(relations)} TO PUBLIC",
+            _DELETE_VIEW_DEPENDENCIES.format(views=",".join(relations)),
+        )
+
+    def _get_access(self, name: str) -> _Access:
+        if name in self._access:
+            return self._access[name]
+        if name.startswith(_CATALOG_PREFIX):
+            return _Access(None, name)
+        raise RefusedError(f"the schema changed during the move: relation {name}")
+
+    def get_source(self, name: str) -> str:
+        """Return the FROM item by which a query must refer to the relation `name`."""
+        return self._get_access(name).source
+
+    async def _read_statements(self, name: str, *statements: str) -> AsyncIterator[RowChunk]:
+        statements = "SAVEPOINT scan", *statements, "ROLLBACK TO scan", "RELEASE scan"
+        try:
+            async for chunk in read_chunks(self._session, *statements):
+                yield chunk
+        except SqlError as error:
+            raise SqlError(f"cannot read {name}: {error}") from None
+
+    def read_query(
+        self, name: str, query: str, column_types: Sequence[str], uses_indexes: bool = True
+    ) -> AsyncIterator[RowChunk]:
+        """Yield the rows of `query`, which runs as the role that reads the relation `name`."""
+        if (role_oid := self._get_access(name).role_oid) is not None:
+            query = build_confined_query(role_oid, self._search_path, query, column_types)
+        scans = () if uses_indexes else ("indexscan", "bitmapscan", "nestloop")
+        settings = (f"SET LOCAL enable_{scan} = off" for scan in scans)
+        return self._read_statements(name, *settings, format_copy_out(query))
+
+    async def evaluate_queries(
+        self, queries: Mapping[str, str], type_name: str
+    ) -> dict[str, bytes]:
+        """Return the single value of each query. The keys name the relations that they read."""
+        names_by_role = defaultdict(list)
+        for name in queries:
+            names_by_role[self._get_access(name).role_oid].append(name)
+        values: dict[str, bytes] = {}
+        for names in names_by_role.values():
+            for start in range(0, len(names), RELATION_BATCH_SIZE):
+                batch = names[start : start + RELATION_BATCH_SIZE]
+                query = f"SELECT {', '.join(f'({queries[name]})' for name in batch)}"
+                async for chunk in self.read_query(batch[0], query, [type_name] * len(batch)):
+                    values.update(zip(batch, next(chunk.parse_rows()), strict=True))
+        return values
+
+    async def read_rows(
+        self, table: Table, condition: str, uses_indexes: bool = True
+    ) -> AsyncIterator[RowChunk]:
+        """Yield the rows that satisfy `condition`, in the form in which they travel."""
+        await self._refuse_inexact_values(table, condition)
+        query = row_queries.build_select(table, self.get_source(table.name), condition)
+        types = [column.transfer_type for column in table.columns]
+        async for chunk in self.read_query(table.name, query, types, uses_indexes):
+            yield chunk
+
+    async def read_table(self, table: Table) -> AsyncIterator[RowChunk]:
+        """Yield all rows, from a scan that uses no index."""
+        statement, size = row_queries.build_table_copy(table), table.size
+        if statement and not (table.has_generated_column or table.is_materialized_view):
+            async for chunk in self._read_statements(table.name, statement):
+                yield chunk
+            return
+        step = max(1, size.page_count * MAX_QUERY_BYTES // max(1, size.size_bytes))
+        for page in range(0, size.page_count, step):
+            end = min(page + step, size.page_count)
+            condition = f"t.ctid >= '({page},0)'::tid AND t.ctid < '({end},0)'::tid"
+            async for chunk in self.read_rows(table, condition, uses_indexes=False):
+                yield chunk
+
+    async def _refuse_inexact_values(self, table: Table, condition: str) -> None:
+        """Equal hashes of a lossy form would not prove that the stored values are equal."""
+        for column in table.columns:
+            if column.form != "text" or column.has_exact_text:
+                continue
+            query = (
+                f"SELECT FROM {self.get_source(table.name)} t "
+                f"WHERE ({condition}) AND {row_queries.build_inexact_condition(column)} LIMIT 1"
+            )
+            if [chunk async for chunk in self.read_query(table.name, query, [])]:
+                raise RefusedError(
+                    f"column {column.name} of {table.name} has an xml or tsquery value inside type "
+                    f"{column.type_name} that its text form changes: store it in its own column",
+                    cause=FailureCause.TENANT,
+                )

@@ -1,0 +1,82 @@
+"""The SQL that selects and converts the rows of a table, whose alias is always `t`.
+
+A tenant can define casts for its types, so values are converted only by input and output functions.
+Polymorphic functions are qualified, because a tenant's function could be a better match.
+"""
+
+from collections.abc import Iterable, Sequence
+
+from tenantshift.postgres.schema.tables import ALL_ROWS, Column, KeyColumn, Table
+from tenantshift.postgres.session import embed_bytes
+
+
+def join_names(columns: Iterable[Column | KeyColumn]) -> str:
+    return ", ".join(column.name for column in columns)
+
+
+def format_column_list(table: Table) -> str:
+    return f"({join_names(table.columns)})" if table.columns else ""
+
+
+def build_output_expression(column: Column) -> str:
+    """Return the column's value as its `transfer_type`."""
+    value = f"t.{column.name}::{column.type_name}"
+    if column.form == "binary":
+        return value
+    if column.form == "xml":
+        value += "::text[]" if column.type_name.endswith("[]") else "::text"
+    return f"CASE pg_catalog.num_nulls({value}) WHEN 0 THEN pg_catalog.format('%s', {value}) END"
+
+
+def build_input_expression(column: Column, value: str) -> str:
+    """Reverse `build_output_expression`. A JSON string is passed to the type's input function."""
+    if column.form == "binary":
+        return value
+    document = f"pg_catalog.jsonb_build_object('v', {value})"
+    return f"(SELECT v FROM pg_catalog.jsonb_to_record({document}) r(v {column.type_name}))"
+
+
+def build_select(table: Table, source: str, condition: str) -> str:
+    values = ", ".join(map(build_output_expression, table.columns))
+    return f"SELECT {values} FROM {source} t WHERE {table.row_filter} AND ({condition})"
+
+
+def build_table_copy(table: Table) -> str | None:
+    """Return a COPY of all rows that needs no query plan, unless they must be converted."""
+    if table.is_binary and table.row_filter == ALL_ROWS:
+        return f"COPY {table.name} {format_column_list(table)} TO STDOUT (FORMAT binary)"
+    return None
+
+
+def build_inexact_condition(column: Column) -> str:
+    """Select the rows whose value would change on its way to the target."""
+    received = build_input_expression(column, build_output_expression(column))
+    stored = f"t.{column.name}::{column.type_name}"
+    return f"NOT pg_catalog.record_image_eq(ROW({stored}), ROW({received}))"
+
+
+def build_values(type_names: Iterable[str], rows: Sequence[bytes]) -> str:
+    """Each of `rows` is a list of SQL literals. A skipped first row gives them their types."""
+    nulls = ", ".join(f"NULL::{name}" for name in type_names)
+    return f"VALUES ({nulls}), ({embed_bytes(b'), ('.join(rows))}) OFFSET 1"
+
+
+def build_key_literals(table: Table) -> str:
+    """Return an expression for a row's key, as `build_key_condition` takes it."""
+    template = ",".join("%L" for _ in table.key)
+    return f"pg_catalog.format('{template}', {', '.join(f't.{c.name}' for c in table.key)})"
+
+
+def build_key_condition(table: Table, keys: Sequence[bytes]) -> str:
+    values = build_values((column.type_name for column in table.key), keys)
+    comparisons = " AND ".join(
+        f"t.{c.name}::{c.type_name} {c.equality_operator} k.{c.name} {c.collate_clause}"
+        for c in table.key
+    )
+    return f"EXISTS (SELECT FROM ({values}) k({join_names(table.key)}) WHERE {comparisons})"
+
+
+def build_position_condition(positions: Iterable[bytes]) -> str:
+    """Each of `positions` is the text of a `ctid`."""
+    items = b'","'.join(positions).decode()
+    return f"""t.ctid = ANY('{{"{items}"}}'::tid[])"""

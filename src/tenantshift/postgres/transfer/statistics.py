@@ -1,0 +1,120 @@
+"""Copies the planner's statistics. The target analyzes only tables whose statistics are missing."""
+
+from collections.abc import Sequence
+
+from tenantshift.postgres.binary_copy import format_copy_out, read_chunks
+from tenantshift.postgres.quoting import quote_literal
+from tenantshift.postgres.schema.tables import BASE_TYPES, Table
+from tenantshift.postgres.session import Session, SqlError, embed_bytes
+from tenantshift.postgres.transfer.messages import AnalyzeTables, Execute, LoadStatistics
+from tenantshift.postgres.transfer.sender import StepSender
+
+MIN_ANALYZED_BYTES = 1 << 20
+"""A smaller table is cheap to scan under any plan, so it can wait for autovacuum."""
+
+_SLOTS = range(1, 6)
+
+
+def _join_slots(template: str) -> str:
+    return ", ".join(template.replace("#", str(slot)) for slot in _SLOTS)
+
+
+# An index's column has the type of its expression only if its operator class stores that type.
+_IS_COPYABLE = f"""
+ARRAY[{_join_slots("CASE WHEN stavalues# IS NULL THEN 1 ELSE stakind# END")}] <@ '{{1,2,4,6,7}}'
+AND NOT EXISTS (
+    SELECT FROM pg_index JOIN pg_opclass oc ON oc.oid = indclass[staattnum - 1]
+    WHERE indexrelid = starelid AND opckeytype <> 0)
+"""
+_VALUE_TYPE = """CASE stakind#
+    WHEN 4 THEN coalesce(nullif(base.typelem, 0), 'text'::regtype) WHEN 6 THEN 'float8'::regtype
+    WHEN 7 THEN coalesce((SELECT rngtypid FROM pg_range WHERE rngmultitypid = base.oid), base.oid)
+    ELSE atttypid END"""
+_RELATIONS = "c.oid >= 16384 AND relpersistence <> 't'"
+
+_COLUMNS_QUERY = f"""
+SELECT coalesce(indrelid, c.oid)::regclass::text, json_build_object(
+    'relation', c.oid::regclass, 'name', CASE WHEN indrelid IS NULL THEN attname END,
+    'number', staattnum, 'stainherit', stainherit, 'stanullfrac', stanullfrac,
+    'stawidth', stawidth, 'stadistinct', stadistinct,
+    {_join_slots("'stakind#', stakind#, 'staop#', staop#::regoperator")},
+    {_join_slots("'stacoll#', stacoll#::regcollation, 'stanumbers#', stanumbers#::text")},
+    {_join_slots("'stavalues#', stavalues#::text")})::text
+FROM pg_statistic JOIN pg_class c ON c.oid = starelid LEFT JOIN pg_index ON indexrelid = c.oid
+JOIN pg_attribute ON (attrelid, attnum) = (starelid, staattnum)
+WHERE starelid >= 16384 AND {_RELATIONS} AND {_IS_COPYABLE}
+"""
+_LOAD_STATEMENT = f"""
+WITH RECURSIVE {BASE_TYPES},
+copied AS (
+    SELECT * FROM json_to_recordset($document) s(
+        relation regclass, name name, number int2, stainherit bool, stanullfrac float4,
+        stawidth int, stadistinct float4, {_join_slots("stakind# int2, staop# regoperator")},
+        {_join_slots("stacoll# regcollation, stanumbers# float4[], stavalues# text")})
+    JOIN pg_attribute ON attrelid = relation AND coalesce(attname = name, attnum = number)),
+deleted AS (
+    DELETE FROM pg_statistic s USING copied
+    WHERE (starelid, staattnum, s.stainherit) = (attrelid, attnum, copied.stainherit) RETURNING 1)
+INSERT INTO pg_statistic
+SELECT attrelid, attnum, stainherit, stanullfrac, stawidth, stadistinct, {_join_slots("stakind#")},
+    {_join_slots("staop#")}, {_join_slots("stacoll#")}, {_join_slots("stanumbers#")},
+    {_join_slots(f"array_in(textout(stavalues#), {_VALUE_TYPE}, -1)")}
+FROM copied LEFT JOIN domains ON type_id = atttypid
+JOIN pg_type base ON base.oid = coalesce(base_id, atttypid)
+WHERE (SELECT count(*) FROM deleted) >= 0
+"""
+
+# The planner multiplies reltuples / relpages by the current size, which differs on the target.
+_ROW_ESTIMATES_QUERY = f"""
+SELECT json_object_agg(c.oid::regclass, CASE WHEN relpages > 0 THEN reltuples / relpages
+    * coalesce(pg_relation_size(c.oid), 0) / current_setting('block_size')::int
+    ELSE reltuples END)::text
+FROM pg_class c WHERE {_RELATIONS} AND relkind IN ('r', 'm', 'p', 'f') AND reltuples >= 0
+    AND (relpages <> 0 OR pg_relation_size(c.oid) = 0)
+"""
+_SET_ROW_ESTIMATES = """
+UPDATE pg_class c SET reltuples = value::float4, relpages = CASE relkind WHEN 'p' THEN -1
+    ELSE pg_relation_size(c.oid) / current_setting('block_size')::int END
+FROM json_each_text({document}) WHERE c.oid = key::regclass
+"""
+
+# The types of extended statistics have no input functions.
+_ANALYZED_TABLES_QUERY = f"""
+SELECT DISTINCT c.oid::regclass::text FROM pg_class c JOIN (
+    SELECT stxrelid FROM pg_statistic_ext e JOIN pg_statistic_ext_data ON stxoid = e.oid
+    UNION SELECT coalesce(indrelid, starelid)
+        FROM pg_statistic LEFT JOIN pg_index ON indexrelid = starelid
+        WHERE starelid >= 16384 AND NOT ({_IS_COPYABLE})
+    UNION SELECT id FROM unnest(%s::regclass[]) large,
+        LATERAL (SELECT large UNION SELECT pg_partition_ancestors(large)) tree(id)
+        WHERE NOT EXISTS (SELECT FROM pg_statistic WHERE starelid = id)
+    UNION SELECT unnest(%s::regclass[])
+) selected(id) ON c.oid = id WHERE {_RELATIONS} AND relkind <> 'f' AND relispopulated
+"""
+
+
+async def send_statistics(session: Session, sender: StepSender, tables: Sequence[Table]) -> None:
+    """Run on the source, after the rows of `tables` were sent."""
+    subject = "the statistics"
+    async for chunk in read_chunks(session, format_copy_out(_COLUMNS_QUERY)):
+        names, documents = zip(*chunk.parse_rows(), strict=True)
+        table_names = sorted({name.decode(session.info.encoding) for name in names})
+        step = LoadStatistics(subject, table_names, b"[%s]" % b",".join(documents))
+        await sender.add_step(step, len(step.document))
+    if estimates := await session.fetch_value(_ROW_ESTIMATES_QUERY):
+        statement = _SET_ROW_ESTIMATES.format(document=quote_literal(estimates))
+        await sender.add_step(Execute(subject, statement))
+    large_names = [table.name for table in tables if table.size.size_bytes >= MIN_ANALYZED_BYTES]
+    routed_names = [table.routing_parent for table in tables if table.routing_parent]
+    if rows := await session.fetch_rows(_ANALYZED_TABLES_QUERY, large_names, routed_names):
+        await sender.add_step(AnalyzeTables(subject, [name for (name,) in rows]))
+
+
+async def load_statistics(session: Session, step: LoadStatistics) -> bool:
+    """Run on the target, with domain checks disabled. Return False if it rejects a value."""
+    document = quote_literal(embed_bytes(step.document))
+    try:
+        await session.execute(_LOAD_STATEMENT.replace("$document", document, 1))
+    except SqlError:
+        return False
+    return True

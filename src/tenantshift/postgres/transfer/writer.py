@@ -1,0 +1,260 @@
+"""Stores rows on the target. A superuser's statement evaluates none of the tenant's code.
+
+Within a round, tables are adjusted so that writing to them evaluates no expression. At its end all
+tables have their new rows, which an index's function may read. Only then are index entries
+computed: as the table's owner, under the database's own settings.
+"""
+
+import hashlib
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Sequence
+
+from tenantshift.postgres import binary_copy
+from tenantshift.postgres.confinement import ConfinedWriter
+from tenantshift.postgres.quoting import quote_literal
+from tenantshift.postgres.schema.index_builds import IndexBuilder
+from tenantshift.postgres.schema.settings import read_owner_settings
+from tenantshift.postgres.schema.tables import ALL_ROWS, Table
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import Session, SqlError
+from tenantshift.postgres.transfer import row_queries
+from tenantshift.postgres.transfer.adjustments import AdjustedRelation, Adjustment, read_adjustments
+from tenantshift.postgres.transfer.messages import LoadStatistics
+from tenantshift.postgres.transfer.statistics import load_statistics
+
+MIN_REINDEXED_BYTES = 16 << 20
+"""From this size, building all of a table's indexes afterwards is faster than maintaining them."""
+MAX_REINSERTED_ROWS = 50_000  # in one statement
+
+_PARTITION_CHECK = """
+DO $$ DECLARE is_violated bool; BEGIN
+    EXECUTE pg_catalog.format('SELECT true FROM ONLY %s WHERE NOT (%s)', {oid}::regclass,
+        coalesce(pg_get_partition_constraintdef({oid}::oid), 'true')) INTO is_violated;
+    IF is_violated THEN RAISE 'a row violates the partition constraint'; END IF;
+END $$
+"""
+
+
+def _format_source(table: Table) -> str:
+    return table.routing_parent or f"ONLY {table.name}"
+
+
+def _remove_quotes(name: str) -> str:
+    """The versions of the source and the target can disagree on which names need quotes."""
+    return name.replace('"', "")
+
+
+def _build_modification(statement: str, follow_up: str, query: str) -> str:
+    """Return a COPY of `query`, which reads the rows that `statement` affects from `changed`."""
+    returned = "tableoid, ctid, *" if follow_up else "tableoid, ctid"
+    follow_up = follow_up and f", followed AS ({follow_up})"
+    return binary_copy.format_copy_out(
+        f"WITH changed AS ({statement} RETURNING {returned}){follow_up} {query}"
+    )
+
+
+def _build_view_statement(view: Table) -> str:
+    """The lock excludes an autovacuum that takes the view for a table, and clears its rule."""
+    return (
+        f"LOCK {view.name} IN SHARE UPDATE EXCLUSIVE MODE; "
+        f"UPDATE pg_class SET relispopulated = {view.size.is_populated} "
+        f"WHERE oid = {quote_literal(view.name)}::regclass"
+    )
+
+
+class TargetWriter:
+    """`admin_session` writes to system catalogs, and never runs tenant code. `worker_session` does.
+
+    A method that takes a session can run in several at once, after `prepare_tables`.
+    """
+
+    def __init__(
+        self, server: PostgresServer, database: str, admin_session: Session, worker_session: Session
+    ) -> None:
+        self._server = server
+        self._database = database
+        self._admin = admin_session
+        self._confined = ConfinedWriter(worker_session)
+        self._builder = IndexBuilder(server, database)
+        self._settings: dict[str, str] | None = None
+        self._shared_adjustments: list[Adjustment] = []
+        self._relations: dict[str, list[AdjustedRelation]] = defaultdict(list)  # with partitions
+        self.is_first_round = True
+        self._reset_round()
+
+    def _reset_round(self) -> None:
+        self._is_adjusted = False
+        self._adjusted_tables: dict[str, Table] = {}
+        self._reloaded_names: set[str] = set()
+        self._new_positions: dict[int, list[bytes]] = defaultdict(list)  # by relation
+        self._reverse_statements: list[str] = []
+        self.unanalyzed_names: set[str] = set()
+
+    async def read_catalogs(self) -> None:
+        self._shared_adjustments, relations = await read_adjustments(self._admin)
+        for relation in relations:
+            for name in (relation.name, *relation.ancestors):
+                self._relations[_remove_quotes(name)].append(relation)
+
+    def _get_relations(self, name: str) -> list[AdjustedRelation]:
+        return self._relations.get(_remove_quotes(name), [])
+
+    async def prepare_tables(self, tables: Iterable[Table]) -> None:
+        """Adjust the database and `tables`, until the end of the round."""
+        new_tables = {
+            t.target_name: t for t in tables if t.target_name not in self._adjusted_tables
+        }
+        adjustments = [] if self._is_adjusted else list(self._shared_adjustments)
+        self._is_adjusted = True
+        self._adjusted_tables |= new_tables
+        for name in new_tables:
+            for relation in self._get_relations(name):
+                invalidation = relation.build_cache_invalidation()
+                adjustments += *relation.storage_adjustments, Adjustment(invalidation, invalidation)
+        self._reverse_statements += (adjustment.reverse_statement for adjustment in adjustments)
+        await self._execute(adjustment.statement for adjustment in adjustments)
+        if self.is_first_round:
+            await self._suspend_indexes(new_tables.values())
+
+    async def _execute(self, statements: Iterable[str]) -> None:
+        if texts := list(statements):
+            await self._admin.execute(*texts)
+
+    async def _suspend_indexes(self, tables: Collection[Table]) -> None:
+        tables = [table for table in tables if table.target_name not in self._reloaded_names]
+        self._reloaded_names.update(table.target_name for table in tables)
+        large_names = [t.name for t in tables if t.size.size_bytes >= MIN_REINDEXED_BYTES]
+        relations = [relation for t in tables for relation in self._get_relations(t.target_name)]
+        if names := [r.name for r in relations if r.has_deferred_index] + large_names:
+            await self._builder.suspend_indexes(self._admin, names, large_names)
+
+    async def clear_table(self, table: Table) -> None:
+        await self._suspend_indexes([table])
+        await self._delete_where(table, ALL_ROWS)
+
+    async def delete_rows(self, table: Table, keys: Sequence[bytes]) -> str:
+        return await self._delete_where(table, row_queries.build_key_condition(table, keys))
+
+    async def _delete_where(self, table: Table, condition: str) -> str:
+        deletion = f"DELETE FROM {_format_source(table)} t WHERE {table.row_filter} AND {condition}"
+        query = "SELECT concat(count(*)) FROM changed"
+        statement = _build_modification(deletion, table.after_delete, query)
+        ((row_count,),) = await binary_copy.fetch_fields(self._admin, statement)
+        return f"{int(row_count)} deleted rows"
+
+    async def load_rows(self, session: Session, table: Table, data: bytes) -> None:
+        if table.is_binary and not self._list_computed_relations(table):
+            columns = row_queries.format_column_list(table)
+            await binary_copy.write_rows(session, f"{table.target_name} {columns}", data)
+        else:
+            await self._insert_rows(session, table, data)
+
+    async def load_and_hash_rows(self, table: Table, data: bytes) -> str:
+        positions = await self._insert_rows(self._admin, table, data)
+        condition = " OR ".join(
+            f"t.tableoid = {oid}::oid AND {row_queries.build_position_condition(items)}"
+            for oid, items in positions.items()
+        )
+        return await self._hash_where(self._admin, table, condition or "false")
+
+    def _list_computed_relations(self, table: Table) -> list[AdjustedRelation]:
+        """Return the relations whose new rows need tenant code at the end of the round."""
+        if table.target_name in self._reloaded_names:
+            return []
+        relations = self._get_relations(table.target_name)
+        return [r for r in relations if r.computed_index_oids or r.has_computed_partition_key]
+
+    async def _insert_rows(
+        self, session: Session, table: Table, data: bytes
+    ) -> dict[int, list[bytes]]:
+        """Insert through a temporary table. Return the positions of the rows, by relation."""
+        columns = {f"c{index}": column for index, column in enumerate(table.columns)}
+        definitions = ", ".join(f"{name} {c.transfer_type}" for name, c in columns.items())
+        staging = f"pg_temp.tenantshift_{hashlib.sha256(definitions.encode()).hexdigest()[:32]}"
+        await session.execute(f"CREATE TABLE IF NOT EXISTS {staging} ({definitions})")
+        await binary_copy.write_rows(session, staging, data)
+        values = ", ".join(row_queries.build_input_expression(c, n) for n, c in columns.items())
+        insertion = (
+            f"INSERT INTO {table.target_name} {row_queries.format_column_list(table)} "
+            f"OVERRIDING SYSTEM VALUE SELECT {values} FROM {staging}"
+        )
+        relations = self._list_computed_relations(table)
+        query = "SELECT tableoid, string_agg(concat(ctid), ' ') FROM changed GROUP BY 1"
+        rows = await binary_copy.fetch_fields(
+            session,
+            *(text for relation in relations for text in relation.build_index_statements(False)),
+            _build_modification(insertion, table.after_insert, query),
+            *(text for relation in relations for text in relation.build_index_statements(True)),
+            f"TRUNCATE {staging}",
+        )
+        positions = {int.from_bytes(oid): items.split() for oid, items in rows}
+        for relation in relations:
+            self._new_positions[relation.oid] += positions.get(relation.oid, ())
+        return positions
+
+    async def hash_rows(self, session: Session, table: Table, keys: Sequence[bytes] | None) -> str:
+        if keys is not None:
+            condition = row_queries.build_key_condition(table, keys)
+            return await self._hash_where(session, table, condition)
+        if not table.routing_parent and (statement := row_queries.build_table_copy(table)):
+            return str(await binary_copy.hash_chunks(binary_copy.read_chunks(session, statement)))
+        return await self._hash_where(session, table, ALL_ROWS)
+
+    async def _hash_where(self, session: Session, table: Table, condition: str) -> str:
+        query = row_queries.build_select(table, _format_source(table), condition)
+        chunks = binary_copy.read_chunks(session, binary_copy.format_copy_out(query))
+        return str(await binary_copy.hash_chunks(chunks))
+
+    async def load_statistics(self, step: LoadStatistics) -> None:
+        await self.prepare_tables([])
+        if not await load_statistics(self._admin, step):
+            self.unanalyzed_names.update(step.table_names)
+
+    async def finish_round(self, build_sessions: Sequence[Session]) -> None:
+        """Compute what depends on the round's rows, and reverse the adjustments."""
+        names = [*self._adjusted_tables, *self.unanalyzed_names]
+        relations = {r.oid: r for name in names for r in self._get_relations(name)}.values()
+        role_adjustments = [r.role_adjustment for r in relations if r.role_adjustment]
+        partition_statements = [
+            f"UPDATE pg_class SET relispartition = true WHERE oid = {relation.oid}"
+            for relation in relations
+            if relation.has_computed_partition_key
+        ]
+        await self._execute([*(a.statement for a in role_adjustments), *partition_statements])
+        for name, table in self._adjusted_tables.items():
+            for relation in self._get_relations(name):
+                try:
+                    await self._evaluate_expressions(table, relation)
+                except SqlError as error:
+                    raise SqlError(f"{relation.name}: {error}") from None
+        views = [table for table in self._adjusted_tables.values() if table.is_materialized_view]
+        await self._execute([*map(_build_view_statement, views), *self._reverse_statements])
+        await self._builder.build_indexes(self._admin, build_sessions, self.unanalyzed_names)
+        await self._execute(adjustment.reverse_statement for adjustment in role_adjustments)
+        self.is_first_round = False
+        self._reset_round()
+
+    async def _evaluate_expressions(self, table: Table, relation: AdjustedRelation) -> None:
+        """Insert the new rows again, which computes their index entries and checks their partition.
+
+        An IMMUTABLE function has its statement's snapshot, so it still sees the deleted versions.
+        """
+        if table.target_name in self._reloaded_names:  # Its indexes will be rebuilt.
+            if relation.has_computed_partition_key:
+                check = _PARTITION_CHECK.format(oid=relation.oid)
+                await self._run_confined(relation, check)
+            return
+        positions, names = self._new_positions[relation.oid], row_queries.join_names(table.columns)
+        for start in range(0, len(positions), MAX_REINSERTED_ROWS):
+            batch = positions[start : start + MAX_REINSERTED_ROWS]
+            await self._run_confined(
+                relation,
+                f"WITH moved AS (DELETE FROM ONLY {relation.name} t "
+                f"WHERE {row_queries.build_position_condition(batch)} RETURNING {names or 1}) "
+                f"INSERT INTO {relation.name} {row_queries.format_column_list(table)} "
+                f"OVERRIDING SYSTEM VALUE SELECT {names} FROM moved",
+            )
+
+    async def _run_confined(self, relation: AdjustedRelation, statement: str) -> None:
+        self._settings = self._settings or await read_owner_settings(self._server, self._database)
+        await self._confined.execute(relation.role, self._settings, relation.name, statement)

@@ -1,0 +1,16 @@
+-- Index entries must be computed with the database's TimeZone, not with the agent's.
+-- SET LOCAL is needed because PgBouncer keeps the TimeZone that it saw before the setup.
+
+-- setup
+DO $$ BEGIN EXECUTE format('ALTER DATABASE %I SET timezone = %L', current_database(), 'Australia/Sydney'); END $$;
+SET LOCAL timezone = 'Australia/Sydney';
+CREATE FUNCTION get_local_date(moment timestamptz) RETURNS date LANGUAGE sql IMMUTABLE AS 'SELECT moment::date';
+CREATE TABLE sale (id serial PRIMARY KEY, sold_at timestamptz NOT NULL);
+CREATE INDEX ON sale (get_local_date(sold_at));
+INSERT INTO sale (sold_at) SELECT timestamptz '2030-01-01 08:00' + n / 10 * interval '1 day' FROM generate_series(0, 4999) n;
+
+-- during move
+SET LOCAL timezone = 'Australia/Sydney'; INSERT INTO sale (sold_at) VALUES ('2029-06-01 08:00+10');
+
+-- check
+SET LOCAL timezone = 'Australia/Sydney'; SELECT count(*), min(id) FROM sale WHERE get_local_date(sold_at) = '2030-01-05';
