@@ -11,10 +11,10 @@ from tenantshift.protocol.commands import (
     GetCatalogVersion,
     GetInventory,
     GetUsageReport,
-    Inventory,
     ListTenantUsage,
     PruneFloors,
     RunConversion,
+    ServerInventory,
     SetLimits,
     SetSealed,
     SetSuspended,
@@ -103,20 +103,20 @@ class Administration:
         state = self._primary.state
         return CatalogFence(state.catalog_boot_id, state.catalog)
 
-    async def adopt_catalog(self, request: AdoptCatalog) -> Inventory:
+    async def adopt_catalog(self, request: AdoptCatalog) -> ServerInventory:
         await self._primary.commit(
             records.CatalogAdopted(request.previous_identity, request.catalog)
         )
         return await self._build_inventory(scan_disks=False)
 
-    async def get_inventory(self, request: GetInventory) -> Inventory:
+    async def get_inventory(self, request: GetInventory) -> ServerInventory:
         await self._driver.confirm_primary()
         return await self._build_inventory(request.scan_disks)
 
-    async def _build_inventory(self, scan_disks: bool) -> Inventory:
+    async def _build_inventory(self, scan_disks: bool) -> ServerInventory:
         disks = await self._driver.scan_disks() if scan_disks else []
         state = self._primary.state
-        return Inventory(
+        return ServerInventory(
             catalog=state.catalog,
             limits=state.limits,
             report=self._primary.build_report(),

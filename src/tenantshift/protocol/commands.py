@@ -255,7 +255,7 @@ class DiskScan(Struct, frozen=True):
     problems: list[str]  # unexpected entries, missing files, leaked replication slots
 
 
-class Inventory(Struct, frozen=True):
+class ServerInventory(Struct, frozen=True):
     """A server's committed state, confirmed to be current when the request arrived."""
 
     catalog: CatalogVersion | None
@@ -270,7 +270,7 @@ class Inventory(Struct, frozen=True):
     pruned_epoch: int = 0  # no tenant's floor was higher when it was pruned
 
 
-class GetInventory(ServerRequest[Inventory], frozen=True):
+class GetInventory(ServerRequest[ServerInventory], frozen=True):
     scan_disks: bool = False
 
 
@@ -295,7 +295,7 @@ class FenceCatalogBoot(ServerRequest[CatalogFence], frozen=True):
     boot_id: str
 
 
-class AdoptCatalog(ServerRequest[Inventory], frozen=True):
+class AdoptCatalog(ServerRequest[ServerInventory], frozen=True):
     """Catalog recovery: follow `catalog` if the server follows `previous_identity` or none.
 
     This fences every command of the previous catalog.

@@ -11,7 +11,7 @@ from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import Core
 from tenantshift.protocol.admin import AuditMismatch, AuditView
-from tenantshift.protocol.commands import DiskScan, GetInventory, Inventory
+from tenantshift.protocol.commands import DiskScan, GetInventory, ServerInventory
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.types import CopyId, CopyRole, ServerState
 
@@ -88,7 +88,7 @@ class _ServerAudit:
             *(m for disk in inventory.disks for m in self._check_disk(disk, inventory, busy)),
         ]
 
-    async def _fetch_inventory(self, server: ServerRecord) -> Inventory:
+    async def _fetch_inventory(self, server: ServerRecord) -> ServerInventory:
         file_count = self._core.fleet.get_ledger(self._name).usage.file_count
         timeout_seconds = SCAN_TIMEOUT_SECONDS + file_count / SCANNED_FILES_PER_SECOND
         request = GetInventory(scan_disks=True, **get_recipient(server))
@@ -121,7 +121,7 @@ class _ServerAudit:
                 yield self._build_mismatch("leaked_reservation", f"{workflow_id} is not open")
 
     def _check_copies(
-        self, entries: Mapping[str, TenantEntry], inventory: Inventory, busy: set[CopyId]
+        self, entries: Mapping[str, TenantEntry], inventory: ServerInventory, busy: set[CopyId]
     ) -> Iterator[AuditMismatch]:
         roles = {entry.copy: entry.role for entry in inventory.copies}
         placed = {CopyId(tenant, entry.epoch) for tenant, entry in entries.items()}
@@ -134,7 +134,7 @@ class _ServerAudit:
             yield self._build_mismatch("unexpected_copy", message, copy.tenant)
 
     def _check_server(
-        self, server: ServerRecord, inventory: Inventory, workflows: Mapping[str, object]
+        self, server: ServerRecord, inventory: ServerInventory, workflows: Mapping[str, object]
     ) -> Iterator[AuditMismatch]:
         if server.state is ServerState.DRAINED and not inventory.sealed:
             yield self._build_mismatch("not_sealed", "the state is drained, but there is no seal")
@@ -145,7 +145,7 @@ class _ServerAudit:
                 )
 
     def _check_disk(
-        self, disk: DiskScan, inventory: Inventory, busy: set[CopyId]
+        self, disk: DiskScan, inventory: ServerInventory, busy: set[CopyId]
     ) -> Iterator[AuditMismatch]:
         recorded = {entry.copy for entry in inventory.copies}
         for copy in sorted(set(disk.copies) - recorded - busy):

@@ -23,7 +23,7 @@ from tenantshift.catalog.records import (
 )
 from tenantshift.catalog.server_states import change_server_state
 from tenantshift.catalog.servers import ServerRecords, apply_report
-from tenantshift.protocol.commands import CopyEntry, Inventory
+from tenantshift.protocol.commands import CopyEntry, ServerInventory
 from tenantshift.protocol.types import (
     CopyId,
     CopyRole,
@@ -52,7 +52,7 @@ class Reconstruction:
 
     def __init__(self, servers: Mapping[str, ServerRecord], wall_time: float) -> None:
         self._servers = servers
-        self._inventories: dict[str, Inventory] = {}  # without their copies
+        self._inventories: dict[str, ServerInventory] = {}  # without their copies
         self._wall_time = wall_time
         self._locations: dict[str, _Location] = {}
         self._inactive: dict[tuple[str, CopyId], CopyEntry] = {}
@@ -65,7 +65,7 @@ class Reconstruction:
         self.moves: list[MoveRecord] = []
         self.creations: list[CreationRecord] = []
 
-    def add_inventory(self, server: str, inventory: Inventory) -> None:
+    def add_inventory(self, server: str, inventory: ServerInventory) -> None:
         self._inventories[server] = replace(inventory, copies=[])
         self.pruned_epoch = max(self.pruned_epoch, inventory.pruned_epoch)
         for tenant, floor in inventory.epoch_floors.items():
@@ -223,7 +223,7 @@ class Reconstruction:
         )
 
 
-def _match_seal(server: ServerRecord, inventory: Inventory) -> ServerRecord:
+def _match_seal(server: ServerRecord, inventory: ServerInventory) -> ServerRecord:
     """Correct a state that contradicts the server's seal, since `drained` means safe to erase."""
     accepts_copies = server.state in (ServerState.ACTIVE, ServerState.CORDONED)
     had_failed = server.state is ServerState.REBUILDING and server.state_reason is not None

@@ -20,7 +20,7 @@ from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.engine import Workflow
 from tenantshift.orchestrator.recovery.live_copy import fetch_copy_status, fetch_placement
 from tenantshift.orchestrator.recovery.tenant_repair import repair_copy
-from tenantshift.protocol.commands import CopyEntry, GetInventory, Inventory, SetSuspended
+from tenantshift.protocol.commands import CopyEntry, GetInventory, ServerInventory, SetSuspended
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import CopyId, CopyRole, ServerState
@@ -71,7 +71,7 @@ class _RepairPass:
         self._has_mismatch = False
         self.has_progress = False
 
-    async def run(self, inventory: Inventory) -> None:
+    async def run(self, inventory: ServerInventory) -> None:
         catalog = self._core.catalog
         index = await catalog.read_table(TENANT_INDEX, f"{self._name}/")
         placed = {CopyId(tenant, entry.epoch) for tenant, entry in index.items()}
