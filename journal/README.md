@@ -25,6 +25,7 @@ as it is now, read [docs/](../docs).
 ## Planning
 
 - [Operations: stored intent, one scheduler, plans in memory](operations.md)
+- [Failed moves, real resources and problems](failed-moves.md)
 - [The balance planner](planner.md)
 - [Campaigns: one drain is the previous server's refill](campaigns.md)
 

@@ -1,6 +1,7 @@
 """Requires that `tenantshift status` names each fault that has lasted long enough."""
 
 import re
+import shutil
 from collections.abc import Iterator, Sequence
 
 from tenantshift.verification.checks.violation import Promise, Violation
@@ -9,6 +10,7 @@ from tenantshift.verification.process import ClusterProcess
 
 MAX_UNREPORTED_SECONDS = 15.0
 
+_FULL_DISK_FREE_BYTES = 1 << 20
 _LOCAL_PROCESS_PREFIX = "not running:"
 """Only a command on the process's own host can print this problem, so it does not count."""
 _ROLE_PATTERNS = {
@@ -21,11 +23,18 @@ _SYMPTOM_PATTERN = "is blocked|rolled back|has waited|made no progress|uses .* o
 """These name a server without naming its fault."""
 
 
+def _has_ended(fault: Fault, process: ClusterProcess) -> bool:
+    """A corrupt file is repaired at once, and a drain or a conversion frees a full disk."""
+    if fault is Fault.FULL_DISK:
+        return shutil.disk_usage(process.data_directory).free >= _FULL_DISK_FREE_BYTES
+    return fault is Fault.CORRUPT_FILE
+
+
 def check_fault_reported(
     fault: Fault, role: Role, process: ClusterProcess, problems: Sequence[str]
 ) -> Iterator[Violation]:
     """`problems` are those of `status`, `MAX_UNREPORTED_SECONDS` after the fault began."""
-    if fault is Fault.CORRUPT_FILE:  # It is repaired at once.
+    if _has_ended(fault, process):
         return
     subject = process.name if role in (Role.PRIMARY, Role.STANDBY) else process.server
     pattern = _ROLE_PATTERNS.get(role) or rf"{re.escape(subject or process.name)}\b"
