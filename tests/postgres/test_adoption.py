@@ -26,7 +26,7 @@ SERVERS = ("db-0", "db-1")
 @pytest.fixture
 def existing(create_cluster):
     """Two plain PostgreSQL servers: a cluster of which only the instances still run."""
-    postgres = {"parameters": {"wal_level": "replica"}}
+    postgres = {"parameters": {"wal_level": "replica", "tenantshift.launched": "off"}}
     cluster = create_postgres_cluster(
         create_cluster, app_server_count=0, orchestrator_count=1, postgres=postgres
     )

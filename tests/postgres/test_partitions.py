@@ -79,7 +79,7 @@ def network_namespace():
 @pytest.fixture(scope="module")
 def cluster(network_namespace, create_shared_cluster):
     return create_postgres_cluster(
-        create_shared_cluster, 2, {"replica_count": 3}, app_server_count=1
+        create_shared_cluster, 2, {"replica_count": 3, "standby_count": 1}, app_server_count=1
     )
 
 

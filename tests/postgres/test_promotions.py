@@ -159,7 +159,11 @@ def test_half_of_four_instances_cannot_commit(create_cluster):
 def test_cutover_does_not_wait_for_a_paused_standby_outside_the_quorum(create_cluster, server):
     postgres = {"parameters": {"wal_sender_timeout": "0"}}  # PostgreSQL never disconnects it.
     cluster = create_postgres_cluster(
-        create_cluster, 2, {"replica_count": 3}, app_server_count=0, postgres=postgres
+        create_cluster,
+        2,
+        {"replica_count": 3, "standby_count": 1},
+        app_server_count=0,
+        postgres=postgres,
     )
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     wait_for_standbys(cluster, server)

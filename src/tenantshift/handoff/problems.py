@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from tenantshift.protocol.errors import FailureCause, RefusedError
-from tenantshift.protocol.problems import Problem
+from tenantshift.protocol.problems import STANDBY_MISSING, Problem
 
 MAX_PROBLEMS_PER_REPORTER = 20
 """Bounds the size of a heartbeat. A reporter with more should summarize them."""
@@ -28,5 +28,6 @@ class ProblemBoard:
     def check_accepts_imports(self) -> None:
         """Raise `RefusedError` if a problem has `blocks_imports` set."""
         for problem in self.list_problems():
-            if problem.blocks_imports:
+            # Without a standby, a move that was already admitted waits before its cutover.
+            if problem.blocks_imports and problem.kind != STANDBY_MISSING:
                 raise RefusedError(problem.message, cause=FailureCause.TARGET)

@@ -169,6 +169,10 @@ class ServerDefaults(Section, frozen=True, kw_only=True):
     load_weight: Annotated[
         LoadWeight, describe_key("Share of the request load, relative to other servers.")
     ] = _DEFAULT_LIMITS.load_weight
+    standby_count: Annotated[
+        Count | None,
+        describe_key("PostgreSQL standbys that a cutover needs. Default: the most seen or listed."),
+    ] = None
     postgres_version: Annotated[
         Annotated[int, Meta(ge=15, le=99)] | None,
         describe_key("Major version of a new PostgreSQL server. Default: the oldest installed."),

@@ -21,10 +21,12 @@ def build_server_spec(server: ServerConfig) -> ServerSpec:
 def build_server_update(previous: ServerSpec, current: ServerSpec) -> ServerUpdate:
     """Return only what was edited in the fleet file, so that `up` does not undo `server set`."""
     limits = {
-        name: getattr(current, name) or 0  # An update removes `byte_budget` with 0.
+        name: getattr(current, name)
         for name in ServerUpdate.__struct_fields__
         if getattr(current, name, None) != getattr(previous, name, None)
     }
+    if "byte_budget" in limits:
+        limits["byte_budget"] = current.byte_budget or 0  # An update removes it with 0.
     return ServerUpdate(
         **limits,
         set_labels=dict(current.labels.items() - previous.labels.items()),

@@ -17,7 +17,11 @@ from tenantshift.handoff.service import ServerService
 from tenantshift.postgres import takeover
 from tenantshift.postgres.driver import PostgresDriver
 from tenantshift.postgres.facts import collect_facts
-from tenantshift.postgres.hosts import build_connection_parameters, connect_to_primaries
+from tenantshift.postgres.hosts import (
+    PrimaryHost,
+    build_connection_parameters,
+    connect_to_primaries,
+)
 from tenantshift.postgres.ledger_store import LedgerStore, read_identity, start_generation
 from tenantshift.postgres.peers import AgentStatus, ProbeAgent, probe_agents
 from tenantshift.postgres.poolers import PoolerClient
@@ -25,6 +29,8 @@ from tenantshift.postgres.primary import REQUEST_ROUTES, AgentPrimary
 from tenantshift.postgres.resources import ResourceMonitor
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.settings import AgentSettings
+from tenantshift.postgres.stale_primary import check_primary_is_current, monitor_absent_standbys
+from tenantshift.postgres.standbys import StandbyMonitor
 from tenantshift.postgres.transfer.export import ExportContext
 from tenantshift.postgres.transfer.messages import ApplyBatch
 from tenantshift.protocol import membership
@@ -33,7 +39,12 @@ from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotPrimaryError, TenantshiftError
 from tenantshift.protocol.membership import ServerAssignment
 from tenantshift.protocol.network import Dispatcher
-from tenantshift.protocol.postgres import GetServerFacts, ServerFacts, format_password_key
+from tenantshift.protocol.postgres import (
+    ConfirmStandbys,
+    GetServerFacts,
+    ServerFacts,
+    format_password_key,
+)
 from tenantshift.protocol.resources import ServerResources
 from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition
 from tenantshift.replication.control_plane import ControlPlaneClient, merge_assignment
@@ -82,6 +93,7 @@ class Agent:
         self._control_plane.register_handlers(self.dispatcher)
         for request_type in REQUEST_ROUTES:
             self.dispatcher.register(request_type, self._handle_request)
+        self.dispatcher.register(ConfirmStandbys, self._confirm_standbys)
         self.dispatcher.register(GetServerFacts, self._collect_facts)
 
     async def run(self) -> None:
@@ -165,6 +177,9 @@ class Agent:
             self._get_resources().check_disk_space(0)
         return await REQUEST_ROUTES[type(request)](primary)(request)
 
+    async def _confirm_standbys(self, request: ConfirmStandbys) -> None:
+        await self._require_primary(request).driver.standbys.confirm_redundancy()
+
     async def _collect_facts(self, request: GetServerFacts) -> ServerFacts:
         driver = self._require_primary(request).driver
         return await collect_facts(driver, self._get_connection_parameters(), self._get_passwords())
@@ -195,9 +210,10 @@ class Agent:
             self._set_problem(None)
         else:
             try:
-                if server := await self._take_over(assignment):
+                if result := await self._take_over(assignment):
+                    server, host = result
                     with contextlib.closing(server):
-                        await self._serve_generation(server, assignment.incarnation)
+                        await self._serve_generation(server, host, assignment.incarnation)
             finally:
                 self._is_leading = False
                 self._step_down()
@@ -218,10 +234,13 @@ class Agent:
             raise NotPrimaryError(f"incarnation={incarnation} has ended")
         return self._assignment
 
-    async def _take_over(self, assignment: ServerAssignment) -> PostgresServer | None:
+    async def _take_over(
+        self, assignment: ServerAssignment
+    ) -> tuple[PostgresServer, PrimaryHost] | None:
         """Return None if the other agent is the primary."""
         async with connect_to_primaries(self._get_connection_parameters()) as primaries:
             host, session = primaries[0], primaries[0].session
+            await check_primary_is_current(session, host)
             asyncio.get_running_loop().call_later(TAKEOVER_TIMEOUT_SECONDS, session.close)
             stored = await read_identity(session)
             takeover.check_single_primary(primaries, stored)
@@ -235,7 +254,7 @@ class Agent:
             await takeover.wait_for_lease_expiry(host, stored)
             generation = takeover.choose_generation(stored_generation, assignment, host.timeline)
             await start_generation(session, stored, assignment, generation)
-            return PostgresServer(host.parameters, session.major_version, generation)
+            return PostgresServer(host.parameters, session.major_version, generation), host
 
     async def _request_approval(self, assignment: ServerAssignment, log_end: LogPosition) -> bool:
         """Without the control plane, only an agent that has seen the latest state may go on."""
@@ -270,13 +289,22 @@ class Agent:
             request.member,
         )
 
-    async def _serve_generation(self, server: PostgresServer, incarnation: int) -> None:
+    async def _serve_generation(
+        self, server: PostgresServer, host: PrimaryHost, incarnation: int
+    ) -> None:
+        # Again, because the generation's first commit has waited for a synchronous standby.
+        async with server.borrow_session() as session:
+            await check_primary_is_current(session, host)
         context = ExportContext(
             server, self._network, self._poolers, self._settings.max_retained_wal_bytes
         )
         store = await LedgerStore.open(server)
+        standbys = StandbyMonitor(
+            self._settings.server, server, self._service.problems, lambda: store.ledger.state.limits
+        )
+        await standbys.start(len(host.other_hosts))
         driver = PostgresDriver(
-            self._settings.name, self._service, store, context, self._get_passwords
+            self._settings.name, self._service, store, standbys, context, self._get_passwords
         )
         await driver.start()
         self._resources = resources = ResourceMonitor(
@@ -294,6 +322,8 @@ class Agent:
             primary.run_maintenance,
             resources.monitor_primary,
             resources.monitor_standbys,
+            standbys.monitor_count,
+            lambda: monitor_absent_standbys(server, host, standbys),
             lambda: self._follow_assignment(primary),
         )
         tasks = [asyncio.create_task(primary.repeat_action(action)) for action in actions]

@@ -8,10 +8,11 @@ import asyncio
 from collections.abc import Awaitable, Callable
 
 from tenantshift.concurrency.tasks import discard_future
-from tenantshift.handoff.records import Record
+from tenantshift.handoff.records import HandoffCommitted, Record
 from tenantshift.postgres.ledger_store import LedgerStore
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SessionLostError, SqlError
+from tenantshift.postgres.standbys import StandbyMonitor
 from tenantshift.protocol.errors import NotPrimaryError, OutcomeUnknownError, RefusedError
 from tenantshift.protocol.membership import ServerAssignment
 
@@ -26,11 +27,13 @@ class Committer:
         self,
         server: PostgresServer,
         store: LedgerStore,
+        standbys: StandbyMonitor,
         build_effects: Callable[[Record], Awaitable[list[str]]],
         update_volatile_state: Callable[[Record], Awaitable[None]],
     ) -> None:
         self._server = server
         self._store = store
+        self._standbys = standbys
         self._ledger = store.ledger
         self._build_effects = build_effects
         self._update_volatile_state = update_volatile_state
@@ -59,10 +62,17 @@ class Committer:
     async def _store_record(self, record: Record) -> None:
         self._ledger.check_record(record)
         try:
-            await self._store.append_record(record, await self._build_effects(record))
+            effects = await self._build_effects(record)
+            standby_count = await self._store.append_record(record, effects)
         except (SessionLostError, SqlError):
             if not self._ledger.state.conversion_started:
                 raise
+            return
+        if type(record) is HandoffCommitted:  # Applying it releases the target's token.
+            try:
+                await self._standbys.wait_for_handoff(standby_count)
+            except SqlError as error:  # It must not look like a refusal of the committed record.
+                raise NotPrimaryError(f"cannot confirm the standbys: {error}") from None
 
     async def confirm_primary(self) -> None:
         try:

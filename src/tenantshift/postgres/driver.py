@@ -22,6 +22,7 @@ from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.ledger_store import LedgerStore
 from tenantshift.postgres.lifecycle import DatabaseLifecycle, build_rename_effects
 from tenantshift.postgres.session import SqlError
+from tenantshift.postgres.standbys import StandbyMonitor
 from tenantshift.postgres.transfer.export import Export, ExportContext
 from tenantshift.postgres.transfer.imports import Import, ImportContext, build_interruption_error
 from tenantshift.postgres.transfer.messages import ApplyBatch
@@ -33,6 +34,7 @@ from tenantshift.protocol.errors import (
     StaleEpochError,
     UnavailableError,
 )
+from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import (
     CopyId,
     CopyRole,
@@ -52,12 +54,14 @@ class PostgresDriver:
         member: str,
         service: ServerService,
         store: LedgerStore,
+        standbys: StandbyMonitor,
         context: ExportContext,
         get_passwords: Callable[[], Mapping[str, str]],
     ) -> None:
         self._member = member
         self.get_passwords = get_passwords
         self.store = store
+        self.standbys = standbys
         self.ledger = store.ledger
         self.server = server = context.server
         self.names = DatabaseNames(server, self.ledger)
@@ -87,7 +91,9 @@ class PostgresDriver:
         }
         self._cutovers: dict[CopyId, asyncio.Event] = {}  # by the source's copy
         self._rename: Rename | None = None  # commits with the committer's current record
-        self.committer = Committer(server, store, self._build_effects, self._update_volatile_state)
+        self.committer = Committer(
+            server, store, standbys, self._build_effects, self._update_volatile_state
+        )
         self.can_stream = False
 
     async def start(self) -> None:
@@ -116,6 +122,8 @@ class PostgresDriver:
             raise UnavailableError(f"copy {copy} is frozen for its cutover") from None
 
     async def commit(self, record: records.Record) -> None:
+        if isinstance(record, records.CopyFenced):
+            await self._get_fence(record.move).set_access(is_allowed=False)
         if isinstance(record, records.HandoffCommitted):
             await self._stop_export(record.move)
             await self._get_fence(record.move).terminate_sessions()  # Autovacuum ignores the fence.
@@ -173,6 +181,7 @@ class PostgresDriver:
         await self.committer.confirm_primary()
 
     async def confirm_redundancy(self, copy: CopyId) -> None:
+        await self.standbys.confirm_redundancy()
         await self.confirm_primary()
 
     def get_usage(self) -> Footprint:
@@ -229,6 +238,7 @@ class PostgresDriver:
                 self._export_context, self._pacer, move, database, footprint, original_name
             )
         await self._exports[move.target_copy].catch_up(report_progress)
+        await self.standbys.confirm_cutover(ServerClient(self._export_context.network), move.target)
         await access.prepare_cutover(await self._export_context.poolers.prepare_cutover(move))
 
     async def freeze(self, move: MoveSpec) -> FreezePoint:

@@ -30,9 +30,15 @@ class PrimaryHost(NamedTuple):
     parameters: dict[str, Any]  # for this host only
     system_identifier: int
     timeline: int  # rises with each promotion
+    other_hosts: dict[str, dict[str, Any]]  # the parameters of the other listed hosts, by address
 
     def __str__(self) -> str:
-        return f"{self.parameters['host']}:{self.parameters['port']}"
+        return _format_address(self.parameters)
+
+
+def _format_address(parameters: Mapping[str, Any]) -> str:
+    host = parameters.get("host") or parameters.get("hostaddr")
+    return f"{host}:{parameters.get('port') or 5432}"
 
 
 @contextlib.contextmanager
@@ -65,7 +71,9 @@ async def connect_to_primaries(parameters: Mapping[str, Any]) -> AsyncIterator[l
     except psycopg.Error as error:
         raise SessionLostError(f"cannot connect to PostgreSQL: {error}") from None
     with contextlib.ExitStack() as cleanup:
-        tasks = [asyncio.create_task(_connect_to_host(attempt, cleanup)) for attempt in attempts]
+        tasks = [
+            asyncio.create_task(_connect_to_host(item, attempts, cleanup)) for item in attempts
+        ]
         for task in tasks:
             cleanup.callback(discard_future, task)
         first, *others = await _collect_primaries(tasks)
@@ -97,13 +105,17 @@ async def _collect_primaries(tasks: list[asyncio.Task[PrimaryHost]]) -> list[Pri
     return hosts
 
 
-async def _connect_to_host(attempt: dict[str, Any], cleanup: contextlib.ExitStack) -> PrimaryHost:
+async def _connect_to_host(
+    attempt: dict[str, Any], attempts: list[dict[str, Any]], cleanup: contextlib.ExitStack
+) -> PrimaryHost:
     session = await Session.connect(attempt)
     cleanup.callback(session.close)
     _check_server_support(session)
     parameters = attempt | {"host": session.info.host, "port": session.info.port}
     ((system_identifier, timeline),) = await session.fetch_rows(_HISTORY_QUERY)
-    return PrimaryHost(session, parameters, system_identifier, int(timeline, 16))
+    other_hosts = {_format_address(item): item for item in attempts}
+    del other_hosts[_format_address(attempt)]
+    return PrimaryHost(session, parameters, system_identifier, int(timeline, 16), other_hosts)
 
 
 def _check_server_support(session: Session) -> None:

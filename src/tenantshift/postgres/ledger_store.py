@@ -13,6 +13,7 @@ from tenantshift.postgres.migrations import DATABASES_TABLE, migrate_schema
 from tenantshift.postgres.quoting import quote_bytes, quote_literal
 from tenantshift.postgres.server import APPLICATION_NAME, POLL_INTERVAL_SECONDS, PostgresServer
 from tenantshift.postgres.session import Session, SqlError
+from tenantshift.postgres.standbys import STREAMING_STANDBY_CONDITION
 from tenantshift.protocol.errors import NotPrimaryError, UnsupportedVersionError
 from tenantshift.protocol.membership import ServerAssignment
 from tenantshift.protocol.types import LogPosition
@@ -35,12 +36,10 @@ _OLDER_SESSIONS_QUERY = rf"""
 SELECT pid FROM pg_stat_activity
 WHERE substring(application_name FROM '^{APPLICATION_NAME} (\d{{1,18}})$')::bigint < %s
 """
-# A WAL archiver has no replay position, and a logical subscriber has a database.
-_LAGGING_STANDBY_QUERY = """
-SELECT lsn::text, pid, flush_lsn::text
+_STANDBYS_QUERY = f"""
+SELECT lsn::text, pid, flush_lsn::text, flush_lsn >= lsn
 FROM pg_stat_get_wal_senders() w, coalesce(%s, pg_current_wal_flush_lsn()) lsn
-WHERE state = 'streaming' AND flush_lsn < lsn AND replay_lsn IS NOT NULL
-    AND (SELECT datid FROM pg_stat_get_activity(w.pid)) IS NULL
+WHERE {STREAMING_STANDBY_CONDITION}
 """
 
 _decode_record = msgspec.msgpack.Decoder(Record).decode
@@ -139,8 +138,11 @@ class LedgerStore:
         await store._wait_for_standbys()
         return store
 
-    async def append_record(self, record: Record, effects: Sequence[str]) -> None:
-        """Commit `record` with the statements `effects`. `SqlError` means that neither happened."""
+    async def append_record(self, record: Record, effects: Sequence[str]) -> int:
+        """Commit `record` with the statements `effects`, and return how many standbys have it.
+
+        `SqlError` means that neither happened.
+        """
         generation, log_index = self.position.generation, self.position.index + 1
         assignments, statements = [f"log_index = {log_index}"], [*effects]
         if log_index % RECORDS_PER_SNAPSHOT == 0:
@@ -151,8 +153,9 @@ class LedgerStore:
             *statements,
             f"INSERT INTO tenantshift.log VALUES ({log_index}, {_quote_encoded(record)})",
         )
-        await self._wait_for_standbys()
+        standby_count = await self._wait_for_standbys()
         self.position = LogPosition(generation, log_index)
+        return standby_count
 
     async def store_assignment(self, assignment: ServerAssignment) -> None:
         generation, value = self.position.generation, _quote_assignment(assignment)
@@ -160,7 +163,7 @@ class LedgerStore:
             _build_fenced_update(generation, generation, f"assignment = {value}")
         )
 
-    async def _wait_for_standbys(self) -> None:
+    async def _wait_for_standbys(self) -> int:
         """Any streaming standby may be promoted, not only those of the synchronous quorum.
 
         One that makes no progress is disconnected, because `wal_sender_timeout` defaults to 60 s.
@@ -168,9 +171,13 @@ class LedgerStore:
         lsn = None
         first_seen_times: dict[tuple[int, str], float] = {}
         try:
-            while rows := await self._session.fetch_rows(_LAGGING_STANDBY_QUERY, lsn):
+            while True:
+                rows = await self._session.fetch_rows(_STANDBYS_QUERY, lsn)
+                lagging = [(pid, flush_lsn) for _, pid, flush_lsn, has_it in rows if not has_it]
+                if not lagging:
+                    return len(rows)
                 lsn, now = rows[0][0], asyncio.get_running_loop().time()
-                for _, pid, flush_lsn in rows:
+                for pid, flush_lsn in lagging:
                     stalled_seconds = now - first_seen_times.setdefault((pid, flush_lsn), now)
                     if stalled_seconds > STANDBY_TIMEOUT_SECONDS:
                         await self._session.fetch_value("SELECT pg_terminate_backend(%s)", pid)

@@ -43,7 +43,7 @@ SELECT (SELECT count(*) FROM pg_replication_slots WHERE NOT temporary), count(*)
 FROM pg_stat_replication WHERE NOT starts_with(application_name, '{APPLICATION_NAME}')
 """
 _MANAGER_QUERY = f"""
-SELECT current_setting('{LAUNCHED_SETTING}', true) IS NOT NULL, (
+SELECT current_setting('{LAUNCHED_SETTING}', true) IS NOT DISTINCT FROM 'on', (
     SELECT current_setting('cluster_name') FROM pg_stat_activity JOIN pg_roles r ON r.oid = usesysid
     WHERE starts_with(application_name, 'Patroni') AND rolsuper LIMIT 1)
 """

@@ -100,6 +100,8 @@ class ServerSpec(Input, frozen=True, kw_only=True):
     max_inbound_moves: Count = 8
     max_outbound_moves: Count = 16
     load_weight: LoadWeight = 1.0
+    standby_count: Count | None = None
+    allow_degraded_evacuation: bool = False
 
 
 class ServerUpdate(Input, frozen=True, kw_only=True):
@@ -111,6 +113,8 @@ class ServerUpdate(Input, frozen=True, kw_only=True):
     max_inbound_moves: Count | None = None
     max_outbound_moves: Count | None = None
     load_weight: LoadWeight | None = None
+    standby_count: Count | None = None
+    allow_degraded_evacuation: bool | None = None
     set_labels: Labels = {}
     remove_labels: Annotated[list[LabelText], Meta(max_length=64)] = []
 
@@ -159,6 +163,8 @@ class ServerView(View, frozen=True, kw_only=True):
     outbound_move_count: int
     max_outbound_moves: int
     load_weight: float = 1.0
+    standby_count: int | None = None
+    allow_degraded_evacuation: bool = False
     healthy: bool
     generation: int
     primary: str | None

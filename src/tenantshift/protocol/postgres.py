@@ -284,6 +284,10 @@ class ServerFacts(Struct, frozen=True):
     session_defaults: dict[str, str]  # server-wide settings that change what queries return
 
 
+class ConfirmStandbys(ServerRequest[None], frozen=True):
+    """Source to target, before a cutover. `MoveWaitingError` if the target lacks a standby."""
+
+
 class GetServerFacts(ServerRequest[ServerFacts], frozen=True):
     pass
 

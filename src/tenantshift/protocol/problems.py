@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 MOVE_STALLED = "move_stalled"
+STANDBY_MISSING = "standby_missing"
 
 
 class Problem(Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -82,6 +82,8 @@ class ServerLimits(Struct, frozen=True):
     max_inbound_moves: int = 8
     max_outbound_moves: int = 16
     load_weight: float = 1.0  # only guides the planner
+    standby_count: int | None = None  # of a PostgreSQL server; None: the most that it has had
+    allow_degraded_evacuation: bool = False  # moves may leave a server below `standby_count`
 
 
 class CatalogVersion(Struct, frozen=True):

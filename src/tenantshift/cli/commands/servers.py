@@ -120,12 +120,14 @@ def print_server(session: Session, server: ServerView) -> None:
         "Load": f"{server.load:,.0f} requests/s, with weight {server.load_weight:g}",
         "Inbound moves": f"{server.inbound_move_count} of {server.max_inbound_moves}",
         "Outbound moves": f"{server.outbound_move_count} of {server.max_outbound_moves}",
+        "Standby count": server.standby_count,
+        "Degraded evacuation": "allowed" if server.allow_degraded_evacuation else None,
         "Incarnation": server.incarnation,
         "Generation": server.generation,
     }
     members = [
         {
-            "MEMBER": member.name,
+            "AGENT" if server.driver == "postgres" else "MEMBER": member.name,
             "ROLE": "primary" if member.name == server.primary else "standby",
             "IN SYNC": "yes" if member.name in server.in_sync else "no",
             "HEALTH": format_state("healthy" if member.healthy else "unhealthy"),
@@ -145,6 +147,17 @@ def update_server(
     max_inbound_moves: MoveLimitOption = None,
     max_outbound_moves: MoveLimitOption = None,
     load_weight: LoadWeightOption = None,
+    standby_count: Annotated[
+        int | None,
+        typer.Option(metavar="N", min=0, help="PostgreSQL standbys that a cutover needs."),
+    ] = None,
+    allow_degraded_evacuation: Annotated[
+        bool | None,
+        typer.Option(
+            "--allow-degraded-evacuation/--no-allow-degraded-evacuation",
+            help="Move tenants off although a PostgreSQL standby is absent.",
+        ),
+    ] = None,
     labels: LabelOption = None,
     remove_label: Annotated[
         list[str] | None, typer.Option(metavar="KEY", help="Remove a label.")
@@ -158,6 +171,8 @@ def update_server(
         max_inbound_moves=max_inbound_moves,
         max_outbound_moves=max_outbound_moves,
         load_weight=load_weight,
+        standby_count=standby_count,
+        allow_degraded_evacuation=allow_degraded_evacuation,
         set_labels=parse_labels(labels),
         remove_labels=remove_label or [],
     )

@@ -1,0 +1,64 @@
+"""A primary and a standby that `up` did not start."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+
+import psycopg
+
+from tenantshift.launcher.ports import allocate_loopback_port
+from tenantshift.postgres.programs import find_server_directory
+from tenantshift.verification.cluster import create_cluster_directory
+from tests.postgres.support import MAJOR_VERSION
+
+SERVICE_USER = "postgres" if os.geteuid() == 0 else None
+
+
+def run_program(name, *arguments):
+    argv = [find_server_directory(MAJOR_VERSION) / name, *arguments]
+    subprocess.run(argv, check=True, user=SERVICE_USER, cwd="/", stdout=subprocess.DEVNULL)
+
+
+class ExternalInstance:
+    def __init__(self, data_directory):
+        self.data_directory = data_directory
+        self.pgdata = data_directory / "pgdata"
+        self.port = allocate_loopback_port()
+        self.address = f"127.0.0.1:{self.port}"
+        data_directory.mkdir()
+        shutil.chown(data_directory, SERVICE_USER or os.geteuid())
+
+    def start(self):
+        options = f"-p {self.port} -h 127.0.0.1 -k '' --wal_level=logical"
+        log_file = self.data_directory / "log"
+        run_program("pg_ctl", "start", "-D", self.pgdata, "-o", options, "-l", log_file)
+
+    def crash(self):
+        if (self.pgdata / "postmaster.pid").exists():
+            run_program("pg_ctl", "stop", "-D", self.pgdata, "--mode=immediate")
+
+    def clone(self, primary):
+        self.crash()
+        shutil.rmtree(self.pgdata, ignore_errors=True)
+        url = f"postgresql://postgres@{primary.address}"
+        run_program("pg_basebackup", "-d", url, "-D", self.pgdata, "-R", "--checkpoint=fast")
+
+    def connect(self, database="postgres"):
+        return psycopg.connect(f"postgresql://postgres@{self.address}/{database}", autocommit=True)
+
+
+@contextlib.contextmanager
+def run_external_server():
+    """Yields the primary and its asynchronous standby."""
+    directory = create_cluster_directory("external")
+    primary, standby = (ExternalInstance(directory / name) for name in ("primary", "standby"))
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(shutil.rmtree, directory)
+        cleanup.callback(primary.crash)
+        cleanup.callback(standby.crash)
+        run_program("initdb", "-D", primary.pgdata, "-U", "postgres", "-A", "trust", "-E", "UTF8")
+        primary.start()
+        standby.clone(primary)
+        standby.start()
+        yield primary, standby

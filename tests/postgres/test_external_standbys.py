@@ -1,0 +1,148 @@
+"""Servers that `up` did not start: a primary behind its standby, and an absent standby."""
+
+import contextlib
+import shutil
+import subprocess
+
+import psycopg
+import pytest
+
+from tenantshift.verification.polling import wait_until
+from tests.postgres.external_server import run_external_server
+from tests.postgres.support import fetch_value, flip_wal_bit
+
+TENANT = "acme"
+COUNT_QUERY = "SELECT count(*) FROM note"
+
+
+@pytest.fixture
+def instances():
+    with run_external_server() as instances:
+        yield instances
+
+
+@pytest.fixture
+def cluster(instances, create_cluster):
+    cluster = create_cluster(0, app_server_count=0, orchestrator_count=1)
+    url = f"postgresql://postgres@{','.join(item.address for item in instances)}/postgres"
+    cluster.run_json("server", "add", "db-0", f"--connection-string={url}")
+    cluster.run_json("tenant", "create", TENANT)
+    with instances[0].connect(TENANT) as connection:
+        connection.execute("CREATE TABLE note (body text)")
+    return cluster
+
+
+def count_rows(instance):
+    """Returns None if the database refuses connections."""
+    with contextlib.suppress(psycopg.Error), instance.connect(TENANT) as connection:
+        return fetch_value(connection, COUNT_QUERY)
+
+
+def insert_replicated_row(primary, standby, body):
+    with primary.connect(TENANT) as connection:
+        connection.execute("INSERT INTO note VALUES (%s)", [body])
+    wait_until(lambda: count_rows(standby) == 1, "the standby has the row")
+
+
+def write_wal(primary, byte_count):
+    with primary.connect() as connection:
+        connection.execute(
+            "SELECT pg_logical_emit_message(true, '', repeat('x', %s))", [byte_count]
+        )
+
+
+def kill_agents(cluster):
+    for process in cluster.get_processes(server="db-0"):
+        process.kill()
+
+
+def assert_primary_serves_nobody(cluster, primary, standby):
+    for process in cluster.get_processes(server="db-0"):
+        process.start()
+    wait_until(
+        lambda: f"{standby.address} has WAL" in cluster.run_command("status").stdout,
+        "status names the standby",
+    )
+    assert count_rows(primary) is None
+
+
+def test_old_disk_is_closed_until_the_standby_is_promoted(cluster, instances):
+    primary, standby = instances
+    backup = primary.data_directory / "backup"
+    primary.crash()
+    subprocess.run(["cp", "--archive", primary.pgdata, backup], check=True)
+    primary.start()
+    write_wal(primary, 100_000)
+    insert_replicated_row(primary, standby, "")
+    primary.crash()
+    shutil.rmtree(primary.pgdata)
+    backup.rename(primary.pgdata)
+
+    primary.start()
+
+    assert_primary_serves_nobody(cluster, primary, standby)
+    primary.crash()
+    with standby.connect() as connection:
+        connection.execute("SELECT pg_promote()")
+    wait_until(lambda: cluster.get_servers()["db-0"]["healthy"], "the agents serve the standby")
+    assert count_rows(standby) == 1
+
+
+@pytest.mark.parametrize(
+    ("has_standby_reconnected", "byte_count"), [(False, 1000), (True, 1000), (True, 50_000_000)]
+)
+def test_flipped_wal_bit_is_found_after_the_primary_has_passed_the_standby(
+    cluster, instances, has_standby_reconnected, byte_count
+):
+    primary, standby = instances
+    kill_agents(cluster)
+    insert_replicated_row(primary, standby, "<marker>")
+    if not has_standby_reconnected:
+        with standby.connect() as connection:
+            connection.execute("ALTER SYSTEM SET primary_conninfo = ''")
+            connection.execute("SELECT pg_reload_conf()")
+    primary.crash()
+    flip_wal_bit(primary, "<marker>")
+
+    primary.start()
+    assert count_rows(primary) == 0
+    write_wal(primary, byte_count)
+    if has_standby_reconnected:
+        with standby.connect() as connection:
+            query = "SELECT pg_last_wal_receive_lsn() > pg_last_wal_replay_lsn()"
+            wait_until(lambda: fetch_value(connection, query), "the standby's WAL is overwritten")
+
+    assert_primary_serves_nobody(cluster, primary, standby)
+    standby.crash()  # Without the evidence, the primary is still stale.
+    kill_agents(cluster)
+    assert_primary_serves_nobody(cluster, primary, standby)
+    standby.clone(primary)
+    standby.start()
+    wait_until(lambda: count_rows(primary) == 0, "the operator has given up the row")
+
+
+def test_intact_primary_serves_after_a_crash_with_or_without_its_standby(cluster, instances):
+    primary, standby = instances
+    insert_replicated_row(primary, standby, "")
+    for crashed in ([primary], [standby, primary]):
+        generation = cluster.get_servers()["db-0"]["generation"]
+        for instance in crashed:
+            instance.crash()
+        primary.start()
+        wait_until(lambda g=generation: cluster.get_servers()["db-0"]["generation"] > g, "takeover")
+        cluster.wait_until_in_sync()
+        assert count_rows(primary) == 1
+
+
+def test_unlisted_standby_is_remembered_across_restarts(instances, create_cluster):
+    primary, standby = instances
+    cluster = create_cluster(0, app_server_count=0, orchestrator_count=1)
+    url = f"postgresql://postgres@{primary.address}/postgres"
+    cluster.run_json("server", "add", "db-0", f"--connection-string={url}")
+    assert "standby" not in cluster.run_command("status").stdout
+
+    cluster.stop()
+    standby.crash()
+    cluster.start()
+
+    wait_until(lambda: "standby_count=1" in cluster.run_command("status").stdout, "it is reported")

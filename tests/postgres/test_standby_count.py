@@ -1,0 +1,104 @@
+"""Moves between servers whose asynchronous standby is absent."""
+
+import time
+
+import pytest
+
+from tenantshift.verification.polling import wait_until
+from tests.postgres.cutover_steps import pause_move_at
+from tests.postgres.support import (
+    assert_nothing_leaked,
+    connect_to_instance,
+    connect_to_server,
+    create_postgres_cluster,
+    fetch_value,
+    get_primary_instance,
+    list_databases,
+    list_instances,
+)
+
+WAIT_SECONDS = 6  # A move takes about 1 s, and the agent disconnects a silent standby after 2.5 s.
+
+
+@pytest.fixture(scope="module")
+def cluster(create_shared_cluster):
+    return create_postgres_cluster(
+        create_shared_cluster,
+        2,
+        {"replica_count": 2},
+        app_server_count=0,
+        postgres={"parameters": {"synchronous_standby_names": ""}},
+    )
+
+
+@pytest.fixture
+def tenant(cluster):
+    cluster.start()
+    return cluster.create_tenants("db-0", file_count=0)[0]
+
+
+def get_standby(cluster, server):
+    (standby,) = set(list_instances(cluster, server)) - {get_primary_instance(cluster, server)}
+    return standby
+
+
+def assert_move_waits(cluster, tenant, operation_id, server):
+    message = f"{server} has 0 streaming PostgreSQL standbys, but standby_count=1"
+    wait_until(lambda: message in cluster.run_command("status").stdout, "status says why")
+    time.sleep(WAIT_SECONDS)
+    assert cluster.wait_for_operation(operation_id, "running", "blocked")["state"] != "succeeded"
+    with connect_to_server(cluster, "db-0", tenant) as connection:
+        connection.execute("SELECT")
+    assert tenant not in list_databases(cluster, "db-1")
+
+
+@pytest.mark.parametrize("server", ["db-0", "db-1"])
+@pytest.mark.parametrize("step", [None, "postgres.after_first_round"])
+def test_cutover_waits_for_an_absent_standby(cluster, tenant, server, step):
+    standby = get_standby(cluster, server)
+    if step:
+        with pause_move_at(cluster, tenant, step) as operation:
+            standby.kill()
+        operation_id = operation.id
+    else:
+        standby.kill()
+        operation_id = cluster.start_operation("move", tenant, "--to=db-1")
+
+    assert_move_waits(cluster, tenant, operation_id, server)
+
+    standby.start()
+    cluster.assert_operation_reaches(operation_id, "succeeded")
+    assert_nothing_leaked(cluster)
+
+
+def test_target_is_not_activated_before_the_standby_of_the_source_has_the_handoff(cluster, tenant):
+    standby = get_standby(cluster, "db-0")
+    with pause_move_at(cluster, tenant, "server.before_handoff_committed") as operation:
+        standby.kill()
+    time.sleep(WAIT_SECONDS)
+    assert tenant not in list_databases(cluster, "db-1")
+
+    standby.start()
+
+    operation.assert_ends_in("succeeded")
+    with connect_to_instance(cluster, standby) as connection:
+        query = "SELECT count(*) FROM pg_database WHERE datname = %s"
+        wait_until(lambda: fetch_value(connection, query, tenant) == 0, "its copy is retired")
+
+
+@pytest.mark.parametrize(
+    ("server", "option", "undo"),
+    [
+        ("db-0", "--allow-degraded-evacuation", "--no-allow-degraded-evacuation"),
+        ("db-1", "--standby-count=0", "--standby-count=1"),
+    ],
+)
+def test_operator_lets_a_move_proceed(cluster, tenant, server, option, undo):
+    get_standby(cluster, server).kill()
+    operation_id = cluster.start_operation("move", tenant, "--to=db-1")
+    assert_move_waits(cluster, tenant, operation_id, server)
+
+    cluster.run_json("server", "set", server, option)
+
+    cluster.assert_operation_reaches(operation_id, "succeeded")
+    cluster.run_json("server", "set", server, undo)
