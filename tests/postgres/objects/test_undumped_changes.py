@@ -33,8 +33,6 @@ EXTENSION_MEMBERS = {
 }
 OWN_OBJECTS = {
     "CREATE TABLE secret (); REVOKE USAGE ON TYPE secret FROM PUBLIC": "secret",
-    "CREATE TABLE ticket (id int GENERATED ALWAYS AS IDENTITY); "
-    "ALTER SEQUENCE ticket_id_seq AS smallint": "ticket_id_seq",
     # The state that an interrupted DETACH PARTITION CONCURRENTLY leaves.
     PARTITIONS + "UPDATE pg_inherits SET inhdetachpending = true": "reading_1",
     "ALTER DATABASE :database IS_TEMPLATE true": "IS_TEMPLATE",

@@ -14,6 +14,9 @@ from tenantshift.postgres.schema.script import Address, Entry
 from tenantshift.postgres.session import Session
 
 _EXTENSION_CREATION = re.compile(rb'\nCREATE EXTENSION IF NOT EXISTS (?:"[^"]*"|[^";])*;')
+# These forms find operators in search_path, and have no syntax for a schema. Other entries keep the
+# empty path, in which no newer operator can replace a built-in one.
+_IMPLICIT_OPERATOR = re.compile(rb"(?:USING|IN|NULLIF|ROW) ?\(|DISTINCT FROM|CASE |\( SELECT")
 
 # A stub is a built-in function that ignores its arguments. It returns NULL, except in a partition
 # key, which must not become a constant. `probin` is otherwise unused in an interpreted function.
@@ -47,8 +50,7 @@ UNION SELECT catalog, id, '', format({quote_literal(_DEACTIVATION_STATEMENT)}, c
     FROM pg_constraint c,
         LATERAL (VALUES (c.tableoid, c.oid), ('pg_type'::regclass, contypid)) entries(catalog, id)
     WHERE contypid >= 16384 AND contype = 'c'
--- JOIN USING, IS DISTINCT FROM, NULLIF, CASE and row comparisons find operators in search_path, and
--- have no syntax for a schema. The entry of a table, view or domain can include its parts.
+-- The path for implicit operators. The entry of a table, view or domain can include its parts.
 UNION SELECT catalog, id, format('SET search_path = %s;',
         string_agg(DISTINCT oprnamespace::regnamespace::text, ', ')), 'SET search_path = '''';'
     FROM pg_operator o
@@ -85,7 +87,8 @@ class Amendments(NamedTuple):
         if creation and (match := _EXTENSION_CREATION.search(text)):
             text = text.replace(match[0], b"\n" + creation, 1)
         for prefix, suffix in self.surroundings.get(entry.address, ()):
-            text = b"\n".join((b"", prefix, text, suffix))
+            if not prefix or _IMPLICIT_OPERATOR.search(text):
+                text = b"\n".join((b"", prefix, text, suffix))
         return text
 
 

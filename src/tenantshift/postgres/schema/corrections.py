@@ -17,6 +17,16 @@ _CORRECTIONS_QUERY = f"""
 SELECT 'DROP SCHEMA public' WHERE to_regnamespace('public') IS NULL
 UNION ALL SELECT 'COMMENT ON SCHEMA public IS NULL' FROM pg_namespace
     WHERE nspname = 'public' AND obj_description(oid, 'pg_namespace') IS NULL
+-- pg_dump assumes that a renamed schema public gets the initial privileges again.
+UNION ALL SELECT format('GRANT USAGE ON SCHEMA %I TO PUBLIC', nspname) FROM pg_namespace
+    WHERE oid = 2200 AND nspname <> 'public' AND has_schema_privilege('public', oid, 'USAGE')
+-- Version 15 gives a bigint sequence to each identity column that CREATE TABLE LIKE copies.
+UNION ALL SELECT format('ALTER SEQUENCE %s AS %s MINVALUE %s MAXVALUE %s',
+        seqrelid::regclass, seqtypid::regtype, seqmin, seqmax)
+    FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid
+    JOIN pg_depend ON (classid, objid) = (c.tableoid, c.oid)
+    JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
+    WHERE deptype = 'i' AND seqtypid <> atttypid AND relpersistence <> 't'
 UNION ALL SELECT format('ALTER TABLE ONLY %s ALTER %I DROP NOT NULL', child, attname)
     FROM ({NULLABLE_INHERITED_COLUMNS}) columns
 -- The index of the replica identity was dropped. No DDL statement sets that state.

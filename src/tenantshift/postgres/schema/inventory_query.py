@@ -54,7 +54,7 @@ class _Kind(NamedTuple):
     fields: str
     oid: str = "o.oid"
     is_changed: str = "false"  # a sign of a change to a built-in object, other than its `xmin`
-    is_always_listed: bool = False  # Built-in objects count as the database's own.
+    is_always_listed: str = "false"  # whether a built-in object counts as the database's own
 
 
 def _describe_catalog(
@@ -107,7 +107,10 @@ _RELATION_KINDS = (
             relreplident, relispartition, nullif(reloftype, 0)::regtype,
             {_sort_options("reloptions")},
             (SELECT 'toast ' || {_sort_options("t.reloptions")}::text
-             FROM pg_class t WHERE t.oid = o.reltoastrelid),
+             FROM pg_class t WHERE t.oid = o.reltoastrelid AND t.reloptions IS NOT NULL AND EXISTS (
+                -- Without such a column, a restored table may have no TOAST table.
+                SELECT FROM pg_attribute WHERE attrelid = o.oid AND NOT attisdropped
+                    AND attstorage <> 'p' AND atttypmod = -1)),
             CASE WHEN relam >= {FIRST_USER_OID} THEN
                 (SELECT amname FROM pg_am a WHERE a.oid = relam) END,
             CASE WHEN reltablespace <> 0 THEN
@@ -202,7 +205,8 @@ _EXPRESSION_CATALOGS = ", ".join(
 
 # What equal dumps do not imply. The sources have no `xmin`, because all objects are users' own.
 _BEHAVIOR_KINDS = (
-    # An expression can use the same `=` with and without a schema, so its uses are counted.
+    # An expression can use the same `=` with and without a schema, so its uses are counted. Not
+    # with GROUP BY: version 18 stores a grouped expression once, and older versions repeat it.
     _Kind(
         f"""(SELECT DISTINCT classid, objid, refclassid, refobjid FROM pg_depend
              WHERE objid >= {FIRST_USER_OID} AND refobjid >= {FIRST_USER_OID} AND deptype = 'n'
@@ -216,7 +220,9 @@ _BEHAVIOR_KINDS = (
                 AND (referenced.type, referenced.schema) <> ('collation', 'pg_catalog')""",
         f"""'the', dependent.type, dependent.identity, 'uses', referenced.type, referenced.identity,
             CASE WHEN referenced.type = 'operator' AND referenced.identity ~ '\\.=\\(' THEN
-                regexp_count(CASE classid {_EXPRESSION_TREE} END, concat(':opno ', refobjid, ' '))
+                (SELECT regexp_count(tree, concat(':opno ', refobjid, ' '))
+                 FROM concat(CASE classid {_EXPRESSION_TREE} END) tree
+                 WHERE strpos(tree, ':groupClause (') = 0)
             END""",
         "objid",
     ),
@@ -248,12 +254,12 @@ _TEXT_SEARCH_KINDS = (
 _OTHER_KINDS = (
     _describe_catalog(
         "pg_namespace", _format_access("nsp", "'n'"), f"oid NOT IN {_TEMPORARY_SCHEMAS}"
-    )._replace(is_always_listed=True),
+    )._replace(is_always_listed="true"),
     _describe_catalog(
         "pg_extension",
         f"""extversion, extnamespace::regnamespace, extconfig::regclass[], extcondition,
             {_format_access("ext")}""",
-    )._replace(is_always_listed=True),
+    )._replace(is_always_listed="true"),
     _describe_schema_catalog(
         "pg_proc",
         "pro",
@@ -326,7 +332,7 @@ _OTHER_KINDS = (
         "md5(description)",
         # DROP SUBSCRIPTION leaves the comment.
         "classoid NOT IN ('pg_largeobject'::regclass, 'pg_subscription'::regclass)",
-    ),
+    )._replace(is_always_listed="classoid = 'pg_namespace'::regclass"),
     _describe_annotation(
         "pg_seclabel",
         "the security label on",
@@ -374,7 +380,7 @@ def _build_lines_query(scope: InventoryScope) -> str:
             condition = f"""CASE WHEN {is_built_in} THEN {kind.oid} <> {PUBLIC_SCHEMA_OID}
                 AND ({is_altered}) ELSE {kind.oid} IN (TABLE extension_objects) END"""
         else:
-            is_built_in = "false" if kind.is_always_listed else is_built_in
+            is_built_in = f"({is_built_in} AND NOT ({kind.is_always_listed}))"
             condition = f"(NOT {is_built_in} OR {is_altered})"
         queries.append(f"""SELECT concat_ws(' ', {kind.fields}) COLLATE "C", {is_built_in}
             FROM {kind.source} AND {condition}""")
@@ -413,6 +419,8 @@ def build_inventory_query(role_oids: list[int], scope: InventoryScope) -> str:
         coalesce(string_agg(line, E'\\n' ORDER BY line) FILTER (WHERE is_built_in), '')
     FROM ({_build_lines_query(scope)} OFFSET 0) inventory(description, is_built_in),
         -- A name that becomes a keyword, such as `json`, changes its quotes or its qualifier.
-        LATERAL (SELECT replace(replace(description, 'pg_catalog.', ''), '"', '')) plain(line)
+        -- Version 15 has another wording for a transform.
+        LATERAL (SELECT replace(replace(replace(description, 'pg_catalog.', ''), '"', ''),
+            ' on language ', ' language ')) plain(line)
     WHERE description !~ '^the .*pg_temp(_[0-9]+)?\\.'
     """

@@ -85,11 +85,6 @@ UNION ALL SELECT format('pg_dump omits the privileges on the row type of %s', ty
     FROM pg_type t JOIN pg_class c ON c.oid = typrelid
     WHERE relkind <> 'c' AND relpersistence <> 't'
         AND NOT (typacl @> acldefault('T', typowner) AND typacl <@ acldefault('T', typowner))
-UNION ALL SELECT format('pg_dump omits the type of identity sequence %s', seqrelid::regclass),
-        format('run ALTER SEQUENCE %s AS %s', seqrelid::regclass, atttypid::regtype)
-    FROM pg_sequence JOIN pg_depend ON (classid, objid) = ('pg_class'::regclass, seqrelid)
-    JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
-    WHERE deptype = 'i' AND seqtypid <> atttypid
 UNION ALL SELECT format('pg_dump would reorder the columns of table %s', oid::regclass),
         'create that inheritance child again'
     FROM ({_REORDERED_CHILDREN}) children
