@@ -47,6 +47,7 @@ as it is now, read [docs/](../docs).
 
 - [Stopping writes on a PostgreSQL source](postgres-fence.md)
 - [How a PostgreSQL database is copied](postgres-copy-engine.md)
+- [Restoring a PostgreSQL schema exactly](postgres-schema-restore.md)
 - [Names, roles and type OIDs across a move](postgres-access.md)
 - [The speed of a PostgreSQL drain](postgres-drain-speed.md)
 - [PostgreSQL moves and the other tenants](postgres-interference.md)

@@ -15,6 +15,9 @@ CASE_FILES = sorted(Path(__file__).with_name("cases").glob("*.sql"))
 def test_database_equals_reference_after_move(servers, versions, case_file, strategy):
     case = parse_case(case_file.read_text())
     pair = DatabasePair(servers, case)
+    if strategy == "dump":
+        reason, expected_name = pair.get_blocked_reason(), case["must be refused"]
+        assert re.search(expected_name, reason or "") if expected_name else not reason, reason
 
     with pair.write_continuously():
         move = pair.finish_move(pair.start_move(strategy))

@@ -62,6 +62,12 @@ def test_doctor_rejects_an_unknown_server(servers):
             "",
             "_dba",
         ),
+        (
+            "-- server setup\nCREATE ROLE :tenant_reader\n"
+            "-- setup\nGRANT USAGE ON SCHEMA public TO :tenant_reader",
+            "CREATE ROLE :tenant_reader BYPASSRLS",
+            "BYPASSRLS",
+        ),
     ],
 )
 def test_dry_run_names_what_the_target_lacks(servers, case, target_setup, expected_text):

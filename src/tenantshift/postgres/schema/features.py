@@ -18,7 +18,7 @@ _REQUIRED_FEATURES_QUERY = f"""
 SELECT format('extension %s %s', extname, extversion) FROM pg_extension
 UNION SELECT 'collation ' || collname FROM pg_collation
     WHERE collnamespace = 'pg_catalog'::regnamespace
-        AND oid IN (SELECT attcollation FROM pg_attribute)
+        AND (oid >= 16384 OR oid IN (SELECT attcollation FROM pg_attribute))
 UNION SELECT 'locale ' || lower(replace(unnest(ARRAY[datcollate, datctype]), '-', ''))
     FROM pg_database WHERE datname = current_database()
 UNION SELECT 'tablespace ' || spcname FROM pg_tablespace WHERE oid IN (

@@ -357,10 +357,14 @@ _LAST_INITIAL_XID = f"""
 SELECT max(xmin::text::int8) FROM pg_depend
 WHERE classid = 'pg_type'::regclass AND objid < {FIRST_USER_OID} AND deptype = 'i'
 """
-# With the parts of each member, such as a domain's constraints, and the extensions themselves.
+# With the parts of each member, such as a domain's constraints, the extensions themselves, and
+# additions to built-in operator families.
 _EXTENSION_OBJECTS = f"""(
     SELECT objid FROM extension_members WHERE objid >= {FIRST_USER_OID}
     UNION SELECT oid FROM pg_extension WHERE oid >= {FIRST_USER_OID}
+    UNION SELECT oid FROM pg_amop WHERE oid >= {FIRST_USER_OID} AND amopfamily < {FIRST_USER_OID}
+    UNION SELECT oid FROM pg_amproc
+        WHERE oid >= {FIRST_USER_OID} AND amprocfamily < {FIRST_USER_OID}
     UNION SELECT part.objid FROM pg_depend part JOIN extension_members member
         ON (member.classid, member.objid) = (refclassid, refobjid) WHERE deptype IN ('a', 'i'))"""
 
