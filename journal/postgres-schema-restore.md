@@ -29,7 +29,7 @@ to each interpreted function and removes it afterwards.
 operator's schema. One path for the whole restore would change a view that was created without
 `citext` in its path. So each entry gets the schemas of the operators on which it depends, from
 `pg_depend`, and the inventory compares those dependencies. It also counts the uses of `=`, because
-one expression can have it with and without a schema. Other operators are not counted: version 18
+one expression can have it with and without a schema. A query with `GROUP BY` is not counted: version 18
 stores a grouped expression once where 17 repeats it.
 
 ## Tenant code in DDL
@@ -62,3 +62,12 @@ created the extension also altered it, so only a comparison with a new installat
 trial restore for each tenant would cost as much as the drain. One trial therefore covers all
 databases with the same built-in objects and extension members, and a database with neither needs
 none. Listing those objects took 0.04 s for the regression database and 0.11 s with PostGIS.
+
+## Wrong guesses
+
+- A path for every entry that depends on an extension's `=` let `intarray`'s `@>` replace the built-in
+  one in an older view. Only entries with an implicit form get a path now.
+- Unique indexes seemed independent of their order. They are checked in the order of their OIDs, so a
+  row that also violated an exclusion constraint got another error code. The script now sorts them.
+- `--quote-all-identifiers` makes `pg_dump` miss the default comment on `public`: it writes the default
+  and omits its removal.
