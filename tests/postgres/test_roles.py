@@ -5,6 +5,7 @@ import json
 import uuid
 from pathlib import Path
 
+import psycopg
 import pytest
 from psycopg.types import TypeInfo
 from psycopg.types.hstore import register_hstore
@@ -295,19 +296,22 @@ def test_replication_role_is_neither_reported_nor_synchronized(cluster, tenant):
 
 
 @pytest.mark.parametrize(
-    ("statement", "expected_epoch"),
+    ("statement", "is_disconnected"),
     [
-        ("CREATE TABLE item (id int PRIMARY KEY, tags text[]); CREATE VIEW v AS TABLE item", 1),
-        ("CREATE TYPE mood AS ENUM ('calm')", 2),
-        ("CREATE FUNCTION list_notes() RETURNS SETOF note LANGUAGE sql AS 'TABLE note'", 2),
+        ("CREATE TABLE item (id int PRIMARY KEY, tags text[]); CREATE VIEW v AS TABLE item", False),
+        ("CREATE TYPE mood AS ENUM ('calm')", True),
+        ("CREATE EXTENSION hstore", True),
+        ("CREATE FUNCTION list_notes() RETURNS SETOF note LANGUAGE sql AS 'TABLE note'", True),
     ],
 )
-def test_only_a_tenant_with_its_own_types_has_to_reconnect(tenant, statement, expected_epoch):
+def test_only_a_tenant_with_its_own_types_has_to_reconnect(tenant, statement, is_disconnected):
     with tenant.connect() as connection:
         connection.execute(statement)
-    tenant.move()
-    query = "SELECT types_epoch FROM tenantshift.databases WHERE name = '{0}'"
-    assert tenant.execute(TARGET, query) == [(expected_epoch,)]
+        tenant.move()
+        with contextlib.suppress(psycopg.OperationalError):
+            connection.execute("TABLE note")
+        assert connection.closed == is_disconnected
+    tenant.assert_can_read()
 
 
 async def test_library_connections_do_not_outlive_their_type_oids(cluster):

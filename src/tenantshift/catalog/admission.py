@@ -96,6 +96,8 @@ class CreationRequest(Struct, frozen=True, kw_only=True):
     pinned: bool = False
     selector: dict[str, str] = {}
     adopted_database: str | None = None
+    owner: str | None = None
+    template: str | None = None
 
     @property
     def footprint(self) -> Footprint:
@@ -321,4 +323,6 @@ def _build_tenant_spec(request: CreationRequest, copy: CopyId) -> TenantSpec:
         seed_file_count=request.seed_file_count,
         seed_size_bytes=request.seed_size_bytes,
         adopted_database=request.adopted_database,
+        owner=request.owner,
+        template=request.template,
     )

@@ -1,12 +1,15 @@
 """The region's PgBouncer shards, as their sidecars announce them, and tenants' connection URLs."""
 
 import asyncio
+import contextlib
 from collections import defaultdict
+from collections.abc import Mapping
 from functools import partial
 
 from msgspec.structs import replace
 
-from tenantshift.concurrency.tasks import gather_all
+from tenantshift.catalog.records import Placement
+from tenantshift.concurrency.tasks import discard_future, gather_all
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.leases import MOVE_SHARD
@@ -16,12 +19,13 @@ from tenantshift.protocol import postgres
 from tenantshift.protocol.admin import TenantView
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.network import Dispatcher
-from tenantshift.protocol.poolers import AnnouncePoolers, GetPoolers
+from tenantshift.protocol.poolers import AnnouncePoolers, GetPoolers, WaitForRoutes
 from tenantshift.protocol.postgres import PoolerShards
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import CopyId, DriverName
 
 REPLY_TIMEOUT_SECONDS = 2.0
+ROUTE_TIMEOUT_SECONDS = 5.0
 ANNOUNCEMENT_POLL_SECONDS = 0.05
 PROBE_INTERVAL_SECONDS = 0.5
 ROTATION_INTERVAL_SECONDS = 1.0
@@ -80,8 +84,52 @@ async def add_connection_urls(core: Core, views: list[TenantView]) -> list[Tenan
         for tenant, owner in owners.items():
             instances = shards[postgres.get_shard_index(tenant, len(shards))]
             addresses = [instance.address for instance in instances]
-            urls[tenant] = postgres.format_connection_url(owner, addresses, tenant)
-    return [replace(view, connection_url=urls.get(view.name)) for view in views]
+            urls[tenant] = {
+                "connection_url": postgres.format_connection_url(owner, addresses, tenant),
+                "single_host_urls": [
+                    postgres.format_connection_url(owner, [address], tenant)
+                    for address in addresses
+                ],
+            }
+    return [replace(view, **urls.get(view.name, {})) for view in views]
+
+
+async def wait_for_pooler_routes(core: Core, placements: Mapping[str, Placement]) -> None:
+    """Return once the URLs of these new tenants work. `status` reports a PgBouncer that fails."""
+    epochs = {
+        tenant: placement.epoch
+        for tenant, placement in placements.items()
+        if (server := core.fleet.servers.get(placement.server or ""))
+        and server.driver is DriverName.POSTGRES
+    }
+    if not epochs or not (shards := await _wait_for_shards(core)):
+        return
+    requests = defaultdict[int, WaitForRoutes](lambda: WaitForRoutes({}, ROUTE_TIMEOUT_SECONDS))
+    for tenant, epoch in epochs.items():
+        requests[postgres.get_shard_index(tenant, len(shards))].epochs[tenant] = epoch
+    await gather_all(
+        _call_any_sidecar(core, instance, request)
+        for shard_index, request in requests.items()
+        for instance in shards[shard_index]
+    )
+
+
+async def _call_any_sidecar(
+    core: Core, instance: postgres.PoolerInstance, request: WaitForRoutes
+) -> None:
+    calls = [
+        asyncio.ensure_future(
+            core.environment.network.call(address, request, ROUTE_TIMEOUT_SECONDS)
+        )
+        for address in instance.sidecar_addresses
+    ]
+    try:
+        for call in asyncio.as_completed(calls):
+            with contextlib.suppress(TenantshiftError):
+                return await call
+    finally:
+        for pending_call in calls:
+            discard_future(pending_call)
 
 
 async def list_pooler_problems(core: Core) -> list[Problem]:

@@ -18,7 +18,8 @@ from tenantshift.pgbouncer.messages import (
     SupervisorClient,
 )
 from tenantshift.protocol.environment import Environment
-from tenantshift.protocol.errors import TRANSIENT_ERRORS, TenantshiftError
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, TenantshiftError, UnavailableError
+from tenantshift.protocol.poolers import WaitForRoutes
 from tenantshift.protocol.postgres import GetDatabaseDirectory, get_shard_index
 from tenantshift.protocol.routing import Route, RouteSet
 from tenantshift.protocol.types import DriverName, ServerEndpoint
@@ -27,6 +28,7 @@ from tenantshift.router.orchestrators import OrchestratorClient
 
 DIRECTORY_INTERVAL_SECONDS = 1.0
 DIRECTORY_TIMEOUT_SECONDS = 2.0
+ROUTE_POLL_SECONDS = 0.005
 
 
 class _AgentAddress(NamedTuple):
@@ -59,6 +61,7 @@ class RouteFollower:
         self._endpoints: dict[str, ServerEndpoint] = {}
         self._sent_versions: dict[_AgentAddress, bytes] = {}
         self._wakeups: dict[_AgentAddress, Wakeup] = {}
+        self._loaded_epochs: dict[str, int] = {}  # by tenant
         self._tasks = asyncio.TaskGroup()
 
     async def run(self, subscriber: str) -> None:
@@ -73,6 +76,15 @@ class RouteFollower:
                         loading.cancel()
                     loading = self._tasks.create_task(self._reload_routes())
                 await self._apply_routes(changes)
+
+    async def wait_for_routes(self, request: WaitForRoutes) -> None:
+        pending, loaded = dict(request.epochs), self._loaded_epochs
+        try:
+            async with asyncio.timeout(request.timeout_seconds):
+                while pending := {t: e for t, e in pending.items() if loaded.get(t, 0) < e}:
+                    await asyncio.sleep(ROUTE_POLL_SECONDS)
+        except TimeoutError:
+            raise UnavailableError(f"PgBouncer has no route for tenant {min(pending)}") from None
 
     def resend_directories(self) -> None:
         self._sent_versions.clear()
@@ -110,6 +122,7 @@ class RouteFollower:
                 self._tenant_counts[previous.server] -= 1
             if route.server is None:
                 deleted[route.tenant] = route.epoch
+                self._loaded_epochs.pop(route.tenant, None)
             elif (endpoint := self._endpoints.get(route.server)) is None:
                 continue  # stored by a release that did not record the server
             elif endpoint.driver is DriverName.POSTGRES:
@@ -151,5 +164,6 @@ class RouteFollower:
             await self._supervisor.call(
                 AddRoutes(endpoint, replace(directory, locations=locations))
             )
+            self._loaded_epochs.update((t, item.epoch) for t, item in locations.items())
             if agent in self._sent_versions:  # Otherwise it must be sent again.
                 self._sent_versions[agent] = directory.version

@@ -11,7 +11,7 @@ from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import InvalidRequestError, TenantshiftError, UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.network import Dispatcher
-from tenantshift.protocol.poolers import AnnouncePoolers, PauseTenant, ProbeSidecar
+from tenantshift.protocol.poolers import AnnouncePoolers, PauseTenant, ProbeSidecar, WaitForRoutes
 from tenantshift.protocol.postgres import GetPrimaryAddress
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.runtime.addresses import find_local_address
@@ -47,6 +47,7 @@ class Sidecar:
         self._report: PoolerReport | None = None
         self.dispatcher = Dispatcher()
         self.dispatcher.register(ProbeSidecar, self._probe_target)
+        self.dispatcher.register(WaitForRoutes, self._routes.wait_for_routes)
         self.dispatcher.register(PauseTenant, self._pause_tenant)
 
     async def run(self) -> None:

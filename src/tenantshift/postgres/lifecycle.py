@@ -69,9 +69,13 @@ class DatabaseLifecycle:
         self._table_lock = asyncio.Lock()
 
     async def create_database(self, spec: TenantSpec) -> None:
-        copy, owner = spec.copy, OWNER_ROLE
+        copy, owner = spec.copy, spec.owner or OWNER_ROLE
         name = self._names.get_name(copy)
         required = estimate_seeded_footprint(spec.seed_file_count, spec.seed_size_bytes)
+        if spec.template:
+            if not await self._names.has_database(spec.template):
+                raise NotFoundError(f'the server has no template database "{spec.template}"')
+            required += await self._usage.measure_database(spec.template)
         await self._service.extend_reservation(copy, required)
         async with self._creation_slots:
             await self._names.store_original_name(copy, self._names.get_original_name(copy))

@@ -23,9 +23,11 @@ async def create_row_table(session: Session, table: str) -> None:
 
 
 async def create_seeded_database(server: PostgresServer, database: str, spec: TenantSpec) -> None:
-    await server.execute(
-        f"CREATE DATABASE {quote_identifier(database)} TEMPLATE template0 OWNER {OWNER_ROLE}"
-    )
+    name, template = quote_identifier(database), quote_identifier(spec.template or "template0")
+    options = f"TEMPLATE {template} OWNER {quote_identifier(spec.owner or OWNER_ROLE)}"
+    await server.execute(f"CREATE DATABASE {name} {options}")
+    if spec.owner:
+        await server.execute(f"REVOKE ALL ON DATABASE {name} FROM PUBLIC")
     table_count = count_seed_tables(spec.seed_file_count)
     if not table_count:
         return

@@ -174,11 +174,14 @@ class ServerView(View, frozen=True, kw_only=True):
 
 # Tenants
 
+SqlName = Annotated[str, Meta(pattern=r"^[^\x00-\x1f]{1,63}$")]
+
 
 class TenantSpec(Input, frozen=True, kw_only=True):
     """A tenant to create. A null `server` leaves the choice to the planner.
 
-    `file_count` and `size_bytes` fill the tenant with generated rows.
+    `file_count` and `size_bytes` fill the tenant with generated rows. On PostgreSQL, only `owner`
+    can connect to a database that has one, and `template` is a database on the same server.
     """
 
     name: Name
@@ -187,6 +190,8 @@ class TenantSpec(Input, frozen=True, kw_only=True):
     size_bytes: Count = 0
     pinned: bool = False
     selector: Labels = {}
+    owner: SqlName | None = None
+    template: SqlName | None = None
 
 
 class TenantBatch(Input, frozen=True, kw_only=True):
@@ -244,6 +249,7 @@ class TenantView(View, frozen=True, kw_only=True):
     selector: dict[str, str] = {}
     move_id: str | None = None
     connection_url: str | None = None
+    single_host_urls: list[str] = []  # one per PgBouncer, for drivers that accept only one host
     copies: list[LiveCopyView] = []
 
 

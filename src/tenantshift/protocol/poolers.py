@@ -44,6 +44,13 @@ class ProbeSidecar(Request[str], frozen=True):
     target: ServerEndpoint
 
 
+class WaitForRoutes(Request[None], frozen=True):
+    """Orchestrator to sidecar: reply once PgBouncer has loaded these epochs, or later ones."""
+
+    epochs: dict[str, int]  # by tenant
+    timeout_seconds: float
+
+
 class PauseTenant(Request[bool], frozen=True):
     """Source to sidecar: queue the tenant's transactions in PgBouncer until the cutover ends.
 

@@ -198,3 +198,5 @@ class TenantSpec(Struct, frozen=True, kw_only=True):
     seed_file_count: int = 0  # tables of generated rows
     seed_size_bytes: int = 0
     adopted_database: str | None = None  # PostgreSQL: take over this database instead
+    owner: str | None = None  # PostgreSQL: this role owns the database, and PUBLIC has no access
+    template: str | None = None  # PostgreSQL: copy this database

@@ -38,6 +38,18 @@ def create_tenant(
             metavar="NAME", parser=parse_server_name, help="Default: the planner chooses."
         ),
     ] = None,
+    owner: Annotated[
+        str | None,
+        typer.Option(
+            metavar="ROLE",
+            help="PostgreSQL: the only role that can connect. It must exist on the server, "
+            "or have a stored `role password`.",
+        ),
+    ] = None,
+    template: Annotated[
+        str | None,
+        typer.Option(metavar="DATABASE", help="PostgreSQL: copy this idle database of the server."),
+    ] = None,
 ) -> None:
     """Create an empty tenant. Without --server or --region, it is placed in the first region."""
     fleet = session.fleet
@@ -54,7 +66,8 @@ def create_tenant(
         if server not in (None, existing.server):
             raise RefusedError(f"tenant {name} already exists on {existing.server}")
         client = existing_client
-    batch = admin.TenantBatch(tenants=[admin.TenantSpec(name=name, server=server)])
+    spec = admin.TenantSpec(name=name, server=server, owner=owner, template=template)
+    batch = admin.TenantBatch(tenants=[spec])
     result = client.call("POST", "/v1/tenants", admin.TenantBatchResult, batch)
     if failure := result.errors.get(name):
         raise build_error(failure.code, failure.message)
@@ -78,6 +91,7 @@ def _print_tenant(session: Session, tenant: admin.TenantView) -> None:
         "Pinned to": _format_pin(tenant),
         "Open move": tenant.move_id,
         "Connection URL": tenant.connection_url,
+        "Single-host URLs": " ".join(urls) if len(urls := tenant.single_host_urls) > 1 else None,
     }
     copies = (
         {

@@ -18,12 +18,15 @@ from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.operations.snapshot import choose_servers
+from tenantshift.orchestrator.poolers import wait_for_pooler_routes
 from tenantshift.protocol.errors import (
+    InvalidRequestError,
     RefusedError,
     TenantshiftError,
     UnavailableError,
     build_error,
 )
+from tenantshift.protocol.types import DriverName
 
 MAX_CONCURRENT_SERVERS = 64
 MAX_CONCURRENT_BATCHES_PER_SERVER = 2
@@ -56,6 +59,8 @@ class TenantCreation:
         for name, placement in placements.items():
             if name not in self.errors:
                 self._record_outcome(self._requests[name], placement)
+        created = self.placements.keys() & self._admitted
+        await wait_for_pooler_routes(self._core, {name: self.placements[name] for name in created})
 
     async def _create_tenants(self, requests: list[CreationRequest]) -> None:
         """Choose again for a tenant whose chosen server has meanwhile been drained or filled."""
@@ -91,7 +96,14 @@ class TenantCreation:
         unplaced = [request for request in requests if request.server is None]
         chosen = iter(choose_servers(self._core.fleet, unplaced) if unplaced else ())
         for request in requests:
-            if server := request.server or next(chosen):
+            server = request.server or next(chosen)
+            record = self._core.fleet.servers.get(server or "")
+            is_standin = record is not None and record.driver is not DriverName.POSTGRES
+            if is_standin and (request.owner or request.template):
+                self.errors[request.tenant] = InvalidRequestError(
+                    f"owner and template apply only to PostgreSQL, not to server {server}"
+                )
+            elif server:
                 groups[server].append(request)
             else:
                 self.errors[request.tenant] = RefusedError(

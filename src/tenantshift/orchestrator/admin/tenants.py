@@ -150,6 +150,8 @@ def _build_creation_request(spec: admin.TenantSpec) -> CreationRequest:
         seed_size_bytes=spec.size_bytes,
         pinned=spec.pinned,
         selector=spec.selector,
+        owner=spec.owner,
+        template=spec.template,
     )
 
 
