@@ -13,6 +13,7 @@ import structlog
 
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.handoff.administration import RunHook
+from tenantshift.handoff.ledger_check import check_ledger
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres import takeover
 from tenantshift.postgres.driver import PostgresDriver
@@ -51,7 +52,6 @@ from tenantshift.replication.control_plane import ControlPlaneClient, merge_assi
 
 PROBE_INTERVAL_SECONDS = 0.25
 TAKEOVER_TIMEOUT_SECONDS = 15.0
-_MAX_LOG_INDEX = 2**62
 
 logger = structlog.get_logger()
 
@@ -82,6 +82,7 @@ class Agent:
         self._assignment_wakeup = Wakeup()
         self._peer_addresses: list[str] = []
         self._known_position = EMPTY_LOG_POSITION  # the latest of either agent, in this incarnation
+        self._needs_ledger_check = False  # after a promotion or restore of PostgreSQL
         self._primary: AgentPrimary | None = None
         self._resources: ResourceMonitor | None = None
         self._is_leading = self._is_peer_serving = self._is_peer_reachable = False
@@ -249,32 +250,52 @@ class Agent:
             if await takeover.is_generation_active(session, stored_generation):
                 return None
             self._is_leading = True
-            if not await self._request_approval(assignment, log_end):
+            timeline_start = takeover.compute_timeline_start(assignment, host.timeline)
+            last_position = await self._request_approval(assignment, log_end, timeline_start)
+            if last_position is None:
                 return None
+            if EMPTY_LOG_POSITION < log_end < max(last_position, timeline_start):
+                self._needs_ledger_check = True
             await takeover.wait_for_lease_expiry(host, stored)
-            generation = takeover.choose_generation(stored_generation, assignment, host.timeline)
+            generation = takeover.choose_generation(
+                max(stored_generation, last_position.generation), assignment, host.timeline
+            )
             await start_generation(session, stored, assignment, generation)
             return PostgresServer(host.parameters, session.major_version, generation), host
 
-    async def _request_approval(self, assignment: ServerAssignment, log_end: LogPosition) -> bool:
-        """Without the control plane, only an agent that has seen the latest state may go on."""
+    async def _request_approval(
+        self, assignment: ServerAssignment, log_end: LogPosition, timeline_start: LogPosition
+    ) -> LogPosition | None:
+        """Return the last position known to be committed, or None if the other agent leads.
+
+        Without the control plane, only an agent that has seen the latest state may go on.
+        """
         # The other agent may serve a promoted standby that this one cannot reach.
         is_tentative = not self._is_peer_reachable and log_end != EMPTY_LOG_POSITION
         try:
-            if not await self._request_promotion(assignment, log_end, is_tentative):
-                return False
+            reply = await self._request_promotion(assignment, log_end, is_tentative, timeline_start)
         except TRANSIENT_ERRORS:
             if self._known_position == EMPTY_LOG_POSITION:
                 raise
+        else:
+            if reply is None:
+                return None
+            if reply.accepted_position or timeline_start > self._known_position:
+                return max(self._known_position, reply.accepted_position or log_end)
         if log_end < self._known_position:
             raise membership.QuarantinedError(
                 f"the stored ledger ends at {log_end}, but {self._known_position} was committed"
             )
-        return True
+        return log_end
 
     async def _request_promotion(
-        self, assignment: ServerAssignment, log_end: LogPosition, is_tentative: bool
-    ) -> bool:
+        self,
+        assignment: ServerAssignment,
+        log_end: LogPosition,
+        is_tentative: bool,
+        timeline_start: LogPosition = EMPTY_LOG_POSITION,
+    ) -> membership.AssignmentReply | None:
+        """Return None unless this agent is promoted."""
         request = membership.RequestPromotion(
             server=assignment.server,
             incarnation=assignment.incarnation,
@@ -282,12 +303,11 @@ class Agent:
             member=self._settings.name,
             log_end=log_end,
             is_tentative=is_tentative,
+            timeline_start=timeline_start,
         )
-        result = (await self._control_plane.call(request)).assignment
-        return (result.incarnation, result.configuration.primary) == (
-            request.incarnation,
-            request.member,
-        )
+        reply = await self._control_plane.call(request)
+        promoted = (reply.assignment.incarnation, reply.assignment.configuration.primary)
+        return reply if promoted == (request.incarnation, request.member) else None
 
     async def _serve_generation(
         self, server: PostgresServer, host: PrimaryHost, incarnation: int
@@ -307,6 +327,13 @@ class Agent:
             self._settings.name, self._service, store, standbys, context, self._get_passwords
         )
         await driver.start()
+        if self._needs_ledger_check:
+            # A ledger that is known to be old is also repaired once the control plane is back.
+            with contextlib.suppress(*TRANSIENT_ERRORS):
+                name, request_verdict = self._settings.server, self._control_plane.call
+                await check_ledger(driver, name, incarnation, request_verdict)
+                self._needs_ledger_check = False
+        await driver.undo_freezes()
         self._resources = resources = ResourceMonitor(
             driver, self._service.problems, self._get_connection_parameters
         )
@@ -337,7 +364,7 @@ class Agent:
         assignment = self._require_incarnation(primary.incarnation)
         if assignment.configuration.primary != self._settings.name:
             await primary.driver.confirm_primary()
-            log_end = LogPosition(primary.driver.server.generation, _MAX_LOG_INDEX)
+            log_end = LogPosition(primary.driver.server.generation, takeover.MAX_LOG_INDEX)
             try:
                 await self._request_promotion(assignment, log_end, is_tentative=True)
             except membership.QuarantinedError:

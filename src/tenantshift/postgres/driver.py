@@ -97,16 +97,19 @@ class PostgresDriver:
         self.can_stream = False
 
     async def start(self) -> None:
-        """Undo the previous primary's freezes, and load what serving needs."""
+        """Load what serving needs."""
         await self.names.load()
         self.can_stream = await self.server.fetch_column("SHOW wal_level") == ["logical"]
-        for export in self.ledger.state.exports.values():
-            await self.unfreeze(export.move)
         for copy in self.ledger.state.copies:
             self._track_reservation(copy)
         await self.usage.refresh()
         query = "SELECT datname FROM pg_database WHERE starts_with(datname, %s)"
         self.templates.discard_templates(await self.server.fetch_column(query, TEMPLATE_PREFIX))
+
+    async def undo_freezes(self) -> None:
+        """End the freezes that the previous primary left."""
+        for export in self.ledger.state.exports.values():
+            await self.unfreeze(export.move)
 
     async def run_maintenance(self) -> None:
         await self.lifecycle.roles.run_maintenance()
