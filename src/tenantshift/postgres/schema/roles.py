@@ -16,18 +16,8 @@ INTERNAL_ROLE_PREFIX = "tenantshift_"
 # to_jsonb reads the membership options that PostgreSQL 16 added.
 _ROLES_QUERY = """
 WITH selected AS (
-    SELECT oid FROM pg_authid WHERE coalesce(rolname = ANY(%s::name[]), true) OR rolname ~ '^pg_'),
-server_rights(holder, name) AS MATERIALIZED (
-    SELECT oid, unnest(array_remove(ARRAY[
-        CASE WHEN rolname ~ '^pg_' THEN nullif(rolname, 'pg_database_owner')::text END,
-        CASE WHEN rolsuper THEN 'SUPERUSER' END,
-        CASE WHEN rolcreaterole THEN 'CREATEROLE' END,
-        CASE WHEN rolreplication THEN 'REPLICATION' END,
-        CASE WHEN rolbypassrls THEN 'BYPASSRLS' END], NULL))
-    FROM pg_authid
-    WHERE rolname ~ '^pg_' OR rolsuper OR rolcreaterole OR rolreplication OR rolbypassrls
-    UNION SELECT grantee, 'ALTER SYSTEM' FROM pg_parameter_acl, aclexplode(paracl)
-    WHERE privilege_type = 'ALTER SYSTEM' AND grantee <> 0)
+    SELECT oid FROM pg_authid WHERE %s OR rolname = ANY(%s::name[])
+    UNION SELECT oid FROM pg_authid WHERE oid < 16384 AND rolname ~ '^pg_')
 SELECT rolname,
     concat_ws(' ',
         CASE WHEN rolsuper THEN 'SUPERUSER' END,
@@ -57,11 +47,32 @@ SELECT rolname,
     shobj_description(r.oid, 'pg_authid'),
     coalesce(rolvaliduntil, 'infinity')::text,
     CASE WHEN rolsuper THEN '{SUPERUSER}' ELSE ARRAY(
-        SELECT DISTINCT name COLLATE "C" FROM server_rights
-        WHERE holder = r.oid OR (NOT rolcreaterole OR name ~ '^pg_')
-            AND pg_has_role(r.oid, holder, CASE WHEN rolcreaterole THEN 'USAGE' ELSE 'MEMBER' END)
-        ORDER BY 1) END
+        WITH RECURSIVE groups(oid) AS (
+            SELECT r.oid UNION SELECT roleid FROM groups, LATERAL (
+                SELECT roleid FROM pg_auth_members
+                WHERE member = groups.oid AND (roleid < 16384 OR NOT r.rolcreaterole) OFFSET 0) m)
+        SELECT DISTINCT name COLLATE "C" FROM groups, LATERAL (
+            SELECT unnest(ARRAY[
+                CASE WHEN g.rolname ~ '^pg_' THEN g.rolname::text END,
+                CASE WHEN g.rolsuper THEN 'SUPERUSER' END,
+                CASE WHEN g.rolcreaterole THEN 'CREATEROLE' END,
+                CASE WHEN g.rolreplication THEN 'REPLICATION' END,
+                CASE WHEN g.rolbypassrls THEN 'BYPASSRLS' END])
+            FROM pg_authid g WHERE g.oid = groups.oid
+            UNION ALL SELECT privilege_type FROM pg_parameter_acl, aclexplode(paracl)
+            WHERE privilege_type = 'ALTER SYSTEM' AND grantee = groups.oid) rights(name)
+        WHERE name IS NOT NULL ORDER BY 1) END
 FROM pg_authid r WHERE oid IN (TABLE selected) AND rolname !~ '^pg_' ORDER BY rolname
+"""
+
+# The members that can use a role's privileges. OFFSET keeps the planner from reading all roles.
+_MEMBERS_QUERY = f"""
+SELECT member FROM pg_auth_members m JOIN pg_authid r ON r.oid = member
+WHERE roleid = parent.oid
+    AND NOT (rolsuper OR rolcreaterole OR starts_with(rolname, '{INTERNAL_ROLE_PREFIX}'))
+    AND coalesce(
+        (to_jsonb(m) -> 'inherit_option')::bool OR (to_jsonb(m) -> 'set_option')::bool, true)
+OFFSET 0
 """
 
 # users: the roles that the database names, and their members.
@@ -70,11 +81,6 @@ FROM pg_authid r WHERE oid IN (TABLE selected) AND rolname !~ '^pg_' ORDER BY ro
 # carried: users and clients with their groups, except for the accounts of other databases.
 _DATABASE_ROLES_QUERY = f"""
 WITH RECURSIVE db AS (SELECT oid, datdba FROM pg_database WHERE datname = %s),
-access AS NOT MATERIALIZED (
-    SELECT roleid, member FROM pg_auth_members m JOIN pg_authid r ON r.oid = member
-    WHERE NOT (rolsuper OR rolcreaterole OR starts_with(rolname, '{INTERNAL_ROLE_PREFIX}'))
-        AND coalesce(
-            (to_jsonb(m) -> 'inherit_option')::bool OR (to_jsonb(m) -> 'set_option')::bool, true)),
 users(oid) AS (
     SELECT datdba FROM db
     UNION SELECT refobjid FROM pg_shdepend
@@ -82,10 +88,10 @@ users(oid) AS (
     UNION SELECT refobjid FROM pg_shdepend
         WHERE dbid = 0 AND classid = 'pg_database'::regclass AND objid = (SELECT oid FROM db)
     UNION SELECT setrole FROM pg_db_role_setting WHERE setdatabase = (SELECT oid FROM db)
-    UNION SELECT member FROM access JOIN users ON roleid = users.oid),
+    UNION SELECT member FROM users parent, LATERAL ({_MEMBERS_QUERY}) members),
 readers(oid) AS (
     SELECT oid FROM pg_authid WHERE rolname IN ('pg_read_all_data', 'pg_write_all_data')
-    UNION SELECT member FROM access JOIN readers ON roleid = readers.oid),
+    UNION SELECT member FROM readers parent, LATERAL ({_MEMBERS_QUERY}) members),
 logins AS (
     SELECT r.oid, is_carried FROM tenantshift.logins JOIN pg_authid r ON rolname = role_name
     WHERE database_oid = (SELECT oid FROM db)),
@@ -94,25 +100,30 @@ clients AS (
         pg_has_role(r.oid, 'pg_read_all_stats', 'USAGE') AND r.oid NOT IN (TABLE readers))
         AS is_server_role
     FROM (SELECT oid FROM logins UNION TABLE readers) candidates
-    LEFT JOIN logins USING (oid) JOIN pg_authid r USING (oid)
+    LEFT JOIN logins USING (oid),
+    LATERAL (SELECT * FROM pg_authid WHERE oid = candidates.oid OFFSET 0) r
     WHERE is_carried IS NOT FALSE AND rolcanlogin AND NOT rolsuper
         AND has_database_privilege(r.oid, (SELECT oid FROM db), 'CONNECT')),
 carried(oid) AS (
     TABLE users UNION SELECT oid FROM clients WHERE NOT is_server_role
-    UNION SELECT roleid FROM pg_auth_members JOIN carried ON member = carried.oid
-        JOIN pg_authid m ON m.oid = member JOIN pg_authid g ON g.oid = roleid
-    WHERE NOT m.rolcreaterole AND NOT g.rolcanlogin
-        AND NOT EXISTS (SELECT FROM tenantshift.roles WHERE role_oid = roleid AND is_disabled)
-        AND NOT EXISTS (
-            SELECT FROM pg_shdepend
-            WHERE (refclassid, refobjid, deptype) = (g.tableoid, roleid, 'o'))),
+    UNION SELECT roleid FROM carried, LATERAL (
+        SELECT roleid FROM pg_authid m JOIN pg_auth_members ON member = m.oid
+        JOIN pg_authid g ON g.oid = roleid
+        WHERE m.oid = carried.oid AND NOT m.rolcreaterole AND NOT g.rolcanlogin
+            AND NOT EXISTS (SELECT FROM tenantshift.roles WHERE role_oid = roleid AND is_disabled)
+            AND NOT EXISTS (
+                SELECT FROM pg_shdepend
+                WHERE (refclassid, refobjid, deptype) = (g.tableoid, roleid, 'o') OFFSET 0)
+        OFFSET 0) groups),
 kinds(oid, kind) AS (
     SELECT oid, '{RoleKind.TENANT}' FROM carried
     UNION ALL SELECT oid, '{RoleKind.SERVER}' FROM clients
-    UNION ALL SELECT member, '{RoleKind.ADMINISTRATOR}' FROM pg_auth_members
-        JOIN pg_authid r ON r.oid = member WHERE rolcreaterole AND roleid IN (TABLE carried))
+    UNION ALL SELECT member, '{RoleKind.ADMINISTRATOR}' FROM carried, LATERAL (
+        SELECT member FROM pg_auth_members JOIN pg_authid r ON r.oid = member
+        WHERE roleid = carried.oid AND rolcreaterole OFFSET 0) administrators)
 SELECT rolname, max(kind), oid IN (TABLE users) AND NOT rolsuper
-FROM kinds JOIN pg_authid r USING (oid) WHERE rolname !~ '^pg_' GROUP BY oid, rolname, rolsuper
+FROM kinds, LATERAL (SELECT rolname, rolsuper FROM pg_authid WHERE oid = kinds.oid OFFSET 0) r
+WHERE rolname !~ '^pg_' GROUP BY oid, rolname, rolsuper
 """
 
 # A group that another database already uses is shared, and has other tenants' members too.
@@ -163,7 +174,7 @@ async def check_roles_unchanged(
 
 async def read_roles(server: PostgresServer, names: list[str] | None = None) -> list[Role]:
     """Return the roles called `names`, with their memberships in each other. None selects all."""
-    rows = await server.fetch_rows(_ROLES_QUERY, names)
+    rows = await server.fetch_rows(_ROLES_QUERY, names is None, names)
     fields = [dict(zip(Role.__struct_fields__, row, strict=False)) for row in rows]
     return msgspec.convert(fields, list[Role])
 
