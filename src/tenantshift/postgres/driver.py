@@ -143,7 +143,8 @@ class PostgresDriver:
             case records.HandoffCommitted(move=MoveSpec(source_copy=copy)):
                 self._rename = self.names.plan_rename(copy, format_retired_name(copy))
                 effects = build_rename_effects(self._rename, is_allowed=False)
-                if access := self._access_exports.get(record.move.target_copy):
+                access = self._access_exports.get(record.move.target_copy)
+                if access and not isinstance(record, records.CopyFenced):
                     effects += access.build_password_check()
                 return effects
             case records.ImportActivated(copy=copy) | records.CreationFinished(copy=copy):
