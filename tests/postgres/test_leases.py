@@ -8,6 +8,7 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -15,6 +16,7 @@ import pytest
 from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS
 from tenantshift.runtime.libpq import abort_connection
 from tenantshift.verification.polling import wait_until
+from tests.postgres.patroni import find_patroni
 from tests.postgres.poolers import (
     POOLER,
     find_pgbouncer_process,
@@ -24,9 +26,11 @@ from tests.postgres.poolers import (
     wait_for_problem,
 )
 from tests.postgres.support import (
+    connect_to_instance,
     connect_to_pooler_console,
     connect_to_server,
     connect_to_tenant,
+    connect_to_url,
     create_postgres_cluster,
     fetch_value,
     get_password,
@@ -165,6 +169,30 @@ def test_expired_lease_only_delays_idle_clients_of_that_server(cluster, tenant):
         assert read.result() == 1
 
 
+@pytest.mark.extended
+def test_many_open_transactions_are_ended_without_killing_pgbouncer(cluster, tenant):
+    """Their commands need several writes to the console."""
+    names = [f"shop-{index}" for index in range(60)]
+    with connect_to_server(cluster, "db-0") as connection:
+        for name in names:
+            connection.execute(f'CREATE DATABASE "{name}" OWNER tenant_owner')
+    cluster.run_json("tenant", "adopt", "--server=db-0", "shop-*")
+    tenants, password = cluster.get_tenants(), get_password(cluster)
+    urls = [tenants[name]["connection_url"] for name in names]
+    pgbouncer = find_pgbouncer_process(cluster)
+    with contextlib.ExitStack() as cleanup:
+        connections = [connect_to_url(url, password=password) for url in urls]
+        for connection in connections:
+            cleanup.callback(connection.close)
+            connection.execute("BEGIN")
+        with pause_standby(cluster):
+            time.sleep(PRIMARY_LEASE_SECONDS)
+            assert not any(map(is_answered, connections))
+    for url in urls:
+        connect_to_url(url, password=password).close()
+    assert find_pgbouncer_process(cluster) == pgbouncer
+
+
 def test_commit_that_waits_beyond_the_lease_cannot_be_cancelled_into_a_success(cluster, tenant):
     with (
         contextlib.closing(connect_to_tenant(cluster, tenant)) as connection,
@@ -262,3 +290,42 @@ def test_stopped_supervisor_lets_open_transactions_commit(cluster, tenant):
         time.sleep(0.5)
         assert connection.execute("COMMIT").statusmessage == "COMMIT"
     cluster.get_process(POOLER).kill(signal.SIGTERM)
+
+
+def test_clients_leave_a_primary_without_synchronous_standbys_before_its_successor_serves(
+    create_cluster,
+):
+    """The old primary still commits and renews leases. It only refuses the agents."""
+    postgres = {"parameters": {"synchronous_standby_names": ""}}
+    cluster = create_postgres_cluster(
+        create_cluster, 1, {"replica_count": 2}, app_server_count=0, postgres=postgres
+    )
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    old_primary = get_primary_instance(cluster, "db-0")
+    (standby,) = set(list_instances(cluster, "db-0")) - {old_primary}
+    generation_query = "SELECT generation FROM tenantshift.server"
+
+    with contextlib.ExitStack() as cleanup:
+        pooled = cleanup.enter_context(contextlib.closing(connect_to_tenant(cluster, tenant)))
+        old, new = (
+            cleanup.enter_context(connect_to_instance(cluster, instance))
+            for instance in (old_primary, standby)
+        )
+        wait_until(lambda: fetch_value(new, "SELECT to_regrole('tenantshift_sidecar')"), "its role")
+        for sidecar in list_sidecars(cluster):
+            sidecar.kill()
+        cleanup.enter_context(pause_processes([find_patroni(old_primary), find_patroni(standby)]))
+        rules = Path(fetch_value(old, "SHOW hba_file"))
+        rules.write_text(f"host all postgres all reject\n{rules.read_text()}")
+        old.execute("SELECT pg_reload_conf()")
+        old.execute(
+            "SELECT pg_sleep(0.5), pg_terminate_backend(pid) FROM pg_stat_activity "
+            "WHERE starts_with(application_name, 'tenantshift-agent')"
+        )
+        assert is_answered(pooled)
+        generation = fetch_value(old, generation_query)
+
+        assert fetch_value(new, "SELECT pg_promote()")
+        wait_until(lambda: fetch_value(new, generation_query) > generation, "an agent serves it")
+
+        assert not is_answered(pooled)

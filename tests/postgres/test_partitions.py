@@ -312,6 +312,19 @@ def test_pgbouncer_cannot_use_a_lease_from_before_the_promotion(cluster, packet_
         assert execute_with_timeout(pooled, MARKER_QUERY, timeout_seconds=3) is None
 
 
+def test_cutover_waits_while_the_sidecars_cannot_reach_the_target(cluster, packet_filter, tenant):
+    agents = [cluster.get_process(f"db-1-{index}") for index in range(2)]
+    with connect_to_tenant(cluster, tenant) as connection:
+        with partition_processes(packet_filter, find_processes(cluster, "sidecars"), agents):
+            operation_id = cluster.start_operation("move", tenant, "--to=db-1")
+            wait_until(
+                lambda: "cannot reach db-1" in cluster.run_command("status").stdout, "it waits"
+            )
+            assert fetch_value(connection, "SELECT 1") == 1
+        cluster.assert_operation_reaches(operation_id, "succeeded")
+        assert fetch_value(connection, "SELECT 1") == 1
+
+
 def test_query_that_pgbouncer_sends_to_an_unreachable_primary_fails(cluster, packet_filter, tenant):
     """Keepalives do not apply to unacknowledged data, which Linux retransmits for 15 minutes."""
     sides = find_processes(cluster, "pgbouncer"), find_processes(cluster, "source-primary")

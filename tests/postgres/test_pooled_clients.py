@@ -272,7 +272,9 @@ def write_in_sessions(url, password, is_finished):
     insert_count = session_count = 0
     while not is_finished.is_set():
         with contextlib.suppress(psycopg.OperationalError):
-            connection = psycopg.connect(url, password=password, autocommit=True)
+            connection = psycopg.connect(
+                url, password=password, autocommit=True, prepare_threshold=None
+            )
             with contextlib.closing(connection):
                 connection.execute("SET application.marker = 'set'")
                 session_count += 1

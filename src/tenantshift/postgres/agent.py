@@ -7,6 +7,7 @@ primary. The catalog only mirrors that, and detects a server that has come back 
 import asyncio
 import contextlib
 from collections.abc import Callable, Mapping
+from functools import partial
 from typing import Any
 
 import structlog
@@ -27,6 +28,7 @@ from tenantshift.postgres.ledger_store import LedgerStore, read_identity, start_
 from tenantshift.postgres.peers import AgentStatus, ProbeAgent, probe_agents
 from tenantshift.postgres.poolers import PoolerClient
 from tenantshift.postgres.primary import REQUEST_ROUTES, AgentPrimary
+from tenantshift.postgres.promotion_notice import PromotionNotice
 from tenantshift.postgres.resources import ResourceMonitor
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.settings import AgentSettings
@@ -84,6 +86,7 @@ class Agent:
         self._known_position = EMPTY_LOG_POSITION  # the latest of either agent, in this incarnation
         self._needs_ledger_check = False  # after a promotion or restore of PostgreSQL
         self._primary: AgentPrimary | None = None
+        self._promotion = PromotionNotice()
         self._resources: ResourceMonitor | None = None
         self._is_leading = self._is_peer_serving = self._is_peer_reachable = False
         self._problem: str | None = None
@@ -173,6 +176,8 @@ class Agent:
         return self._primary
 
     async def _handle_request(self, request: ServerRequest[Any]) -> Any:
+        if self._primary is None and (reply := self._promotion.find_reply(request)):
+            return reply
         primary = self._require_primary(request)
         if isinstance(request, ApplyBatch):
             self._get_resources().check_disk_space(0)
@@ -256,10 +261,11 @@ class Agent:
                 return None
             if EMPTY_LOG_POSITION < log_end < max(last_position, timeline_start):
                 self._needs_ledger_check = True
-            await takeover.wait_for_lease_expiry(host, stored)
             generation = takeover.choose_generation(
                 max(stored_generation, last_position.generation), assignment, host.timeline
             )
+            notify_clients = partial(self._promotion.publish, assignment, host, generation)
+            await takeover.wait_for_lease_expiry(host, stored, notify_clients)
             await start_generation(session, stored, assignment, generation)
             return PostgresServer(host.parameters, session.major_version, generation), host
 

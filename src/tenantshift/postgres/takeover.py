@@ -1,6 +1,7 @@
 """Decides from a server's stored state whether an agent may become its primary."""
 
 import asyncio
+from collections.abc import Callable
 
 from tenantshift.postgres.hosts import PrimaryHost, describe_superseded_primary
 from tenantshift.postgres.ledger_store import StoredIdentity, read_identity, read_ledger
@@ -58,10 +59,13 @@ def check_single_primary(primaries: list[PrimaryHost], stored: StoredIdentity | 
         raise RefusedError(f"{problem}: stop one of them")
 
 
-async def wait_for_lease_expiry(host: PrimaryHost, stored: StoredIdentity | None) -> None:
+async def wait_for_lease_expiry(
+    host: PrimaryHost, stored: StoredIdentity | None, notify_clients: Callable[[], None]
+) -> None:
     """Once `host` has committed, the primary that it superseded can grant no further lease."""
     if _is_newly_promoted(host, stored):
         await host.session.commit_durably(CONFIRM_PRIMARY)
+        notify_clients()
         await asyncio.sleep(PRIMARY_LEASE_SECONDS)
 
 

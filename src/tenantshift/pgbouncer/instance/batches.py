@@ -16,10 +16,20 @@ Rows = list[dict[str, str]]
 
 async def send_batch(streams: Streams, commands: Sequence[str]) -> list[Rows | None]:
     """Return each command's rows, or None if it failed. The connection has logged in."""
-    reader, writer = streams
+    _write_queries(streams[1], commands)
+    return [await _read_reply(streams[0]) for _ in commands]
+
+
+async def send_without_replies(streams: Streams, commands: Sequence[str]) -> None:
+    """Return once PgBouncer has started `commands`, which have no rows and may reply much later."""
+    _write_queries(streams[1], [*commands, "SHOW VERSION"])
+    while not await _read_reply(streams[0]):
+        pass
+
+
+def _write_queries(writer: asyncio.StreamWriter, commands: Sequence[str]) -> None:
     bodies = (command.encode() + b"\0" for command in commands)
     writer.write(b"".join(_HEADER.pack(_QUERY, _LENGTH_BYTES + len(b)) + b for b in bodies))
-    return [await _read_reply(reader) for _ in commands]
 
 
 async def _read_reply(reader: asyncio.StreamReader) -> Rows | None:

@@ -1,14 +1,15 @@
 """PgBouncer's admin console."""
 
 import asyncio
+import contextlib
 import os
 import socket
 import zlib
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 
 import psycopg
 
-from tenantshift.pgbouncer.instance.batches import Rows, Streams, send_batch
+from tenantshift.pgbouncer.instance.batches import Rows, Streams, send_batch, send_without_replies
 from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.protocol.postgres import CONSOLE_DATABASE, POOLER_ADMIN_ROLE, format_connection_url
 from tenantshift.runtime.libpq import describe_error, open_connection
@@ -18,8 +19,9 @@ MAX_COMMANDS_PER_WRITE = 48
 """PgBouncer disconnects a console client whose command crosses the end of its 4 KiB buffer."""
 
 
-class ConsoleTimeoutError(UnavailableError):
-    """PgBouncer may have run the commands, or may run them later."""
+def split_commands(commands: Sequence[str]) -> list[Sequence[str]]:
+    starts = range(0, len(commands), MAX_COMMANDS_PER_WRITE)
+    return [commands[start : start + MAX_COMMANDS_PER_WRITE] for start in starts]
 
 
 def format_socket_directory(address: str) -> str:
@@ -35,6 +37,7 @@ class Console:
         self._get_passwords = get_passwords
         self._socket_directory = format_socket_directory(address)
         self._idle: list[Streams] = []
+        self._idle_after_pause: list[Streams] = []  # These can receive a late reply.
 
     async def run_command(self, command: str) -> Rows:
         (rows,) = await self.run_batch([command])
@@ -50,26 +53,34 @@ class Console:
         PgBouncer serves no client between up to `MAX_COMMANDS_PER_WRITE` commands.
         """
         results = []
-        for index in range(0, len(commands), MAX_COMMANDS_PER_WRITE):
-            streams = await self._acquire_streams()
-            sending = send_batch(streams, commands[index : index + MAX_COMMANDS_PER_WRITE])
-            try:
-                results += await asyncio.wait_for(sending, timeout_seconds)
-            except (OSError, EOFError) as error:
-                streams[1].close()
-                is_timeout = isinstance(error, TimeoutError)
-                error_type = ConsoleTimeoutError if is_timeout else UnavailableError
-                raise error_type(f"PgBouncer failed {commands[index]}: {error!r}") from None
-            self._idle.append(streams)
+        for batch in split_commands(commands):
+            async with self._borrow_streams(self._idle, batch[0], timeout_seconds) as streams:
+                results += await send_batch(streams, batch)
         return results
 
-    async def _acquire_streams(self) -> Streams:
-        while self._idle:
-            reader, writer = self._idle.pop()
-            if not reader.at_eof() and not writer.is_closing():
-                return reader, writer
-            writer.close()  # PgBouncer has restarted.
-        return await self._open_streams()
+    async def pause_databases(self, names: Iterable[str]) -> None:
+        """Return without waiting for their open transactions."""
+        idle = self._idle_after_pause
+        for batch in split_commands([f'PAUSE "{name}"' for name in names]):
+            async with self._borrow_streams(idle, batch[0], COMMAND_TIMEOUT_SECONDS) as streams:
+                await send_without_replies(streams, batch)
+
+    @contextlib.asynccontextmanager
+    async def _borrow_streams(
+        self, idle: list[Streams], command: str, timeout_seconds: float
+    ) -> AsyncIterator[Streams]:
+        while idle and (idle[-1][0].at_eof() or idle[-1][1].is_closing()):
+            idle.pop()[1].close()  # PgBouncer has restarted.
+        streams = idle.pop() if idle else await self._open_streams()
+        with contextlib.ExitStack() as cleanup:
+            cleanup.callback(streams[1].close)
+            try:
+                async with asyncio.timeout(timeout_seconds):
+                    yield streams
+            except (OSError, EOFError) as error:
+                raise UnavailableError(f"PgBouncer failed {command}: {error!r}") from None
+            cleanup.pop_all()
+        idle.append(streams)
 
     async def _open_streams(self) -> Streams:
         """libpq logs in and then gives up its socket. A Unix socket never has TLS."""

@@ -4,8 +4,6 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
 
-import structlog
-
 from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.pgbouncer.instance.console import Console
 from tenantshift.pgbouncer.instance.disconnection import identify_socket
@@ -22,10 +20,10 @@ from tenantshift.router.route_cache import Destination
 
 POLL_INTERVAL_SECONDS = 0.003
 LOCATE_RETRY_SECONDS = 0.05
+IDLE_SESSION_SECONDS = 0.7
+"""Two of the maintenance passes in which PgBouncer ends idle sessions."""
 MAX_PAUSE_SECONDS = 30.0
 """After this, queued clients get the server's error rather than no answer."""
-
-logger = structlog.get_logger()
 
 
 class CutoverFollower:
@@ -51,6 +49,9 @@ class CutoverFollower:
     async def pause_tenant(self, request: PauseTenant) -> bool:
         """Return whether the tenant's transactions have ended."""
         tenant = request.copy.tenant
+        location = self._pooler.table.locations.get(tenant)
+        if location and location.epoch > request.copy.epoch:  # The request was delayed.
+            return True
         deadline = self._get_time() + request.timeout_seconds
         while tenant in self._tasks and tenant not in self._locating:
             if self._get_time() > deadline:
@@ -86,10 +87,8 @@ class CutoverFollower:
             await asyncio.wait_for(self._follow_cutover(request), MAX_PAUSE_SECONDS)
         self._locating.remove(tenant)
         del pauses[tenant], self._tasks[tenant]
-        try:
+        with contextlib.suppress(UnavailableError):  # The pooler retries.
             await self._pooler.apply_changes()
-        except TenantshiftError as error:
-            logger.warning("resume_delayed", tenant=tenant, error=str(error))
 
     async def _stop_server_logins(self, tenant: str, deadline: float) -> None:
         """PAUSE interrupts a server login. PgBouncer then refuses queries until one succeeds."""
@@ -124,9 +123,12 @@ class CutoverFollower:
         has_ended = not sessions
         try:
             if sessions:
+                await self._console.run_command(f'RECONNECT "{tenant}"')
+                if await self._is_tracking_statements():
+                    idle_deadline = min(deadline, self._get_time() + IDLE_SESSION_SECONDS)
+                    await self._wait_for_connections(tenant, "active", idle_deadline)
                 options["pool_mode"] = "transaction"
                 await self._pooler.apply_changes()
-                await self._console.run_command(f'RECONNECT "{tenant}"')
                 has_ended = await self._wait_for_connections(tenant, "active", deadline)
             if not has_ended:
                 is_idle.set_result(False)
@@ -144,6 +146,11 @@ class CutoverFollower:
             options.pop("pool_mode", None)
         if has_ended:
             is_idle.set_result(True)
+
+    async def _is_tracking_statements(self) -> bool:
+        """If so, transaction pooling disconnects a client that uses an earlier statement."""
+        rows = await self._console.run_command("SHOW CONFIG")
+        return any(row["key"] == "max_prepared_statements" and row["value"] != "0" for row in rows)
 
     async def _list_clients(self, tenant: str, has_server: bool) -> set[tuple[str, str, str]]:
         return {

@@ -1,69 +1,77 @@
-"""Ends all client connections of one tenant."""
+"""Ends all client connections of some tenants."""
 
 import asyncio
 import contextlib
+from collections.abc import Collection
 
 from tenantshift.pgbouncer.instance.batches import Rows
-from tenantshift.pgbouncer.instance.console import Console
-from tenantshift.protocol.errors import TenantshiftError, UnavailableError
+from tenantshift.pgbouncer.instance.console import Console, split_commands
+from tenantshift.protocol.errors import TenantshiftError
 
 POLL_INTERVAL_SECONDS = 0.005
 
+SocketId = tuple[str, str, str]
 
-def identify_socket(row: dict[str, str]) -> tuple[str, str, str]:
+
+def identify_socket(row: dict[str, str]) -> SocketId:
     return row["ptr"], row["addr"], row["port"]
 
 
-def _list_logins(rows: Rows, tenant: str | None = None) -> set[tuple[str, str, str]]:
-    logins = (row for row in rows if row["state"] == "cl_login")
-    return {identify_socket(row) for row in logins if tenant in (None, row["database"])}
+def _list_logins(rows: Rows) -> dict[SocketId, str]:
+    return {identify_socket(row): row["database"] for row in rows if row["state"] == "cl_login"}
 
 
 class ClientDisconnector:
-    """Before PgBouncer 1.26.2, a client that is logging in keeps a pointer to the pool that KILL
-    frees, which may then become another tenant's. So the tenant stays disabled, which rejects such
-    a login before it uses the pool, until those clients are gone.
+    """Keeps each tenant disabled until the logins that were in progress during its KILL have ended.
+
+    Before PgBouncer 1.26.2, such a client still points to the freed pool, which may then become
+    another tenant's. A disabled database rejects the login before it uses the pool.
     """
 
     def __init__(self, console: Console) -> None:
         self._console = console
-        self._tasks: dict[str, asyncio.Task[None]] = {}
-        self._logins: dict[str, set[tuple[str, str, str]]] = {}
+        self._lock = asyncio.Lock()
+        self._logins: dict[str, set[SocketId] | None] = {}  # by disabled tenant; None: not known
+        self._enabling: asyncio.Task[None] | None = None
 
     @property
     def is_idle(self) -> bool:
-        return not self._tasks
+        return not self._logins
 
-    async def disconnect_clients(self, tenant: str) -> None:
-        """Also discards the tenant's cached server parameters, and leaves it paused."""
-        if task := self._tasks.pop(tenant, None):
-            task.cancel()
-        rows = None
-        try:
-            commands = [f'DISABLE "{tenant}"', f'KILL "{tenant}"', "SHOW SOCKETS"]
-            *_, rows = await self._console.run_batch(commands)
-            if rows is None:
-                raise UnavailableError(f"PgBouncer refused SHOW SOCKETS after KILL of {tenant=}")
-            self._logins.setdefault(tenant, set()).update(_list_logins(rows, tenant))
-            if not self._logins[tenant]:
-                await self._enable_tenant(tenant)
-        finally:
-            if rows is None or tenant in self._logins:
-                enabling = self._enable_after_logins(tenant, is_list_complete=rows is not None)
-                self._tasks[tenant] = asyncio.create_task(enabling)
+    async def disconnect_clients(self, tenants: Collection[str]) -> None:
+        """Also discards the tenants' cached server parameters, and leaves them paused."""
+        if not tenants:
+            return
+        async with self._lock:
+            earlier = {tenant: self._logins.get(tenant, set()) for tenant in tenants}
+            self._logins |= dict.fromkeys(tenants)
+            if self._enabling is None or self._enabling.done():
+                self._enabling = asyncio.create_task(self._enable_after_logins())
+            commands = [f'{verb} "{tenant}"' for verb in ("DISABLE", "KILL") for tenant in tenants]
+            *_, rows = await self._console.run_batch([*commands, "SHOW SOCKETS"])
+            # Otherwise other logins ran after a KILL, and a freed pool may have another name.
+            if rows is not None and len(split_commands([*commands, ""])) == 1:
+                logins = _list_logins(rows)
+                for tenant, known in earlier.items():
+                    if known is not None:
+                        self._logins[tenant] = known | {s for s in logins if logins[s] == tenant}
+                await self._enable_tenants(logins)
 
-    async def _enable_after_logins(self, tenant: str, is_list_complete: bool) -> None:
-        while True:
+    async def _enable_after_logins(self) -> None:
+        while self._logins:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
-            with contextlib.suppress(TenantshiftError):
-                current = _list_logins(await self._console.run_command("SHOW SOCKETS"))
-                if not is_list_complete:
-                    self._logins[tenant], is_list_complete = current, True
-                if self._logins[tenant].isdisjoint(current):
-                    await self._enable_tenant(tenant)
-                    del self._tasks[tenant]
-                    return
+            async with self._lock:
+                with contextlib.suppress(TenantshiftError):
+                    if self._logins:
+                        rows = await self._console.run_command("SHOW SOCKETS")
+                        await self._enable_tenants(_list_logins(rows))
 
-    async def _enable_tenant(self, tenant: str) -> None:
-        await self._console.run_batch([f'ENABLE "{tenant}"'])
-        del self._logins[tenant]
+    async def _enable_tenants(self, current_logins: Collection[SocketId]) -> None:
+        self._logins = {
+            tenant: set(current_logins) if known is None else known.intersection(current_logins)
+            for tenant, known in self._logins.items()
+        }
+        tenants = [tenant for tenant, logins in self._logins.items() if not logins]
+        await self._console.run_batch([f'ENABLE "{tenant}"' for tenant in tenants])
+        for tenant in tenants:
+            del self._logins[tenant]

@@ -85,13 +85,12 @@ class _RenewedLease:
         start_time = get_boot_time()
         with contextlib.suppress(TenantshiftError):
             reply = await network.call(address, request, AGENT_TIMEOUT_SECONDS)
-            if reply.timeline > self._key.timeline:
+            key = PrimaryKey(reply.host, reply.port, reply.timeline)
+            if key.timeline > self._key.timeline:
+                if start_time > self._superseded_until:
+                    logger.warning("primary_superseded", primary=self._key, successor=key)
                 self._superseded_until = get_boot_time() + SUPERSEDED_SECONDS
-            elif (
-                reply.host,
-                reply.port,
-                reply.timeline,
-            ) == self._key and reply.age_seconds < math.inf:
+            elif key == self._key and reply.age_seconds < math.inf:
                 self._database = reply.maintenance_database
                 self._extend(start_time - reply.age_seconds)
 

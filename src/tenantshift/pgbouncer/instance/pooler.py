@@ -13,11 +13,7 @@ from msgspec.structs import replace
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.pgbouncer.instance import files
 from tenantshift.pgbouncer.instance.child import WatchdogProcess
-from tenantshift.pgbouncer.instance.console import (
-    MAX_COMMANDS_PER_WRITE,
-    Console,
-    ConsoleTimeoutError,
-)
+from tenantshift.pgbouncer.instance.console import Console
 from tenantshift.pgbouncer.instance.disconnection import ClientDisconnector
 from tenantshift.pgbouncer.instance.leases import PrimaryKey, PrimaryLeases, get_boot_time
 from tenantshift.pgbouncer.instance.route_table import RouteTable
@@ -30,8 +26,6 @@ FENCE_MARGIN_SECONDS = 1.5
 DISCONNECT_MARGIN_SECONDS = 1.0
 """This long before, the tenants that still have a transaction open are disconnected."""
 CHECK_INTERVAL_SECONDS = 0.1
-PAUSE_REPLY_SECONDS = 0.02
-"""The reply to PAUSE also waits for the open transactions of every paused tenant."""
 FENCED_HOST = "/nonexistent/lease-expired"
 """A socket directory. Unlike a pause, this route cannot be undone at the console."""
 
@@ -39,7 +33,7 @@ logger = structlog.get_logger()
 
 
 class CutoverPause(Struct):
-    """Applies while the tenant's route has `epoch`."""
+    """Applies until the tenant's route has a later epoch."""
 
     epoch: int
     is_paused: bool = False
@@ -86,6 +80,7 @@ class Pooler:
         self._loaded_files: dict[str, str] = {}
         self._loaded_passwords: Mapping[str, str] = {}
         self._is_outdated = True
+        self.last_error: str | None = None
 
     def request_leases(self) -> Collection[PrimaryKey]:
         required = defaultdict(set)
@@ -129,15 +124,21 @@ class Pooler:
         async with self._lock:
             self._is_outdated = True
             self.table_update.notify()
-            await self._load_state(disconnected)
-            self._is_outdated = False
+            try:
+                await self._load_state(disconnected)
+            except (TenantshiftError, OSError) as error:
+                if str(error) != self.last_error:
+                    self.last_error = str(error)
+                    logger.warning("pgbouncer_update_failed", error=self.last_error)
+                raise UnavailableError(self.last_error) from None
+            self._is_outdated, self.last_error = False, None
 
     async def enforce_leases(self) -> None:
         """Run forever. Whenever this fails or is late, the watchdog ends PgBouncer."""
         while True:
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
             self._leases.release_others(self._required.keys() | self.loaded.connected_tenants)
-            try:
+            with contextlib.suppress(TenantshiftError):
                 if (
                     self._is_outdated
                     or self._list_usable_primaries() != self.loaded.usable_primaries
@@ -146,8 +147,6 @@ class Pooler:
                     await self.apply_changes()
                 if self.loaded.connected_tenants.keys() - self.loaded.usable_primaries:
                     await self._end_fenced_connections()
-            except TenantshiftError as error:
-                logger.warning("pgbouncer_update_failed", error=str(error))
 
     async def extend_deadline(self) -> None:
         """Run forever. It never waits for PgBouncer."""
@@ -202,7 +201,7 @@ class Pooler:
         location, options = state.locations[tenant], {}
         if pool_mode := self.table.pool_modes.get(tenant):
             options["pool_mode"] = pool_mode
-        if (pause := self.pauses.get(tenant)) and pause.epoch == location.epoch:
+        if (pause := self.pauses.get(tenant)) and pause.epoch >= location.epoch:
             options |= pause.options
             if pause.is_paused:
                 state.paused_tenants.add(tenant)
@@ -222,9 +221,7 @@ class Pooler:
             reach_failpoint("sidecar.before_resume")
         await self._pause_tenants(state.paused_tenants & loaded.locations.keys())
         invalidated = {t for t, change in changes.items() if self._invalidates_clients(*change)}
-        for tenant in invalidated.union(disconnected):
-            loaded.paused_tenants.add(tenant)
-            await self._disconnector.disconnect_clients(tenant)
+        await self._disconnect_clients(invalidated.union(disconnected))
         resumed = loaded.paused_tenants - state.paused_tenants
         # One batch: on a new route, a client's login starts a server login, which a pause ends.
         commands = [
@@ -245,19 +242,13 @@ class Pooler:
         await self._pause_tenants(expected_pauses)  # those that had no entry
 
     async def _pause_tenants(self, tenants: set[str]) -> None:
-        names = list(tenants - self.loaded.paused_tenants)
-        self.loaded.paused_tenants.update(names)
-        batches = [
-            [f'PAUSE "{name}"' for name in names[index : index + MAX_COMMANDS_PER_WRITE]]
-            for index in range(0, len(names), MAX_COMMANDS_PER_WRITE)
-        ]
-        try:
-            for batch in batches:
-                with contextlib.suppress(ConsoleTimeoutError):
-                    await self._console.run_batch(batch, PAUSE_REPLY_SECONDS)
-        except UnavailableError:
-            self.loaded.paused_tenants.difference_update(names)
-            raise
+        names = tenants - self.loaded.paused_tenants
+        self.loaded.paused_tenants |= names  # Also after a failure, they must be resumed.
+        await self._console.pause_databases(tenants if self.last_error else names)
+
+    async def _disconnect_clients(self, tenants: set[str]) -> None:
+        self.loaded.paused_tenants |= tenants
+        await self._disconnector.disconnect_clients(tenants)
 
     def _invalidates_clients(self, old: DatabaseLocation, new: DatabaseLocation) -> bool:
         """Whether clients have cached type OIDs, or PgBouncer parameters, that `new` lacks."""
@@ -276,10 +267,8 @@ class Pooler:
             connected = self.loaded.connected_tenants
             for key in connected.keys() - self.loaded.usable_primaries:
                 if not self._has_lease(key, DISCONNECT_MARGIN_SECONDS):
-                    for tenant in connected[key] & busy:
-                        self.loaded.paused_tenants.add(tenant)
-                        self._is_outdated = True
-                        await self._disconnector.disconnect_clients(tenant)
+                    self._is_outdated = True  # A tenant with a new route must be resumed.
+                    await self._disconnect_clients(connected[key] & busy)
                 elif connected[key] & busy:
                     continue
                 del connected[key]

@@ -97,10 +97,18 @@ class PoolerService:
 
     def _list_problems(self, conflicting_roles: list[str]) -> Iterator[Problem]:
         table = self._table
+        if self._pooler.last_error:
+            yield Problem(
+                kind="pgbouncer_update_failed",
+                message=f"cannot load its routes: {self._pooler.last_error}",
+                next_step="check the disk of its data directory, and read its log",
+                is_critical=True,
+            )
         for server in {table.servers.get(t, "") for t in self._pooler.loaded.fenced_tenants}:
             yield Problem(
                 kind="pgbouncer_lease_expired",
-                message=f"cannot confirm the primary of {server}, so its tenants' queries wait",
+                message=f"cannot confirm the primary of {server or 'a stored route'}, "
+                "so the queries of its tenants wait",
                 next_step="check that server's primary, synchronous standbys and agents",
                 server=server or None,
                 is_critical=True,
