@@ -103,19 +103,18 @@ class TemplateCache:
 
     async def create_database(
         self, database: str, step: BeginImport, roles: list[SchemaRole], schema: SchemaDefinition
-    ) -> bool:
-        """Return whether the database is a copy of a template, which the caller must verify."""
+    ) -> None:
+        """A copy of a template is not verified yet."""
         name = self._format_name(schema)
         with self._retain_template(name):
             async with self._locks.setdefault(name, asyncio.Lock()):
                 if name not in self._templates:
                     await self._restore_database(database, step.properties, schema, roles)
                     if not await self._convert_to_template(database, name, step, roles):
-                        return False
+                        return
             if await self._copy_template(database, name, step, roles):
-                return True
+                return
         await self._restore_database(database, step.properties, schema, roles)
-        return False
 
     async def _copy_template(
         self, database: str, name: str, step: BeginImport, roles: list[SchemaRole]
