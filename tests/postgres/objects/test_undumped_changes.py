@@ -35,6 +35,10 @@ OWN_OBJECTS = {
     "CREATE TABLE secret (); REVOKE USAGE ON TYPE secret FROM PUBLIC": "secret",
     # The state that an interrupted DETACH PARTITION CONCURRENTLY leaves.
     PARTITIONS + "UPDATE pg_inherits SET inhdetachpending = true": "reading_1",
+    # The real extension needs shared_preload_libraries.
+    "CREATE EXTENSION lo; UPDATE pg_extension SET extname = 'pg_cron' WHERE extname = 'lo'": (
+        "cron.schedule_in_database"
+    ),
     "ALTER DATABASE :database IS_TEMPLATE true": "IS_TEMPLATE",
 }
 CHANGES = BUILT_IN_OBJECTS | EXTENSION_MEMBERS | OWN_OBJECTS
