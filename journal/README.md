@@ -52,6 +52,7 @@ as it is now, read [docs/](../docs).
 - [The speed of a PostgreSQL drain](postgres-drain-speed.md)
 - [PostgreSQL moves and the other tenants](postgres-interference.md)
 - [Measuring a PostgreSQL tenant's load](postgres-load.md)
+- [Patroni, and primaries with an old disk](patroni.md)
 - [Reads on a superseded PostgreSQL primary](postgres-reads.md)
 - [Assumptions about PostgreSQL, libpq and PgBouncer](postgres-assumptions.md)
 

@@ -3,11 +3,13 @@
 import contextlib
 import json
 import os
+import threading
 
 import psycopg
 
 from tenantshift.router import connect_router
 from tenantshift.router.postgres import PostgresClient
+from tenantshift.runtime.libpq import abort_connection
 from tenantshift.verification.polling import wait_until
 from tests.postgres.patroni import expire_leader_lock, find_patroni
 
@@ -77,6 +79,18 @@ def connect_to_url(url, **parameters):
 
 def fetch_value(connection, query, *parameters):
     return connection.execute(query, parameters or None).fetchone()[0]
+
+
+def execute_with_timeout(connection, query, timeout_seconds):
+    """Returns the first value, or None if the connection fails or the timeout expires."""
+    timer = threading.Timer(timeout_seconds, abort_connection, [connection])
+    timer.start()
+    try:
+        return fetch_value(connection, query)
+    except psycopg.OperationalError:
+        return None
+    finally:
+        timer.cancel()
 
 
 def list_databases(cluster, server):

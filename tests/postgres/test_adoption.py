@@ -91,7 +91,7 @@ def test_adopt_drain_and_release(existing, fleet):
     assert fleet.run_json("tenant", "adopt", "acme", "--server=db-0") == []
 
     fixes = " ".join(finding["fix"] for finding in run_failing_command(fleet, "doctor"))
-    assert 'wal_level = "logical"' in fixes and "tenantshift role sync app" in fixes
+    assert "wal_level = 'logical'" in fixes and "tenantshift role sync app" in fixes
     assert fleet.run_command("move", "acme", "--to=db-1").returncode == 1
     assert 'role "app"' in fleet.list_moves()[0]["error"]
 

@@ -9,7 +9,12 @@ import pytest
 
 from tenantshift.verification.polling import wait_until
 from tests.postgres.external_server import run_external_server
-from tests.postgres.support import fetch_value, flip_wal_bit
+from tests.postgres.support import (
+    connect_to_tenant,
+    execute_with_timeout,
+    fetch_value,
+    flip_wal_bit,
+)
 
 TENANT = "acme"
 COUNT_QUERY = "SELECT count(*) FROM note"
@@ -28,7 +33,7 @@ def cluster(instances, create_cluster):
     cluster.run_json("server", "add", "db-0", f"--connection-string={url}")
     cluster.run_json("tenant", "create", TENANT)
     with instances[0].connect(TENANT) as connection:
-        connection.execute("CREATE TABLE note (body text)")
+        connection.execute("CREATE TABLE note (body text); GRANT SELECT ON note TO PUBLIC")
     return cluster
 
 
@@ -119,6 +124,21 @@ def test_flipped_wal_bit_is_found_after_the_primary_has_passed_the_standby(
     standby.clone(primary)
     standby.start()
     wait_until(lambda: count_rows(primary) == 0, "the operator has given up the row")
+
+
+def test_pgbouncer_does_not_use_a_restarted_primary_before_an_agent_has(cluster, instances):
+    primary, standby = instances
+    with connect_to_tenant(cluster, TENANT) as pooled:
+        insert_replicated_row(primary, standby, "<marker>")
+        assert fetch_value(pooled, COUNT_QUERY) == 1
+        kill_agents(cluster)
+        primary.crash()
+        flip_wal_bit(primary, "<marker>")
+
+        primary.start()
+
+        assert count_rows(primary) == 0
+        assert execute_with_timeout(pooled, COUNT_QUERY, timeout_seconds=5) is None
 
 
 def test_intact_primary_serves_after_a_crash_with_or_without_its_standby(cluster, instances):

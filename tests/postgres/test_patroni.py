@@ -1,14 +1,17 @@
 """Instances under Patroni that return with an old, damaged or diverged disk, or in any order."""
 
 import contextlib
+import json
+import re
 import signal
+import subprocess
 import time
 
 import psycopg
 import pytest
 
 from tenantshift.verification.polling import wait_until
-from tests.postgres.patroni import find_patroni, find_postmaster
+from tests.postgres.patroni import expire_leader_lock, find_patroni, find_postmaster, run_patronictl
 from tests.postgres.support import (
     connect_to_instance,
     connect_to_server,
@@ -148,6 +151,23 @@ def test_old_primary_that_starts_first_after_a_power_loss_becomes_a_standby(clus
     assert_instances_have_rows(cluster, tenant, 1)
 
 
+def test_operator_forces_the_promotion_of_a_restarted_standby(cluster, tenant):
+    primary, candidate, other = get_instances(cluster)
+    for instance in (candidate, other, primary):
+        instance.kill()
+    expire_leader_lock(cluster, primary)
+    log_offset = candidate.log_file.stat().st_size
+    candidate.start()
+    wait_until(lambda: b"force-promotion" in candidate.log_file.read_bytes()[log_offset:], "a hint")
+    assert not is_primary_instance(cluster, candidate)
+
+    (candidate.data_directory / "force-promotion").touch()
+
+    wait_until(lambda: is_primary_instance(cluster, candidate), f"{candidate} is promoted")
+    cluster.start()
+    assert_instances_have_rows(cluster, tenant, 0)
+
+
 def test_diverged_primary_keeps_no_second_copy_in_its_data_directory(cluster, tenant):
     def count_files(instance):
         return sum("pg_wal" not in path.parts for path in instance.data_directory.rglob("*"))
@@ -224,6 +244,47 @@ def test_standby_that_missed_much_wal_streams_again(create_cluster, max_slot_wal
         connection.execute("CREATE ROLE marker")
     was_cloned = "standby_cannot_stream" in standby.log_file.read_text()
     assert was_cloned == (max_slot_wal_keep_size == "16MB")
+
+
+def test_data_directories_that_patroni_has_never_run_open(create_cluster):
+    """As in 0.1.0: a primary on timeline 1, its clone, and no etcd."""
+    cluster = create_postgres_cluster(create_cluster, 1, app_server_count=0)
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    with connect_to_tenant(cluster, tenant) as connection:
+        connection.execute("CREATE TABLE note (id serial PRIMARY KEY, body text)")
+    insert_row(cluster, tenant)
+    cluster.stop()
+    primary, standby = (cluster.state_directory / f"data/db-0-postgres-{i}" for i in range(2))
+    subprocess.run(["cp", "--archive", primary, standby], check=True)
+    subprocess.run(["cp", "--archive", "PG_VERSION", "standby.signal"], cwd=standby / "pgdata")
+    for path in (cluster.fleet_file, cluster.state_directory / "deployment.json"):
+        path.write_text(re.sub(r'("replica_count"(:| =)) 1', r"\1 2", path.read_text()))
+
+    cluster.start()
+
+    assert len(list_instances(cluster, "db-0")) == 2
+    assert_instances_have_rows(cluster, tenant, 1)
+
+
+def test_fix_that_doctor_names_takes_effect_under_patroni(create_cluster):
+    parameters = {"wal_level": "replica", "tenantshift.launched": "off"}  # as a user's Patroni
+    cluster = create_postgres_cluster(
+        create_cluster,
+        1,
+        {"replica_count": 2},
+        app_server_count=0,
+        postgres={"parameters": parameters},
+    )
+    findings = json.loads(cluster.run_command("doctor", "--json").stdout)
+    (fix,) = [item["fix"] for item in findings if item["problem"].startswith("wal_level")]
+    edit_command, restart_command = re.findall("`patronictl (.*?)`", fix)
+    instance = get_primary_instance(cluster, "db-0")
+
+    run_patronictl(instance, *edit_command.split(), "--force")
+    wait_until(lambda: run_patronictl(instance, "list").count("wal_level") == 2, "it is pending")
+    run_patronictl(instance, *restart_command.split(), "--force")
+
+    wait_until(lambda: cluster.run_command("doctor").returncode == 0, "doctor finds no error")
 
 
 def test_invalid_setting_fails_up(create_cluster):

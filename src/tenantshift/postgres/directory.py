@@ -124,4 +124,5 @@ class Directory:
             entry.types_epoch,
             server.major_version,
             self.confirmer.timeline,
+            server.start_time if self._driver.standbys.listed_count else 0,
         )

@@ -12,6 +12,7 @@ from psycopg.conninfo import make_conninfo
 from tenantshift.postgres.programs import find_client_program
 from tenantshift.postgres.session import SESSION_OPTIONS, Session, SqlError
 from tenantshift.protocol.errors import NotPrimaryError
+from tenantshift.protocol.postgres import START_TIME_EXPRESSION
 
 APPLICATION_NAME = "tenantshift-agent"
 MAX_IDLE_SESSIONS = 4
@@ -33,6 +34,7 @@ class PostgresServer:
         self.maintenance_database: str = parameters["dbname"]
         self.major_version = major_version
         self.generation = generation
+        self.start_time = 0
         self._sessions: weakref.WeakSet[Session] = weakref.WeakSet()
         self._idle_sessions: list[Session] = []
         self._is_closed = False
@@ -53,7 +55,13 @@ class PostgresServer:
         return session
 
     async def check_generation(self, session: Session) -> None:
-        stored = await session.fetch_value("SELECT generation FROM tenantshift.server")
+        """A restart also ends the generation, because the server may have an old disk."""
+        query = f"SELECT generation, {START_TIME_EXPRESSION} FROM tenantshift.server"
+        ((stored, start_time),) = await session.fetch_rows(query)
+        self.start_time = self.start_time or start_time
+        if start_time != self.start_time:
+            self.close()
+            raise NotPrimaryError(f"PostgreSQL has restarted during generation={self.generation}")
         if stored != self.generation:
             self.close()
             raise NotPrimaryError(f"generation={stored} has replaced {self.generation}")

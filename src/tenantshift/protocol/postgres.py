@@ -34,6 +34,9 @@ A promoted standby commits only once they follow it, and then the old primary wa
 """
 PRIMARY_LEASE_SECONDS = 4
 """How long PgBouncer can use a confirmation. After a promotion, agents wait this long."""
+START_TIME_EXPRESSION = (
+    "(extract(epoch FROM pg_catalog.pg_postmaster_start_time()) * 1000000)::pg_catalog.int8"
+)
 LSN_SEQUENCE = 'public."tenantshift.lsn"'
 """Numbers the data API's writes. No table name of that API contains a dot."""
 
@@ -92,6 +95,8 @@ class DatabaseLocation(Struct, frozen=True, array_like=True):
     major_version: int = 0
     timeline: int = 0
     """PgBouncer needs a lease for this timeline. 0: the server has no standby."""
+    start_time: int = 0
+    """Unless 0, PgBouncer uses only the postmaster with this `START_TIME_EXPRESSION`."""
 
 
 class OwnedLocation(Struct, frozen=True, tag=True):

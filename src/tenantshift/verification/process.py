@@ -66,10 +66,14 @@ class ClusterProcess:
         return []
 
     def kill(self, signal_number: signal.Signals = signal.SIGKILL) -> None:
-        """Signals only the main process, as the OOM killer does, and waits for its exit."""
-        if process := self.find_process():
-            _send_signal([process], signal_number)
-            wait_until(lambda: not is_process_alive(process), f"{self.name} has exited")
+        """Signals only the main process, as the OOM killer does, and waits for its exit.
+
+        Also waits for its PostgreSQL, which ends with it unless it is paused.
+        """
+        if tree := self.list_process_tree():
+            processes = [tree[0], *filter(_is_running_postgres, tree[1:])]
+            _send_signal(tree[:1], signal_number)
+            wait_until(lambda: not any(map(is_process_alive, processes)), f"{self.name} has exited")
 
     def pause(self) -> None:
         _send_signal(self.list_process_tree(), signal.SIGSTOP)
@@ -133,6 +137,12 @@ class ClusterProcess:
         with contextlib.suppress(psutil.NoSuchProcess):
             return all(item.status() in inactive_statuses for item in self.list_process_tree())
         return False
+
+
+def _is_running_postgres(process: psutil.Process) -> bool:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.name() == "postgres" and process.status() != psutil.STATUS_STOPPED
+    return False
 
 
 def _send_signal(processes: list[psutil.Process], signal_number: signal.Signals) -> None:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tenantshift.pgbouncer.instance.route_table import RoleSet, RouteTable
 from tenantshift.protocol.postgres import (
     OWNER_ROLE,
+    START_TIME_EXPRESSION,
     SUPERUSER_ROLE,
     DatabaseLocation,
     format_password_key,
@@ -23,8 +24,6 @@ ROUTES_FILE_NAME = "routes.json"
 UNKNOWN_TIMELINE = -1
 """No lease is ever granted for it, so the route is unusable until an agent reports it again."""
 
-_LOGIN_CHECK = "connect_query='SET exit_on_error=on;BEGIN READ WRITE;COMMIT;RESET exit_on_error'"
-"""Ends a new connection to a primary that has restarted as a standby before its lease expired."""
 _UNUSABLE_VERIFIER = f"SCRAM-SHA-256$4096:{'A' * 22}==${'A' * 43}=:{'A' * 43}="
 """No password has these zero keys. PgBouncer would give an omitted role an empty password."""
 
@@ -33,10 +32,20 @@ def _quote_text(text: str, quote: str) -> str:
     return quote + text.replace(quote, 2 * quote) + quote
 
 
+def _format_login_check(start_time: int) -> str:
+    """End a new connection to a primary that has restarted: as a standby, before its lease has
+    expired, or as a primary that no agent has compared with its standbys yet.
+    """
+    restart_check = f"SELECT 1/({START_TIME_EXPRESSION}={start_time})::int;" if start_time else ""
+    statements = f"SET exit_on_error=on;BEGIN READ WRITE;{restart_check}COMMIT;RESET exit_on_error"
+    return f"connect_query='{statements}'"
+
+
 def format_database(location: DatabaseLocation, options: Mapping[str, str]) -> str:
     host, database = (_quote_text(text, "'") for text in (location.host, location.database))
     values = {"host": host, "port": location.port, "dbname": database, **options}
-    return " ".join([*(f"{name}={value}" for name, value in values.items()), _LOGIN_CHECK])
+    login_check = _format_login_check(location.start_time)
+    return " ".join([*(f"{name}={value}" for name, value in values.items()), login_check])
 
 
 def format_databases(entries: Mapping[str, str]) -> str:

@@ -6,6 +6,7 @@ import json
 import math
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable
+from pathlib import Path
 
 import structlog
 
@@ -27,7 +28,10 @@ from tenantshift.postgres.session import SqlError
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS
 
+FORCE_FILE_NAME = "force-promotion"
+"""With it, the operator gives up the commits that only absent instances may have."""
 POLL_INTERVAL_SECONDS = 0.1
+LOG_INTERVAL_SECONDS = 5.0
 ELECTION_TIMEOUT_SECONDS = 5.0
 STALL_TIMEOUT_SECONDS = 25.0
 """Longer than the leader lock's TTL, so a standby of a failed leader is not cloned again."""
@@ -51,6 +55,8 @@ class PatroniReplica:
         self._wal_reader = wal_reader
         self._read_status = read_status
         self._probe_peers = probe_peers
+        self._force_file = Path(settings.data_directory, FORCE_FILE_NAME)
+        self._force_file.unlink(missing_ok=True)
         self._condition: tuple[object, ...] = ()
         self._condition_since = 0.0
 
@@ -70,6 +76,7 @@ class PatroniReplica:
         has granted must expire before a direct client can write to the new one.
         """
         get_time, lease_end = asyncio.get_running_loop().time, math.inf
+        next_log_time = get_time() + LOG_INTERVAL_SECONDS
         with contextlib.closing(writer):
             while not reader.at_eof():
                 peers = await self._probe_peers()
@@ -80,10 +87,14 @@ class PatroniReplica:
                 if verdict is PromotionVerdict.BEHIND:
                     logger.warning("promotion_refused_behind_peer")
                     return
-                if verdict is PromotionVerdict.APPROVED:
+                if verdict is PromotionVerdict.UNDECIDED and get_time() > next_log_time:
+                    next_log_time = get_time() + LOG_INTERVAL_SECONDS
+                    logger.warning("promotion_waits_for_peers", override=str(self._force_file))
+                if verdict is PromotionVerdict.APPROVED or self._force_file.exists():
                     lease_end = min(lease_end, get_time() + PRIMARY_LEASE_SECONDS)
                     standby_count = sum(not peer.may_be_primary for peer in peers.values())
                     if standby_count == len(self._settings.list_peers()) or get_time() > lease_end:
+                        self._force_file.unlink(missing_ok=True)
                         writer.write(APPROVAL)
                         return
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)

@@ -81,11 +81,7 @@ class InstanceStatus(Struct, frozen=True):
     installation: Installation
     system_identifier: int | None  # None without a complete data directory
     wal: WalState | None  # None while PostgreSQL does not answer
-    is_stopped: bool = False  # Otherwise an instance without `wal` may be a paused primary.
-
-    @property
-    def may_be_primary(self) -> bool:
-        return self.wal.is_primary if self.wal else not self.is_stopped
+    may_be_primary: bool = True  # by its files, so also if it is paused
 
     @property
     def is_ready(self) -> bool:

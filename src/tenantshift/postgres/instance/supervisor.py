@@ -63,8 +63,10 @@ class Supervisor:
     async def _read_status(self) -> InstanceStatus:
         installation, system_identifier = self._installation, self._read_system_identifier()
         wal = await self._wal_reader.read_state() if system_identifier else None
-        is_stopped = not (self._pgdata / "postmaster.pid").exists()
-        status = InstanceStatus(installation, system_identifier, wal, is_stopped)
+        is_running, is_standby = (
+            (self._pgdata / name).exists() for name in ("postmaster.pid", "standby.signal")
+        )
+        status = InstanceStatus(installation, system_identifier, wal, is_running and not is_standby)
         if wal is None:
             self._problem = "PostgreSQL does not accept connections"
         else:

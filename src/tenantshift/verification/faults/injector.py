@@ -51,12 +51,13 @@ _SERVER_ROLES = (Role.PRIMARY, Role.STANDBY, *_INSTANCE_ROLES)
 
 
 def is_applicable(fault: Fault, role: Role, driver: str) -> bool:
-    """Recovering a PostgreSQL server's disk is the job of PostgreSQL's own tools."""
     if role in (*_INSTANCE_ROLES, Role.PGBOUNCER, Role.SIDECAR) and driver != "postgres":
         return False
     is_standin_member = driver == "standin" and role in _SERVER_ROLES
     if fault is Fault.CORRUPT_FILE:
         return is_standin_member and role is Role.PRIMARY
+    if fault in (Fault.WIPE, Fault.OLD_DISK) and role in _INSTANCE_ROLES:
+        return True
     if fault.affects_disk:
         return is_standin_member or role is Role.CATALOG
     return True

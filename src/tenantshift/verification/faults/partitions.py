@@ -12,19 +12,26 @@ class PacketFilter:
     """For at most 32 processes, each started with its `get_group_id` in a private namespace.
 
     All traffic is on the loopback interface, so addresses do not identify a process. Instead each
-    connection's mark has one bit set for the group of the socket at either end.
+    connection's mark has one bit set for the group of the socket at either end. Patroni's
+    etcd members together count as one process.
     """
 
     def __init__(self, processes: Sequence[ClusterProcess]) -> None:
-        self._indexes = {process.name: index for index, process in enumerate(processes)}
+        groups: dict[str, int] = {}
+        self._indexes = {
+            item.name: groups.setdefault(
+                item.role if item.role == "patroni_etcd" else item.name, len(groups)
+            )
+            for item in processes
+        }
         _apply_filter_commands(
             "add table ip faults",
             "add chain ip faults marks { type filter hook output priority 0; }",
             "add chain ip faults drops { type filter hook input priority 0; }",
             *(
-                f"add rule ip faults marks meta skgid {self.get_group_id(process)} "
+                f"add rule ip faults marks meta skgid {_FIRST_GROUP_ID + index} "
                 f"meta mark set {1 << index} ct mark set ct mark or {1 << index}"
-                for index, process in enumerate(processes)
+                for index in groups.values()
             ),
         )
 
@@ -52,7 +59,7 @@ class PacketFilter:
         _apply_filter_commands("flush chain ip faults drops")
 
     def _compute_mask(self, processes: Iterable[ClusterProcess]) -> int:
-        return sum(1 << self._indexes[process.name] for process in processes)
+        return sum({1 << self._indexes[process.name] for process in processes})
 
 
 def _apply_filter_commands(*commands: str) -> None:

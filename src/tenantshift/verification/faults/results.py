@@ -101,7 +101,7 @@ def check_single_fault(result: FaultResult) -> Iterator[Violation]:
     seconds = result.longest_write_outage_seconds
     if result.role is not Role.PGBOUNCER:  # The fleet has only one.
         seconds = max(seconds, result.longest_pooled_outage_seconds)
-    # tenantshift does not promote a PostgreSQL standby, so that outage lasts until the repair.
+    # Patroni replaces a silent PostgreSQL primary only when its leader lock expires, after 20 s.
     if seconds > MAX_SINGLE_FAULT_OUTAGE_SECONDS and result.role is not Role.POSTGRES_PRIMARY:
         yield Violation(Promise.AVAILABILITY, f"{cause} interrupted writes for {seconds:.1f} s")
     for server in result.unrelated_failovers:
