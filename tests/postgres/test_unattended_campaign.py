@@ -7,6 +7,7 @@ import contextlib
 import itertools
 import os
 import threading
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -198,7 +199,10 @@ def test_upgrade_campaign_needs_no_operator_and_fails_no_request(create_cluster)
             resident.execute("CHECKPOINT")  # The server has not restarted, and can write.
 
         print({name: value for name, value in operation.items() if name.endswith("count")})
-        print([move["error"] for move in cluster.list_moves() if move["error"]])
+        moves = cluster.list_moves()
+        print(Counter(move["error"] or move["strategy"] for move in moves))
+        print(f"tenants: {cluster.count_tenants_by_server()}")
+        print(f"longest write pause: {max(move['write_pause_ms'] or 0 for move in moves):.0f} ms")
         print(f"requests: {sum(client.acknowledged_count for client in clients)}")
         assert [failure for client in clients for failure in client.failures] == []
         for client in clients:
@@ -212,4 +216,6 @@ def test_upgrade_campaign_needs_no_operator_and_fails_no_request(create_cluster)
             assert int(version) // 10_000 == NEWER_VERSION
             assert request_count == client.acknowledged_count > 0
             assert object_count == (LARGE_OBJECT_COUNT if client is clients[1] else 0)
+        assert {move["strategy"] for move in moves} == {"dump", "stream"}
+        assert cluster.count_tenants_by_server()[NEARLY_FULL_SERVER] > 0
         cluster.assert_converged()
