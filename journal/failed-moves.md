@@ -71,3 +71,7 @@ at most as many moves as there are free slots, and only those that became stream
 problem is now one value with a kind and a next step, sent in heartbeats or returned by a component
 of the orchestrator. One gauge and one alert rule cover every kind. Nothing is written to the catalog,
 so a problem ends when its reporter stops listing it or stops sending heartbeats.
+
+The first campaign with 200 tenants found a gap. Eight moves caught up, timed out on one request,
+and caught up again, for minutes. Each round counted as progress, so nothing was reported and nothing
+rolled back. Errors with under 1 MiB copied between them now count as a stall.

@@ -90,11 +90,11 @@ class Cutover:
 
     async def _catch_up(self) -> None:
         timeout_seconds, stall = self.move.progress_timeout_seconds, self.stall
-        stall.record_progress()
+        stall.start_attempt()
 
         def report_progress(byte_count: int) -> None:
             self.copied_bytes += byte_count
-            stall.record_progress()
+            stall.record_progress(byte_count)
 
         copying = asyncio.ensure_future(
             retry_transient_errors(
@@ -104,7 +104,7 @@ class Cutover:
         )
         try:
             while not copying.done():
-                remaining_seconds = stall.progressed_at + timeout_seconds - self._get_time()
+                remaining_seconds = timeout_seconds - stall.get_stalled_seconds()
                 if remaining_seconds <= 0:
                     detail = f": {stall.last_error}" if stall.last_error else ""
                     raise RefusedError(

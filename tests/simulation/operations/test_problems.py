@@ -1,11 +1,13 @@
 """Each condition that needs an operator is among the region's problems, until it ends."""
 
 import asyncio
+from unittest import mock
 
 from msgspec.structs import replace
 
+from tenantshift.dbserver.serving.driver import StandinDriver
 from tenantshift.protocol import admin
-from tenantshift.protocol.errors import MoveWaitingError
+from tenantshift.protocol.errors import MoveWaitingError, UnavailableError
 from tenantshift.protocol.server_problems import iterate_server_problems
 from tests.simulation.operations.region import simulate_region
 from tests.simulation.operations.test_failed_moves import DRAIN, fail_copies
@@ -79,3 +81,18 @@ async def test_nearly_full_budget_and_dead_server_are_problems(region):
     assert (await get_problems(region))["server_unavailable"].is_critical
     region.members[0].start()
     await asyncio.sleep(10)
+
+
+@simulate_region([1, 0])
+async def test_retry_loop_with_a_little_progress_is_reported_and_rolled_back(region):
+    async def copy_and_fail(driver, move, report_progress):
+        report_progress(100)
+        raise UnavailableError("injected failure")
+
+    with mock.patch.object(StandinDriver, "copy_until_caught_up", copy_and_fail):
+        operation_id = await region.submit_operation(DRAIN)
+        await asyncio.sleep(15)
+        assert "injected failure" in (await get_problems(region))["move_stalled"].message
+        await asyncio.sleep(60)
+        assert (await region.list_moves())[0].phase == "rolled_back"
+    await region.wait_for_state(operation_id, "succeeded")
