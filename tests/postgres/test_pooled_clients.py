@@ -99,13 +99,12 @@ def test_password_follows_the_server_of_the_tenant(cluster):
 
 
 def test_shard_has_no_role_of_another_shard(cluster):
-    own, other = (adopt_tenant(cluster, "db-0", shard_index) for shard_index in (0, 1))
+    other, own = (adopt_tenant(cluster, "db-0", shard_index) for shard_index in (1, 0))
     assert_login_works(cluster, own, "first")
     assert_login_works(cluster, other, "first")
     users = (cluster.get_process(POOLER).data_directory / "users.txt").read_text()
     assert f'"{own}" "SCRAM' in users
 
-    # Before its database was adopted, the role belonged to no shard.
     url = cluster.get_tenants()[own]["connection_url"]
     wait_for_refusal(url, "authentication failed", user=other, password="first")
     execute_on_server(cluster, "db-0", f'GRANT CONNECT ON DATABASE "{own}" TO "{other}"')
@@ -123,6 +122,20 @@ def test_role_name_that_another_server_uses_locks_nobody_out_silently(cluster):
     assert_login_works(cluster, first, "first")
     cluster.run_json("role", "sync", "application", "--from=db-1")
     assert_login_works(cluster, second, "first")
+
+
+def test_role_that_never_uses_pgbouncer_is_no_problem(cluster):
+    for server in ("db-0", "db-1"):
+        tenant = adopt_tenant(cluster, server)
+        statement = f"""CREATE ROLE provisioner LOGIN PASSWORD 'secret' IN ROLE "{tenant}" """
+        execute_on_server(cluster, server, statement)
+
+    def assert_not_reported():
+        assert "provisioner" not in cluster.run_command("status").stdout
+
+    repeat_action(assert_not_reported, duration_seconds=4)
+    for server in ("db-0", "db-1"):
+        execute_on_server(cluster, server, "DROP ROLE provisioner")
 
 
 def test_password_of_a_shared_role_is_changed_without_a_command(cluster):
@@ -245,7 +258,7 @@ def test_clients_are_served_after_a_downgrade(create_cluster):
     servers = [{"name": "db-0", "postgres_version": 17}, {"name": "db-1", "postgres_version": 15}]
     cluster = create_postgres_cluster(create_cluster, app_server_count=0, servers=servers)
     tenant = create_tenant(cluster)
-    cluster.run_json("move", tenant, "--to=db-1", "--allow-downgrade")
+    cluster.run_json("move", tenant, "--to=db-1")
     with connect_to_tenant(cluster, tenant) as connection:
         assert fetch_value(connection, "SHOW server_version").startswith("15")
 

@@ -27,6 +27,7 @@ from tenantshift.protocol.postgres import (
 MAX_AGE_SECONDS = 0.5
 MAX_EARLIER_VERIFIERS = 8
 
+# BETWEEN and ORDER BY force an index scan. Otherwise each role without objects scans pg_shdepend.
 _ROLES_QUERY = f"""
 WITH RECURSIVE grants(datname, role) AS (
     SELECT datname, unnest(datdba || ARRAY(SELECT grantee FROM aclexplode(datacl))) FROM pg_database
@@ -42,7 +43,7 @@ FROM pg_authid r LEFT JOIN granted ON granted.role = r.oid
     LEFT JOIN connected ON connected.role = r.oid
     LEFT JOIN LATERAL (
         SELECT dbid FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass
-            AND refobjid = r.oid AND dbid <> 0 LIMIT 1) o ON true
+            AND refobjid BETWEEN r.oid AND r.oid AND dbid <> 0 ORDER BY refobjid LIMIT 1) o ON true
     LEFT JOIN pg_database d ON d.oid = dbid
 WHERE rolcanlogin AND NOT rolsuper AND rolpassword IS NOT NULL AND rolname <> '{POOLER_ADMIN_ROLE}'
     AND coalesce(rolvaliduntil > now(), true) ORDER BY 1

@@ -1,6 +1,7 @@
 """The supervisor's requests, and the stored copy of its route table."""
 
 import asyncio
+import math
 import secrets
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
@@ -24,6 +25,7 @@ from tenantshift.runtime.child_process import write_service_file
 LEASE_WAIT_SECONDS = 0.5
 STORE_INTERVAL_SECONDS = 0.2
 MAX_REPORTED_CONFLICTS = 10
+POOL_LIST_INTERVAL_SECONDS = 2.0
 
 logger = structlog.get_logger()
 
@@ -43,6 +45,8 @@ class PoolerService:
         self._table = pooler.table
         self._leases = leases
         self._get_passwords = get_passwords
+        self._pool_roles: set[str] = set()
+        self._pools_read_at = -math.inf
         self._boot_id = secrets.token_hex(8)
         cutovers = CutoverFollower(network, console, pooler, default_pool_mode, self._acquire_lease)
         self.dispatcher = Dispatcher()
@@ -87,13 +91,23 @@ class PoolerService:
 
     async def _build_report(self, request: messages.GetPoolerReport) -> messages.PoolerReport:
         await self._console.run_command("SHOW VERSION")
+        roles = await self._list_conflicting_roles()
+        return messages.PoolerReport(self._boot_id, list(self._list_problems(roles)), roles)
+
+    async def _list_conflicting_roles(self) -> list[str]:
+        """Omit the roles as which no client has tried to log in, such as a provisioner."""
+        now = asyncio.get_running_loop().time()
+        if self._table.conflicts and now > self._pools_read_at + POOL_LIST_INTERVAL_SECONDS:
+            self._pools_read_at = now
+            self._pool_roles = {
+                row["user"] for row in await self._console.run_command("SHOW POOLS")
+            }
         passwords, verifiers = self._get_passwords(), self._table.verifiers
-        roles = [
+        return [
             role
-            for role in self._table.conflicts
+            for role in sorted(self._pool_roles & self._table.conflicts.keys())
             if role not in passwords or files.is_verifier_used(role, verifiers[role])
         ][:MAX_REPORTED_CONFLICTS]
-        return messages.PoolerReport(self._boot_id, list(self._list_problems(roles)), roles)
 
     def _list_problems(self, conflicting_roles: list[str]) -> Iterator[Problem]:
         table = self._table
