@@ -43,5 +43,6 @@ wait until the standby has received it, never fired: such a standby does not con
 Emulated with a partition and SIGKILL at a load average of 50, the write gap was 17.1 s and 20.0 s. In
 the second run: 6 s off, 4 s until Patroni had started, 3 s in which a standby waited for the leases of a
 primary that was already restarting as a standby, 1.5 s for a second election, and 5 s of the agent's
-lease wait. The third part is removed. The agent's wait repeats that of `pre_promote`, and could be
-skipped for these servers. With 30 s off, the gap was 30.6 s, most of it the lock's 20 s.
+lease wait. The third part is removed, and so is the last, which repeated the wait of `pre_promote`. One
+run with both changes had a gap of 11.6 s, at a load average of 40; the changes were not timed separately.
+Before them, 30 s off gave a gap of 30.6 s, which includes the lock's 20 s.

@@ -8,15 +8,14 @@ import contextlib
 import ctypes
 import itertools
 import subprocess
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import psutil
 import psycopg
 import pytest
 
 from tenantshift.protocol.errors import UnavailableError
-from tenantshift.runtime.libpq import abort_connection
 from tenantshift.verification.faults.partitions import PacketFilter
 from tenantshift.verification.polling import wait_until
 from tests.postgres.cutover_steps import (
@@ -33,6 +32,7 @@ from tests.postgres.support import (
     connect_to_tenant,
     connect_to_url,
     create_postgres_cluster,
+    execute_with_timeout,
     fetch_value,
     get_password,
     get_primary_instance,
@@ -181,6 +181,23 @@ def test_promotion_after_a_host_is_partitioned_during_cutover(
     print(f"first write after the promotion: {recovery_seconds:.2f} s {side} {direction} {step}")
 
 
+@pytest.mark.extended
+@pytest.mark.parametrize("off_seconds", [6, 30])
+def test_power_loss_of_a_primary_and_its_agent(cluster, packet_filter, tenant, off_seconds):
+    """No peer receives a TCP reset. Patroni's leader lock outlasts only the shorter outage."""
+    host = find_processes(cluster, "source-primary") + find_processes(cluster, "source-agent")
+
+    with check_writers(cluster, tenant) as writers:
+        with partition_processes(packet_filter, host, cluster.get_processes()):
+            for process in [child for item in host for child in item.list_process_tree()]:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.kill()
+            time.sleep(off_seconds)
+        start_processes(cluster, packet_filter)
+
+    print(f"longest write gap: {writers.get_longest_gap_seconds():.2f} s {off_seconds=}")
+
+
 @pytest.mark.parametrize("is_agent_isolated", [False, True])
 def test_clients_never_return_to_a_superseded_primary_that_still_runs(
     cluster, packet_filter, tenant, is_agent_isolated
@@ -223,18 +240,6 @@ def test_clients_never_return_to_a_superseded_primary_that_still_runs(
         wait_until(lambda: "superseded" in cluster.run_command("doctor").stdout, "doctor names it")
     start_processes(cluster, packet_filter)
     assert_nothing_leaked(cluster)
-
-
-def execute_with_timeout(connection, query, timeout_seconds):
-    """Returns the first value, or None if the connection fails or the timeout expires."""
-    timer = threading.Timer(timeout_seconds, abort_connection, [connection])
-    timer.start()
-    try:
-        return fetch_value(connection, query)
-    except psycopg.OperationalError:
-        return None
-    finally:
-        timer.cancel()
 
 
 async def read_through_library(client, tenant):

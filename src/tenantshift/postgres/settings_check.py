@@ -15,6 +15,8 @@ LOCKS_PER_MOVE = 1000
 """pg_dump locks every table of a tenant until it has finished."""
 LAUNCHED_SETTING = "tenantshift.launched"
 """Set on the instances that `up` starts."""
+FENCED_TIMELINE_SETTING = "tenantshift.fenced_timeline"
+"""Set by a supervisor before a promotion: no lease on this timeline is still usable."""
 PATRONI_DYNAMIC_PARAMETERS = frozenset(
     {
         "max_connections",

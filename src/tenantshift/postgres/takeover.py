@@ -7,6 +7,7 @@ from tenantshift.postgres.hosts import PrimaryHost, describe_superseded_primary
 from tenantshift.postgres.ledger_store import StoredIdentity, read_identity, read_ledger
 from tenantshift.postgres.server import APPLICATION_NAME
 from tenantshift.postgres.session import Session
+from tenantshift.postgres.settings_check import FENCED_TIMELINE_SETTING
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.membership import ServerAssignment
 from tenantshift.protocol.postgres import CONFIRM_PRIMARY, PRIMARY_LEASE_SECONDS
@@ -66,7 +67,9 @@ async def wait_for_lease_expiry(
     if _is_newly_promoted(host, stored):
         await host.session.commit_durably(CONFIRM_PRIMARY)
         notify_clients()
-        await asyncio.sleep(PRIMARY_LEASE_SECONDS)
+        query = "SELECT current_setting(%s, true)"
+        if await host.session.fetch_value(query, FENCED_TIMELINE_SETTING) != str(host.timeline - 1):
+            await asyncio.sleep(PRIMARY_LEASE_SECONDS)
 
 
 async def is_generation_active(session: Session, generation: int) -> bool:

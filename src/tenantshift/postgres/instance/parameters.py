@@ -4,7 +4,7 @@ from pathlib import Path
 
 from tenantshift.postgres.instance.promotion import count_synchronous_standbys
 from tenantshift.postgres.instance.settings import InstanceSettings
-from tenantshift.postgres.settings_check import LAUNCHED_SETTING
+from tenantshift.postgres.settings_check import FENCED_TIMELINE_SETTING, LAUNCHED_SETTING
 from tenantshift.runtime.child_process import ServiceDirectory, write_service_file
 from tenantshift.runtime.tls import CERTIFICATE_FILE_NAME, KEY_FILE_NAME
 
@@ -27,6 +27,7 @@ _PARAMETERS = {
     "unix_socket_directories": "",
     "log_checkpoints": "off",
     LAUNCHED_SETTING: "on",
+    FENCED_TIMELINE_SETTING: "none",
 }
 
 

@@ -25,6 +25,7 @@ from tenantshift.postgres.instance.settings import (
 )
 from tenantshift.postgres.instance.wal_reader import WalReader
 from tenantshift.postgres.session import SqlError
+from tenantshift.postgres.settings_check import FENCED_TIMELINE_SETTING
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS
 
@@ -82,7 +83,8 @@ class PatroniReplica:
                 peers = await self._probe_peers()
                 own = await self._read_status()
                 if own.wal and own.wal.upstream_addresses:
-                    await self._wal_reader.stop_streaming()
+                    # Patroni removes this when it next makes the instance follow a leader.
+                    await self._wal_reader.change_setting("primary_conninfo", "")
                 verdict = self._judge_promotion(own, peers)
                 if verdict is PromotionVerdict.BEHIND:
                     logger.warning("promotion_refused_behind_peer")
@@ -94,10 +96,15 @@ class PatroniReplica:
                     lease_end = min(lease_end, get_time() + PRIMARY_LEASE_SECONDS)
                     standby_count = sum(not peer.may_be_primary for peer in peers.values())
                     if standby_count == len(self._settings.list_peers()) or get_time() > lease_end:
-                        self._force_file.unlink(missing_ok=True)
+                        await self._record_approval(own, verdict)
                         writer.write(APPROVAL)
                         return
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _record_approval(self, own: InstanceStatus, verdict: PromotionVerdict) -> None:
+        self._force_file.unlink(missing_ok=True)
+        if own.wal and verdict is PromotionVerdict.APPROVED:
+            await self._wal_reader.change_setting(FENCED_TIMELINE_SETTING, str(own.wal.timeline))
 
     def _judge_promotion(self, own: InstanceStatus, peers: PeerStatuses) -> PromotionVerdict:
         count = len(self._settings.instances)

@@ -10,6 +10,7 @@ from psycopg.conninfo import conninfo_to_dict
 
 from tenantshift.postgres.hosts import close_after_timeout
 from tenantshift.postgres.instance.settings import WalState
+from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.session import Session, SessionLostError, SqlError
 from tenantshift.protocol.postgres import SUPERUSER_ROLE, format_connection_url
 
@@ -75,14 +76,14 @@ class WalReader:
         if target is None or target.timeline != primary.timeline:
             self._verification_target = primary
 
-    async def stop_streaming(self) -> None:
-        """Patroni removes this setting when it next makes the instance follow a leader."""
+    async def change_setting(self, name: str, value: str) -> None:
+        """Do nothing if PostgreSQL does not answer."""
         with (
             contextlib.suppress(SessionLostError, SqlError),
             contextlib.closing(await self._connect(self._sql_address)) as session,
             close_after_timeout(session, QUERY_TIMEOUT_SECONDS),
         ):
-            await session.execute("ALTER SYSTEM SET primary_conninfo = ''")
+            await session.execute(f"ALTER SYSTEM SET {name} = {quote_literal(value)}")
             await session.execute("SELECT pg_reload_conf()")
 
     async def identify_system(self, sql_address: str) -> tuple[int, str]:
