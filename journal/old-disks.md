@@ -20,9 +20,11 @@ check found three gaps in that.
 whether the copy is activated and stored at the required redundancy. The move, `server remove`, the
 repair and `server delete-copy` all call it. It asks about the placement and not the move's target,
 because the tenant may have moved on while the source was down. The source then records the role
-`deleting` before it removes a file, so that role is durable proof of a confirmation: a slot release
-or a seal can rely on it without waiting for the files. The cost is one request for each move,
-outside the write pause.
+`deleting` before it removes a file, so that role is durable proof of a confirmation. The move frees
+its outbound slot then, and its files count as usage until they are gone. If a rebuild will erase the
+server, the deletion is deferred and the seal accepts the copy. An unseal, a catalog recovery or a
+hook that does not erase starts it after all. Leaving the copy `retired` would have needed a second
+confirmation of every tenant at the seal. The rule costs one request for each move, outside the pause.
 
 **The token names the prepared LSN.** A freeze can time out after the target has prepared. The
 source then takes more writes and prepares again. With one token for each copy, a target rolled back

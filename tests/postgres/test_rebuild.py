@@ -10,6 +10,7 @@ from tests.postgres.support import (
     assert_nothing_leaked,
     connect_to_server,
     create_postgres_cluster,
+    fetch_value,
     get_standby_agent,
     list_databases,
 )
@@ -58,6 +59,24 @@ def test_campaign_upgrades_the_major_version_under_pgbench(create_cluster):
         for role in ("primary", "standby"):
             with connect_to_server(cluster, name, target_session_attrs=role) as connection:
                 assert connection.info.server_version // 10_000 == NEWER_VERSION
+    assert_nothing_leaked(cluster)
+
+
+def test_erasing_hook_finds_the_moved_databases_fenced(create_cluster):
+    script = 'touch started; until [ -e checked ]; do sleep 0.1; done; exec "$@"'
+    hooks = {"upgrade": ["sh", "-c", script, "sh", *UPGRADE]}
+    cluster = create_postgres_cluster(
+        create_cluster, app_server_count=0, hooks=hooks, erasing_hooks=["upgrade"]
+    )
+    tenants = cluster.create_tenants("db-0", count=2, file_count=0)
+    operation_id = cluster.start_operation("rebuild", "db-0", "--hook=upgrade")
+    wait_until((cluster.directory / "started").exists, "the hook has started")
+    query = "SELECT ARRAY(SELECT datname FROM pg_database WHERE oid >= 16384 AND NOT datallowconn)"
+    with connect_to_server(cluster, "db-0") as connection:
+        assert set(fetch_value(connection, query)) == {f"{tenant}.1.old" for tenant in tenants}
+
+    (cluster.directory / "checked").touch()
+    cluster.assert_operation_reaches(operation_id, "succeeded")
     assert_nothing_leaked(cluster)
 
 

@@ -109,9 +109,17 @@ class MoveTransitions:
         if self.move.is_decided and self._holds_source():
             ledger = apply_report(read_server(self._transaction, self.move.source), report)
             remaining = tuple(other for other in ledger.outbound_move_ids if other != self.move.id)
-            ledger = replace(ledger, outbound_move_ids=remaining)
+            deleting = tuple(other for other in ledger.deleting_move_ids if other in remaining)
+            ledger = replace(ledger, outbound_move_ids=remaining, deleting_move_ids=deleting)
             write_ledger(self._transaction, self.move.source, ledger)
         self.finish_if_released()
+
+    def release_outbound_slot(self) -> None:
+        """The source is deleting the retired copy, whose files still count as its usage."""
+        ledger = read_server(self._transaction, self.move.source).ledger
+        if self.move.id in ledger.outbound_slot_ids:
+            ledger = replace(ledger, deleting_move_ids=(*ledger.deleting_move_ids, self.move.id))
+            write_ledger(self._transaction, self.move.source, ledger)
 
     def begin_revival(self) -> None:
         """Issue an epoch for the copy that survives the loss of the other one."""

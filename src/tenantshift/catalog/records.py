@@ -89,6 +89,7 @@ class Ledger(Record, frozen=True, kw_only=True):
     placement_count: int = 0
     reservations: dict[str, Reservation] = {}  # by `str(CopyId)`
     outbound_move_ids: tuple[str, ...] = ()
+    deleting_move_ids: tuple[str, ...] = ()  # those of them that hold only files, and no slot
 
     @property
     def reserved(self) -> Footprint:
@@ -107,8 +108,12 @@ class Ledger(Record, frozen=True, kw_only=True):
         return sum(r.is_move for r in self.reservations.values())
 
     @property
+    def outbound_slot_ids(self) -> set[str]:
+        return set(self.outbound_move_ids).difference(self.deleting_move_ids)
+
+    @property
     def outbound_move_count(self) -> int:
-        return len(self.outbound_move_ids)
+        return len(self.outbound_slot_ids)
 
     @property
     def released_version(self) -> int:

@@ -3,6 +3,7 @@
 from collections.abc import Awaitable, Callable
 
 from tenantshift.handoff import records
+from tenantshift.handoff.copies import CopyLifecycle
 from tenantshift.handoff.primary import Primary
 from tenantshift.protocol.commands import (
     AdoptCatalog,
@@ -27,7 +28,8 @@ RunHook = Callable[[str, str, int], Awaitable[None]]
 
 
 class Administration:
-    def __init__(self, primary: Primary, run_hook: RunHook) -> None:
+    def __init__(self, primary: Primary, copies: CopyLifecycle, run_hook: RunHook) -> None:
+        self._copies = copies
         self._primary = primary
         self._driver = primary.driver
         self._run_hook = run_hook
@@ -47,6 +49,7 @@ class Administration:
         await self._primary.commit(
             records.SealSet(command.sealed, command.catalog.revision, catalog=command.catalog)
         )
+        self._copies.resume_deletions()
         return self._primary.build_report()
 
     async def prune_floors(self, command: PruneFloors) -> None:
@@ -77,6 +80,11 @@ class Administration:
         return primary.state.conversion_finished
 
     async def _convert_server(self, command: RunConversion) -> None:
+        if self._primary.state.copies and not command.erases_copies:
+            await self._primary.commit(records.DeferralsEnded())
+            self._copies.resume_deletions()
+            while copy := next(iter(self._primary.state.copies), None):
+                await self._copies.wait_for_deletion(copy, command.wait_seconds)
         if command.hook is not None:
             await self._run_hook(command.hook, command.server, command.incarnation)
         await self._primary.commit(records.ConversionFinished())
@@ -107,6 +115,7 @@ class Administration:
         await self._primary.commit(
             records.CatalogAdopted(request.previous_identity, request.catalog)
         )
+        self._copies.resume_deletions()
         return await self._build_inventory(scan_disks=False)
 
     async def get_inventory(self, request: GetInventory) -> ServerInventory:

@@ -70,7 +70,9 @@ class CopyLifecycle:
         return await self.wait_for_deletion(command.copy, command.wait_seconds)
 
     async def drop_retired_copy(self, command: DropRetiredCopy) -> CopyStatus:
-        record = records.RetiredCopyDropped(command.copy, catalog=command.catalog)
+        record = records.RetiredCopyDropped(
+            command.copy, erasure_revision=command.erasure_revision, catalog=command.catalog
+        )
         with contextlib.suppress(StaleEpochError):  # The reply's role says why the copy was kept.
             await self._primary.commit(record)
         return await self.wait_for_deletion(command.copy, command.wait_seconds)
@@ -89,7 +91,7 @@ class CopyLifecycle:
 
     def _start_deletion(self, copy: CopyId) -> None:
         entry = self._primary.state.copies.get(copy)
-        if entry and entry.role is CopyRole.DELETING:
+        if entry and entry.role is CopyRole.DELETING and not entry.is_deferred:
             self._primary.jobs.start(("delete", copy), functools.partial(self._delete_copy, entry))
 
     async def _delete_copy(self, entry: CopyEntry) -> None:

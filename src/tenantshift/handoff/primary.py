@@ -112,4 +112,7 @@ class Primary:
         )
 
     def get_copy_status(self, copy: CopyId) -> CopyStatus:
-        return CopyStatus(self.state.get_role(copy), self.build_report())
+        entry, report = self.state.copies.get(copy), self.build_report()
+        return (
+            CopyStatus(entry.role, report, entry.is_deferred) if entry else CopyStatus(None, report)
+        )

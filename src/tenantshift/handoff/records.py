@@ -114,6 +114,8 @@ class CatalogAdopted(BaseRecord, frozen=True):
         if not state.catalog or state.catalog.identity != self.adopted.identity:
             state.catalog = self.adopted
             state.limits_revision = state.seal_revision = 0
+            if not state.sealed:  # The new catalog may not know the rebuild.
+                state.end_deferrals()
 
 
 class CatalogBootFenced(BaseRecord, frozen=True):
@@ -347,8 +349,21 @@ class ImportDiscarded(DeletionStarted, frozen=True):
 
 
 class RetiredCopyDropped(DeletionStarted, frozen=True):
+    erasure_revision: int = 0
+
     def get_deletable_roles(self) -> tuple[CopyRole, ...]:
         return (CopyRole.RETIRED,)
+
+    def apply(self, state: LedgerState) -> None:
+        super().apply(state)
+        entry = state.copies.get(self.copy)
+        if entry and self.erasure_revision > state.seal_revision:  # No unseal has overtaken it.
+            state.put_copy(replace(entry, is_deferred=True))
+
+
+class DeferralsEnded(BaseRecord, frozen=True):
+    def apply(self, state: LedgerState) -> None:
+        state.end_deferrals()
 
 
 class TenantDeleted(DeletionStarted, frozen=True):
@@ -411,16 +426,18 @@ class SealSet(BaseRecord, frozen=True):
 
     def check(self, state: LedgerState) -> None:
         _check_seal_revision(state, self.revision)
-        if self.sealed and state.copies:
+        copies = [copy for copy, entry in state.copies.items() if not entry.is_deferred]
+        if self.sealed and copies:
             raise RefusedError(
-                f"cannot seal a server that holds {len(state.copies)} tenant copies, "
-                f"such as {next(iter(state.copies))}"
+                f"cannot seal a server that holds {len(copies)} tenant copies, such as {copies[0]}"
             )
         if not self.sealed and state.conversion_started:
             raise RefusedError("cannot unseal a server whose conversion has started")
 
     def apply(self, state: LedgerState) -> None:
         state.sealed, state.seal_revision = self.sealed, self.revision
+        if not self.sealed:
+            state.end_deferrals()
 
 
 class ConversionStarted(BaseRecord, frozen=True):
@@ -461,6 +478,7 @@ Record = (
     | ExportAborted
     | ExportClosed
     | RetiredCopyDropped
+    | DeferralsEnded
     | TenantDeleted
     | DeletionFinished
     | CopyRevived

@@ -34,7 +34,7 @@ class _Handlers:
         self.copies = CopyLifecycle(primary)
         self.source = Source(primary, environment)
         self.target = Target(primary, self.copies)
-        self.administration = Administration(primary, run_hook)
+        self.administration = Administration(primary, self.copies, run_hook)
 
 
 _ROUTES: dict[type, Callable[[_Handlers], Callable[[Any], Awaitable[Any]]]] = {

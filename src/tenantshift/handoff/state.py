@@ -1,6 +1,7 @@
 """The durable state of the move protocol on one server. Only `records` changes it."""
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tenantshift.handoff.tokens import compute_token
 from tenantshift.protocol.commands import CopyEntry
@@ -76,6 +77,11 @@ class LedgerState(Struct):
         if not self.is_fenced(copy):
             self.epoch_floors.pop(copy.tenant, None)
             self.epoch_floors[copy.tenant] = copy.epoch
+
+    def end_deferrals(self) -> None:
+        for entry in list(self.copies.values()):
+            if entry.is_deferred:
+                self.put_copy(replace(entry, is_deferred=False))
 
     def put_copy(self, entry: CopyEntry) -> None:
         self.remove_copy(entry.copy)

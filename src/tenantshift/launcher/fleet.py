@@ -213,6 +213,10 @@ class Fleet(Section, frozen=True, kw_only=True):
         int, Meta(ge=4096), describe_key("A larger `logs/NAME.log` replaces `logs/NAME.log.1`.")
     ] = 32 << 20
     hook_timeout_s: Annotated[Seconds, describe_key("A hook fails after this time.")] = 3600
+    erasing_hooks: Annotated[
+        tuple[str, ...],
+        describe_key("Conversion hooks that erase every database, so moved ones are not dropped."),
+    ] = ()
     hooks: Annotated[
         dict[Name, Annotated[tuple[str, ...], Meta(min_length=1)]],
         describe_key("The argv of each hook, by name. Paths are relative to the fleet file."),

@@ -33,6 +33,8 @@ def read_fleet_file(path: Path) -> Fleet:
     except InvalidRequestError as error:
         raise InvalidRequestError(f"{path}: {error}") from None
     directory = path.absolute().parent
+    if unknown := set(fleet.erasing_hooks).difference(fleet.hooks):
+        raise InvalidRequestError(f"erasing_hooks has {sorted(unknown)}, which [hooks] lacks")
     hooks = {
         name: (str(directory / program) if "/" in program else program, *arguments)
         for name, (program, *arguments) in fleet.hooks.items()

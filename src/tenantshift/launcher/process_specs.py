@@ -61,6 +61,7 @@ def _build_orchestrator(layout: Layout, identity: ProcessIdentity) -> ProcessSpe
         rebalancer_cooldown_seconds=fleet.rebalancer.cooldown_s,
         daily_move_allowance=fleet.rebalancer.daily_move_allowance,
         hooks=fleet.hooks,
+        erasing_hooks=fleet.erasing_hooks,
         hook_timeout_seconds=fleet.hook_timeout_s,
         region_urls=layout.region_urls,
     )

@@ -39,6 +39,9 @@ class OrchestratorSettings(ProcessSettings, frozen=True, kw_only=True):
     hooks: Annotated[
         dict[str, tuple[str, ...]], Meta(description="JSON object of argv lists by hook name")
     ] = field(default_factory=dict)
+    erasing_hooks: Annotated[
+        tuple[str, ...], Meta(description="conversion hooks that erase every database")
+    ] = ()
     hook_timeout_seconds: Annotated[float, Meta(gt=0)] = 3600.0
     region_urls: Annotated[
         dict[str, tuple[str, ...]],

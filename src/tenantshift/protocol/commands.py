@@ -59,6 +59,7 @@ def is_final_refusal(error: BaseException) -> bool:
 class CopyStatus(Struct, frozen=True):
     role: CopyRole | None  # None: the copy's files are gone, and it can never exist again
     report: UsageReport
+    is_deferred: bool = False  # as in `CopyEntry`
 
 
 class ExportState(StrEnum):
@@ -143,6 +144,7 @@ class DropRetiredCopy(Command[CopyStatus], frozen=True):
 
     copy: CopyId
     wait_seconds: float
+    erasure_revision: int = 0  # of the server's record, if its rebuild will erase the copy anyway
 
 
 class ConfirmCopy(ServerRequest[CopyStatus], frozen=True):
@@ -207,8 +209,8 @@ class PruneFloors(Command[None], frozen=True):
 class SetSealed(Command[UsageReport], frozen=True):
     """Seal or unseal. Refused if a command with a higher `catalog.revision` did either.
 
-    Sealing is refused while the server holds any copy or unmanaged database. Unsealing is refused
-    once a conversion has started.
+    Sealing is refused while the server holds an unmanaged database, or a copy whose deletion is
+    not deferred. Unsealing starts those deletions, and is refused once a conversion has started.
     """
 
     sealed: bool
@@ -222,6 +224,7 @@ class RunConversion(Command[bool], frozen=True):
 
     hook: str | None  # None: only record that the conversion has started
     wait_seconds: float
+    erases_copies: bool = False  # otherwise the deferred deletions finish before the hook
 
 
 class GetUsageReport(ServerRequest[UsageReport], frozen=True):
@@ -244,6 +247,7 @@ class CopyEntry(Struct, frozen=True, omit_defaults=True):
     token_hash: bytes = b""  # PREPARED only
     prepared_lsn: int = 0  # PREPARED only
     keep_data: bool = False  # DELETING only
+    is_deferred: bool = False  # DELETING only: left to a conversion, unless the server is unsealed
 
 
 class DiskScan(Struct, frozen=True):

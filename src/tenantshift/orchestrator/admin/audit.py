@@ -21,6 +21,8 @@ SCANNED_FILES_PER_SECOND = 20_000  # a lower bound, which extends the timeout of
 PASS_COUNT = 3
 PASS_INTERVAL_SECONDS = 0.5
 
+_ERASING_STATES = (ServerState.DRAINING, ServerState.DRAINED, ServerState.REBUILDING)
+
 
 async def run_audit(core: Core) -> AuditView:
     await core.catalog.synchronize_mirror()
@@ -80,6 +82,8 @@ class _ServerAudit:
         self.tenant_count = len(entries)
         workflows = get_open_workflows(self._core, self._name)
         busy = {copy for copies in workflows.values() for copy in copies}
+        if server.state in _ERASING_STATES:
+            busy.update(entry.copy for entry in inventory.copies if entry.is_deferred)
         return [
             *self._check_placements(entries, placements, workflows),
             *self._check_ledger(len(entries), workflows),

@@ -11,6 +11,7 @@ from tenantshift.catalog.server_lifecycle import merge_labels
 from tenantshift.catalog.servers import set_server_state, start_next_incarnation, write_server
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS
+from tenantshift.orchestrator.erasure import is_erased_by
 from tenantshift.orchestrator.operations.context import SchedulingWorkflow
 from tenantshift.orchestrator.operations.records import (
     OperationRecord,
@@ -59,7 +60,12 @@ class ConversionWorkflow(SchedulingWorkflow[ServerRecord]):
             # A drained server that was reimaged has lost its seal.
             await commands.send(SetSealed(**header, sealed=True))
             return await commands.send(
-                RunConversion(**header, hook=hook, wait_seconds=LONG_POLL_SECONDS)
+                RunConversion(
+                    **header,
+                    hook=hook,
+                    wait_seconds=LONG_POLL_SECONDS,
+                    erases_copies=is_erased_by(self._context.core, server, hook),
+                )
             )
         except RefusedError as error:
             if error.code != RefusedError.code:

@@ -88,7 +88,7 @@ class MoveGates:
         """Return the tightest limits on the server's inbound and outbound moves."""
         name, limits, view = server.name, server.limits, self._fleet
         ledger, resources = view.get_ledger(name), view.get_resources(name)
-        outbound_ids = set(ledger.outbound_move_ids) - self._core.pending_releases.move_ids
+        outbound_ids = ledger.outbound_slot_ids - self._core.pending_releases.move_ids
         max_inbound, max_outbound = limits.max_inbound_moves, limits.max_outbound_moves
         inbound_count = ledger.inbound_move_count
         inbound = [(max_inbound - inbound_count, f"max_inbound_moves={max_inbound} on {name}")]

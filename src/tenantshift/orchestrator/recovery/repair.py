@@ -56,7 +56,7 @@ class RepairWorkflow(Workflow[ServerRecord]):
         inventory = await core.commands.send(GetInventory(**get_recipient(record)))
         repair_pass = _RepairPass(core, record)
         await repair_pass.run(inventory)
-        finish = partial(repair_pass.record_outcome, is_sealed=inventory.sealed)
+        finish = partial(repair_pass.record_outcome, inventory=inventory)
         is_open = await core.catalog.transact(get_server_keys(record.name), finish)
         if is_open and not repair_pass.has_progress:
             await asyncio.sleep(PASS_INTERVAL_SECONDS)
@@ -147,7 +147,7 @@ class _RepairPass:
             )
         )
 
-    def record_outcome(self, transaction: RecordTransaction, is_sealed: bool) -> bool:
+    def record_outcome(self, transaction: RecordTransaction, inventory: ServerInventory) -> bool:
         """Store the pass's problems, and return whether another pass must follow."""
         server, ledger = read_server(transaction, self._name)
         started = self._server
@@ -165,17 +165,18 @@ class _RepairPass:
         is_open = self._has_mismatch or updated.accepted_workflow_ids is not None
         if not is_open:
             updated = replace(updated, repair_requested_at=None)
-        if (resealed := _request_lost_seal_change(updated, is_sealed)) != updated:
+        if (resealed := _request_lost_seal_change(updated, inventory)) != updated:
             write_server(transaction, resealed)
         elif updated != server:
             transaction.put(SERVERS[self._name], updated)
         return is_open
 
 
-def _request_lost_seal_change(server: ServerRecord, is_sealed: bool) -> ServerRecord:
+def _request_lost_seal_change(server: ServerRecord, inventory: ServerInventory) -> ServerRecord:
     """Repeat a seal or unseal that the disk has lost. A refused seal ends the state `drained`."""
-    if server.state is ServerState.DRAINED and not is_sealed:
+    if server.state is ServerState.DRAINED and not inventory.sealed:
         return replace(server, needs_seal=True)
-    if server.state in (ServerState.ACTIVE, ServerState.CORDONED) and is_sealed:
+    awaits_unseal = inventory.sealed or any(entry.is_deferred for entry in inventory.copies)
+    if server.state in (ServerState.ACTIVE, ServerState.CORDONED) and awaits_unseal:
         return replace(server, needs_unseal=True)
     return server

@@ -4,6 +4,7 @@ from tenantshift.catalog.moves import MoveTransitions, is_latest_move
 from tenantshift.catalog.records import MoveRecord
 from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS
 from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.erasure import find_erasure_revision
 from tenantshift.orchestrator.moves import advance_move
 from tenantshift.orchestrator.recovery.live_copy import (
     confirm_live_copy,
@@ -15,6 +16,8 @@ from tenantshift.orchestrator.workflows.move_steps import MoveSteps
 from tenantshift.protocol.commands import CopyStatus, DiscardImport, DropRetiredCopy
 from tenantshift.protocol.errors import TenantshiftError, UnavailableError
 from tenantshift.protocol.types import CopyRole
+
+PROMPT_DELETION_SECONDS = 0.02
 
 _DELETED_ROLES = (CopyRole.DELETING, None)
 
@@ -38,13 +41,22 @@ async def release_retired_copy(core: Core, move: MoveRecord) -> None:
             raise
     else:
         if is_confirmed:
-            header = core.commands.get_header(move.source, move.source_incarnation)
-            drop = DropRetiredCopy(move.source_copy, LONG_POLL_SECONDS, **header)
-            status = await core.commands.send(drop)
+            status = await _drop_retired_copy(core, move)
         elif (status := await fetch_copy_status(core, move.source, move.source_copy)).role:
             await begin_source_revival(core, move)
             return
     await _record_source_status(core, move, status)
+
+
+async def _drop_retired_copy(core: Core, move: MoveRecord) -> CopyStatus:
+    """While the move holds its slot, wait only for a deletion that would save a transaction."""
+    holds_slot = move.id in core.fleet.get_ledger(move.source).outbound_slot_ids
+    wait_seconds = PROMPT_DELETION_SECONDS if holds_slot else LONG_POLL_SECONDS
+    header = core.commands.get_header(move.source, move.source_incarnation)
+    revision = find_erasure_revision(core, move.source)
+    return await core.commands.send(
+        DropRetiredCopy(move.source_copy, wait_seconds, revision, **header)
+    )
 
 
 async def _record_source_status(core: Core, move: MoveRecord, status: CopyStatus) -> None:
@@ -56,9 +68,11 @@ async def _record_source_status(core: Core, move: MoveRecord, status: CopyStatus
             change.report_rollback(move.source, f"it lost the handoff of copy {move.source_copy}")
         change.release_source(status.report)
 
-    if status.role is not CopyRole.DELETING:
-        with core.pending_releases.announce_release(move.id):
+    with core.pending_releases.announce_release(move.id):
+        if status.role is not CopyRole.DELETING or status.is_deferred:
             await advance_move(core, move, "finish", release_source)
+        else:
+            await advance_move(core, move, "release_slot", MoveTransitions.release_outbound_slot)
 
 
 async def begin_source_revival(core: Core, move: MoveRecord) -> None:

@@ -1,0 +1,23 @@
+"""Decides whether a rebuild erases a server's disks, so that it need not delete retired copies."""
+
+from tenantshift.catalog.records import ServerRecord
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.operations.records import OPERATIONS
+from tenantshift.protocol.admin import RebuildSpec
+from tenantshift.protocol.types import DriverName, ServerState
+
+
+def is_erased_by(core: Core, server: ServerRecord, hook: str | None) -> bool:
+    """A stand-in member erases its own data directory in each new incarnation."""
+    return server.driver is DriverName.STANDIN or hook in core.settings.erasing_hooks
+
+
+def find_erasure_revision(core: Core, name: str) -> int:
+    """Return the version of the server's record if an erasing rebuild drains it, or else 0."""
+    server = core.fleet.get_server(name)
+    if server.state is not ServerState.DRAINING or server.operation_id is None:
+        return 0
+    operation = core.catalog.mirror.get_record(OPERATIONS[server.operation_id])
+    spec = operation.spec if operation else None
+    is_erased = isinstance(spec, RebuildSpec) and is_erased_by(core, server, spec.hook)
+    return server.version if is_erased else 0
