@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from psycopg import pq
+from psycopg.conninfo import make_conninfo
 
 from tenantshift.protocol.postgres import DatabaseLocation
 from tenantshift.verification.polling import wait_until
@@ -19,6 +21,7 @@ from tests.postgres.poolers import (
 )
 from tests.postgres.support import (
     MAJOR_VERSION,
+    connect_to_pooler_console,
     connect_to_server,
     connect_to_tenant,
     create_postgres_cluster,
@@ -60,6 +63,30 @@ def test_deleted_tenant_loses_its_route_and_can_be_created_again(cluster):
     with connect_to_tenant(cluster, "globex") as connection:
         assert fetch_value(connection, "SELECT current_database()") == "globex"
     assert cluster.get_tenants()["globex"]["epoch"] == 2
+
+
+def test_login_that_outlasts_its_tenant_is_rejected(cluster):
+    """Before 1.26.2, such a login would continue with the freed pool."""
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    url = cluster.get_tenants()[tenant]["connection_url"]
+    connect_to_tenant(cluster, tenant).close()
+    login = pq.PGconn.connect_start(make_conninfo(url, password=get_password(cluster)).encode())
+
+    def has_login():
+        with connect_to_pooler_console(cluster) as console:
+            rows = console.execute("SHOW SOCKETS").fetchall()
+        if any((row["state"], row["database"]) == ("cl_login", tenant) for row in rows):
+            return True
+        login.connect_poll()
+        return False
+
+    wait_until(has_login, "the login has begun")
+    cluster.run_json("tenant", "delete", tenant)
+    wait_until(lambda: tenant not in list_pooler_routes(cluster), "the route is removed")
+
+    wait_until(lambda: login.connect_poll() == pq.PollingStatus.FAILED, "the login has failed")
+    assert b"disabled" in login.error_message or b"database removed" in login.error_message
+    assert list_pooler_routes(cluster)
 
 
 async def test_pause_does_not_wait_for_the_transaction_of_another_paused_tenant(cluster):

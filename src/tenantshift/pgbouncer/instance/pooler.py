@@ -79,6 +79,7 @@ class Pooler:
         self._required: dict[PrimaryKey, set[str]] = {}  # the tenants of each primary
         self._loaded_files: dict[str, str] = {}
         self._loaded_passwords: Mapping[str, str] = {}
+        self._removed: set[str] = set()  # disabled, until a RELOAD succeeds
         self._is_outdated = True
         self.last_error: str | None = None
 
@@ -222,6 +223,7 @@ class Pooler:
         await self._pause_tenants(state.paused_tenants & loaded.locations.keys())
         invalidated = {t for t, change in changes.items() if self._invalidates_clients(*change)}
         await self._disconnect_clients(invalidated.union(disconnected))
+        await self._disable_removed_tenants(state)
         resumed = loaded.paused_tenants - state.paused_tenants
         # One batch: on a new route, a client's login starts a server login, which a pause ends.
         commands = [
@@ -238,8 +240,15 @@ class Pooler:
             state.paused_tenants,
             loaded.paused_tenants - resumed,
         )
-        self.loaded, self._loaded_files = state, contents
+        self.loaded, self._loaded_files, self._removed = state, contents, set()
         await self._pause_tenants(expected_pauses)  # those that had no entry
+
+    async def _disable_removed_tenants(self, state: LoadedState) -> None:
+        """Otherwise a login in progress would use the freed pool, and crash PgBouncer."""
+        self._removed |= self.loaded.locations.keys() - state.locations.keys()
+        await self._console.run_batch(
+            [f'{"ENABLE" if t in state.locations else "DISABLE"} "{t}"' for t in self._removed]
+        )
 
     async def _pause_tenants(self, tenants: set[str]) -> None:
         names = tenants - self.loaded.paused_tenants
