@@ -85,3 +85,11 @@ TimeoutOption = Annotated[
     float | None,
     typer.Option(metavar="SECONDS", min=0, help="Exit 1 after this time. The work continues."),
 ]
+MaxDrainingOption = Annotated[
+    int | None,
+    typer.Option(
+        metavar="N",
+        min=1,
+        help="Servers draining or sealed at once. Default: up to 2 more than --max-unavailable.",
+    ),
+]

@@ -11,7 +11,15 @@ from enum import StrEnum
 
 import numpy as np
 
-from tenantshift.planner.fleet import FILES, MOVE_COST_WEIGHTS, Fleet, describe_resources
+from tenantshift.planner.fleet import (
+    FILES,
+    MOVE_COST_WEIGHTS,
+    SOFT_LIMIT_FRACTION,
+    Fleet,
+    describe_resources,
+)
+
+EXTRA_DRAIN_COUNT = 2
 
 
 class Stage(StrEnum):
@@ -40,7 +48,17 @@ def list_servers(stages: Stages, *selected: Stage) -> list[str]:
     return [name for name, stage in stages.items() if stage in selected]
 
 
-def count_unavailable(stages: Stages) -> int:
+def choose_max_draining(max_unavailable: int, server_count: int) -> int:
+    """Return how many of `server_count` servers may be draining or converting by default.
+
+    A draining server still serves. Each further drain fills one more server at a time, and costs
+    about two servers' tenants in extra moves. See journal/campaigns.md.
+    """
+    return max(max_unavailable, min(max_unavailable + EXTRA_DRAIN_COUNT, server_count // 3))
+
+
+def count_withdrawn(stages: Stages) -> int:
+    """Count the servers that accept no tenants because of the campaign."""
     return len(list_servers(stages, Stage.DRAINING, Stage.CONVERTING))
 
 
@@ -80,19 +98,24 @@ def describe_excluded_targets(fleet: Fleet, source: str) -> str:
     )
 
 
-def select_drains(fleet: Fleet, stages: Stages, max_count: int) -> DrainSelection:
+def select_drains(
+    fleet: Fleet, stages: Stages, max_count: int, max_unavailable: int
+) -> DrainSelection:
     """Select up to `max_count` pending servers whose drains start now.
 
     The free capacity of the remaining active servers must cover each new drain and what the
-    running drains have not placed yet.
+    running drains have not placed yet. A drain beyond `max_unavailable` must also leave capacity
+    for growth.
     """
     is_draining = fleet.build_mask(list_servers(stages, Stage.DRAINING))
-    free_capacity = np.maximum(fleet.capacity - fleet.usage, 0)
+    withdrawn_count = count_withdrawn(stages)
     selected: list[str] = []
     blocked_reason = None
     for name in list_servers(stages, Stage.PENDING):
         if len(selected) >= max_count:
             break
+        fraction = 1.0 if withdrawn_count + len(selected) < max_unavailable else SOFT_LIMIT_FRACTION
+        free_capacity = np.maximum(fleet.capacity * fraction - fleet.usage, 0)
         would_drain = is_draining | fleet.build_mask([name])
         needed = fleet.usage[would_drain].sum(axis=0)
         targets = fleet.is_active & ~would_drain
@@ -110,6 +133,4 @@ def select_drains(fleet: Fleet, stages: Stages, max_count: int) -> DrainSelectio
                 f"{describe_resources(missing)}; add or uncordon a server, or raise a limit"
                 f"{describe_excluded_targets(fleet, name)}"
             )
-    return DrainSelection(
-        selected, None if selected or count_unavailable(stages) else blocked_reason
-    )
+    return DrainSelection(selected, None if selected or withdrawn_count else blocked_reason)

@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
+from tenantshift.planner.campaign import choose_max_draining
 from tenantshift.planner.fleet import (
     FILES,
     HEADROOM_THRESHOLD,
@@ -42,15 +43,17 @@ def estimate_campaign(
     *,
     rebuilt: Sequence[str],
     max_unavailable: int,
+    max_draining: int | None,
     timing: Timing,
     on_moves_planned: Callable[[list[PlannedMove]], None],
 ) -> CampaignEstimate:
     """Simulate rebuilding the servers named in `rebuilt`, in that order."""
     spares = _create_spare_servers(Fleet(servers), rebuilt, max_unavailable)
+    max_draining = max_draining or choose_max_draining(max_unavailable, len(servers))
     empty = Inventory.from_columns([], [], [], [])
     simulation = Simulation(Fleet([*servers, *spares]), constraints, timing, on_moves_planned)
     run_planning(
-        simulation.run_campaign(rebuilt, max_unavailable),
+        simulation.run_campaign(rebuilt, max_unavailable, max_draining),
         {**inventories, **{spare.name: empty for spare in spares}},
     )
     outcome = simulation.outcome

@@ -19,7 +19,7 @@ from tenantshift.planner.balance import (
 from tenantshift.planner.campaign import (
     Stage,
     Stages,
-    count_unavailable,
+    count_withdrawn,
     list_servers,
     select_drains,
 )
@@ -122,21 +122,28 @@ class Simulation:
             moved = {move.tenant for move in moves}
             constraints = replace(constraints, cooling_down=constraints.cooling_down | moved)
 
-    def run_campaign(self, servers: Sequence[str], max_unavailable: int) -> Planning[None]:
+    def run_campaign(
+        self, servers: Sequence[str], max_unavailable: int, max_draining: int | None = None
+    ) -> Planning[None]:
+        """`max_draining` defaults to `max_unavailable`."""
         stages = dict.fromkeys(servers, Stage.PENDING)
         conversion_deadlines: dict[str, float] = {}
         unplanned: list[str] = []
         while True:
             selection = select_drains(
-                self._fleet, stages, max_unavailable - count_unavailable(stages)
+                self._fleet,
+                stages,
+                (max_draining or max_unavailable) - count_withdrawn(stages),
+                max_unavailable,
             )
             stages |= dict.fromkeys(selection.servers, Stage.DRAINING)
             self._fleet.is_active &= ~self._fleet.build_mask(selection.servers)
             for server in unplanned + selection.servers:
                 if (yield from self._continue_drain(server, stages)):
                     stages[server] = Stage.CONVERTING
-                    deadline = self.outcome.duration_seconds + self._timing.conversion_seconds
-                    conversion_deadlines[server] = deadline
+                    running = sorted(conversion_deadlines.values(), reverse=True)
+                    start = max([self.outcome.duration_seconds, *running[max_unavailable - 1 :]])
+                    conversion_deadlines[server] = start + self._timing.conversion_seconds
             if not (self._jobs or conversion_deadlines):
                 break
             yield from self._run_moves(min(conversion_deadlines.values(), default=inf))

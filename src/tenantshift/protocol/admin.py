@@ -346,11 +346,15 @@ class FillSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="fill"):
 
 
 class RebuildSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="rebuild"):
-    """Drains, converts and refills `servers`, or the servers whose labels match `selector`."""
+    """Drains, converts and refills `servers`, or the servers whose labels match `selector`.
+
+    At most `max_unavailable` servers are sealed, and `max_draining` are draining or sealed.
+    """
 
     servers: Names = []
     selector: Labels = {}
     max_unavailable: PositiveCount = 1
+    max_draining: PositiveCount | None = None
     hook: Name | None = None
     health_hook: Name | None = None
     set_labels: Labels = {}

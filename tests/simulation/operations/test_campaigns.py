@@ -1,4 +1,5 @@
 import asyncio
+import itertools
 from unittest import mock
 
 import pytest
@@ -20,7 +21,9 @@ CAMPAIGN = RebuildSpec(selector=OLD, set_labels=NEW, hook="convert")
 @simulate_region([20] * 50, file_count=19, file_budget=496)
 async def test_full_fleet_converts_across_restarts_of_every_orchestrator(region):
     assert min(await region.get_server_fields("file_count")) >= 0.9 * 496
-    operation_id = await region.submit_operation(replace(CAMPAIGN, max_unavailable=2))
+    operation_id = await region.submit_operation(
+        replace(CAMPAIGN, max_unavailable=2, max_draining=2)
+    )
     for _ in range(3):
         await asyncio.sleep(4)
         states = await region.get_server_fields("state")
@@ -185,3 +188,27 @@ async def test_stalled_drain_does_not_delay_the_refill_of_other_servers(region):
     view = await region.wait_for_state(operation_id, "succeeded")
     assert await region.get_server_fields("tenant_count") == pytest.approx([12] * 6, abs=1)
     assert view.succeeded_move_count <= 4 * 12 + 2
+
+
+@simulate_region([8] * 9, file_count=20)
+async def test_drains_overlap_although_one_server_is_sealed_at_a_time(region):
+    operation_id = await region.submit_operation(CAMPAIGN)
+    withdrawn_counts, restart_times = [], itertools.count(1)
+    while not (await region.get_operation(operation_id)).state.is_final:
+        states = await region.get_server_fields("state")
+        assert states.count("drained") + states.count("rebuilding") <= 1
+        withdrawn_counts.append(9 - states.count("active"))
+        if next(restart_times) % 50 == 0:
+            for node in region.orchestrators:
+                node.kill()
+                node.start()
+        await asyncio.sleep(0.02)
+    assert max(withdrawn_counts) == 3
+    assert await region.get_server_fields("labels") == [NEW] * 9
+    assert await region.get_server_fields("tenant_count") == [8] * 9
+
+
+@simulate_region([8] * 9, max_tenants=11, max_outbound_moves=0)
+async def test_no_extra_drain_starts_without_capacity_for_growth(region):
+    await region.run_operation(CAMPAIGN, "blocked")
+    assert (await region.get_server_fields("state")).count("draining") == 1

@@ -26,13 +26,13 @@ def create_equal_fleet(file_count):
 
 def test_drain_starts_only_if_capacity_covers_the_running_drains_too():
     stages = dict.fromkeys("abcd", Stage.PENDING)
-    assert select_drains(create_equal_fleet(40), stages, 3).servers == ["a", "b"]
-    selection = select_drains(create_equal_fleet(60), stages | {"a": Stage.DRAINING}, 2)
+    assert select_drains(create_equal_fleet(40), stages, 3, 3).servers == ["a", "b"]
+    selection = select_drains(create_equal_fleet(60), stages | {"a": Stage.DRAINING}, 2, 3)
     assert (selection.servers, selection.blocked_reason) == ([], None)
 
 
 def test_campaign_without_capacity_reports_the_missing_files():
-    selection = select_drains(create_equal_fleet(80), dict.fromkeys("abcd", Stage.PENDING), 1)
+    selection = select_drains(create_equal_fleet(80), dict.fromkeys("abcd", Stage.PENDING), 1, 1)
     assert selection.servers == []
     assert "20 files" in selection.blocked_reason
 

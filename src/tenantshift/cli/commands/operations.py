@@ -12,6 +12,7 @@ from tenantshift.cli.operation_parts import RegionalSpecs, merge_parts, submit_o
 from tenantshift.cli.parameters import (
     DetachOption,
     DryRunOption,
+    MaxDrainingOption,
     OptionalServersArgument,
     SelectorOption,
     ServersArgument,
@@ -102,8 +103,9 @@ def rebuild_servers(
     names: OptionalServersArgument = None,
     selector: SelectorOption = None,
     max_unavailable: Annotated[
-        int, typer.Option(metavar="N", min=1, help="Servers rebuilt at once in each region.")
+        int, typer.Option(metavar="N", min=1, help="Servers sealed at once in each region.")
     ] = 1,
+    max_draining: MaxDrainingOption = None,
     hook: Annotated[
         str | None,
         typer.Option(metavar="NAME", help="Command under [hooks] that converts a drained server."),
@@ -133,6 +135,7 @@ def rebuild_servers(
     spec = admin.RebuildSpec(
         selector=labels,
         max_unavailable=max_unavailable,
+        max_draining=max_draining,
         hook=hook,
         health_hook=health_hook,
         set_labels=parse_labels(set_label),

@@ -21,7 +21,7 @@ from tenantshift.cli.formatting import (
     join_sections,
 )
 from tenantshift.cli.inventory_files import RegionInventory, read_regions, write_regions
-from tenantshift.cli.parameters import SelectorOption, parse_labels
+from tenantshift.cli.parameters import MaxDrainingOption, SelectorOption, parse_labels
 from tenantshift.cli.progress import ProgressBar
 from tenantshift.cli.session import Session
 from tenantshift.planner.campaign import order_servers
@@ -56,8 +56,9 @@ def plan_campaign(
         list[str] | None, typer.Option(metavar="NAME", help="Rebuild these servers, in order.")
     ] = None,
     max_unavailable: Annotated[
-        int, typer.Option(min=1, help="Servers of one region that are rebuilt at once.")
+        int, typer.Option(min=1, help="Servers of one region that are sealed at once.")
     ] = 1,
+    max_draining: MaxDrainingOption = None,
     moves_file: Annotated[
         Path | None, typer.Option(help="Write every move to a new CSV file.")
     ] = None,
@@ -93,7 +94,9 @@ def plan_campaign(
     labels = parse_labels(selector)
     regions = read_regions(servers_path, tenants_path)
     campaigns = _select_servers(regions, labels, server or [])
-    estimate = partial(_estimate_region, max_unavailable, timing, moves_file is not None)
+    estimate = partial(
+        _estimate_region, max_unavailable, max_draining, timing, moves_file is not None
+    )
     estimates = {}
     with (
         moves_file.open("x", newline="") if moves_file else io.StringIO() as output,
@@ -114,6 +117,7 @@ def plan_campaign(
 
 def _estimate_region(
     max_unavailable: int,
+    max_draining: int | None,
     timing: Timing,
     lists_moves: bool,
     campaign: tuple[RegionInventory, list[str]],
@@ -127,6 +131,7 @@ def _estimate_region(
         region.constraints,
         rebuilt=rebuilt,
         max_unavailable=max_unavailable,
+        max_draining=max_draining,
         timing=timing,
         on_moves_planned=csv.writer(move_rows).writerows if lists_moves else lambda _: None,
     )

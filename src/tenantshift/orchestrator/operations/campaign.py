@@ -21,7 +21,9 @@ from tenantshift.orchestrator.operations.records import (
     OperationRecord,
     count_allowed_drains,
     count_remaining_starts,
+    may_seal_server,
     read_running_operation,
+    reserve_seal,
     set_operation_state,
     set_stages,
 )
@@ -97,7 +99,12 @@ class CampaignWorkflow(OperationWorkflow):
 
     def _list_convertible_servers(self, record: OperationRecord) -> list[str]:
         names = list_servers(record.stages, Stage.DRAINING, Stage.CONVERTING)
-        return [name for name in names if _is_convertible(self._fleet.servers.get(name), record.id)]
+        return [
+            name
+            for name in names
+            if _is_convertible(self._fleet.servers.get(name), record.id)
+            and may_seal_server(record, name)
+        ]
 
     async def _wait_for_progress(self, record: OperationRecord) -> None:
         context, draining = self._context, list_servers(record.stages, Stage.DRAINING)
@@ -115,7 +122,8 @@ class CampaignWorkflow(OperationWorkflow):
         """Start the server's conversion, and end the refill of the servers that it drained onto."""
 
         def convert(transaction: RecordTransaction, server: ServerRecord, _: object) -> None:
-            if _is_convertible(server, record.id):
+            # A server that an earlier operation drained has not been counted yet.
+            if _is_convertible(server, record.id) and reserve_seal(transaction, record.id, name):
                 start_conversion(
                     transaction, server, read_running_operation(transaction, record.id)
                 )
@@ -142,7 +150,9 @@ class CampaignWorkflow(OperationWorkflow):
         snapshot = await context.reader.take_snapshot(context.list_drivers(list(stages))[0])
         if record.allows_downgrade:
             snapshot.fleet.allow_downgrades()
-        selection = select_drains(snapshot.fleet, stages, start_count)
+        selection = select_drains(
+            snapshot.fleet, stages, start_count, record.rebuild_spec.max_unavailable
+        )
         context.set_blocker(record.id, "capacity", selection.blocked_reason)
         for name in selection.servers:
             with context.report_errors(record.id, "claim"):

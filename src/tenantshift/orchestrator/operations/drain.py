@@ -1,5 +1,7 @@
 """Empties and seals draining servers, for `drain` operations and for campaigns."""
 
+from functools import partial
+
 from tenantshift.catalog.keys import SERVERS
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.catalog.servers import set_server_state
@@ -10,7 +12,12 @@ from tenantshift.orchestrator.operations.context import (
     OperationWorkflow,
     SchedulingWorkflow,
 )
-from tenantshift.orchestrator.operations.records import OperationRecord
+from tenantshift.orchestrator.operations.records import (
+    OPERATIONS,
+    OperationRecord,
+    may_seal_server,
+    reserve_seal,
+)
 from tenantshift.orchestrator.operations.scheduler import MoveOptions
 from tenantshift.orchestrator.operations.server_states import (
     change_server,
@@ -83,6 +90,18 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
                 lambda: count_unmoved_tenants(self._fleet, server.name) <= 0
             )
 
+    async def _reserve_seal(self, server: ServerRecord) -> bool:
+        """Return whether the server may be sealed now. Otherwise first wait for a conversion."""
+        operations, operation_id = self._context.operations, server.operation_id or ""
+
+        def may_continue() -> bool:
+            record = operations.get(operation_id)
+            return record is None or record.state.is_final or may_seal_server(record, server.name)
+
+        await self._context.wait_until(may_continue, BLOCKED_RETRY_SECONDS)
+        reserve = partial(reserve_seal, operation_id=operation_id, server=server.name)
+        return may_continue() and await self._catalog.transact([OPERATIONS[operation_id]], reserve)
+
     async def _seal_server(self, sealed: ServerRecord) -> None:
         def record_seal(transaction: RecordTransaction, server: ServerRecord, _: object) -> None:
             # After any other decision, such as an uncordon, this seal may have been undone.
@@ -91,6 +110,8 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
                     transaction, server.name, ServerState.DRAINED, operation_id=server.operation_id
                 )
 
+        if not await self._reserve_seal(sealed):
+            return
         commands = self._context.core.commands
         await commands.send(SetSealed(**commands.get_state_header(sealed), sealed=True))
         reach_failpoint("orchestrator.before_drained")

@@ -13,14 +13,14 @@ from tenantshift.orchestrator.operations.records import OperationRecord
 from tenantshift.orchestrator.operations.scheduler import MoveOptions
 from tenantshift.orchestrator.operations.snapshot import Snapshot
 from tenantshift.planner.balance import REFILL_POLICY, CampaignServers, plan_balance
-from tenantshift.planner.campaign import Stage, count_unavailable, list_servers
+from tenantshift.planner.campaign import Stage, count_withdrawn, list_servers
 from tenantshift.planner.dispatch import Priority
 from tenantshift.planner.fleet import Plan
 from tenantshift.planner.steps import Planning
 from tenantshift.protocol.admin import RebuildSpec
 from tenantshift.protocol.errors import TRANSIENT_ERRORS
 
-_CHECK_INTERVAL_SECONDS = 1.0
+_CHECK_INTERVAL_SECONDS = 0.2
 
 
 def describe_campaign(context: OperationContext, record: OperationRecord) -> CampaignServers:
@@ -42,7 +42,7 @@ class EarlyRefillWorkflow(OperationWorkflow):
 
     def is_open(self, record: OperationRecord) -> bool:
         has_started_all = Stage.PENDING not in record.stages.values()
-        return super().is_open(record) and has_started_all and count_unavailable(record.stages) > 0
+        return super().is_open(record) and has_started_all and count_withdrawn(record.stages) > 0
 
     async def run_step(self, record: OperationRecord) -> None:
         """Plan one round for each converted server that no drain fills."""

@@ -152,7 +152,7 @@ class ProgressPublisher:
         unconverted = list_servers(record.stages, Stage.PENDING, Stage.DRAINING, Stage.CONVERTING)
         if not (isinstance(record.spec, RebuildSpec) and unconverted):
             return 0, 0.0
-        refilled_count = min(record.spec.max_unavailable, len(record.stages))
+        refilled_count = min(record.max_draining or record.spec.max_unavailable, len(record.stages))
         move_count = cost = 0.0
         for name in view.servers:
             weight = refilled_count / len(view.servers) + (record.stages.get(name) is Stage.PENDING)

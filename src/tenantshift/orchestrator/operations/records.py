@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from tenantshift.catalog.records import MoveTotals, Record
 from tenantshift.catalog.tables import Table
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.planner.campaign import Stage, count_unavailable, list_servers
+from tenantshift.planner.campaign import Stage, count_withdrawn, list_servers
 from tenantshift.protocol.admin import (
     MoveSpec,
     OperationSpec,
@@ -32,6 +32,8 @@ class OperationRecord(Record, frozen=True, kw_only=True):
     # By server, the seconds from `created_at` until each stage began.
     stage_offsets: dict[str, dict[Stage, float]] = field(default_factory=dict)
     converted_incarnations: dict[str, int] = field(default_factory=dict)  # while converting
+    max_draining: int | None = None  # as chosen at the start; None: `max_unavailable`
+    sealing_servers: tuple[str, ...] = ()  # draining, and already counted as unavailable
     has_passed_canary: bool = False
     is_admitted: bool = False  # a `move` operation has started its one move
     is_automatic: bool = False  # started by continuous rebalancing
@@ -144,8 +146,36 @@ def count_allowed_drains(campaign: OperationRecord) -> int:
     """Return how many drains may start now. None does until every health check has passed."""
     if Stage.CHECKING in campaign.stages.values():
         return 0
-    free_count = campaign.rebuild_spec.max_unavailable - count_unavailable(campaign.stages)
+    max_count = campaign.max_draining or campaign.rebuild_spec.max_unavailable
+    free_count = max_count - count_withdrawn(campaign.stages)
     return min(free_count, count_remaining_starts(campaign))
+
+
+def list_unavailable_servers(campaign: OperationRecord) -> list[str]:
+    sealing = [name for name in campaign.sealing_servers if campaign.stages[name] is Stage.DRAINING]
+    return [*sealing, *list_servers(campaign.stages, Stage.CONVERTING)]
+
+
+def may_seal_server(record: OperationRecord, server: str) -> bool:
+    """Whether `server` is within the `max_unavailable` of its campaign, or in a plain drain."""
+    if not isinstance(record.spec, RebuildSpec):
+        return True
+    unavailable = list_unavailable_servers(record)
+    return server in unavailable or len(unavailable) < record.spec.max_unavailable
+
+
+def reserve_seal(transaction: RecordTransaction, operation_id: str, server: str) -> bool:
+    """Count `server` as unavailable in its campaign, and return False if that exceeds the limit."""
+    record = transaction.get(OPERATIONS[operation_id])
+    if record is None or not may_seal_server(record, server):
+        return False
+    unavailable = list_unavailable_servers(record)
+    if isinstance(record.spec, RebuildSpec) and server not in unavailable:
+        sealing = tuple(name for name in record.sealing_servers if name in unavailable)
+        transaction.put(
+            OPERATIONS[operation_id], replace(record, sealing_servers=(*sealing, server))
+        )
+    return True
 
 
 def set_stages(

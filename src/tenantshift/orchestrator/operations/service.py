@@ -91,6 +91,7 @@ class OperationService(OperationReader):
             spec=spec,
             created_at=self._core.environment.get_wall_time(),
             stages=dict.fromkeys(servers, Stage.PENDING),
+            max_draining=submission.resolve_max_draining(self._context, spec, servers),
         )
         await self._create_record(record)
         if isinstance(spec, admin.DrainSpec):

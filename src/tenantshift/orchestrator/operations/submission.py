@@ -10,7 +10,7 @@ from tenantshift.orchestrator.operations.server_states import (
     check_can_claim,
 )
 from tenantshift.planner.balance import REBALANCE_POLICY, REFILL_POLICY
-from tenantshift.planner.campaign import Stage, order_servers
+from tenantshift.planner.campaign import Stage, choose_max_draining, order_servers
 from tenantshift.planner.dispatch import Priority
 from tenantshift.planner.fleet import PlannedMove
 from tenantshift.planner.simulation import Simulation, Timing
@@ -42,6 +42,22 @@ async def select_servers(context: OperationContext, spec: admin.OperationSpec) -
         if len({server.driver for server in servers}) > 1:
             raise InvalidRequestError("the servers have different drivers; rebuild each separately")
     return names
+
+
+def resolve_max_draining(
+    context: OperationContext, spec: admin.OperationSpec, servers: list[str]
+) -> int | None:
+    """A health hook must pass before further servers are emptied, so it gets no extra drains."""
+    if not isinstance(spec, admin.RebuildSpec):
+        return None
+    if spec.max_draining or spec.health_hook:
+        return spec.max_draining
+    view, drivers = context.core.fleet, context.list_drivers(servers)
+    records = view.servers.values()
+    server_count = sum(
+        record.driver in drivers and view.accepts_tenants(record) for record in records
+    )
+    return choose_max_draining(spec.max_unavailable, server_count)
 
 
 def check_no_campaign(context: OperationContext, servers: list[str]) -> None:
@@ -91,6 +107,7 @@ async def preview_operation(context: OperationContext, spec: admin.OperationSpec
             f"{MAX_PREVIEW_TENANT_COUNT:,}; use `tenantshift plan`"
         )
     views, blocked_reason, duration_seconds = [], None, 0.0
+    max_draining = resolve_max_draining(context, spec, servers)
     has_work = bool(servers) or isinstance(spec, admin.RebalanceSpec)
     for driver in context.list_drivers(servers) if has_work else ():
         snapshot = await context.reader.take_snapshot(driver)
@@ -99,7 +116,9 @@ async def preview_operation(context: OperationContext, spec: admin.OperationSpec
         moves: list[PlannedMove] = []
         simulation = Simulation(snapshot.fleet, snapshot.constraints, Timing(), moves.extend)
         own_servers = [name for name in servers if name in snapshot.fleet.indexes]
-        await context.reader.run_planning(snapshot, _simulate(simulation, spec, own_servers))
+        await context.reader.run_planning(
+            snapshot, _simulate(simulation, spec, own_servers, max_draining)
+        )
         options = MoveOptions("dry-run", Priority.DRAIN, write_rates=snapshot.write_rates)
         views += [build_queued_move_view(move, options) for move in moves]
         blocked_reason = blocked_reason or simulation.outcome.blocked_reason
@@ -114,7 +133,7 @@ async def preview_operation(context: OperationContext, spec: admin.OperationSpec
 
 
 def _simulate(
-    simulation: Simulation, spec: admin.OperationSpec, servers: list[str]
+    simulation: Simulation, spec: admin.OperationSpec, servers: list[str], max_draining: int | None
 ) -> Planning[None]:
     match spec:
         case admin.DrainSpec():
@@ -122,7 +141,7 @@ def _simulate(
         case admin.FillSpec():
             return simulation.run_balance(REFILL_POLICY, servers)
         case admin.RebuildSpec():
-            return simulation.run_campaign(servers, spec.max_unavailable)
+            return simulation.run_campaign(servers, spec.max_unavailable, max_draining)
         case _:
             return simulation.run_balance(REBALANCE_POLICY)
 
