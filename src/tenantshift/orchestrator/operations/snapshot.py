@@ -23,7 +23,7 @@ from tenantshift.planner.placement import place_new_tenants
 from tenantshift.planner.steps import Planning, Result
 from tenantshift.protocol.commands import ListTenantUsage
 from tenantshift.protocol.errors import FailureCause, TenantshiftError
-from tenantshift.protocol.types import DriverName, MovePhase, ServerState, TenantUsage
+from tenantshift.protocol.types import DriverName, Footprint, MovePhase, ServerState, TenantUsage
 
 # Ledgers and heartbeats lag behind moves, so a fleet up to this size is measured instead.
 MAX_MEASURED_SERVERS = 64
@@ -55,6 +55,13 @@ def describe_server(
     """
     ledger, limits = view.get_ledger(server.name), server.limits
     footprint = ledger.usage + ledger.reserved
+    tenant_count = ledger.tenant_count + ledger.reserved_tenant_count
+    moving_count = ledger.placement_count + len(ledger.outbound_move_ids)
+    if server.state is ServerState.DRAINING and tenant_count > moving_count:
+        # The other copies wait to be erased by the conversion, and need no capacity elsewhere.
+        sizes = footprint.file_count, footprint.size_bytes
+        footprint = Footprint(*(size * moving_count // tenant_count for size in sizes))
+        tenant_count = moving_count
     own_file_count, own_bytes = overhead
     resources = view.get_resources(server.name)
     return Server(
@@ -76,7 +83,7 @@ def describe_server(
         request_rate=view.get_load(server),
         file_count=max(footprint.file_count - own_file_count, 0),
         size_bytes=max(footprint.size_bytes - own_bytes, 0),
-        tenant_count=ledger.tenant_count + ledger.reserved_tenant_count,
+        tenant_count=tenant_count,
     )
 
 
