@@ -16,6 +16,15 @@ from tests.simulation.operations.region import simulate_region
 DRAIN = DrainSpec(servers=["db-0"])
 
 
+def compute_mean_open_count(moves):
+    """Covers the time from the first start to the last."""
+    first_start, last_start = moves[0].started_at, moves[-1].started_at
+    used_seconds = sum(
+        (min(move.finished_at, last_start) - move.started_at).total_seconds() for move in moves
+    )
+    return used_seconds / (last_start - first_start).total_seconds()
+
+
 @simulate_region([6, 6, 6])
 async def test_drain_then_fill_restores_the_balance(region):
     plan = await region.call_admin(lambda api: api.operations.preview_operation(DRAIN))
@@ -135,12 +144,7 @@ async def test_drain_uses_its_binding_limit(region):
     for member in region.members:
         member.max_sync_seconds = 0.05
     await region.run_operation(DRAIN)
-    moves = await region.list_moves()
-    first_start, last_start = moves[0].started_at, moves[-1].started_at
-    used_seconds = sum(
-        (min(move.finished_at, last_start) - move.started_at).total_seconds() for move in moves
-    )
-    assert used_seconds >= 0.9 * 16 * (last_start - first_start).total_seconds()
+    assert compute_mean_open_count(await region.list_moves()) >= 0.9 * 16
 
 
 @simulate_region([2, 1], max_tenants=2)
@@ -150,3 +154,23 @@ async def test_move_fails_at_once_if_the_tenant_cannot_fit(region):
         assert view.succeeded_move_count == expected_move_count
     with pytest.raises(RefusedError, match="max_tenants"):
         await region.submit_operation(MoveSpec(tenant="t0-1", target="db-1"))
+
+
+@simulate_region([400, 0, 0, 0])
+async def test_queued_move_operations_use_the_slots_like_a_drain(region):
+    for member in region.members:
+        member.max_sync_seconds = 0.05
+    await region.call_admin(
+        lambda api: api.region_admin.update_region(RegionUpdate(moves_paused=True))
+    )
+    operation_ids = [
+        await region.submit_operation(MoveSpec(tenant=f"t0-{index}", target=f"db-{1 + index % 3}"))
+        for index in range(400)
+    ]
+    await region.call_admin(
+        lambda api: api.region_admin.update_region(RegionUpdate(moves_paused=False))
+    )
+    await region.wait_for_state(operation_ids[-1], "succeeded")
+    await asyncio.sleep(2)
+    assert await region.get_server_fields("tenant_count") == [0, 134, 133, 133]
+    assert compute_mean_open_count(await region.list_moves()) >= 0.9 * 16

@@ -30,6 +30,9 @@ from tenantshift.protocol.errors import (
 )
 from tenantshift.protocol.types import CopyId
 
+REMOVAL_POLL_SECONDS = 10.0
+"""How often each of up to 10,000 queued moves checks that its servers still exist."""
+
 
 async def plan_manual_move(
     core: Core, operation_id: str, spec: MoveSpec
@@ -124,7 +127,7 @@ class ManualMoveWorkflow(OperationWorkflow):
         with context.scheduler.enqueue_moves([move], options) as queue:
             servers = self._fleet.servers
             await queue.wait_until_finished(
-                lambda: not servers.keys() >= {move.source, move.target}
+                lambda: not servers.keys() >= {move.source, move.target}, REMOVAL_POLL_SECONDS
             )
         self._fleet.get_server(move.target)
         if queue.last_refusal is not None:

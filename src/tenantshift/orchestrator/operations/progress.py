@@ -27,11 +27,12 @@ from tenantshift.orchestrator.operations.scheduler import (
 )
 from tenantshift.planner.campaign import Stage, list_servers
 from tenantshift.planner.fleet import PlannedMove, compute_cost
-from tenantshift.protocol.admin import OperationState, QueuedMoveView, RebuildSpec
+from tenantshift.protocol.admin import MoveSpec, OperationState, QueuedMoveView, RebuildSpec
 from tenantshift.protocol.errors import TRANSIENT_ERRORS
 
 PUBLISH_INTERVAL_SECONDS = 0.5
 MAX_PUBLISHED_MOVES = 200
+MAX_MOVE_OPERATIONS_PER_PASS = 50
 
 
 def build_queued_move_view(
@@ -59,21 +60,42 @@ class ProgressPublisher:
         self._context = context
         self._core = context.core
         self._rate_origins: dict[str, tuple[float, float]] = {}  # time and finished cost
+        self._next_move_index = 0
 
     async def run(self) -> None:
         context, mirror = self._context, self._core.catalog.mirror
         while True:
             await mirror.wait_until(lambda: bool(context.operations))
-            self._rate_origins = {
-                record.id: self._rate_origins.get(record.id) or self._measure_progress(record.id)
-                for record in context.operations.values()
-                if record.state is OperationState.RUNNING
-            }
+            records = self._select_records()
+            for record in records:
+                if record.state is not OperationState.RUNNING:
+                    self._rate_origins.pop(record.id, None)
+                elif record.id not in self._rate_origins:
+                    self._rate_origins[record.id] = self._measure_progress(record.id)
+            for operation_id in self._rate_origins.keys() - context.operations.keys():
+                del self._rate_origins[operation_id]
             await asyncio.sleep(PUBLISH_INTERVAL_SECONDS)
             if context.is_scheduling():
                 work = self._group_work()
-                records = [r for r in context.operations.values() if not r.state.is_final]
-                await asyncio.gather(*(self._publish_progress(r, work[r.id]) for r in records))
+                current = filter(None, (context.operations.get(record.id) for record in records))
+                await asyncio.gather(
+                    *(
+                        self._publish_progress(r, work[r.id])
+                        for r in current
+                        if not r.state.is_final
+                    )
+                )
+
+    def _select_records(self) -> list[OperationRecord]:
+        """Return the open operations, but of many `move` operations only the next few in turn."""
+        records = [
+            record for record in self._context.operations.values() if not record.state.is_final
+        ]
+        moves = [record for record in records if isinstance(record.spec, MoveSpec)]
+        start = self._next_move_index if self._next_move_index < len(moves) else 0
+        self._next_move_index = start + MAX_MOVE_OPERATIONS_PER_PASS
+        others = [record for record in records if not isinstance(record.spec, MoveSpec)]
+        return others + moves[start : self._next_move_index]
 
     def _group_work(self) -> defaultdict[str | None, _Work]:
         work: defaultdict[str | None, _Work] = defaultdict(_Work)

@@ -6,6 +6,7 @@ transaction decides, and it also checks that the move's operation is still runni
 
 import asyncio
 import contextlib
+import itertools
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -33,7 +34,7 @@ from tenantshift.orchestrator.operations.records import (
     read_running_operation,
 )
 from tenantshift.orchestrator.poolers import find_pooler_hold
-from tenantshift.planner.dispatch import MoveQueue, Priority, ServerSlots, dispatch_moves
+from tenantshift.planner.dispatch import MoveQueue, Priority, ServerSlots, SlotTable, dispatch_moves
 from tenantshift.planner.fleet import PlannedMove
 from tenantshift.protocol.admin import OperationState
 from tenantshift.protocol.errors import TenantshiftError, UnavailableError
@@ -41,9 +42,10 @@ from tenantshift.protocol.types import Footprint, Strategy
 
 # Heartbeats are not catalog changes, so a server's availability is polled.
 POLL_INTERVAL_SECONDS = 0.5
-# A pass examines every queue, so with more queues than this, passes are spaced by their cost.
-MAX_UNPACED_QUEUE_COUNT = 16
-PASS_INTERVAL_SECONDS_PER_QUEUE = 0.001
+# A pass examines every plan and every source of manual moves. Costly passes are spaced.
+PASS_SECONDS_PER_PLAN = 0.001
+PASS_SECONDS_PER_MANUAL_SOURCE = 0.0001
+MAX_UNPACED_PASS_SECONDS = 0.016
 
 _TEMPORARY_CONSTRAINTS = (
     Constraint.INBOUND_MOVES,
@@ -75,10 +77,12 @@ class OperationQueue(MoveQueue):
         self.last_refusal: TenantshiftError | None = None
         self.finished = asyncio.Event()
 
-    async def wait_until_finished(self, is_obsolete: Callable[[], bool]) -> None:
+    async def wait_until_finished(
+        self, is_obsolete: Callable[[], bool], poll_seconds: float = POLL_INTERVAL_SECONDS
+    ) -> None:
         """Return when each move was admitted or dropped, or when `is_obsolete()`."""
         while not (self.finished.is_set() or is_obsolete()):
-            await wait_for_event(self.finished, POLL_INTERVAL_SECONDS)
+            await wait_for_event(self.finished, poll_seconds)
 
 
 async def wait_for_event(event: asyncio.Event, timeout_seconds: float | None) -> None:
@@ -95,6 +99,36 @@ class _LazySlots(dict[str, ServerSlots]):
         return self.setdefault(server, self._count_slots(server))
 
 
+class _ManualQueues:
+    """The queues of `move` operations by source and target, so a pass need not examine each."""
+
+    def __init__(self) -> None:
+        self.by_source: dict[str, dict[str, dict[OperationQueue, None]]] = {}
+
+    @contextlib.contextmanager
+    def hold_queue(self, queue: OperationQueue, source: str, target: str) -> Iterator[None]:
+        by_target = self.by_source.setdefault(source, {})
+        by_target.setdefault(target, {})[queue] = None
+        try:
+            yield
+        finally:
+            del by_target[target][queue]
+            if not by_target[target]:
+                del by_target[target]
+            if not by_target:
+                del self.by_source[source]
+
+    def iterate_candidates(
+        self, slots: SlotTable, is_ready: Callable[[OperationQueue], bool]
+    ) -> Iterator[OperationQueue]:
+        """Yield the oldest ready queues of each pair of servers, as many as it has free slots."""
+        for source, by_target in self.by_source.items():
+            if (outbound_count := slots[source].free_outbound_count) > 0:
+                for target, queues in by_target.items():
+                    count = max(min(outbound_count, slots[target].free_inbound_count), 0)
+                    yield from itertools.islice(filter(is_ready, queues), count)
+
+
 class MoveScheduler:
     def __init__(self, core: Core, history: MoveHistory) -> None:
         self._core = core
@@ -105,6 +139,8 @@ class MoveScheduler:
         self._admitting_outbound: Counter[str] = Counter()
         self._has_changes = Wakeup()
         self.queues: dict[OperationQueue, None] = {}
+        self._plan_queues: dict[OperationQueue, None] = {}
+        self._manual_queues = _ManualQueues()
         tables: list[Table[Any]] = [LEDGERS, SERVERS, OPERATIONS, REGION.table]
         for table in tables:
             core.catalog.mirror.subscribe(table, lambda *_: self._has_changes.notify())
@@ -117,12 +153,19 @@ class MoveScheduler:
         """Queue `moves`. Those that have not started when the block ends are discarded."""
         queue = OperationQueue(options)
         queue.add_moves(moves, asyncio.get_running_loop().time())
-        self.queues[queue] = None
-        self._update_queue(queue)
-        try:
+        with contextlib.ExitStack() as cleanup:
+            self.queues[queue] = None
+            cleanup.callback(self.queues.pop, queue)
+            if options.priority is Priority.MANUAL:
+                (move,) = moves
+                cleanup.enter_context(
+                    self._manual_queues.hold_queue(queue, move.source, move.target)
+                )
+            else:
+                self._plan_queues[queue] = None
+                cleanup.callback(self._plan_queues.pop, queue)
+            self._update_queue(queue)
             yield queue
-        finally:
-            del self.queues[queue]
 
     def list_queued_moves(self) -> Iterator[PlannedMove]:
         for queue in self.queues:
@@ -147,15 +190,24 @@ class MoveScheduler:
                     self._admitting_outbound[move.source] += 1
                     self._admitting_inbound[move.target] += 1
                     tasks.create_task(self._start_move(queue, move))
-                if (excess_count := len(self.queues) - MAX_UNPACED_QUEUE_COUNT) > 0:
-                    await asyncio.sleep(excess_count * PASS_INTERVAL_SECONDS_PER_QUEUE)
+                seconds = len(self._plan_queues) * PASS_SECONDS_PER_PLAN
+                seconds += len(self._manual_queues.by_source) * PASS_SECONDS_PER_MANUAL_SOURCE
+                if seconds > MAX_UNPACED_PASS_SECONDS:
+                    await asyncio.sleep(seconds - MAX_UNPACED_PASS_SECONDS)
 
     def _select_moves(self) -> list[tuple[OperationQueue, PlannedMove]]:
         if self._core.fleet.region.moves_paused_reason:
             return []
-        queues = [queue for queue in self.queues if self._is_running(queue.options.operation_id)]
-        now = asyncio.get_running_loop().time()
-        return dispatch_moves(queues, _LazySlots(self._count_slots), now)
+
+        def is_ready(queue: OperationQueue) -> bool:
+            return len(queue) > 0 and self._is_running(queue.options.operation_id)
+
+        slots = _LazySlots(self._count_slots)
+        queues = [
+            *self._manual_queues.iterate_candidates(slots, is_ready),
+            *filter(is_ready, self._plan_queues),
+        ]
+        return dispatch_moves(queues, slots, asyncio.get_running_loop().time())
 
     def _is_running(self, operation_id: str) -> bool:
         record = self._operations.get(operation_id)
