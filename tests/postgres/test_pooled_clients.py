@@ -174,6 +174,25 @@ def test_move_waits_for_the_sidecars_of_its_own_shard_only(cluster):
         connection.execute("INSERT INTO note DEFAULT VALUES")
 
 
+def test_drain_moves_the_other_shards_and_names_the_pgbouncer_that_holds_it(create_cluster):
+    cluster = create_postgres_cluster(
+        create_cluster, app_server_count=0, pgbouncer={"shard_count": 2}
+    )
+    held, other = create_tenant(cluster, 0), create_tenant(cluster, 1)
+    for sidecar in list_sidecars(cluster):
+        sidecar.kill()
+    wait_for_problem(cluster, "pgbouncer_unreachable")
+
+    operation_id = cluster.start_operation("drain", "db-0")
+
+    wait_until(lambda: cluster.get_tenants()[other]["server"] == "db-1", f"{other} has moved")
+    reason = cluster.wait_for_operation(operation_id, "blocked")["blocked_reason"]
+    assert get_pooler_address(cluster) in reason
+    assert cluster.list_moves(tenant=held) == []
+    cluster.start()
+    cluster.assert_operation_reaches(operation_id, "succeeded")
+
+
 def test_sidecars_that_fail_during_the_copy_hold_the_cutover_until_pgbouncer_stops(cluster):
     tenant = create_tenant(cluster)
     arguments = ("move", tenant, "--to=db-1")
