@@ -29,8 +29,7 @@ class ServiceDirectory:
         self.child_path = Path(f"/proc/self/fd/{lock_descriptor}")
         """How a child names `path`. It works below a directory that only root may enter."""
         self._descriptor = lock_descriptor
-        # Like a host that loses power, a killed supervisor takes its child with it.
-        self._prefix = ["setpriv", "--pdeathsig=QUIT"]
+        self._user_flags: list[str] = []
         if os.geteuid() == 0:
             try:
                 user = pwd.getpwnam(SERVICE_USER)
@@ -40,11 +39,15 @@ class ServiceDirectory:
                 ) from None
             os.chown(path, user.pw_uid, user.pw_gid)
             group_id = os.getegid() or user.pw_gid  # Packet filters can select by group.
-            self._prefix += [f"--reuid={user.pw_uid}", f"--regid={group_id}", "--clear-groups"]
+            self._user_flags += [f"--reuid={user.pw_uid}", f"--regid={group_id}", "--clear-groups"]
 
     def copy_tls_files(self, tls_directory: Path) -> None:
         for name in (CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME):
             write_service_file(self.path / name, (tls_directory / name).read_text())
+
+    def build_argv(self, argv: Sequence[object], death_signal: signal.Signals) -> list[str]:
+        """Like a host that loses power, a killed parent takes the child with it."""
+        return ["setpriv", f"--pdeathsig={death_signal.name}", *self._user_flags, *map(str, argv)]
 
     async def run_child(
         self,
@@ -55,8 +58,7 @@ class ServiceDirectory:
     ) -> None:
         """The child writes to this process's log, and a cancellation stops it."""
         process = await asyncio.create_subprocess_exec(
-            *self._prefix,
-            *map(str, argv),
+            *self.build_argv(argv, signal.SIGQUIT),
             cwd=self.path,
             env={"PATH": os.environ.get("PATH", os.defpath), **(variables or {})},
             pass_fds=[self._descriptor, *descriptors],

@@ -24,7 +24,11 @@ from tenantshift.pgbouncer.instance.settings import (
 from tenantshift.pgbouncer.messages import ADDRESS_FILE_NAME
 from tenantshift.protocol.errors import RefusedError, TenantshiftError, UnavailableError
 from tenantshift.protocol.postgres import POOLER_ADMIN_ROLE
-from tenantshift.runtime.child_process import open_service_directory, write_service_file
+from tenantshift.runtime.child_process import (
+    ServiceDirectory,
+    open_service_directory,
+    write_service_file,
+)
 from tenantshift.runtime.http_endpoints import serve_process_http
 from tenantshift.runtime.process import ProcessContext, run_process
 
@@ -35,9 +39,12 @@ logger = structlog.get_logger()
 
 
 class PoolerSupervisor:
-    def __init__(self, settings: PoolerSettings, context: ProcessContext) -> None:
+    def __init__(
+        self, settings: PoolerSettings, context: ProcessContext, service_directory: ServiceDirectory
+    ) -> None:
+        self._service_directory = service_directory
         self._context = context
-        self._directory = directory = Path(settings.data_directory).absolute()
+        self._directory = directory = service_directory.path.absolute()
         self._program = program.find_pgbouncer()
         self._parameters = parameters = configuration.build_parameters(
             settings, *context.get_listen_address(settings.sql_address)
@@ -138,7 +145,7 @@ class PoolerSupervisor:
         while True:
             argv = [self._program.path, files.MAIN_FILE_NAME]
             self._write_main_file(self._parameters)
-            self._watchdog = WatchdogProcess.spawn(self._directory, argv)
+            self._watchdog = WatchdogProcess.spawn(self._service_directory, argv)
             await self._supervise(self._watchdog, is_running=False)
 
     async def _supervise(self, watchdog: WatchdogProcess, is_running: bool) -> None:
@@ -187,7 +194,7 @@ async def serve_pooler(settings: PoolerSettings, context: ProcessContext) -> Non
     with open_service_directory(settings.data_directory) as directory:
         if settings.tls_directory:
             directory.copy_tls_files(Path(settings.tls_directory))
-        await PoolerSupervisor(settings, context).run()
+        await PoolerSupervisor(settings, context, directory).run()
 
 
 if __name__ == "__main__":

@@ -7,17 +7,10 @@ import signal
 import socket
 import sys
 from collections.abc import Sequence
-from pathlib import Path
 
 from tenantshift.pgbouncer.instance import watchdog
 from tenantshift.protocol.errors import UnavailableError
-
-
-def _list_user_flags(directory: Path) -> list[str]:
-    """Under root, PgBouncer runs as the owner of `directory`."""
-    owner = directory.stat()
-    flags = [f"--reuid={owner.st_uid}", f"--regid={os.getegid() or owner.st_gid}", "--clear-groups"]
-    return [] if os.geteuid() else flags
+from tenantshift.runtime.child_process import ServiceDirectory
 
 
 class WatchdogProcess:
@@ -31,15 +24,15 @@ class WatchdogProcess:
         channel.setblocking(False)
 
     @classmethod
-    def spawn(cls, directory: Path, argv: Sequence[str]) -> "WatchdogProcess":
+    def spawn(cls, directory: ServiceDirectory, argv: Sequence[str]) -> "WatchdogProcess":
         """`argv` starts with the first `set_deadline`, and dies with this process."""
         channel, peer = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with peer:
             peer.set_inheritable(True)
             command = [
-                *("setpriv", "--pdeathsig=KILL", "env", f"--chdir={directory}"),
+                *("setpriv", "--pdeathsig=KILL", "env", f"--chdir={directory.path.absolute()}"),
                 *(sys.executable, "-I", "-S", watchdog.__file__, str(peer.fileno())),
-                *("setpriv", "--pdeathsig=KILL", *_list_user_flags(directory), *argv),
+                *directory.build_argv(argv, signal.SIGKILL),
             ]
             variables = {"PATH": os.environ.get("PATH", os.defpath)}
             return cls(os.posix_spawnp(command[0], command, variables), channel)
