@@ -10,7 +10,6 @@ from pathlib import Path
 
 from benchmarks.common import format_range, verify_recording
 from benchmarks.write_pause import measure_cutover_writes
-from tenantshift.protocol.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from tenantshift.verification.cluster import LocalCluster, SeededTenant, create_cluster_directory
 from tenantshift.verification.guards import measure_move_impacts
 from tenantshift.verification.recording import Recording
@@ -45,8 +44,8 @@ def measure_pauses_ms(cluster, fault, move_count):
 
 def main():
     for design in ("source decides", "conventional"):
-        cluster = LocalCluster(create_cluster_directory("cutover"), FLEET)
-        cluster.environment[FAILPOINT_DIRECTORY_VARIABLE] = str(cluster.directory)
+        directory = create_cluster_directory("cutover")
+        cluster = LocalCluster(directory, FLEET | {"failpoint_directory": str(directory)})
         if design == "conventional":
             cluster.environment["PYTHONPATH"] = os.fspath(Path(__file__).parent)
         with cluster:

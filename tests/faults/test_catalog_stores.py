@@ -27,7 +27,6 @@ from tenantshift.catalog.store import (
     open_session,
 )
 from tenantshift.protocol.errors import TRANSIENT_ERRORS
-from tenantshift.protocol.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from tenantshift.runtime.tls import create_client_context
 from tests.support.catalog_processes import (
     TIMEOUT_SECONDS,
@@ -107,8 +106,7 @@ async def check_traffic(store):
 
 
 @pytest.fixture
-def etcd(tmp_path, monkeypatch):
-    monkeypatch.setenv(FAILPOINT_DIRECTORY_VARIABLE, str(tmp_path))
+def etcd(tmp_path):
     return CatalogProcesses(tmp_path, "etcd")
 
 

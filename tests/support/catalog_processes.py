@@ -118,6 +118,7 @@ class CatalogProcesses:
             http_address=allocate_address(),
             credentials_file=str(self._directory / "credentials.json"),
             data_directory=str(self._directory / name),
+            failpoint_directory=str(self._directory),
             **options,
         )
         module = settings_type.__module__.removesuffix(".settings")

@@ -8,7 +8,6 @@ from collections import Counter
 
 import msgspec
 
-from tenantshift.protocol.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from tenantshift.verification.cluster import LocalCluster, SeededTenant
 from tenantshift.verification.contents import check_seeded_rows
 from tenantshift.verification.polling import retry_while_unavailable, wait_until
@@ -53,11 +52,10 @@ class Cluster(LocalCluster):
     """Adds failpoints, traffic and assertions to `LocalCluster`."""
 
     def __init__(self, directory, fleet):
-        super().__init__(directory, fleet)
-        self.keeps_directory = False
-        self._failpoint_directory = self.directory / "failpoints"
+        self._failpoint_directory = directory.resolve() / "failpoints"
+        super().__init__(directory, {"failpoint_directory": str(self._failpoint_directory)} | fleet)
         self._failpoint_directory.mkdir()
-        self.environment[FAILPOINT_DIRECTORY_VARIABLE] = str(self._failpoint_directory)
+        self.keeps_directory = False
         self._seeded_tenants = {}
         self._counter = itertools.count()
 

@@ -56,6 +56,9 @@ def apply_fleet(
     previous = read_json_file(state.deployment_file, Deployment)
     _check_unchanged(state, "--host", previous.host, host)
     _check_unchanged(state, f"{fleet_path}: catalog", previous.fleet.catalog, fleet.catalog)
+    for region in set(previous.fleet.list_regions()) & set(fleet.list_regions()):
+        is_listed = [region in item.etcd.clusters for item in (previous.fleet, fleet)]
+        _check_unchanged(state, f"{fleet_path}: region {region} in etcd.clusters", *is_listed)
     servers = {server.name: server for server in fleet.servers}
     for old in previous.fleet.servers:
         # Without hosts, only `server remove` drops a server: it may be from `server add`.

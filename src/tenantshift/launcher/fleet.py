@@ -124,6 +124,18 @@ class NetworkConfig(Section, frozen=True, kw_only=True):
     tls: Annotated[bool, describe_key("`false` sends tokens and tenant data unencrypted.")] = True
 
 
+class EtcdConfig(Section, frozen=True, kw_only=True):
+    """Existing etcd clusters, which `up` then does not start. Needs `catalog = "etcd"`."""
+
+    clusters: Annotated[
+        dict[Name, Annotated[tuple[str, ...], Meta(min_length=1)]],
+        describe_key("By region, the `HOST:PORT` client address of each member."),
+    ] = {}
+    tls_directory: Annotated[
+        str | None, describe_key("Has `ca.pem`, and the client's `cert.pem` and `key.pem`.")
+    ] = None
+
+
 class HostConfig(Section, frozen=True, kw_only=True):
     """One machine. Without any, the whole fleet runs on the loopback interface."""
 
@@ -212,6 +224,9 @@ class Fleet(Section, frozen=True, kw_only=True):
     max_log_bytes: Annotated[
         int, Meta(ge=4096), describe_key("A larger `logs/NAME.log` replaces `logs/NAME.log.1`.")
     ] = 32 << 20
+    failpoint_directory: Annotated[
+        str | None, describe_key("For tests: files in it make processes crash or pause.")
+    ] = None
     hook_timeout_s: Annotated[Seconds, describe_key("A hook fails after this time.")] = 3600
     erasing_hooks: Annotated[
         tuple[str, ...],
@@ -228,6 +243,7 @@ class Fleet(Section, frozen=True, kw_only=True):
     pgbouncer: PgBouncerConfig = PgBouncerConfig()
     webhook: WebhookConfig = WebhookConfig()
     network: NetworkConfig = NetworkConfig()
+    etcd: EtcdConfig = EtcdConfig()
     hosts: tuple[HostConfig, ...] = ()
     server_defaults: ServerDefaults = ServerDefaults()
     servers: tuple[ServerConfig, ...]

@@ -2,6 +2,7 @@
 
 import difflib
 import json
+import re
 import tomllib
 import typing
 from collections import Counter
@@ -122,9 +123,24 @@ def check_topology(fleet: Fleet) -> None:
     for server in fleet.servers:
         _check_server_hosts(server, host_names)
         _check_connection_string(server)
+    if fleet.etcd.clusters:
+        _check_etcd_clusters(fleet)
     if fleet.hosts:
         for region in fleet.list_regions():
             _check_region_hosts(fleet, region)
+
+
+def _check_etcd_clusters(fleet: Fleet) -> None:
+    subject = _format_key("etcd.clusters", fleet.etcd.clusters)
+    addresses = [address for members in fleet.etcd.clusters.values() for address in members]
+    if fleet.catalog != "etcd" or fleet.etcd.tls_directory is None:
+        raise InvalidRequestError(f'{subject} needs catalog = "etcd" and etcd.tls_directory')
+    if unknown := fleet.etcd.clusters.keys() - set(fleet.list_regions()):
+        raise InvalidRequestError(f"{subject} names the unknown region {min(unknown)}")
+    if not all(re.fullmatch(r"[\w.-]+:\d{1,5}", address) for address in addresses):
+        raise InvalidRequestError(f"invalid {subject}: write each address as HOST:PORT")
+    if len(set(addresses)) < len(addresses):
+        raise InvalidRequestError(f"{subject} repeats an address: each region needs its own etcd")
 
 
 def _check_server_hosts(server: ServerConfig, host_names: set[str]) -> None:
@@ -157,11 +173,13 @@ def _check_connection_string(server: ServerConfig) -> None:
 def _check_region_hosts(fleet: Fleet, region: str) -> None:
     hosts = [host for host in fleet.hosts if host.region == region]
     catalog_count = sum(host.catalog for host in hosts)
-    expected_count = CATALOG_MEMBER_COUNTS[fleet.catalog]
+    is_existing = region in fleet.etcd.clusters
+    expected_count = 0 if is_existing else CATALOG_MEMBER_COUNTS[fleet.catalog]
+    setting = "etcd.clusters" if is_existing else f'catalog = "{fleet.catalog}"'
     if catalog_count != expected_count:
         raise InvalidRequestError(
             f"region {region} has {catalog_count} hosts with catalog = true, "
-            f'but catalog = "{fleet.catalog}" needs {expected_count}'
+            f"but {setting} needs {expected_count}"
         )
     if not any(host.orchestrator_count for host in hosts):
         raise InvalidRequestError(f"region {region} needs a host with orchestrator_count = 1")

@@ -82,6 +82,8 @@ class Layout:
 
     def list_processes(self, role: Role, region: str) -> list[ProcessIdentity]:
         """Return a region's catalog members, orchestrators or app servers."""
+        if role == Role.CATALOG and region in self.fleet.etcd.clusters:
+            return []
         prefix = role.removesuffix("_server")
         groups: list[tuple[str, str | None, int]]
         if self.fleet.hosts:
@@ -156,6 +158,7 @@ class Layout:
             "credentials_file": str(self.state.credentials_file),
             "tls_directory": str(self.state.tls_directory) if self.fleet.uses_tls else None,
             "allow_plaintext": not self.fleet.network.tls,
+            "failpoint_directory": self.fleet.failpoint_directory,
             "max_log_bytes": self.fleet.max_log_bytes,
         }
 

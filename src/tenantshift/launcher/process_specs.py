@@ -47,13 +47,14 @@ def _build_orchestrator(layout: Layout, identity: ProcessIdentity) -> ProcessSpe
     catalog_members = layout.list_processes(Role.CATALOG, identity.region)
     uses_etcd = fleet.catalog == "etcd"
     port_name = "etcd-client" if uses_etcd else "rpc"
+    existing_addresses = fleet.etcd.clusters.get(identity.region)
+    own_tls_directory = str(layout.state.tls_directory) if uses_etcd else None
     settings = OrchestratorSettings(
         **layout.get_common_settings(identity),
-        catalog=fleet.catalog,
-        catalog_addresses=tuple(
-            layout.get_address(member, port_name) for member in catalog_members
-        ),
-        etcd_tls_directory=str(layout.state.tls_directory) if uses_etcd else None,
+        catalog="existing-etcd" if existing_addresses else fleet.catalog,
+        catalog_addresses=existing_addresses
+        or tuple(layout.get_address(member, port_name) for member in catalog_members),
+        etcd_tls_directory=fleet.etcd.tls_directory if existing_addresses else own_tls_directory,
         max_write_pause_ms=fleet.moves.max_write_pause_ms,
         rebalancer_enabled=fleet.rebalancer.enabled,
         rebalancer_dead_band=fleet.rebalancer.dead_band,

@@ -10,7 +10,9 @@ from tenantshift.runtime.settings import ProcessSettings
 class OrchestratorSettings(ProcessSettings, frozen=True, kw_only=True):
     """Runs one of a region's orchestrators. All of them are active at once."""
 
-    catalog: Annotated[Literal["sqlite", "etcd"], Meta(description="sqlite or etcd")] = "sqlite"
+    catalog: Annotated[
+        Literal["sqlite", "etcd", "existing-etcd"], Meta(description="kind of store")
+    ] = "sqlite"
     catalog_addresses: Annotated[
         tuple[str, ...], Meta(description="JSON list of the catalog's HOST:PORT addresses")
     ]

@@ -1,6 +1,6 @@
 """Named locations where a test injects a crash, a pause or a delay.
 
-Failpoints are inactive unless `TENANTSHIFT_FAILPOINT_DIR` names a directory. To arm one, atomically
+Failpoints are inactive unless the process has `--failpoint-directory`. To arm one, atomically
 create a file with the failpoint's name in that directory, containing `kill` (SIGKILL), `stop`
 (SIGSTOP) or `sleep SECONDS` (blocks the process). The first process that reaches the failpoint
 renames the file to `NAME.hit.PID` and performs the action, so each file triggers once.
@@ -13,12 +13,18 @@ from collections.abc import Callable
 from contextvars import ContextVar
 from pathlib import Path
 
-FAILPOINT_DIRECTORY_VARIABLE = "TENANTSHIFT_FAILPOINT_DIR"
 _SIGNALS = {"kill": signal.SIGKILL, "stop": signal.SIGSTOP}
 
 
-def _trigger_armed_file(name: str) -> None:
-    armed_path = Path(os.environ[FAILPOINT_DIRECTORY_VARIABLE], name)
+_directory: Path | None = None
+
+
+def enable_failpoints(directory: Path) -> None:
+    global _directory
+    _directory = directory
+
+
+def _trigger_armed_file(armed_path: Path) -> None:
     try:
         claimed_path = armed_path.rename(f"{armed_path}.hit.{os.getpid()}")
     except FileNotFoundError:
@@ -31,8 +37,7 @@ def _trigger_armed_file(name: str) -> None:
 
 
 failpoint_handler: ContextVar[Callable[[str], None] | None] = ContextVar(
-    "failpoint_handler",
-    default=_trigger_armed_file if FAILPOINT_DIRECTORY_VARIABLE in os.environ else None,
+    "failpoint_handler", default=None
 )
 """The simulation sets one handler for each simulated process."""
 
@@ -41,3 +46,5 @@ def reach_failpoint(name: str) -> None:
     handler = failpoint_handler.get()
     if handler is not None:
         handler(name)
+    elif _directory is not None:
+        _trigger_armed_file(_directory / name)

@@ -16,6 +16,7 @@ import uvloop
 
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import InvalidRequestError, TenantshiftError
+from tenantshift.protocol.failpoints import enable_failpoints
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.runtime.addresses import is_loopback, split_address
 from tenantshift.runtime.credentials import CredentialsFile
@@ -73,6 +74,8 @@ def run_process(
     # Once threads exist, each doubling of the descriptor table blocks the caller for about 30 ms.
     os.close(os.dup2(sys.stderr.fileno(), min(PREALLOCATED_DESCRIPTOR_COUNT, descriptor_limit) - 1))
     configure_logging(settings.name, settings.max_log_bytes)
+    if settings.failpoint_directory:
+        enable_failpoints(Path(settings.failpoint_directory))
     gc.freeze()  # Keeps the imported modules out of every later full collection.
     gc.set_threshold(*GARBAGE_COLLECTION_THRESHOLDS)
 

@@ -25,6 +25,9 @@ class ProcessSettings(msgspec.Struct, frozen=True, kw_only=True):
     allow_plaintext: Annotated[
         bool, Meta(description="true: listen beyond loopback without TLS")
     ] = False
+    failpoint_directory: Annotated[
+        str | None, Meta(description="for tests: files in it make this process crash or pause")
+    ] = None
     max_log_bytes: Annotated[
         int | None, Meta(description="size at which standard error's file is rotated to FILE.1")
     ] = None

@@ -66,9 +66,15 @@ def test_isolated_member_keeps_running_until_a_peer_can_replace_its_cluster():
     [("3.4.21", "3.4.22"), ("3.5.5", "3.5.6"), ("", "3.5.10"), ("3.6.0", "3.5.30")],
 )
 def test_unsupported_versions_are_refused(refused, accepted):
-    check_etcd_version(f"etcd Version: {accepted}")
+    check_etcd_version(f"etcd Version: {accepted}", is_supervised=True)
     with pytest.raises(UnsupportedVersionError):
-        check_etcd_version(f"etcd Version: {refused}")
+        check_etcd_version(f"etcd Version: {refused}", is_supervised=True)
+
+
+def test_existing_cluster_may_be_newer_than_a_supervised_one():
+    check_etcd_version("3.6.4")
+    with pytest.raises(UnsupportedVersionError):
+        check_etcd_version("3.5.5")
 
 
 def test_directory_on_a_full_disk_is_not_quarantined(tmp_path, monkeypatch):

@@ -27,12 +27,17 @@ async def has_boot_id(client: EtcdClient) -> bool:
     return bool(reply.responses[0].response_range.kvs)
 
 
+def build_boot_replacement() -> rpc.TxnRequest:
+    write = {"request_put": {"key": BOOT_ID_KEY, "value": secrets.token_hex(8).encode()}}
+    return rpc.TxnRequest(success=[write])
+
+
 async def start_boot(client: EtcdClient) -> None:
     """Give the cluster a boot ID, unless it has one."""
     request = rpc.TxnRequest(
         compare=[{"key": BOOT_ID_KEY, "target": "MOD", "mod_revision": 0}],
         success=[
-            {"request_put": {"key": BOOT_ID_KEY, "value": secrets.token_hex(8).encode()}},
+            *build_boot_replacement().success,
             {"request_put": {"key": _BOOT_COUNT_KEY}},
         ],
     )

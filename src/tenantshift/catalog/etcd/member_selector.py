@@ -21,7 +21,8 @@ FOLLOWER_DELAY_SECONDS = 0.05
 class MemberSelector:
     """Probes all members at once: trying them in turn would wait out each one that is paused."""
 
-    def __init__(self, clients: Sequence[EtcdClient]) -> None:
+    def __init__(self, clients: Sequence[EtcdClient], requires_boot_id: bool) -> None:
+        self._requires_boot_id = requires_boot_id
         self.selected: EtcdClient | None = None
         self._clients = clients
         self._lock = asyncio.Lock()
@@ -55,7 +56,7 @@ class MemberSelector:
             try:
                 status = await client.call("Status", rpc.StatusRequest())
                 check_etcd_version(status.version)
-                if await has_boot_id(client):
+                if await has_boot_id(client) or not self._requires_boot_id:
                     if status.leader != status.header.member_id:
                         await asyncio.sleep(FOLLOWER_DELAY_SECONDS)
                     return client

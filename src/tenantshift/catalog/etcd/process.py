@@ -153,7 +153,7 @@ def check_etcd_executable() -> None:
             f"cannot run etcd: {error.strerror}. Install etcd (apt-get install etcd-server), or "
             'use catalog = "sqlite" and, for PostgreSQL servers, replica_count = 1.'
         ) from None
-    check_etcd_version(output)
+    check_etcd_version(output, is_supervised=True)
 
 
 async def _stop_process(process: asyncio.subprocess.Process) -> None:

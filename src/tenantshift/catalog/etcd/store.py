@@ -48,8 +48,8 @@ before 3.4.42, 3.5.28 and 3.6.9 can return stale data after a pause of its leade
 class EtcdStore:
     """Implements `Store`, with one client for each member."""
 
-    def __init__(self, clients: Sequence[EtcdClient]) -> None:
-        self._members = MemberSelector(clients)
+    def __init__(self, clients: Sequence[EtcdClient], requires_boot_id: bool = True) -> None:
+        self._members = MemberSelector(clients, requires_boot_id)
         self.monitor = EtcdMemberMonitor(clients)
 
     async def get_status(self) -> StoreStatus:

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Literal
 
 from tenantshift.catalog.etcd.client import connect_members
+from tenantshift.catalog.etcd.existing import ExistingEtcdStore
 from tenantshift.catalog.etcd.store import EtcdStore
 from tenantshift.catalog.store import Store
 from tenantshift.catalog.stores.remote import RemoteStore
@@ -15,7 +16,7 @@ from tenantshift.protocol.network import Network
 
 @contextlib.asynccontextmanager
 async def connect_store(
-    kind: Literal["sqlite", "etcd"],
+    kind: Literal["sqlite", "etcd", "existing-etcd"],
     addresses: Sequence[str],
     network: Network,
     etcd_tls_directory: str | None,
@@ -29,4 +30,4 @@ async def connect_store(
     if not addresses or etcd_tls_directory is None:
         raise InvalidRequestError("an etcd catalog requires its addresses and a TLS directory")
     async with connect_members(addresses, Path(etcd_tls_directory)) as clients:
-        yield EtcdStore(clients)
+        yield EtcdStore(clients) if kind == "etcd" else ExistingEtcdStore(clients)

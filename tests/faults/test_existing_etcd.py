@@ -1,0 +1,66 @@
+"""A fleet whose catalog is an etcd cluster that `up` did not start."""
+
+import contextlib
+import shutil
+import subprocess
+
+import pytest
+
+from tenantshift.launcher.certificates import CertificateAuthority
+from tenantshift.verification.polling import wait_until
+from tests.support.catalog_processes import allocate_address
+
+
+class EtcdServer:
+    def __init__(self, directory):
+        self.address, self.tls_directory = allocate_address(), directory / "tls"
+        self.data_directory = directory / "data"
+        CertificateAuthority(self.tls_directory).issue_certificate([], self.tls_directory)
+        peer_url = f"http://{allocate_address()}"
+        self._flags = {
+            "data-dir": self.data_directory,
+            "listen-client-urls": f"https://{self.address}",
+            "advertise-client-urls": f"https://{self.address}",
+            "listen-peer-urls": peer_url,
+            "initial-advertise-peer-urls": peer_url,
+            "initial-cluster": f"default={peer_url}",
+            "trusted-ca-file": self.tls_directory / "ca.pem",
+            "cert-file": self.tls_directory / "cert.pem",
+            "key-file": self.tls_directory / "key.pem",
+            "client-cert-auth": "true",
+        }
+
+    @contextlib.contextmanager
+    def keep_running(self):
+        argv = ["etcd", *(f"--{name}={value}" for name, value in self._flags.items())]
+        with subprocess.Popen(argv, stderr=subprocess.DEVNULL) as process:
+            try:
+                yield
+            finally:
+                process.kill()
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_fleet_recovers_from_a_restored_cluster(create_cluster, tmp_path, disk):
+    etcd = EtcdServer(tmp_path)
+    settings = {"clusters": {"default": [etcd.address]}, "tls_directory": str(etcd.tls_directory)}
+    with etcd.keep_running():
+        cluster = create_cluster(2, catalog="etcd", etcd=settings)
+        assert cluster.get_processes("catalog") == []
+        (tenant,) = cluster.create_tenants("db-0")
+    shutil.copytree(etcd.data_directory, tmp_path / "old")
+    with etcd.keep_running():
+        cluster.run_json("move", tenant, "--to", "db-1")
+    shutil.rmtree(etcd.data_directory)
+    if disk == "old":
+        shutil.copytree(tmp_path / "old", etcd.data_directory)
+    with etcd.keep_running():
+        admin = cluster.create_admin_client()
+        wait_until(
+            lambda: admin.send_request("GET", "/v1/region")["moves_paused_reason"],
+            "the catalog has been rebuilt",
+        )
+        assert cluster.get_tenants()[tenant]["server"] == "db-1"
+        cluster.run_json("region", "resume")
+        cluster.run_json("drain", "db-1")
+        cluster.assert_seeded_rows([tenant])
