@@ -157,7 +157,7 @@ class StandinDriver:
         await self._get_export(move).copy_until_caught_up(move, report_progress)
 
     async def freeze(self, move: MoveSpec) -> FreezePoint:
-        return await self._get_export(move).freeze()
+        return self._get_export(move).freeze()
 
     async def unfreeze(self, move: MoveSpec) -> None:
         self._release_requests(move.source_copy)

@@ -34,6 +34,10 @@ _MAX_SLOWDOWN_PER_ROUND = 8
 _MAX_WRITE_INTERVAL_SECONDS = 0.5
 
 
+def _build_divergence_error(lsn: int) -> RefusedError:
+    return RefusedError(f"the import has lsn={lsn}, which the source never had or has lost")
+
+
 class CopyExport:
     """One copy's transfer. It holds no data of its own.
 
@@ -75,8 +79,6 @@ class CopyExport:
                 )
                 raise
             if self._is_nearly_caught_up():
-                # Right after a group commit, a freeze waits for only one more instead of two.
-                await write_state.wait_for_writes()
                 return
             lag_ratio, lag_bytes = (
                 write_state.written_bytes / max(1, lag_bytes),
@@ -97,13 +99,22 @@ class CopyExport:
             interval_seconds = min(factor * observed_interval_seconds, _MAX_WRITE_INTERVAL_SECONDS)
             self._write_state.write_interval_seconds = interval_seconds
 
-    async def freeze(self) -> FreezePoint:
+    def freeze(self) -> FreezePoint:
+        """Return the state after the writes in the log, which commit while the target prepares.
+
+        The handoff record follows them in the log, so it commits only if they do.
+        """
         copy, write_state = self._copy, self._write_state
         write_state.freeze(holds_reads=False)
-        await write_state.wait_for_writes()
         if self._target_lsn < copy.base_lsn:
             raise UnavailableError(f"the changes after lsn={self._target_lsn} have been flushed")
-        return build_freeze_point(copy.summary, list(copy.iterate_changes(self._target_lsn)))
+        uncommitted = write_state.uncommitted_changes
+        summary = copy.summary.add_changes(uncommitted)
+        if self._target_lsn > summary.lsn:
+            raise _build_divergence_error(self._target_lsn)
+        changes = list(copy.iterate_changes(self._target_lsn))
+        changes += (change for change in uncommitted if change.lsn > copy.summary.lsn)
+        return build_freeze_point(summary, changes)
 
     async def _flush_backlog(self, strategy: Strategy) -> None:
         """Move changes into files if they are many, or if a dump should skip overwritten rows.
@@ -171,9 +182,7 @@ class CopyExport:
         target = move.target
         changes = next(split_change_batches(self._copy.iterate_changes(self._target_lsn)))
         if changes[0].previous_lsn != self._target_lsn:
-            raise RefusedError(
-                f"the import has lsn={self._target_lsn}, which the source never had or has lost"
-            )
+            raise _build_divergence_error(self._target_lsn)
         request = ImportChanges(
             move.target_copy, changes, server=target.name, incarnation=target.incarnation
         )

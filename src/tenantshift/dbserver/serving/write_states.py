@@ -1,6 +1,7 @@
 """The primary's volatile state for each copy: uncommitted writes, the freeze and the load."""
 
 import asyncio
+from collections import deque
 from random import Random
 
 from msgspec import Struct
@@ -34,6 +35,7 @@ class CopyWriteState:
     def __init__(self, observed_since: float, first_lsn_step: int) -> None:
         self.lsn_step = first_lsn_step  # of the next write
         self.uncommitted_writes: dict[tuple[str, bytes], UncommittedWrite] = {}
+        self.uncommitted_changes: deque[RowChange] = deque()  # in log order
         self.uncommitted_tables: set[str] = set()
         self.last_write: UncommittedWrite | None = None  # None once all writes have committed
         self.unfrozen: asyncio.Event | None = None  # None unless writes are frozen
@@ -46,6 +48,7 @@ class CopyWriteState:
 
     def add_write(self, change: RowChange, write: UncommittedWrite) -> None:
         self.last_write = self.uncommitted_writes[change.table, change.key] = write
+        self.uncommitted_changes.append(change)
         if change.creates_table:
             self.uncommitted_tables.add(change.table)
         self.lsn_step = 1
@@ -55,16 +58,12 @@ class CopyWriteState:
 
     def remove_write(self, change: RowChange) -> None:
         """Call this in log order, once the outcome of the commit is known."""
+        self.uncommitted_changes.popleft()
         self.uncommitted_tables.discard(change.table)
         if self.uncommitted_writes[change.table, change.key].lsn == change.lsn:
             del self.uncommitted_writes[change.table, change.key]
         if not self.uncommitted_writes:
             self.last_write = None
-
-    async def wait_for_writes(self) -> None:
-        """Return once the writes that are in the log now have committed."""
-        if self.last_write:
-            await asyncio.shield(self.last_write.committed)
 
     def freeze(self, *, holds_reads: bool) -> None:
         self.unfrozen = self.unfrozen or asyncio.Event()
