@@ -147,7 +147,8 @@ class StorageEngine:
         has_writes = False
         for record in map(decode_log_record, records):
             if isinstance(record, RowWritten):
-                self._applier.apply_write(record)
+                if not self._applier.apply_write(record) and self._driver:
+                    self._driver.data_path.refuse_ignored_write(record)
                 has_writes = True
                 continue
             refusal = self._applier.apply_record(record)

@@ -8,6 +8,7 @@ from typing import NoReturn
 
 from msgspec import Struct
 
+from tenantshift.concurrency.tasks import discard_future
 from tenantshift.dbserver.serving.write_states import (
     CopyWriteState,
     CopyWriteStates,
@@ -39,6 +40,7 @@ _MAX_HOLD_SECONDS = 2.0
 
 class _PendingReply(Struct, gc=False):
     committed: asyncio.Future[None]
+    copy: CopyId
     write_state: CopyWriteState
     change: RowChange
     growth: Footprint | None
@@ -63,6 +65,7 @@ class DataPath:
         activate_copy: Callable[[CopyId, bytes], Awaitable[None]],
     ) -> None:
         self.write_states = CopyWriteStates(random)
+        self.activating_copies: set[CopyId] = set()  # their activation is in the log, uncommitted
         self._uncommitted_growth = Footprint()
         self._server = server
         self._store = store
@@ -111,11 +114,40 @@ class DataPath:
                 if result := await attempt(copy, self.write_states.get_state(copy.id), request):
                     return result
             elif request.token and self._store.ledger.state.get_role(copy_id) is CopyRole.PREPARED:
-                await _hold_request(self._activate_copy(copy_id, request.token), "an activation")
+                if result := await self._activate_and_write(copy_id, request):
+                    return result
             elif redirect := self._store.ledger.find_redirect(request.tenant, request.epoch):
                 return redirect
             else:
                 raise StaleEpochError(f"server {self._server} has no active copy {copy_id}")
+
+    async def _activate_and_write(self, copy_id: CopyId, request: RowRequest) -> RowResult | None:
+        """Append a write behind the activation, so that one commit can serve both.
+
+        A request whose answer depends on the row waits for the activation, and then starts over.
+        """
+        activation = asyncio.ensure_future(self._activate_copy(copy_id, request.token))
+        activation.add_done_callback(discard_future)
+        await asyncio.sleep(0)  # The activation appends its record.
+        is_blind_write = request.operation is RowOperation.PUT and not request.precondition
+        if is_blind_write and self._accepts_writes(copy_id):
+            copy, write_state = self._store.copies[copy_id], self.write_states.get_state(copy_id)
+            return await self._try_write(copy, write_state, request)
+        await _hold_request(activation, "an activation")
+        return None
+
+    def _accepts_writes(self, copy_id: CopyId) -> bool:
+        is_prepared = self._store.ledger.state.get_role(copy_id) is CopyRole.PREPARED
+        is_activating = is_prepared and copy_id in self.activating_copies
+        return self.find_active_copy(copy_id) is not None or is_activating
+
+    def refuse_ignored_write(self, record: RowWritten) -> None:
+        """Answer a write that committed without effect, as it does after a refused activation."""
+        error = UnavailableError(f"copy {record.copy} was not active at lsn={record.change.lsn}")
+        for pending in self._pending_replies:
+            is_match = pending.copy == record.copy and pending.change.lsn == record.change.lsn
+            if is_match and not pending.reply.done():
+                pending.reply.set_exception(error)
 
     async def _try_read(
         self, copy: TenantCopy, write_state: CopyWriteState, request: RowRequest
@@ -158,7 +190,7 @@ class DataPath:
         if write_state.unfrozen:
             await _hold_request(write_state.unfrozen.wait(), "a cutover")
             return None
-        if not self.find_active_copy(copy.id):
+        if not self._accepts_writes(copy.id):
             return None
         return await self._write_row(copy, write_state, loaded, request)
 
@@ -218,7 +250,7 @@ class DataPath:
         if not self._pending_replies:
             committed.add_done_callback(self._finish_writes)
         self._pending_replies.append(
-            _PendingReply(committed, write_state, change, growth, result, reply)
+            _PendingReply(committed, copy.id, write_state, change, growth, result, reply)
         )
         return reply
 
@@ -231,7 +263,7 @@ class DataPath:
             if pending.growth:
                 self._uncommitted_growth -= pending.growth
             error = pending.committed.exception()
-            if pending.reply.cancelled():
+            if pending.reply.done():
                 continue
             if error:
                 pending.reply.set_exception(error)

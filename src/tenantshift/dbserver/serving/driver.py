@@ -1,6 +1,7 @@
 """The stand-in server's implementation of `handoff.driver.Driver`."""
 
 import asyncio
+import contextlib
 import itertools
 from dataclasses import dataclass
 from random import Random
@@ -91,17 +92,31 @@ class StandinDriver:
         while True:
             self.data_path.require_open()
             try:
-                return await self._parts.log.append_record(record, may_use_reserve=True)
+                committed = self._parts.log.append_record(record, may_use_reserve=True)
+                if isinstance(decision.record, records.ImportActivated):
+                    self._observe_activation(decision.record)
+                return await committed
             except UnavailableError:
                 await asyncio.sleep(_APPEND_RETRY_SECONDS)
+
+    def _observe_activation(self, record: records.ImportActivated) -> None:
+        """Let writes follow an activation in the log, unless it will certainly be refused."""
+        with contextlib.suppress(RefusedError):
+            self.ledger.check_record(record)
+            self._write_states.start_observing(record.copy)
+            self.data_path.activating_copies.add(record.copy)
 
     def observe_decision(self, decision: Decision, refusal: RefusedError | None) -> None:
         """React to a decision of this generation as soon as it has been applied or refused."""
         if decision.sequence in self._refusals:
             self._refusals[decision.sequence] = refusal
         match record := decision.record:
-            case records.CreationFinished() | records.ImportActivated() if not refusal:
+            case records.CreationFinished() if not refusal:
                 self._write_states.start_observing(record.copy)
+            case records.ImportActivated():
+                self.data_path.activating_copies.discard(record.copy)
+                if self.ledger.state.get_role(record.copy) is not CopyRole.ACTIVE:
+                    self._write_states.remove_state(record.copy)
             case records.HandoffCommitted():
                 self._release_requests(record.move.source_copy)
             case records.DeletionStarted() if not refusal:

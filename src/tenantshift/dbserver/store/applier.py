@@ -27,9 +27,13 @@ class RecordApplier:
         self._files = files
         self._on_unseal = on_unseal
 
-    def apply_write(self, record: RowWritten) -> None:
-        if self._store.ledger.state.get_role(record.copy) is CopyRole.ACTIVE:
-            self._apply_change(record.copy, record.change)
+    def apply_write(self, record: RowWritten) -> bool:
+        """Return False if the write has no effect: its copy is not active, or not at its LSN."""
+        if self._store.ledger.state.get_role(record.copy) is not CopyRole.ACTIVE:
+            return False
+        is_next = self._store.copies[record.copy].summary.lsn == record.change.previous_lsn
+        self._apply_change(record.copy, record.change)
+        return is_next
 
     def apply_record(
         self, record: ChangesImported | FilesInstalled | Decision
