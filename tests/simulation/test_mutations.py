@@ -88,6 +88,7 @@ def skip_epoch_check(patch):
         return next((copy for copy in copies if copy.id.tenant == copy_id.tenant), None)
 
     patch(DataPath, "find_active_copy", find_any_copy)
+    patch(DataPath, "refuse_ignored_write", lambda *_: None)  # The log repeats the check.
 
 
 def omit_lsn_from_token(patch):

@@ -66,9 +66,10 @@ class Cutover:
                 await self._catch_up()
             frozen_at = self._get_time()
             if point := await self._freeze_and_prepare():
+                self._record_pause(frozen_at)  # A command may ask as soon as the record applies.
                 # No timeout: once this write has started, only its outcome may end the freeze.
                 await self._primary.commit(HandoffCommitted(self.move, point.lsn))
-                self._record_pause(frozen_at)  # A command may ask before the token is delivered.
+                self._record_pause(frozen_at)
                 with contextlib.suppress(*TRANSIENT_ERRORS):
                     await self.send_token()
                 self._record_pause(frozen_at)
@@ -130,6 +131,7 @@ class Cutover:
                     move.target_copy,
                     point,
                     hash_token(compute_token(server_key, move.target_copy, point.lsn)),
+                    self._primary.generation,
                     server=move.target.name,
                     incarnation=move.target.incarnation,
                 )

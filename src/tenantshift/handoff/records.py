@@ -193,15 +193,21 @@ class ImportPrepared(BaseRecord, frozen=True):
     copy: CopyId
     lsn: int
     token_hash: bytes
+    source_generation: int = 0
 
     def check(self, state: LedgerState) -> None:
-        _require_role(state, self.copy, *IMPORT_ROLES)
+        """An earlier primary's prepare may have writes that were lost with that primary."""
+        generation = _require_role(state, self.copy, *IMPORT_ROLES).source_generation
+        if self.source_generation < generation:
+            raise StaleEpochError(f"generation={generation} of the source has prepared {self.copy}")
 
     def apply(self, state: LedgerState) -> None:
         entry = state.copies[self.copy]
         if self.lsn >= entry.prepared_lsn:  # A delayed prepare must not invalidate the token.
             prepared = replace(entry, role=CopyRole.PREPARED, token_hash=self.token_hash)
-            state.put_copy(replace(prepared, prepared_lsn=self.lsn))
+            state.put_copy(
+                replace(prepared, prepared_lsn=self.lsn, source_generation=self.source_generation)
+            )
 
 
 class ImportActivated(BaseRecord, frozen=True):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from weakref import WeakValueDictionary
 
 from tenantshift.handoff import records
 from tenantshift.handoff.copies import CopyLifecycle
@@ -21,6 +22,7 @@ class Target:
     def __init__(self, primary: Primary, copies: CopyLifecycle) -> None:
         self._primary = primary
         self._copies = copies
+        self._prepare_locks: WeakValueDictionary[CopyId, asyncio.Lock] = WeakValueDictionary()
         self._running_activations: dict[records.ImportActivated, asyncio.Event] = {}
 
     async def start_import(self, command: StartImport) -> CopyStatus:
@@ -45,10 +47,14 @@ class Target:
 
     async def prepare_import(self, request: PrepareImport) -> int:
         copy, point, primary = request.copy, request.point, self._primary
-        record = records.ImportPrepared(copy, point.lsn, request.token_hash)
-        primary.driver.ledger.check_record(record)
-        await primary.driver.verify_import(copy, point)
-        await primary.commit(record)
+        record = records.ImportPrepared(
+            copy, point.lsn, request.token_hash, request.source_generation
+        )
+        # The check must see the previous prepare, because the verification applies changes.
+        async with self._prepare_locks.setdefault(copy, asyncio.Lock()):
+            primary.driver.ledger.check_record(record)
+            await primary.driver.verify_import(copy, point)
+            await primary.commit(record)
         entry = primary.state.copies.get(copy)
         return max(record.lsn, entry.prepared_lsn if entry else 0)
 

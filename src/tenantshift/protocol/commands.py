@@ -113,6 +113,7 @@ class PrepareImport(ServerRequest[int], frozen=True):
     copy: CopyId
     point: FreezePoint
     token_hash: bytes
+    source_generation: int = 0
 
 
 class ActivateImport(ServerRequest[CopyStatus], frozen=True):
@@ -246,6 +247,7 @@ class CopyEntry(Struct, frozen=True, omit_defaults=True):
     move: MoveSpec | None = None  # inbound until activation; outbound once retired
     token_hash: bytes = b""  # PREPARED only
     prepared_lsn: int = 0  # PREPARED only
+    source_generation: int = 0  # PREPARED only
     keep_data: bool = False  # DELETING only
     is_deferred: bool = False  # DELETING only: left to a conversion, unless the server is unsealed
 

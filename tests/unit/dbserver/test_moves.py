@@ -10,6 +10,8 @@ from tenantshift.dbserver.jobs import runner
 from tenantshift.dbserver.jobs.messages import ReadTables
 from tenantshift.dbserver.serving.imports import ImportChanges, ImportFiles, LoadTables
 from tenantshift.dbserver.store.files import FileManager
+from tenantshift.dbserver.store.log_records import decode_log_record
+from tenantshift.handoff import records
 from tenantshift.protocol import commands
 from tenantshift.protocol.commands import ExportState, FreezePoint
 from tenantshift.protocol.data import RowOperation, RowRequest
@@ -327,12 +329,56 @@ async def test_redirected_writes_share_the_activation_record(create_server, netw
     token = (await source.put_row("a", b"key", b"")).token
     writes = [target.put_row("a", key, b"", epoch=2, token=token) for key in (b"1", b"2")]
     await asyncio.sleep(0.01)
-    assert len(target.uncommitted) == 1
+    activation, *followers = (decode_log_record(record) for record, _ in target.uncommitted)
+    assert isinstance(activation.record, records.ImportActivated)
+    assert [follower.change.key for follower in followers] == [b"1", b"2"]
+    assert not any(write.done() for write in writes)
     target.release_commits()
     first, second = await asyncio.gather(*writes)
     changes = target.primary.engine.store.copies[CopyId(TENANT, 2)].changes
     assert [(c.previous_lsn, c.lsn) for c in changes] == [(0, first.lsn), (first.lsn, second.lsn)]
     await move
+
+
+async def test_write_behind_a_refused_activation_is_not_acknowledged(create_server, network):
+    source, target = await create_server(), await create_server()
+    await source.create_tenant()
+
+    async def drop_activation(request):
+        if isinstance(request, commands.ActivateImport):
+            raise UnavailableError("the token does not arrive")
+
+    network.intercept = drop_activation
+    token = (await move_tenant(source, target)).token
+    target.holds_commits = True
+    discard = target.send(commands.DiscardImport, MOVED_COPY, True, TIMEOUT_SECONDS)
+    await wait_until(lambda: target.uncommitted)
+    write = target.put_row("a", b"key", b"", epoch=2, token=token)
+    await wait_until(lambda: len(target.uncommitted) == 3)
+    target.release_commits()
+    with pytest.raises(UnavailableError, match="was not active"):
+        await write
+    await discard
+
+
+async def test_target_prepares_while_the_last_write_commits(create_server, network):
+    source, target = await create_server(), await create_server()
+    await source.create_tenant()
+    writes = []
+
+    async def hold_write(request):
+        if isinstance(request, ImportFiles) and not writes:
+            source.holds_commits = True
+            writes.append(source.put_row("a", b"key", b"last"))
+            await wait_until(lambda: source.uncommitted)
+
+    network.intercept = hold_write
+    move = asyncio.create_task(move_tenant(source, target))
+    await wait_until(lambda: len(source.uncommitted) == 2)
+    assert isinstance(decode_log_record(source.uncommitted[1][0]).record, records.HandoffCommitted)
+    source.release_commits()
+    assert (await writes[0]).epoch == 1
+    assert await target.get_value("a", b"key", epoch=2, token=(await move).token) == b"last"
 
 
 async def test_deletion_of_an_unfinished_import_is_sized_by_its_reservation(

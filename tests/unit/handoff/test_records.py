@@ -77,6 +77,10 @@ REFUSALS = {
         (IMPORT, PREPARE),
         replace(ACTIVATE, token=compute_token(b"key", MOVE.target_copy, 8)),
     ),
+    "prepare of a deposed primary": (
+        (IMPORT, replace(PREPARE, source_generation=2)),
+        replace(PREPARE, lsn=8, source_generation=1),
+    ),
     "handoff of a fenced copy": ((*EXPORT, FENCE), HANDOFF),
     "drop of a fenced copy": ((*EXPORT, FENCE), records.RetiredCopyDropped(MOVE.source_copy)),
     "seal with a fenced copy": ((*EXPORT, FENCE), SEAL),
