@@ -16,7 +16,7 @@ class Command(NamedTuple):
 GROUP_SUMMARIES = {
     "server": "Show, add, change or remove a server.",
     "tenant": "Create, list, show, pin or delete tenants.",
-    "region": "Pause or resume all moves in a region.",
+    "region": "Pause or resume all moves in a region, or limit them to windows.",
     "catalog": "Back up or restore the catalog.",
     "role": "Let a PostgreSQL role log in through PgBouncer.",
     "routes": "Export where each tenant is.",
@@ -61,6 +61,7 @@ COMMAND_SECTIONS = {
         Command("wait", "control:wait_for_workflow", "Wait for an operation or a move."),
         Command("region pause", "control:pause_region", "Start no more moves."),
         Command("region resume", "control:resume_region", "Start moves again."),
+        Command("region windows", "control:set_windows", "Show or set maintenance windows."),
     ],
     "Change the fleet": [
         Command("cordon", "servers:cordon_servers", "Stop placing tenants on servers."),

@@ -17,6 +17,7 @@ from tenantshift.orchestrator.poolers import PoolerMonitor
 from tenantshift.orchestrator.recovery.workflow import RecoveryWorkflow
 from tenantshift.orchestrator.routing import RoutingService
 from tenantshift.orchestrator.workflows.move import MoveWorkflow
+from tenantshift.orchestrator.workflows.pin_expiry import PinExpiryWorkflow
 from tenantshift.orchestrator.workflows.server import ServerWorkflow
 from tenantshift.orchestrator.workflows.tenant import CreationWorkflow, DeletionWorkflow
 from tenantshift.protocol.membership import Heartbeat
@@ -39,6 +40,7 @@ class Services:
         core.engine.register(MoveWorkflow(core))
         core.engine.register(CreationWorkflow(core))
         core.engine.register(DeletionWorkflow(core))
+        core.engine.register(PinExpiryWorkflow(core))
         core.engine.register(ServerWorkflow(core))
         core.engine.register(RecoveryWorkflow(core))
 

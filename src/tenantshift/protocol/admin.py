@@ -15,6 +15,7 @@ from tenantshift.protocol.errors import FailureCause
 from tenantshift.protocol.names import NAME_PATTERN
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import DriverName, MovePhase, ServerState, Strategy
+from tenantshift.protocol.windows import check_windows
 
 ACTOR_HEADER = "Tenantshift-Actor"
 ACCESS_HEADER = "Tenantshift-Access"  # in a response: `admin` or `read-only`
@@ -42,6 +43,8 @@ PositiveCount = Annotated[int, Meta(ge=1, le=2**53)]
 LoadWeight = Annotated[float, Meta(ge=0.001, le=1000)]
 PageSize = Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)]
 Cursor = Annotated[str, Meta(pattern=r"^[!-~]{1,256}$(?!\n)")]
+Timestamp = Annotated[datetime, Meta(tz=True)]
+Windows = Annotated[tuple[Annotated[str, Meta(max_length=200)], ...], Meta(max_length=32)]
 
 ControlAction = Literal["pause", "resume", "cancel"]
 
@@ -201,10 +204,14 @@ class TenantBatch(Input, frozen=True, kw_only=True):
 
 
 class TenantUpdate(Input, frozen=True, kw_only=True):
-    """Changes to a tenant's placement constraints. A null field keeps its value."""
+    """Changes to a tenant's placement constraints. A null `pinned` or `selector` keeps its value.
+
+    Both are removed at `pin_expires_at`, or never if that is null.
+    """
 
     pinned: bool | None = None
     selector: Labels | None = None
+    pin_expires_at: Timestamp | None = None
 
 
 class TenantDeletion(Input, frozen=True, kw_only=True):
@@ -247,6 +254,7 @@ class TenantView(View, frozen=True, kw_only=True):
     load: float = 0.0
     pinned: bool = False
     selector: dict[str, str] = {}
+    pin_expires_at: datetime | None = None
     move_id: str | None = None
     connection_url: str | None = None
     single_host_urls: list[str] = []  # one per PgBouncer, for drivers that accept only one host
@@ -359,7 +367,11 @@ class RebuildSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="rebui
     health_hook: Name | None = None
     set_labels: Labels = {}
     pause_after: PositiveCount | None = None
+    windows: Windows = ()  # replace the region's maintenance windows
     allow_downgrade: bool = False
+
+    def __post_init__(self) -> None:
+        check_windows(self.windows)
 
 
 class RebalanceSpec(Input, frozen=True, kw_only=True, tag_field="kind", tag="rebalance"):
@@ -430,6 +442,15 @@ class RegionUpdate(Input, frozen=True, kw_only=True):
     reason: Annotated[str, Meta(max_length=500)] = ""
 
 
+class WindowsUpdate(Input, frozen=True, kw_only=True):
+    """Each window is `[DAYS] HH:MM-HH:MM [ZONE]`. With none, moves start at any time."""
+
+    windows: Windows
+
+    def __post_init__(self) -> None:
+        check_windows(self.windows)
+
+
 class AppServerView(View, frozen=True, kw_only=True):
     """A subscriber of the route feed. `lag_seconds` is the age of its oldest unapplied change."""
 
@@ -454,6 +475,7 @@ class RegionView(View, frozen=True, kw_only=True):
     region: str
     moves_paused_reason: str | None = None
     recovery_reason: str | None = None
+    windows: tuple[str, ...] = ()
     write_pause: WritePauseView | None = None
     app_servers: list[AppServerView] = []
     recent_moves: list[MoveView] = []

@@ -12,7 +12,9 @@ from tenantshift.protocol.admin import (
     Name,
     PositiveCount,
     ServerSpec,
+    Timestamp,
     View,
+    Windows,
 )
 
 
@@ -34,6 +36,7 @@ class TenantBackup(Input, frozen=True, kw_only=True, omit_defaults=True):
     last_epoch: Count
     pinned: bool = False
     selector: Labels = field(default_factory=dict)
+    pin_expires_at: Timestamp | None = None
 
 
 class BackupQuery(Input, frozen=True, kw_only=True):
@@ -49,6 +52,7 @@ class BackupPage(Input, frozen=True, kw_only=True):
     servers: Annotated[list[ServerBackup], Meta(max_length=MAX_BATCH_SIZE)]
     tenants: Annotated[list[TenantBackup], Meta(max_length=MAX_BATCH_SIZE)]
     next_cursor: Name | None
+    windows: Windows = ()
 
 
 class AffectedTenant(View, frozen=True, kw_only=True):

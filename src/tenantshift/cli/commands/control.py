@@ -12,7 +12,7 @@ from tenantshift.cli.operation_parts import find_operation_parts, merge_parts, r
 from tenantshift.cli.parameters import IdArgument, TimeoutOption, WatchOption
 from tenantshift.cli.session import Session
 from tenantshift.protocol import admin
-from tenantshift.protocol.errors import NotFoundError, RefusedError
+from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, RefusedError
 from tenantshift.protocol.types import MovePhase
 
 MAX_SHOWN_QUEUED_MOVES = 20
@@ -134,6 +134,31 @@ def pause_region(
 def resume_region(session: Session) -> None:
     """Start moves again in every region, or only in --region."""
     _update_regions(session, admin.RegionUpdate(moves_paused=False), "Resumed")
+
+
+def set_windows(
+    session: Session,
+    windows: Annotated[list[str] | None, typer.Argument(metavar="WINDOW")] = None,
+    clear: Annotated[bool, typer.Option("--clear", help="Allow moves at any time.")] = False,
+) -> None:
+    """Show or replace the maintenance windows of every region, or only of --region.
+
+    A window is `[DAYS] HH:MM-HH:MM [ZONE]`, such as 'Mon-Fri 22:00-06:00 Europe/Berlin'. The
+    default is every day, in UTC. Outside the windows, only `move` starts a move.
+    """
+    if clear and windows:
+        raise InvalidRequestError(f"--clear excludes the windows {windows}")
+    update = admin.WindowsUpdate(windows=tuple(windows or ()))
+    views = session.fleet.call_regions(
+        lambda client: (
+            client.call("PUT", "/v1/region/windows", admin.RegionView, update)
+            if windows or clear
+            else client.get("/v1/region", admin.RegionView)
+        )
+    )
+    lines = [f"{name}: {'; '.join(view.windows) or 'any time'}" for name, view in views.items()]
+    session.print_result({name: view.windows for name, view in views.items()}, "\n".join(lines))
+    session.fleet.require_all_regions()
 
 
 def _update_regions(session: Session, update: admin.RegionUpdate, verb: str) -> None:

@@ -120,6 +120,13 @@ def rebuild_servers(
     pause_after: Annotated[
         int | None, typer.Option(metavar="N", min=1, help="Pause after N servers, as a canary.")
     ] = None,
+    window: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="'[DAYS] HH:MM-HH:MM [ZONE]'",
+            help="Start moves only then. Default: as `region windows` shows.",
+        ),
+    ] = None,
     allow_downgrade: AllowDowngradeOption = False,
     detach: DetachOption = False,
     dry_run: DryRunOption = False,
@@ -140,6 +147,7 @@ def rebuild_servers(
         health_hook=health_hook,
         set_labels=parse_labels(set_label),
         pause_after=pause_after,
+        windows=tuple(window or ()),
         allow_downgrade=allow_downgrade,
     )
     specs = {

@@ -1,8 +1,10 @@
 """Commands for the lifecycle of tenants."""
 
 import itertools
+import re
 import time
 from collections.abc import Iterator
+from datetime import UTC, datetime, timedelta
 from typing import Annotated
 
 import typer
@@ -27,6 +29,8 @@ from tenantshift.cli.session import Session
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import NotFoundError, RefusedError, UnavailableError, build_error
 from tenantshift.runtime.admin_client import AdminClient
+
+_SECONDS_BY_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
 
 
 def create_tenant(
@@ -89,6 +93,7 @@ def _print_tenant(session: Session, tenant: admin.TenantView) -> None:
         "Size": format_bytes(tenant.size_bytes),
         "Load": f"{tenant.load:,.1f} requests/s",
         "Pinned to": _format_pin(tenant),
+        "Pin expires": tenant.pin_expires_at and format_time(tenant.pin_expires_at),
         "Open move": tenant.move_id,
         "Connection URL": tenant.connection_url,
         "Single-host URLs": " ".join(urls) if len(urls := tenant.single_host_urls) > 1 else None,
@@ -155,11 +160,37 @@ def list_tenants(
     session.print_result(tenants, lambda: format_table(rows, "No tenants."))
 
 
-def pin_tenant(session: Session, name: TenantArgument, selector: SelectorOption = None) -> None:
+def _parse_expiry(text: str) -> datetime:
+    """A time without an offset is local."""
+    now = datetime.now(UTC)
+    try:
+        if match := re.fullmatch(r"(\d+(?:\.\d+)?)([smhd])", text):
+            return now + timedelta(seconds=float(match[1]) * _SECONDS_BY_UNIT[match[2]])
+        expiry = datetime.fromisoformat(text).astimezone(UTC)
+    except (ValueError, OverflowError):
+        raise typer.BadParameter(f"{text!r} is not a time like 2030-01-31T18:00 or 12h") from None
+    if expiry < now:
+        raise typer.BadParameter(f"{text!r} is in the past")
+    return expiry
+
+
+def pin_tenant(
+    session: Session,
+    name: TenantArgument,
+    selector: SelectorOption = None,
+    until: Annotated[
+        datetime | None,
+        typer.Option(
+            metavar="TIME",
+            parser=_parse_expiry,
+            help="Unpin then: an ISO 8601 time, or a duration such as 90m, 12h or 7d.",
+        ),
+    ] = None,
+) -> None:
     """Keep a tenant on its server, or with --selector on servers that have those labels."""
-    _update_tenant(
-        session, name, admin.TenantUpdate(pinned=not selector, selector=parse_labels(selector))
-    )
+    labels = parse_labels(selector)
+    update = admin.TenantUpdate(pinned=not labels, selector=labels, pin_expires_at=until)
+    _update_tenant(session, name, update)
 
 
 def unpin_tenant(session: Session, name: TenantArgument) -> None:

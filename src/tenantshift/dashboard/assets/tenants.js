@@ -98,6 +98,7 @@ export async function loadTenantDetails(region, name) {
       Size: formatUsage(tenant),
       Load: formatRate(tenant.load),
       "Pinned to": formatLabels(tenant.selector) || (tenant.pinned && tenant.server),
+      "Pin expires": tenant.pin_expires_at && formatTime(tenant.pin_expires_at),
       "Open move": tenant.move_id && createLink("show-move", region, tenant.move_id),
       "Connection URL": tenant.connection_url,
     }),

@@ -14,6 +14,7 @@ from tenantshift.orchestrator.admin.audit import run_audit
 from tenantshift.orchestrator.admin.moves import MoveAdmin
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.routing import RoutingService
+from tenantshift.orchestrator.windows import list_region_windows, write_region_windows
 from tenantshift.protocol import admin
 from tenantshift.protocol.problems import Problem
 
@@ -35,6 +36,7 @@ class RegionAdmin:
         view = admin.RegionView(
             region=self._core.settings.region,
             moves_paused_reason=self._core.fleet.region.moves_paused_reason,
+            windows=list_region_windows(self._core),
             recovery_reason=self._describe_recovery(),
             write_pause=_summarize_write_pauses(moves),
             app_servers=await self._routing.list_app_servers(),
@@ -55,6 +57,10 @@ class RegionAdmin:
             transaction.put(REGION, replace(region, moves_paused_reason=reason))
 
         await transact_unless_repeated(self._core.catalog, attempt, [REGION], write_pause)
+        return await self.get_region()
+
+    async def set_windows(self, body: admin.WindowsUpdate) -> admin.RegionView:
+        await write_region_windows(self._core, body.windows)
         return await self.get_region()
 
     async def run_audit(self) -> admin.AuditView:

@@ -6,6 +6,7 @@ from datetime import UTC, datetime
 
 from tenantshift.catalog.copy_history import HANDOFF_HISTORY
 from tenantshift.catalog.keys import PLACEMENTS
+from tenantshift.catalog.pins import find_pin_expiry
 from tenantshift.catalog.records import Placement
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.command_sender import get_recipient
@@ -93,5 +94,6 @@ def _build_view(
         load=usage.request_rate if usage else 0.0,
         pinned=placement.pinned,
         selector=placement.selector,
+        pin_expires_at=find_pin_expiry(core.catalog.mirror, name, placement),
         move_id=placement.workflow_id if placement.workflow_id in core.fleet.open_moves else None,
     )

@@ -8,19 +8,15 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.admission import AdmissionError, CreationRequest, admit_deletion
 from tenantshift.catalog.keys import CREATIONS, DELETIONS, PLACEMENTS, TENANT_INDEX
+from tenantshift.catalog.pins import get_pin_keys, write_pin
 from tenantshift.catalog.placements import (
     build_unknown_tenant_error,
-    read_placement,
-    write_placement,
 )
 from tenantshift.catalog.records import Placement
 from tenantshift.catalog.servers import (
     check_not_recovering,
     get_server_keys,
-    read_server,
-    write_server,
 )
-from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.admin.tenant_creation import TenantCreation
 from tenantshift.orchestrator.admin.tenant_views import build_tenant_views, list_live_copies
 from tenantshift.orchestrator.core import Core
@@ -74,9 +70,18 @@ class TenantAdmin:
         return admin.TenantBatchResult(tenants=views, errors=errors)
 
     async def update_tenant(self, name: str, update: admin.TenantUpdate) -> admin.TenantView:
+        expires_at = update.pin_expires_at.timestamp() if update.pin_expires_at else None
         while server := (await self._read_placement(name)).server:
-            write = partial(_write_constraints, tenant=name, server=server, update=update)
-            if await self._catalog.transact([PLACEMENTS[name], *get_server_keys(server)], write):
+            keys = get_pin_keys(name, server)
+            write = partial(
+                write_pin,
+                tenant=name,
+                server=server,
+                pinned=update.pinned,
+                selector=update.selector,
+                expires_at=expires_at,
+            )
+            if await self._catalog.transact(keys, write):
                 break
         return await self.get_tenant(name)
 
@@ -153,18 +158,3 @@ def _build_creation_request(spec: admin.TenantSpec) -> CreationRequest:
         owner=spec.owner,
         template=spec.template,
     )
-
-
-def _write_constraints(
-    transaction: RecordTransaction, tenant: str, server: str, update: admin.TenantUpdate
-) -> bool:
-    """Return False if the tenant has left `server`."""
-    placement = read_placement(transaction, tenant)
-    if placement.server != server:
-        return False
-    pinned = placement.pinned if update.pinned is None else update.pinned
-    selector = placement.selector if update.selector is None else update.selector
-    write_placement(transaction, tenant, replace(placement, pinned=pinned, selector=selector))
-    # The server learns the new version, and can then detect a catalog that has lost this change.
-    write_server(transaction, read_server(transaction, server).server)
-    return True

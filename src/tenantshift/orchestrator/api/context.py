@@ -4,7 +4,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 from tenantshift.catalog.store import Store
-from tenantshift.orchestrator.api.services import AdminServices
+from tenantshift.orchestrator.services import Services
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -12,4 +12,4 @@ class AdminContext:
     region: str
     region_urls: Mapping[str, Sequence[str]]  # orchestrator URLs of every region
     store: Store
-    get_services: Callable[[], AdminServices]  # raises `UnavailableError` between catalog sessions
+    get_services: Callable[[], Services]  # raises `UnavailableError` between catalog sessions

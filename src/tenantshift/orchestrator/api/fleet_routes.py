@@ -29,6 +29,12 @@ async def update_region(
     return await context.get_services().region_admin.update_region(body, query)
 
 
+@routes.add_route("PUT", "/v1/region/windows")
+async def set_region_windows(context: AdminContext, body: admin.WindowsUpdate) -> admin.RegionView:
+    """Replace this region's maintenance windows."""
+    return await context.get_services().region_admin.set_windows(body)
+
+
 @routes.add_route("GET", "/v1/audit")
 async def run_audit(context: AdminContext) -> admin.AuditView:
     """Compare the catalog with every server's disk."""

@@ -33,6 +33,7 @@ from tenantshift.orchestrator.operations.server_states import (
     claim_server,
     is_converting,
 )
+from tenantshift.orchestrator.windows import describe_window_wait
 from tenantshift.planner.balance import REFILL_POLICY
 from tenantshift.planner.campaign import Stage, list_servers, select_drains
 from tenantshift.planner.dispatch import Priority
@@ -145,7 +146,7 @@ class CampaignWorkflow(OperationWorkflow):
         filling = [servers[name] for name in list_servers(stages, Stage.FILLING)]
         failed_count = sum(not self._fleet.is_available(server) for server in filling)
         start_count = count_allowed_drains(record) - failed_count
-        if start_count <= 0:
+        if start_count <= 0 or describe_window_wait(context.core, record.spec):
             return False
         snapshot = await context.reader.take_snapshot(context.list_drivers(list(stages))[0])
         if record.allows_downgrade:

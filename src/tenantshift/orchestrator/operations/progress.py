@@ -147,6 +147,8 @@ class ProgressPublisher:
         if work.open_moves or any(queue.admitting for queue in work.queues):
             reasons = list(map(self._explain_open_move, work.open_moves))
             return reasons[0] if reasons and all(reasons) else None
+        if reason := self._context.scheduler.describe_window_wait(operation_id):
+            return reason
         # A queue behind the moves of other operations is waiting its turn, not blocked.
         is_region_idle = not self._core.fleet.open_moves
         return self._context.get_blocker(operation_id) or (limit if is_region_idle else None)

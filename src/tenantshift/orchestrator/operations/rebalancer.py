@@ -17,6 +17,7 @@ from tenantshift.orchestrator.operations.records import (
 )
 from tenantshift.orchestrator.operations.scheduler import MoveOptions
 from tenantshift.orchestrator.operations.snapshot import Snapshot
+from tenantshift.orchestrator.windows import describe_window_wait
 from tenantshift.planner.continuous import (
     has_file_pressure,
     list_imbalanced_servers,
@@ -93,7 +94,9 @@ class Rebalancer(OperationWorkflow):
             isinstance(record.spec, RebalanceSpec) and not record.state.is_final
             for record in self._context.operations.values()
         )
-        is_paused = self._fleet.region.moves_paused_reason is not None
+        is_paused = self._fleet.region.moves_paused_reason or describe_window_wait(
+            self._context.core, RebalanceSpec()
+        )
         is_seeding = any(map(_is_seeding, self._catalog.mirror.get_records(CREATIONS).values()))
         return self._context.is_scheduling() and not (is_rebalancing or is_paused or is_seeding)
 

@@ -34,6 +34,7 @@ from tenantshift.orchestrator.operations.records import (
     read_running_operation,
 )
 from tenantshift.orchestrator.poolers import find_pooler_hold
+from tenantshift.orchestrator.windows import describe_window_wait
 from tenantshift.planner.dispatch import MoveQueue, Priority, ServerSlots, SlotTable, dispatch_moves
 from tenantshift.planner.fleet import PlannedMove
 from tenantshift.protocol.admin import OperationState
@@ -178,7 +179,7 @@ class MoveScheduler:
         if reason := view.region.moves_paused_reason:
             return f"the region's moves are paused: {reason}"
         if not self._is_running(operation_id):
-            return "the operation is paused"
+            return self.describe_window_wait(operation_id) or "the operation is paused"
         return self.gates.explain_wait(source, target)
 
     async def run(self) -> None:
@@ -211,7 +212,12 @@ class MoveScheduler:
 
     def _is_running(self, operation_id: str) -> bool:
         record = self._operations.get(operation_id)
-        return record is not None and record.state is OperationState.RUNNING
+        is_running = record is not None and record.state is OperationState.RUNNING
+        return is_running and not self.describe_window_wait(operation_id)
+
+    def describe_window_wait(self, operation_id: str) -> str | None:
+        record = self._operations.get(operation_id)
+        return describe_window_wait(self._core, record.spec) if record else None
 
     def _count_slots(self, name: str) -> ServerSlots:
         counts = self._admitting_inbound[name], self._admitting_outbound[name]

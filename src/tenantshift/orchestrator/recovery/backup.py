@@ -11,6 +11,7 @@ from functools import partial
 from msgspec.structs import asdict, replace
 
 from tenantshift.catalog.keys import PLACEMENTS, REGION, REMOVED_SERVERS, SERVERS
+from tenantshift.catalog.pins import find_pin_expiry, write_pin_expiry
 from tenantshift.catalog.placements import (
     MAX_PLACEMENTS_PER_TRANSACTION,
     read_placement,
@@ -24,6 +25,7 @@ from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.recovery.detection import begin_recovery, restore_server_record
+from tenantshift.orchestrator.windows import list_region_windows, write_region_windows
 from tenantshift.protocol.admin import MAX_BATCH_SIZE, ServerSpec
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.recovery import BackupPage, ServerBackup, TenantBackup
@@ -39,8 +41,9 @@ async def read_backup_page(core: Core, after_tenant: str | None) -> BackupPage:
     core.fleet.check_catalog_complete()  # An incomplete backup could replace a complete one.
     return BackupPage(
         region=core.settings.region,
+        windows=() if after_tenant else list_region_windows(core),
         servers=[_export_server(server) for server in servers.values() if not server.is_lost],
-        tenants=[_export_tenant(name, placement) for name, placement in page.items()],
+        tenants=[_export_tenant(core, name, placement) for name, placement in page.items()],
         next_cursor=next(reversed(page)) if len(page) == MAX_BATCH_SIZE else None,
     )
 
@@ -51,6 +54,8 @@ async def restore_backup_page(core: Core, page: BackupPage) -> None:
             f"the backup is of region {page.region}, not {core.settings.region}"
         )
     identity, transact = core.generate_id("catalog"), core.catalog.transact
+    if page.windows and not list_region_windows(core):
+        await write_region_windows(core, page.windows)
     await gather_all(
         transact(
             get_lifecycle_keys(server.spec.name),
@@ -81,7 +86,7 @@ def _export_server(server: ServerRecord) -> ServerBackup:
     )
 
 
-def _export_tenant(name: str, placement: Placement) -> TenantBackup:
+def _export_tenant(core: Core, name: str, placement: Placement) -> TenantBackup:
     return TenantBackup(
         name=name,
         server=placement.server,
@@ -89,6 +94,7 @@ def _export_tenant(name: str, placement: Placement) -> TenantBackup:
         last_epoch=placement.last_epoch,
         pinned=placement.pinned,
         selector=placement.selector,
+        pin_expires_at=find_pin_expiry(core.catalog.mirror, name, placement),
     )
 
 
@@ -119,5 +125,7 @@ def _restore_tenants(
             begin_recovery(transaction, RECOVERY_REASON, new_identity)
         if restored.server and not (current.pinned or current.selector):
             restored = replace(restored, pinned=backup.pinned, selector=backup.selector)
+            if expires_at := backup.pin_expires_at:
+                write_pin_expiry(transaction, backup.name, restored, expires_at.timestamp())
         if restored != current:
             write_indexed_placement(transaction, backup.name, restored)
