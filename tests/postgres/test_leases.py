@@ -162,6 +162,7 @@ def test_expired_lease_only_delays_idle_clients_of_that_server(cluster, tenant):
     ):
         unaffected.execute("BEGIN")
         with pause_standby(cluster):
+            time.sleep(PRIMARY_LEASE_SECONDS)
             assert wait_for_problem(cluster, "pgbouncer_lease_expired")["server"] == "db-0"
             read = executor.submit(fetch_value, waiting, "SELECT 1")
             repeat_action(lambda: unaffected.execute("SELECT"), PRIMARY_LEASE_SECONDS)
