@@ -20,6 +20,8 @@ from tenantshift.planner.fleet import (
 )
 
 EXTRA_DRAIN_COUNT = 2
+REPLANNED_DRAINS_PER_SERVER = 2
+"""When no new drain will fill a converted server, this many running ones plan again."""
 
 
 class Stage(StrEnum):

@@ -7,11 +7,12 @@ from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import Protocol, TypeVar
 
-from tenantshift.planner.fleet import PlannedMove
+from tenantshift.planner.fleet import Alternatives, PlannedMove
 
 # A queue that has started nothing for this long gets one slot ahead of higher priorities.
 STARVATION_TIMEOUT_SECONDS = 30.0
 _MAX_COMPARED_TARGETS = 8
+_MAX_COMPARED_MOVES = 8
 
 
 class Priority(IntEnum):
@@ -50,6 +51,7 @@ class MoveQueue:
     def __init__(self, priority: Priority) -> None:
         self.priority = priority
         self.waiting_since = 0.0
+        self.alternatives = Alternatives()
         self._pairs: dict[str, dict[str, _PairQueue]] = {}
         self._move_count = 0
 
@@ -73,6 +75,10 @@ class MoveQueue:
             pair.total_cost += move.cost
             self._move_count += 1
 
+    def remove_moves(self) -> list[PlannedMove]:
+        moves, self._pairs, self._move_count = list(self), {}, 0
+        return moves
+
     def compute_total_cost(self) -> float:
         return sum(pair.total_cost for pairs in self._pairs.values() for pair in pairs.values())
 
@@ -89,12 +95,44 @@ class MoveQueue:
                     break
                 source_slots.free_outbound_count -= 1
                 slots[target].free_inbound_count -= 1
-                yield self._remove_first_move(source, target)
+                yield self._remove_move(source, target, 0)
 
-    def _remove_first_move(self, source: str, target: str) -> PlannedMove:
+    def take_redirected_moves(self, slots: SlotTable) -> Iterator[PlannedMove]:
+        """Like `take_moves`, but give idle `alternatives` the moves that wait for other targets."""
+        for source in list(self._pairs):
+            source_slots = slots[source]
+            for target in self.alternatives.allowances:
+                while (
+                    source_slots.free_outbound_count > 0
+                    and not source_slots.is_source_delayed
+                    and slots[target].free_inbound_count > 0
+                    and not slots[target].is_target_delayed
+                    and (move := self._remove_redirectable_move(source, target))
+                ):
+                    self.alternatives.allowances[target] -= move.demand
+                    source_slots.free_outbound_count -= 1
+                    slots[target].free_inbound_count -= 1
+                    yield move._replace(target=target)
+
+    def _remove_redirectable_move(self, source: str, new_target: str) -> PlannedMove | None:
+        """Take a costly move from the target that has the most work left."""
+        alternatives, pairs = self.alternatives, self._pairs.get(source, {})
+        allowance = alternatives.allowances[new_target]
+        for target in sorted(pairs, key=lambda name: -pairs[name].total_cost):
+            if new_target in alternatives.preferred or target not in alternatives.preferred:
+                moves = pairs[target].moves
+                # They are sorted by cost, so this samples all sizes.
+                for index in range(0, len(moves), len(moves) // _MAX_COMPARED_MOVES + 1):
+                    move = moves[index]
+                    if move.tenant not in alternatives.fixed and (allowance >= move.demand).all():
+                        return self._remove_move(source, target, index)
+        return None
+
+    def _remove_move(self, source: str, target: str, index: int) -> PlannedMove:
         pairs = self._pairs[source]
         pair = pairs[target] = pairs.pop(target)  # The other targets are now compared first.
-        move = pair.moves.popleft()
+        move = pair.moves[index]
+        del pair.moves[index]
         pair.total_cost -= move.cost
         self._move_count -= 1
         if not pair.moves:
@@ -144,6 +182,9 @@ def dispatch_moves(
             started.append((queue, move))
     for queue in ordered:
         started += [(queue, move) for move in queue.take_moves(slots)]
+    for queue in ordered:
+        if queue.alternatives.allowances:
+            started += [(queue, move) for move in queue.take_redirected_moves(slots)]
     for queue, _ in started:
         queue.waiting_since = now
     return started

@@ -1,18 +1,27 @@
 """Plans the moves that empty one server."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 
 import numpy as np
 
 from tenantshift.planner.assignment import Assignment
 from tenantshift.planner.balance import REFILL_POLICY
 from tenantshift.planner.bands import Bands
-from tenantshift.planner.campaign import Stage, Stages, describe_excluded_targets, list_servers
+from tenantshift.planner.campaign import (
+    Stage,
+    Stages,
+    count_withdrawn,
+    describe_excluded_targets,
+    list_servers,
+)
 from tenantshift.planner.fleet import (
     BYTES,
     FILES,
     MOVE_COST_WEIGHTS,
+    SOFT_LIMIT_FRACTION,
     TENANTS,
+    Alternatives,
     Constraints,
     Fleet,
     Floats,
@@ -30,6 +39,9 @@ _TENANTS_PER_STEP = 128
 _MAX_EVICTION_CANDIDATES = 8
 _MAX_LISTED_TENANTS = 5
 _UNDERFILLED_FRACTION = 0.9
+# All drains together may redirect this much of a server's mean usage to it.
+_ALLOWED_SHARE = 0.3
+_MAX_ALTERNATIVE_COUNT = 16
 # With more tenants than this, placing them one at a time is already even.
 _MAX_REFINED_MOVE_COUNT = 500
 _MAX_REFINEMENT_STEP_COUNT = 100
@@ -74,7 +86,11 @@ def plan_drain(
             is_retry = any(move.tenant in constraints.failed_targets for move in moves)
             if 0 < len(moves) <= _MAX_REFINED_MOVE_COUNT and not is_retry:
                 moves = yield from _refine_targets(fleet, moves, permanent, constraints, stages)
-            return Plan(moves, _describe_immovable_tenants(source, inventory, constraints))
+            plan = Plan(moves, _describe_immovable_tenants(source, inventory, constraints))
+            if stages and moves:  # A campaign's refill corrects what this does to the balance.
+                alternatives = _list_alternatives(fleet, moves, permanent, constraints, stages)
+                plan = replace(plan, alternatives=alternatives)
+            return plan
     name, demand = inventory.names[unplaced[0]], inventory.demand[unplaced[0]]
     evictions = yield from _plan_evictions(fleet, placer, name, demand, constraints)
     if evictions:
@@ -180,6 +196,29 @@ def _refine_targets(
     search = BalanceSearch(assignment, bands, targets, targets, step_count)
     yield from search.correct_servers(targets)
     return assignment.build_moves()
+
+
+def _list_alternatives(
+    fleet: Fleet,
+    moves: list[PlannedMove],
+    preferred: Mask,
+    constraints: Constraints,
+    stages: Stages,
+) -> Alternatives:
+    """Let the plan's faster targets take a bounded part of the slower ones' moves."""
+    projected = fleet.copy_with_usage(fleet.usage.copy())
+    projected.apply_moves(moves)
+    free = fleet.capacity * SOFT_LIMIT_FRACTION - projected.usage
+    shares = np.tile(_ALLOWED_SHARE * fleet.compute_scale(), (len(fleet.names), 1))
+    allowances = np.minimum(free, shares / max(count_withdrawn(stages), 1))
+    targets = fleet.build_mask(move.target for move in moves) & ~fleet.is_avoided
+    indexes = np.flatnonzero(targets & (allowances > 0).all(axis=1))
+    indexes = indexes[np.argsort(-free[indexes, FILES], kind="stable")[:_MAX_ALTERNATIVE_COUNT]]
+    return Alternatives(
+        {fleet.names[index]: allowances[index] for index in indexes},
+        set(fleet.list_names(preferred & targets)),
+        constraints.selectors.keys() | constraints.failed_targets.keys(),
+    )
 
 
 def _plan_evictions(

@@ -45,13 +45,13 @@ def estimate_campaign(
     max_unavailable: int,
     max_draining: int | None,
     timing: Timing,
-    on_moves_planned: Callable[[list[PlannedMove]], None],
+    on_move_started: Callable[[PlannedMove], object],
 ) -> CampaignEstimate:
     """Simulate rebuilding the servers named in `rebuilt`, in that order."""
     spares = _create_spare_servers(Fleet(servers), rebuilt, max_unavailable)
     max_draining = max_draining or choose_max_draining(max_unavailable, len(servers))
     empty = Inventory.from_columns([], [], [], [])
-    simulation = Simulation(Fleet([*servers, *spares]), constraints, timing, on_moves_planned)
+    simulation = Simulation(Fleet([*servers, *spares]), constraints, timing, on_move_started)
     run_planning(
         simulation.run_campaign(rebuilt, max_unavailable, max_draining),
         {**inventories, **{spare.name: empty for spare in spares}},

@@ -83,12 +83,26 @@ class PlannedMove(NamedTuple):
 
 
 @dataclass(frozen=True, slots=True)
+class Alternatives:
+    """Where a queued move may go instead, if its target has no free slot and another has one.
+
+    `allowances` is the demand that each server may still receive in this way. A move to a server in
+    `preferred` stays within that set. The tenants in `fixed` keep their targets.
+    """
+
+    allowances: dict[str, Floats] = field(default_factory=dict)
+    preferred: Collection[str] = ()
+    fixed: Collection[str] = ()
+
+
+@dataclass(frozen=True, slots=True)
 class Plan:
     """`blocked_reason` says why the goal is unmet after `moves`, if more planning cannot help."""
 
     moves: list[PlannedMove]
     blocked_reason: str | None = None
     is_delayed: bool = False  # the goal needs moves of tenants that cannot move yet
+    alternatives: Alternatives = field(default_factory=Alternatives)
 
 
 @dataclass(frozen=True, slots=True)

@@ -20,7 +20,8 @@ class InventoryModel:
     def apply_moves(self, moves: Iterable[PlannedMove]) -> None:
         """Record moves that were planned from inventories which `run` supplied."""
         for move in moves:
-            self._departures[move.source].add(move.tenant)
+            if self._arrivals[move.source].pop(move.tenant, None) is None:
+                self._departures[move.source].add(move.tenant)
             self._arrivals[move.target][move.tenant] = move
 
     def run(self, planning: Planning[Result]) -> Planning[Result]:

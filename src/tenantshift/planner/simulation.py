@@ -14,9 +14,11 @@ from tenantshift.planner.balance import (
     REFILL_POLICY,
     SMALL_ROUND_MOVE_COUNT,
     BalancePolicy,
+    CampaignServers,
     plan_balance,
 )
 from tenantshift.planner.campaign import (
+    REPLANNED_DRAINS_PER_SERVER,
     Stage,
     Stages,
     count_withdrawn,
@@ -25,7 +27,7 @@ from tenantshift.planner.campaign import (
 )
 from tenantshift.planner.dispatch import MoveQueue, Priority, ServerSlots, dispatch_moves
 from tenantshift.planner.drain import plan_drain
-from tenantshift.planner.fleet import Constraints, Fleet, PlannedMove
+from tenantshift.planner.fleet import Constraints, Fleet, Plan, PlannedMove
 from tenantshift.planner.inventory_model import InventoryModel
 from tenantshift.planner.steps import Planning
 
@@ -42,6 +44,7 @@ class Timing:
     move_files_per_second: float = 5_000.0
     move_bytes_per_second: float = 200e6
     server_files_per_second: float = 15_000.0
+    source_files_per_second: float | None = None  # None: `server_files_per_second`
     fleet_files_per_second: float = inf
     conversion_seconds: float = 2.0
 
@@ -66,7 +69,8 @@ class _Job(MoveQueue):
     """The moves of one planning round. `source` is set for a drain."""
 
     def __init__(self, source: str | None) -> None:
-        super().__init__(Priority.DRAIN)
+        super().__init__(Priority.DRAIN if source else Priority.REBALANCE)
+        self.planned_targets: dict[str, str] = {}  # by tenant
         self.source = source
         self.running_count = 0
 
@@ -79,13 +83,13 @@ class Simulation:
         fleet: Fleet,
         constraints: Constraints,
         timing: Timing,
-        on_moves_planned: Callable[[list[PlannedMove]], None] = lambda _: None,
+        on_move_started: Callable[[PlannedMove], object] = lambda _: None,
     ) -> None:
         self.outcome = Outcome()
         self._fleet = fleet
         self._constraints = constraints
         self._timing = timing
-        self._on_moves_planned = on_moves_planned
+        self._on_move_started = on_move_started
         self._model = InventoryModel()
         self._slots = {
             server.name: ServerSlots(
@@ -94,6 +98,7 @@ class Simulation:
             for server in fleet.servers
         }
         self._jobs: list[_Job] = []
+        self._is_stalled = False
         self._running: list[tuple[float, int, str, _Job, PlannedMove]] = []
         self._sequence = itertools.count()
         self._busy_until: dict[str | None, float] = {}  # by server; None is a shared disk
@@ -114,10 +119,11 @@ class Simulation:
         constraints, round_count = self._constraints, 0
         while round_count < MAX_SMALL_ROUNDS:
             planning = plan_balance(self._fleet, policy, constraints, targets)
-            if not (moves := (yield from self._model.run(planning)).moves):
+            plan = yield from self._model.run(planning)
+            if not (moves := plan.moves):
                 break
             round_count += len(moves) < SMALL_ROUND_MOVE_COUNT
-            self._start_job(None, moves)
+            self._start_job(None, plan)
             yield from self._run_moves(inf)
             moved = {move.tenant for move in moves}
             constraints = replace(constraints, cooling_down=constraints.cooling_down | moved)
@@ -129,7 +135,8 @@ class Simulation:
         stages = dict.fromkeys(servers, Stage.PENDING)
         conversion_deadlines: dict[str, float] = {}
         unplanned: list[str] = []
-        while True:
+        converted: list[str] = []
+        while not self._is_stalled:
             selection = select_drains(
                 self._fleet,
                 stages,
@@ -138,20 +145,27 @@ class Simulation:
             )
             stages |= dict.fromkeys(selection.servers, Stage.DRAINING)
             self._fleet.is_active &= ~self._fleet.build_mask(selection.servers)
+            idle = (
+                [] if list_servers(stages, Stage.PENDING) else converted[len(selection.servers) :]
+            )
+            unplanned += self._end_longest_drain_plans(REPLANNED_DRAINS_PER_SERVER * len(idle))
             for server in unplanned + selection.servers:
                 if (yield from self._continue_drain(server, stages)):
                     stages[server] = Stage.CONVERTING
                     running = sorted(conversion_deadlines.values(), reverse=True)
                     start = max([self.outcome.duration_seconds, *running[max_unavailable - 1 :]])
                     conversion_deadlines[server] = start + self._timing.conversion_seconds
+            if idle and count_withdrawn(stages):
+                yield from self._start_early_refill(idle, stages)
             if not (self._jobs or conversion_deadlines):
                 break
             yield from self._run_moves(min(conversion_deadlines.values(), default=inf))
-            for server, deadline in list(conversion_deadlines.items()):
-                if deadline <= self.outcome.duration_seconds:
-                    del conversion_deadlines[server]
-                    stages[server] = Stage.DONE
-                    self._fleet.is_active[self._fleet.indexes[server]] = True
+            now = self.outcome.duration_seconds
+            converted = [name for name, time in conversion_deadlines.items() if time <= now]
+            for server in converted:
+                del conversion_deadlines[server]
+                stages[server] = Stage.DONE
+                self._fleet.is_active[self._fleet.indexes[server]] = True
             planned = {job.source for job in self._jobs}
             unplanned = [
                 name for name in list_servers(stages, Stage.DRAINING) if name not in planned
@@ -168,20 +182,44 @@ class Simulation:
             plan_drain(self._fleet, server, self._constraints, stages)
         )
         if plan.moves:
-            self._start_job(server, plan.moves)
+            self._start_job(server, plan)
         elif plan.blocked_reason:
             self.outcome.blocked_reason = plan.blocked_reason
-        return not (plan.moves or plan.blocked_reason)
+        is_running = any(job.source == server for job in self._jobs)
+        return not (plan.blocked_reason or is_running)
 
-    def _start_job(self, source: str | None, moves: list[PlannedMove]) -> None:
-        self._on_moves_planned(moves)
+    def _end_longest_drain_plans(self, count: int) -> list[str]:
+        """Drop the queued moves of `count` drains, and return their sources."""
+        drains = [job for job in self._jobs if job.source and len(job)]
+        sources = []
+        for job in heapq.nlargest(count, drains, _Job.compute_total_cost):
+            moves = job.remove_moves()
+            self._apply_moves([m._replace(source=m.target, target=m.source) for m in moves])
+            sources.append(moves[0].source)
+            if not job.running_count:
+                self._jobs.remove(job)
+        return sources
+
+    def _start_early_refill(self, servers: list[str], stages: Stages) -> Planning[None]:
+        returning = list_servers(stages, Stage.DRAINING, Stage.CONVERTING)
+        campaign = CampaignServers(self._fleet.names, returning)
+        moving = {tenant for job in self._jobs for tenant in job.planned_targets}
+        constraints = replace(self._constraints, cooling_down=moving)
+        planning = plan_balance(self._fleet, REFILL_POLICY, constraints, servers, campaign)
+        if (plan := (yield from self._model.run(planning))).moves:
+            self._start_job(None, plan)
+
+    def _apply_moves(self, moves: Sequence[PlannedMove]) -> None:
         self._fleet.apply_moves(moves)
         self._model.apply_moves(moves)
-        self.outcome.move_count += len(moves)
-        self.outcome.file_count += sum(move.file_count for move in moves)
-        self.outcome.size_bytes += sum(move.size_bytes for move in moves)
-        self._jobs.append(_Job(source))
-        self._jobs[-1].add_moves(moves, self.outcome.duration_seconds)
+
+    def _start_job(self, source: str | None, plan: Plan) -> None:
+        self._apply_moves(plan.moves)
+        job = _Job(source)
+        job.add_moves(plan.moves, self.outcome.duration_seconds)
+        job.alternatives = plan.alternatives
+        job.planned_targets = {move.tenant: move.target for move in plan.moves}
+        self._jobs.append(job)
 
     def _run_moves(self, deadline: float) -> Planning[list[str]]:
         """Advance to `deadline` or to the end of a job. Return the job's source, if it has one."""
@@ -190,6 +228,11 @@ class Simulation:
                 yield ()
             for job, move in dispatch_moves(self._jobs, self._slots, self.outcome.duration_seconds):
                 self._start_move(job, move)
+            if not self._running and deadline == inf:
+                self.outcome.blocked_reason = "a server's move limit is 0"
+                self._jobs.clear()
+                self._is_stalled = True
+                break
             if not self._running or self._running[0][0] > deadline:
                 self._advance_clock(deadline, "conversion_seconds")
                 break
@@ -229,7 +272,13 @@ class Simulation:
         now, timing = self.outcome.duration_seconds, self._timing
         finish_time, rate_limit = now + timing.compute_move_seconds(move), ""
         for resource, rate, name in (
-            (move.source, timing.server_files_per_second, "server_files_per_second"),
+            (
+                move.source,
+                timing.source_files_per_second or timing.server_files_per_second,
+                "source_files_per_second"
+                if timing.source_files_per_second
+                else "server_files_per_second",
+            ),
             (move.target, timing.server_files_per_second, "server_files_per_second"),
             (None, timing.fleet_files_per_second, "fleet_files_per_second"),
         ):
@@ -237,5 +286,11 @@ class Simulation:
             self._busy_until[resource] = time
             if time > finish_time:
                 finish_time, rate_limit = time, name
+        if (planned_target := job.planned_targets[move.tenant]) != move.target:
+            self._apply_moves([move._replace(source=planned_target)])
+        self._on_move_started(move)
+        self.outcome.move_count += 1
+        self.outcome.file_count += move.file_count
+        self.outcome.size_bytes += move.size_bytes
         job.running_count += 1
         heapq.heappush(self._running, (finish_time, next(self._sequence), rate_limit, job, move))

@@ -1,5 +1,6 @@
 import asyncio
 import itertools
+from collections import Counter
 from unittest import mock
 
 import pytest
@@ -212,3 +213,11 @@ async def test_drains_overlap_although_one_server_is_sealed_at_a_time(region):
 async def test_no_extra_drain_starts_without_capacity_for_growth(region):
     await region.run_operation(CAMPAIGN, "blocked")
     assert (await region.get_server_fields("state")).count("draining") == 1
+
+
+@simulate_region([60, 60, 60, 60], file_count=5, max_inbound_moves=2)
+async def test_slow_target_receives_fewer_tenants_of_a_campaigns_drain(region):
+    region.members[1].max_sync_seconds = 0.3
+    await region.run_operation(RebuildSpec(servers=["db-0"]))
+    counts = Counter(move.target for move in await region.list_moves() if move.source == "db-0")
+    assert counts["db-1"] < min(counts["db-2"], counts["db-3"]) / 2

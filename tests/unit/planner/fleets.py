@@ -27,14 +27,15 @@ def simulate_operation(fleet, inventories, start, constraints=None):
     """Runs `start(simulation)`, which modifies `fleet`. Returns the moves and the outcome."""
     moves = []
 
-    def record_round(round_moves):
-        # The round's moves may start in any order, so its departures must not be counted on.
-        peak_usage = fleet.usage.copy()
-        for move in round_moves:
-            peak_usage[fleet.indexes[move.target]] += move.demand
-        assert (peak_usage <= fleet.capacity).all()
-        moves.extend(round_moves)
+    class CheckedSimulation(Simulation):
+        def _start_job(self, source, plan):
+            # The round's moves may start in any order, so its departures must not be counted on.
+            peak_usage = fleet.usage.copy()
+            for move in plan.moves:
+                peak_usage[fleet.indexes[move.target]] += move.demand
+            assert (peak_usage <= fleet.capacity).all()
+            super()._start_job(source, plan)
 
-    simulation = Simulation(fleet, constraints or Constraints(), Timing(), record_round)
+    simulation = CheckedSimulation(fleet, constraints or Constraints(), Timing(), moves.append)
     run_planning(start(simulation), inventories)
     return moves, simulation.outcome

@@ -1,5 +1,8 @@
 from collections import defaultdict
 
+import numpy as np
+import pytest
+
 from tenantshift.planner.dispatch import (
     STARVATION_TIMEOUT_SECONDS,
     MoveQueue,
@@ -7,7 +10,7 @@ from tenantshift.planner.dispatch import (
     ServerSlots,
     dispatch_moves,
 )
-from tenantshift.planner.fleet import PlannedMove
+from tenantshift.planner.fleet import Alternatives, PlannedMove
 
 
 def create_queue(priority, targets, file_counts=None):
@@ -44,3 +47,31 @@ def test_full_target_blocks_no_other_move():
 def test_longest_moves_start_first():
     queue = create_queue(Priority.DRAIN, "aabb", [10, 50_000, 20_000, 30])
     assert [move.file_count for move in start_moves([queue], 2)] == [50_000, 20_000]
+
+
+def create_redirectable_queue(allowed_file_count, preferred="", fixed=()):
+    queue = MoveQueue(Priority.DRAIN)
+    queue.add_moves([PlannedMove(f"t{index}", "source", "a", 0, 10, 0) for index in range(3)], 0)
+    allowances = {"b": np.array([0.0, allowed_file_count, 0, 100])}
+    queue.alternatives = Alternatives(allowances, preferred, fixed)
+    return queue
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_targets"),
+    [
+        ({"allowed_file_count": 100}, "bb"),
+        ({"allowed_file_count": 15}, "b"),
+        ({"allowed_file_count": 100, "preferred": "a"}, ""),
+        ({"allowed_file_count": 100, "preferred": "ab"}, "bb"),
+        ({"allowed_file_count": 100, "fixed": {"t0", "t1"}}, "b"),
+    ],
+)
+def test_idle_target_takes_the_moves_of_a_full_one(options, expected_targets):
+    moves = start_moves([create_redirectable_queue(**options)], 16, full_targets="a")
+    assert "".join(move.target for move in moves) == expected_targets
+
+
+def test_planned_target_with_a_free_slot_comes_first():
+    moves = start_moves([create_redirectable_queue(100)], 16)
+    assert [move.target for move in moves] == ["a", "a", "b"]

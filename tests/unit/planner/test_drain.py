@@ -157,3 +157,10 @@ def test_drain_reads_no_inventory_outside_the_selectors_of_its_tenants():
         while True:
             requested += planning.send({"source": inventories["source"]})
     assert requested == ["source"]
+
+
+def test_simulation_ends_if_no_move_can_start():
+    moves, outcome = drain_first_server(
+        create_server("a", [(0, 10)], max_outbound_moves=0), create_server("b")
+    )
+    assert (moves, outcome.blocked_reason) == ([], "a server's move limit is 0")

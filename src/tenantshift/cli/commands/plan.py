@@ -71,6 +71,9 @@ def plan_campaign(
     server_files_per_second: Annotated[
         float, _build_timing_option("Files that all moves of one server handle together.")
     ] = _DEFAULT_TIMING.server_files_per_second,
+    source_files_per_second: Annotated[
+        float | None, _build_timing_option("The same for its outbound moves, if that differs.")
+    ] = None,
     fleet_files_per_second: Annotated[
         float | None, _build_timing_option("The same for a region whose servers share one disk.")
     ] = None,
@@ -88,6 +91,7 @@ def plan_campaign(
         move_files_per_second=move_files_per_second,
         move_bytes_per_second=move_bytes_per_second,
         server_files_per_second=server_files_per_second,
+        source_files_per_second=source_files_per_second,
         fleet_files_per_second=fleet_files_per_second or math.inf,
         conversion_seconds=conversion_seconds,
     )
@@ -133,7 +137,7 @@ def _estimate_region(
         max_unavailable=max_unavailable,
         max_draining=max_draining,
         timing=timing,
-        on_moves_planned=csv.writer(move_rows).writerows if lists_moves else lambda _: None,
+        on_move_started=csv.writer(move_rows).writerow if lists_moves else lambda _: None,
     )
     return estimate, move_rows.getvalue()
 

@@ -137,6 +137,7 @@ class OperationContext:
         options = replace(options, write_rates=snapshot.write_rates)
         del snapshot  # It holds many inventories, and the wait can be long.
         with self.scheduler.enqueue_moves(plan.moves, options) as queue:
+            queue.alternatives = plan.alternatives
             await self.core.catalog.prefetch_records([PLACEMENTS[move.tenant] for move in queue])
             await self._wait_for_queue(queue, plan, targets)
         refusal = str(queue.last_refusal) if queue.last_refusal else None
@@ -162,6 +163,9 @@ class OperationContext:
             self.set_blocker(operation_id, subject, str(error))
             raise
         self.set_blocker(operation_id, subject, None)
+
+    def has_blocker(self, operation_id: str, subject: str) -> bool:
+        return subject in self._blockers.get(operation_id, {})
 
     def get_blocker(self, operation_id: str) -> str | None:
         return next(iter(self._blockers.get(operation_id, {}).values()), None)

@@ -13,7 +13,12 @@ from tenantshift.orchestrator.operations.records import OperationRecord
 from tenantshift.orchestrator.operations.scheduler import MoveOptions
 from tenantshift.orchestrator.operations.snapshot import Snapshot
 from tenantshift.planner.balance import REFILL_POLICY, CampaignServers, plan_balance
-from tenantshift.planner.campaign import Stage, count_withdrawn, list_servers
+from tenantshift.planner.campaign import (
+    REPLANNED_DRAINS_PER_SERVER,
+    Stage,
+    count_withdrawn,
+    list_servers,
+)
 from tenantshift.planner.dispatch import Priority
 from tenantshift.planner.fleet import Plan
 from tenantshift.planner.steps import Planning
@@ -45,27 +50,40 @@ class EarlyRefillWorkflow(OperationWorkflow):
         return super().is_open(record) and has_started_all and count_withdrawn(record.stages) > 0
 
     async def run_step(self, record: OperationRecord) -> None:
-        """Plan one round for each converted server that no drain fills."""
-        planned: set[str] = set()
+        """Offer each converted server to the running drains, then plan the rest of its share."""
+        handled: set[str] = set()
+        offered: list[str] = []
         async with asyncio.TaskGroup() as tasks:
             while True:
                 await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
-                if self._context.is_planning():
-                    continue
                 record = self._context.operations.get(record.id, record)
-                if servers := sorted(self._find_idle_servers(record) - planned):
-                    planned.update(servers)
-                    tasks.create_task(self._fill_servers(record, servers))
+                if self._is_planning(record):
+                    continue
+                if not offered:
+                    offered = sorted(self._find_idle_servers(record) - handled)
+                    handled.update(offered)
+                    count = REPLANNED_DRAINS_PER_SERVER * len(offered)
+                    if not offered or self._context.scheduler.end_longest_drain_plans(
+                        record.id, count
+                    ):
+                        continue
+                tasks.create_task(self._fill_servers(record, offered))
+                offered = []
+
+    def _is_planning(self, record: OperationRecord) -> bool:
+        """Whether a drain has yet to choose its targets."""
+        sources = {move.source for move in self._context.scheduler.list_queued_moves()}
+        unplanned = set(list_servers(record.stages, Stage.DRAINING)) - sources
+        return self._context.is_planning() or any(
+            count_unmoved_tenants(self._fleet, name) > 0
+            and not self._context.has_blocker(record.id, name)
+            for name in unplanned
+        )
 
     def _find_idle_servers(self, record: OperationRecord) -> set[str]:
-        """There are none while a drain has yet to choose its targets."""
-        queued = list(self._context.scheduler.list_queued_moves())
-        draining = set(list_servers(record.stages, Stage.DRAINING))
-        unplanned = draining - {move.source for move in queued}
-        if any(count_unmoved_tenants(self._fleet, name) > 0 for name in unplanned):
-            return set()
-        filling = set(list_servers(record.stages, Stage.FILLING)) - {move.target for move in queued}
-        return {name for name in filling if self._fleet.get_ledger(name).is_empty}
+        filling = list_servers(record.stages, Stage.FILLING)
+        empty = {name for name in filling if self._fleet.get_ledger(name).is_empty}
+        return empty - {move.target for move in self._context.scheduler.list_queued_moves()}
 
     async def _fill_servers(self, record: OperationRecord, servers: list[str]) -> None:
         context = self._context

@@ -6,6 +6,7 @@ transaction decides, and it also checks that the move's operation is still runni
 
 import asyncio
 import contextlib
+import heapq
 import itertools
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -167,6 +168,24 @@ class MoveScheduler:
                 cleanup.callback(self._plan_queues.pop, queue)
             self._update_queue(queue)
             yield queue
+
+    def end_longest_drain_plans(self, operation_id: str, count: int) -> bool:
+        """Make the advancing drains with the most queued work plan again, if there are any."""
+        view = self._core.fleet
+        sources = {
+            move.source
+            for move in view.open_moves.values()
+            if move.operation_id == operation_id and not view.describe_stall(move)
+        }
+        queues = [
+            queue
+            for queue in self._plan_queues
+            if (queue.options.operation_id, queue.priority) == (operation_id, Priority.DRAIN)
+            and any(move.source in sources for move in itertools.islice(queue, 1))
+        ]
+        for queue in heapq.nlargest(count, queues, OperationQueue.compute_total_cost):
+            queue.finished.set()
+        return bool(queues)
 
     def list_queued_moves(self) -> Iterator[PlannedMove]:
         for queue in self.queues:

@@ -114,7 +114,7 @@ async def preview_operation(context: OperationContext, spec: admin.OperationSpec
         if allows_downgrade(spec):
             snapshot.fleet.allow_downgrades()
         moves: list[PlannedMove] = []
-        simulation = Simulation(snapshot.fleet, snapshot.constraints, Timing(), moves.extend)
+        simulation = Simulation(snapshot.fleet, snapshot.constraints, Timing(), moves.append)
         own_servers = [name for name in servers if name in snapshot.fleet.indexes]
         await context.reader.run_planning(
             snapshot, _simulate(simulation, spec, own_servers, max_draining)
