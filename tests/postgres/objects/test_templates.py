@@ -115,3 +115,74 @@ def test_roles_can_trade_places_between_tenants(servers, versions):
     move_together(servers, pairs[2:], "dump")
     for pair in pairs:
         pair.assert_equal_on_source_version(versions)
+
+
+SIMILAR_SCHEMA = """
+-- server setup
+CREATE ROLE :tenant_owner;
+
+-- superuser setup
+GRANT CREATE ON DATABASE :database TO :tenant_owner;
+ALTER SCHEMA public OWNER TO :tenant_owner;
+SET ROLE :tenant_owner;
+CREATE EXTENSION citext;
+DO $$ BEGIN FOR n IN 1..40 LOOP
+    EXECUTE format('CREATE TABLE filler_%s (id serial PRIMARY KEY)', n);
+END LOOP; END $$;
+CREATE TABLE plan (id int PRIMARY KEY);
+CREATE FUNCTION get_one() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
+    ASSERT NOT (SELECT rolsuper FROM pg_roles WHERE rolname = current_user); RETURN 1; END $$;
+CREATE TYPE mood AS ENUM ('sad');
+CREATE TABLE account (id serial PRIMARY KEY, email citext, code int, mood mood);
+CREATE UNIQUE INDEX account_email ON account (email);
+COMMENT ON INDEX account_email IS 'for logins';
+CREATE TABLE task (id int GENERATED ALWAYS AS IDENTITY, account_id int REFERENCES account);
+CREATE VIEW ann AS SELECT id FROM account WHERE email IS NOT DISTINCT FROM 'ann';
+CREATE FUNCTION count_ann(minimum int DEFAULT 0) RETURNS int8 RETURN (SELECT count(*) FROM ann);
+CREATE TABLE event (day int PRIMARY KEY) PARTITION BY LIST (day);
+CREATE TABLE event_1 PARTITION OF event FOR VALUES IN (1);
+INSERT INTO account (email) VALUES ('ANN');
+GRANT SELECT ON ALL TABLES IN SCHEMA public TO tenant_owner;
+{}
+
+-- check
+SELECT count_ann();
+"""
+SCHEMA_VARIATIONS = [
+    "CREATE TABLE plugin (id serial PRIMARY KEY, account_id int REFERENCES account)",
+    "CREATE TABLE plugin (id int, total int GENERATED ALWAYS AS (id + get_one()) STORED)",
+    "ALTER TABLE account ADD note text",
+    "ALTER TYPE mood ADD VALUE 'fine'",
+    "DROP TABLE task; REVOKE ALL ON account FROM tenant_owner",
+    "DROP INDEX account_email; ALTER TABLE account ADD UNIQUE (code)",
+    "CREATE OR REPLACE FUNCTION count_ann(minimum int DEFAULT 0) RETURNS int8 RETURN 7",
+    "DROP TABLE event_1; CREATE TABLE event_2 PARTITION OF event FOR VALUES IN (2)",
+]
+
+
+def create_similar_pairs(servers, variations):
+    return [DatabasePair(servers, parse_case(SIMILAR_SCHEMA.format(text))) for text in variations]
+
+
+def test_similar_schemas_start_from_one_template(servers, versions):
+    pairs = create_similar_pairs(servers, ["", "", *SCHEMA_VARIATIONS])
+    template_oids = move_together(servers, pairs[:2], "dump")
+    assert set(move_together(servers, pairs[2:], "stream")) <= set(template_oids)
+    for pair in pairs[2:]:
+        pair.assert_equal_on_source_version(versions)
+
+
+def test_schema_is_restored_whole_if_its_patch_would_be_wrong(servers, versions):
+    """The text hides that a view depends on the changed function, and no patch drops a comment."""
+    operator = (
+        "CREATE FUNCTION negate(int) RETURNS int RETURN {};"
+        "CREATE OPERATOR ## (RIGHTARG = int, FUNCTION = negate); CREATE VIEW one AS SELECT ## -1;"
+    )
+    shared = operator.format("-$1") + "COMMENT ON SCHEMA public IS 'shared'"
+    pairs = create_similar_pairs(
+        servers, [shared, shared, shared.replace("-$1", "0 - $1"), operator.format("-$1")]
+    )
+    template_oids = move_together(servers, pairs[:2], "dump")
+    assert not set(move_together(servers, pairs[2:], "dump")) & set(template_oids)
+    for pair in pairs[2:]:
+        pair.assert_equal_on_source_version(versions)

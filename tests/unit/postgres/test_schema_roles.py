@@ -1,13 +1,13 @@
 import pytest
 
 from tenantshift.postgres.quoting import quote_identifier
-from tenantshift.postgres.schema.schema_roles import SchemaRole, normalize_script
+from tenantshift.postgres.schema.schema_roles import SchemaRole, create_normalizer
 
 
 def normalize_for_each_role(script):
     return {
-        normalize_script(
-            f"\n{script.format(quote_identifier(name))}\n".encode(), [SchemaRole(1, name)]
+        create_normalizer([SchemaRole(1, name)])(
+            f"\n{script.format(quote_identifier(name))}\n".encode()
         )
         for name in ("acme", "globex", 'Ana "A"')
     }

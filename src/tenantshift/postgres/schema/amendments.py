@@ -91,6 +91,11 @@ class Amendments(NamedTuple):
                 text = b"\n".join((b"", prefix, text, suffix))
         return text
 
+    def build_guard(self, entry: Entry) -> bytes:
+        """Return the statements that make the existing object of `entry` inactive."""
+        surroundings = self.surroundings.get(entry.address, ())
+        return b"".join(b"\n" + suffix for prefix, suffix in surroundings if not prefix)
+
 
 async def read_amendments(session: Session) -> Amendments:
     """`session` has the snapshot of the script."""

@@ -14,7 +14,7 @@ JOIN pg_attribute inherited ON (inherited.attrelid, inherited.attname) = (ancest
 WHERE inherited.attnotnull AND NOT own.attnotnull
 """
 _CORRECTIONS_QUERY = f"""
-SELECT 'DROP SCHEMA public' WHERE to_regnamespace('public') IS NULL
+SELECT 'DROP SCHEMA IF EXISTS public' WHERE to_regnamespace('public') IS NULL
 UNION ALL SELECT 'COMMENT ON SCHEMA public IS NULL' FROM pg_namespace
     WHERE nspname = 'public' AND obj_description(oid, 'pg_namespace') IS NULL
 -- pg_dump assumes that a renamed schema public gets the initial privileges again.

@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import zlib
+from collections.abc import Callable
 
 import msgspec
 from msgspec import Struct
@@ -13,21 +14,33 @@ from tenantshift.postgres.schema.features import read_required_features
 from tenantshift.postgres.schema.index_order import order_indexes, read_index_orders
 from tenantshift.postgres.schema.inventory import Inventory
 from tenantshift.postgres.schema.properties import DatabaseProperties
-from tenantshift.postgres.schema.schema_roles import SchemaRole, normalize_script
-from tenantshift.postgres.schema.script import has_storage_setting, split_entries
+from tenantshift.postgres.schema.schema_roles import SchemaRole, create_normalizer
+from tenantshift.postgres.schema.script import Entry, has_storage_setting, split_entries
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session
 
 _NEWER_PREAMBLE_LINE = b"SET transaction_timeout = 0;\nSET client_encoding"
 
 
+class RestoreEntry(Struct, frozen=True, array_like=True, gc=False):
+    digest: bytes  # the same for entries that differ only in their roles
+    script: bytes
+    guard: bytes  # the part of `script` that keeps the object's code from running
+
+
 class SchemaDefinition(Struct, frozen=True):
     """Until they have rows, databases with one `fingerprint` differ only in their roles."""
 
     fingerprint: str
-    compressed_script: bytes
+    compressed_entries: bytes
     compressed_inventory: bytes
     required_features: list[str]
+
+    def get_entries(self) -> list[RestoreEntry]:
+        """The first entry has the session's settings, and the last one ends every script."""
+        return msgspec.msgpack.decode(
+            zlib.decompress(self.compressed_entries), type=list[RestoreEntry]
+        )
 
     def get_inventory(self) -> Inventory:
         return msgspec.msgpack.decode(zlib.decompress(self.compressed_inventory), type=Inventory)
@@ -68,16 +81,29 @@ async def build_definition(
     encoding = session.info.encoding
     required_features = await read_required_features(session)
 
+    normalize = create_normalizer(roles)
+
     def hash_and_compress() -> SchemaDefinition:
-        entries = order_indexes(split_entries(script), index_orders)
-        complete_script = b"".join(map(amendments.amend_entry, entries)) + ending.encode(encoding)
-        contents = hash_inventory(inventory, properties)
-        contents += normalize_script(b"".join(entry.text for entry in entries), roles)
+        entries = [
+            RestoreEntry(
+                _hash_entry(entry, normalize),
+                amendments.amend_entry(entry),
+                amendments.build_guard(entry),
+            )
+            for entry in order_indexes(split_entries(script), index_orders)
+        ]
+        digests = [entry.digest for entry in entries]
+        entries.append(RestoreEntry(b"", ending.encode(encoding), b""))
+        contents = hash_inventory(inventory, properties) + b"".join(digests)
         return SchemaDefinition(
             hashlib.sha256(contents).hexdigest()[:32],
-            zlib.compress(complete_script, 1),
+            zlib.compress(msgspec.msgpack.encode(entries), 1),
             zlib.compress(msgspec.msgpack.encode(inventory), 1),
             required_features,
         )
 
     return await asyncio.to_thread(hash_and_compress)
+
+
+def _hash_entry(entry: Entry, normalize: Callable[[bytes], bytes]) -> bytes:
+    return hashlib.sha256(b"%d %s" % (entry.position, normalize(entry.text).strip())).digest()[:16]

@@ -28,4 +28,5 @@ def order_indexes(entries: list[Entry], orders: list[list[Address]]) -> list[Ent
     for order in orders:
         group = [positions[address] for address in order if address in positions]
         keys |= {position: (min(group), rank) for rank, position in enumerate(group)}
-    return [entries[i] for i in sorted(range(len(entries)), key=lambda i: keys.get(i, (i, 0)))]
+    ordered = sorted((*keys.get(index, (index, 0)), entry) for index, entry in enumerate(entries))
+    return [entry._replace(position=rank) if rank else entry for _, rank, entry in ordered]

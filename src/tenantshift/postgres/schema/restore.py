@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import math
 import re
-import zlib
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 
@@ -16,7 +15,7 @@ from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.schema.definition import SchemaDefinition
 from tenantshift.postgres.schema.inventory import find_different_object
 from tenantshift.postgres.schema.schema_roles import SchemaRole
-from tenantshift.postgres.schema.script import has_storage_setting, split_script
+from tenantshift.postgres.schema.script import STATEMENT_PREFIX, has_storage_setting, split_script
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session, SqlError
 from tenantshift.protocol.errors import FailureCause, RefusedError
@@ -30,22 +29,21 @@ TABLES_PER_SESSION = 48
 """Opening a session costs as much CPU time as creating more than ten tables."""
 UNDUMPED_CHANGE_FIX = "undo the change to that object, or create the object again"
 
-_PREFIX = rb"(?:\s|(?:--|\\)[^\n]*\n)*+"
-_SETTING = re.compile(_PREFIX + rb"(?:SET \w+ = |SELECT pg_catalog\.set_config)")
+_SETTING = re.compile(STATEMENT_PREFIX + rb"(?:SET \w+ = |SELECT pg_catalog\.set_config)")
 _NAME = rb'(?:"[^"]*"|[^\s"])++'
 _INDEX = re.compile(
-    _PREFIX
+    STATEMENT_PREFIX
     + rb"(?:CREATE (?:UNIQUE )?INDEX %s ON (%s) USING" % (_NAME, _NAME)
     + rb"|ALTER TABLE ONLY (%s)\s+ADD CONSTRAINT %s (?:PRIMARY KEY|UNIQUE|EXCLUDE))"
     % (_NAME, _NAME)
 )
-_TABLE = re.compile(_PREFIX + rb"CREATE (?:UNLOGGED )?TABLE ")
+_TABLE = re.compile(STATEMENT_PREFIX + rb"CREATE (?:UNLOGGED )?TABLE ")
 _TABLE_ADDITION = re.compile(
-    _PREFIX
+    STATEMENT_PREFIX
     + rb"(?:(?:CREATE|ALTER) SEQUENCE |COMMENT ON "
     + rb"|ALTER TABLE %s (?:OWNER TO|ALTER COLUMN %s ADD GENERATED) )" % (_NAME, _NAME)
 )
-_PATH_SETTING = re.compile(_PREFIX + rb"SET search_path = ('';)?")
+_PATH_SETTING = re.compile(STATEMENT_PREFIX + rb"SET search_path = ('';)?")
 
 Stage = list[list[int]]
 """For each table, the positions of its pieces."""
@@ -109,12 +107,13 @@ class SchemaRestorer:
         self._paced_session_slots = asyncio.Semaphore(PACED_SERVER_SESSION_COUNT)
 
     async def restore_schema(self, database: str, schema: SchemaDefinition) -> None:
-        pieces = await asyncio.to_thread(split_script, zlib.decompress(schema.compressed_script))
+        script = b"".join(entry.script for entry in schema.get_entries())
+        pieces = await asyncio.to_thread(split_script, script)
         start = 0
         for stage in [*await asyncio.to_thread(plan_parallel_stages, pieces), []]:
             end = stage[0][0] if stage else len(pieces)
             settings = filter(_SETTING.match, pieces[:start])
-            await self._run_script(database, [*settings, *pieces[start:end]])
+            await self.run_script(database, b"".join([*settings, *pieces[start:end]]))
             await self._run_stage(database, pieces, stage)
             start = end
 
@@ -139,7 +138,7 @@ class SchemaRestorer:
         session_count = min(math.ceil(len(stage) / TABLES_PER_SESSION), MAX_SESSION_COUNT)
         await gather_all(run_session() for _ in range(session_count))
 
-    async def _run_script(self, database: str, pieces: list[bytes]) -> None:
+    async def run_script(self, database: str, script: bytes) -> None:
         """Each statement commits separately: one transaction could fill the server's lock table."""
         await self._server.run_client_program(
             "psql",
@@ -149,5 +148,5 @@ class SchemaRestorer:
             "--set=ON_ERROR_STOP=1",
             "--command=SET session_replication_role = replica",
             "--file=-",
-            standard_input=b"".join(pieces),
+            standard_input=script,
         )

@@ -1,7 +1,8 @@
 """Treats the roles that a schema names as its parameters, so that tenants can share a template."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from functools import partial
 from typing import NamedTuple
 
 from tenantshift.postgres.quoting import quote_identifier
@@ -62,10 +63,10 @@ async def resolve_roles(server: PostgresServer, names: list[str]) -> list[Schema
     return [roles[name] for name in names]
 
 
-def normalize_script(script: bytes, roles: list[SchemaRole]) -> bytes:
-    """Replace `roles` with their positions, and remove pg_dump's comments and psql commands.
+def create_normalizer(roles: list[SchemaRole]) -> Callable[[bytes], bytes]:
+    """Return a function that replaces `roles` with their positions in a part of pg_dump's script.
 
-    Literals, expressions and function bodies stay as they are.
+    It removes comments and psql commands. Literals, expressions and function bodies stay the same.
     """
     labels = {quote_identifier(role.name).encode(): b"\0%d" % i for i, role in enumerate(roles)}
 
@@ -79,7 +80,7 @@ def normalize_script(script: bytes, roles: list[SchemaRole]) -> bytes:
             return token[0]
         return b"" if token.lastgroup == "comment" else _ROLE_LIST.sub(replace_role_list, token[0])
 
-    return _SCRIPT_TOKEN.sub(replace_token, script)
+    return partial(_SCRIPT_TOKEN.sub, replace_token)
 
 
 async def replace_roles(session: Session, new_oids: Mapping[int, int]) -> None:

@@ -10,8 +10,13 @@ Address = tuple[int, int]
 _PIECE = re.compile(
     rb"""(?:(?:--|\\)[^\n]*|'[^']*'|"[^"]*"|(\$\w*\$).*?\1|[^;'"$\\-]+|[^;])*;?""", re.DOTALL
 )
+STATEMENT_PREFIX = rb"(?:\s|(?:--|\\)[^\n]*\n)*+"
 _ENTRY_HEADER = re.compile(rb"(?:\s|--[^\n]*\n)*-- TOC entry \d+ \(class (\d+) OID (\d+)\)\n")
 _STORAGE_SETTING = re.compile(rb"""\nSET default_table(?:space|_access_method) = (?!'';|"heap";)""")
+_DEFAULT_STORAGE_SETTINGS = (
+    b"\nSET default_tablespace = '';",
+    b'\nSET default_table_access_method = "heap";',
+)
 # With `--quote-all-identifiers`, pg_dump does not recognize this comment as the default.
 _DEFAULT_COMMENT = b"""\nCOMMENT ON SCHEMA "public" IS 'standard public schema';"""
 
@@ -21,6 +26,7 @@ class Entry(NamedTuple):
 
     address: Address
     text: bytes
+    position: int = 0  # among the entries of its table whose order matters
 
 
 def has_storage_setting(script: bytes) -> bool:
@@ -35,9 +41,10 @@ def split_script(script: bytes) -> list[bytes]:
 def split_entries(script: bytes) -> list[Entry]:
     """`script` is the output of `pg_dump --verbose`."""
     groups: list[tuple[Address, list[bytes]]] = [((0, 0), [])]
+    omitted = _DEFAULT_COMMENT, *(() if has_storage_setting(script) else _DEFAULT_STORAGE_SETTINGS)
     for piece in split_script(script):
         if match := _ENTRY_HEADER.match(piece):
             groups.append(((int(match[1]), int(match[2])), []))
-        if not piece.endswith(_DEFAULT_COMMENT):
+        if not piece.endswith(omitted):
             groups[-1][1].append(piece)
     return [Entry(address, b"".join(pieces)) for address, pieces in groups]

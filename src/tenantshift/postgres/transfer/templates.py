@@ -1,4 +1,4 @@
-"""Creates an import's empty database, from a cached template if its schema has been seen before."""
+"""Creates an import's empty database, from a cached template if a similar schema is recent."""
 
 import asyncio
 import contextlib
@@ -7,13 +7,17 @@ import weakref
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import NamedTuple
+
+import structlog
 
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.databases import TEMPLATE_PREFIX
 from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.lifecycle import build_rename_statements
-from tenantshift.postgres.schema.definition import SchemaDefinition
+from tenantshift.postgres.schema.definition import RestoreEntry, SchemaDefinition
 from tenantshift.postgres.schema.features import read_features
+from tenantshift.postgres.schema.patch import MAX_PATCHED_FRACTION, PatchBase
 from tenantshift.postgres.schema.properties import DatabaseProperties
 from tenantshift.postgres.schema.restore import SchemaRestorer, verify_schema
 from tenantshift.postgres.schema.schema_roles import SchemaRole, replace_roles
@@ -36,11 +40,22 @@ SKIP_WAL_ZEROING = "SET wal_init_zero = off"
 """A copy fills a new WAL segment at once, so writing zeros first would only double its writes."""
 
 
+logger = structlog.get_logger()
+
+
+class _RecentSchema(NamedTuple):
+    creation_options: dict[str, str]
+    digests: set[bytes]
+
+
 @dataclass
 class _Template:
+    fingerprint: str
+    base: PatchBase
     role_oids: list[int]  # of the tenant that it was restored for
     inventory_hash: bytes | None  # None once another schema has had the same inventory
     spare: asyncio.Task[str | None] | None = None  # creates a copy for the next import
+    use_count: int = 0
 
     async def remove_spare(self) -> str | None:
         spare, self.spare = self.spare, None
@@ -68,6 +83,7 @@ class TemplateCache:
         self._ledger = ledger
         self._usage = usage
         self._templates: dict[str, _Template] = {}
+        self._recent_schemas: dict[str, _RecentSchema] = {}  # by their templates' names
         self._discarded_names: set[str] = set()
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._user_counts: Counter[str] = Counter()
@@ -88,43 +104,70 @@ class TemplateCache:
         with self._retain_template(name):
             if not await self._copy_template(database, name, step, roles):
                 return None
-            template = self._templates[name]
-            template.spare = template.spare or asyncio.create_task(self._create_spare(name, step))
         return name
 
     def check_prediction(self, name: str, schema: SchemaDefinition) -> bool:
-        is_correct = name == self._format_name(schema)
-        if not is_correct and name in self._templates:
-            self._templates[name].inventory_hash = None
-        return is_correct
+        template = self._templates.get(name)
+        if template and template.fingerprint != schema.fingerprint:
+            template.inventory_hash = None
+        return template is not None and template.fingerprint == schema.fingerprint
 
-    def _format_name(self, schema: SchemaDefinition) -> str:
-        return f"{TEMPLATE_PREFIX}{self._server.generation}_{schema.fingerprint}"
+    def _select_template(
+        self, properties: DatabaseProperties, schema: SchemaDefinition, entries: list[RestoreEntry]
+    ) -> str:
+        """Return the name for the nearest recent schema, or else for `schema` itself."""
+        recent = _RecentSchema(properties.creation_options, {entry.digest for entry in entries})
+        distances = {
+            name: len(other.digests ^ recent.digests)
+            for name, other in self._recent_schemas.items()
+            if other.creation_options == recent.creation_options
+        }
+        name = min(distances, key=distances.__getitem__, default="")
+        if not name or distances[name] > MAX_PATCHED_FRACTION * len(entries):
+            name = f"{TEMPLATE_PREFIX}{self._server.generation}_{schema.fingerprint}"
+            self._recent_schemas[name] = recent
+        return name
 
     async def create_database(
         self, database: str, step: BeginImport, roles: list[SchemaRole], schema: SchemaDefinition
     ) -> None:
-        """A copy of a template is not verified yet."""
-        name = self._format_name(schema)
+        """A copy of a template with the same schema is not verified yet."""
+        entries = schema.get_entries()
+        name = self._select_template(step.properties, schema, entries)
         with self._retain_template(name):
             async with self._locks.setdefault(name, asyncio.Lock()):
                 if name not in self._templates:
                     await self._restore_database(database, step.properties, schema, roles)
-                    if not await self._convert_to_template(database, name, step, roles):
-                        return
-            if await self._copy_template(database, name, step, roles):
-                return
-        await self._restore_database(database, step.properties, schema, roles)
+                    if not await self._convert_to_template(database, name, step, roles, schema):
+                        return None
+            template = self._templates[name]
+            if template.fingerprint == schema.fingerprint:
+                if await self._copy_template(database, name, step, roles):
+                    return None
+            elif (patch := await asyncio.to_thread(template.base.build_patch, entries)) and (
+                await self._copy_template(database, name, step, roles)
+            ):
+                try:
+                    await self._restorer.run_script(database, patch)
+                    return await self._verify_database(database, step.properties, schema, roles)
+                except RefusedError as error:
+                    logger.info("template_patch_failed", database=database, error=str(error))
+                    await self._usage.drop_database(database)
+        return await self._restore_database(database, step.properties, schema, roles)
 
     async def _copy_template(
         self, database: str, name: str, step: BeginImport, roles: list[SchemaRole]
     ) -> bool:
         """Return False if the template's roles cannot be replaced with `roles`."""
-        new_oids = self._templates[name].map_roles(roles)
+        template = self._templates[name]
+        new_oids = template.map_roles(roles)
         if new_oids is None:
             return False
-        if not await self._take_spare(self._templates[name], database):
+        if not await self._take_spare(template, database):
             await self._copy_database(database, name, step)
+        if template.use_count:
+            template.spare = template.spare or asyncio.create_task(self._create_spare(name, step))
+        template.use_count += 1
         if new_oids:
             with contextlib.closing(await self._server.open_session(database)) as session:
                 await replace_roles(session, new_oids)
@@ -193,6 +236,7 @@ class TemplateCache:
             if now - used_at < idle_seconds or self._user_counts[name]:
                 continue
             self._last_use_times.pop(name, None)
+            self._recent_schemas.pop(name, None)
             if template := self._templates.pop(name, None):
                 async with self._locks.setdefault(name, asyncio.Lock()):
                     if spare := await template.remove_spare():
@@ -234,12 +278,26 @@ class TemplateCache:
                     cause=FailureCause.TARGET,
                 ) from None
             raise
+        await self._verify_database(database, properties, schema, roles)
+
+    async def _verify_database(
+        self,
+        database: str,
+        properties: DatabaseProperties,
+        schema: SchemaDefinition,
+        roles: list[SchemaRole],
+    ) -> None:
         session = await self._server.open_session(database, properties.client_encoding)
         with contextlib.closing(session):
             await verify_schema(session, schema, roles)
 
     async def _convert_to_template(
-        self, database: str, name: str, step: BeginImport, roles: list[SchemaRole]
+        self,
+        database: str,
+        name: str,
+        step: BeginImport,
+        roles: list[SchemaRole],
+        schema: SchemaDefinition,
     ) -> bool:
         is_shared = name in self._last_use_times or self._user_counts[name] > 1
         if (
@@ -249,9 +307,17 @@ class TemplateCache:
             or not self._has_capacity(step)
         ):
             return False
+        entries = schema.get_entries()
+        base = await asyncio.to_thread(PatchBase, entries)
         with self._usage.count_pending_files(step.footprint):
             await Fence(self._server, database).terminate_sessions()
             await self._rename_database(database, name, template_name=name)
-            self._templates[name] = _Template([role.oid for role in roles], step.inventory_hash)
+            role_oids = [role.oid for role in roles]
+            self._templates[name] = _Template(
+                schema.fingerprint, base, role_oids, step.inventory_hash
+            )
+            self._recent_schemas[name] = _RecentSchema(
+                step.properties.creation_options, {entry.digest for entry in entries}
+            )
             await self._usage.measure_database(name)
         return True

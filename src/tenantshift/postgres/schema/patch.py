@@ -1,0 +1,121 @@
+"""Turns a copy of one schema into a similar one, with few statements.
+
+Each object whose entries differ is dropped, with whatever names it, and created from the entries of
+the new schema. Dependencies are read from the text, in which pg_dump qualifies every name. So the
+result must be verified: an unnoticed dependency leaves an object missing, or fails a statement.
+"""
+
+import re
+from collections import defaultdict
+from typing import NamedTuple
+
+from tenantshift.postgres.schema.definition import RestoreEntry
+from tenantshift.postgres.schema.script import STATEMENT_PREFIX, has_storage_setting, split_script
+
+MAX_PATCHED_FRACTION = 0.4
+"""Of the new schema's entries. A patch runs in one session, and a whole restore in several."""
+
+_IDENTIFIER = rb'(?:"[^"]*")++'
+_NAME = rb"%s\.%s" % (_IDENTIFIER, _IDENTIFIER)
+_NAMES = re.compile(_NAME)
+_STATEMENT_START = re.compile(
+    STATEMENT_PREFIX + rb"(?:SET search_path = [^\n]*;%s)?" % STATEMENT_PREFIX
+)
+_CREATION = re.compile(
+    rb"CREATE (?:UNLOGGED )?(TABLE|FOREIGN TABLE|VIEW|MATERIALIZED VIEW|SEQUENCE|TYPE|DOMAIN"
+    rb"|FUNCTION|PROCEDURE) (%s)" % _NAME
+)
+_ROUTINE_OWNER = re.compile(
+    STATEMENT_PREFIX + rb"ALTER (?:FUNCTION|PROCEDURE) (.*) OWNER TO %s;" % _IDENTIFIER, re.DOTALL
+)
+_INDEX = re.compile(
+    rb"CREATE (?:UNIQUE )?INDEX (?P<index>%s) ON (?:ONLY )?(?P<schema>%s)"
+    % (_IDENTIFIER, _IDENTIFIER)
+)
+_CONSTRAINT = re.compile(
+    rb"ALTER TABLE ONLY (?P<schema>%s)\.%s\s+ADD CONSTRAINT (?P<index>%s)" % ((_IDENTIFIER,) * 3)
+)
+# Dropping the other object of such a statement also drops this one.
+_ATTACHMENT = re.compile(rb"(?:^ALTER SEQUENCE|SEQUENCE NAME|ATTACH PARTITION) (%s)" % _NAME)
+
+
+class _Statement(NamedTuple):
+    entry: RestoreEntry
+    text: bytes  # from the entry's first statement
+    dependent_names: list[bytes]  # of the objects that do not outlive the entry's effect
+
+
+class PatchBase:
+    """The entries of a template, indexed by the names in them."""
+
+    def __init__(self, entries: list[RestoreEntry]) -> None:
+        self._statements = list(map(_parse_entry, entries[1:-1]))
+        self._has_storage_setting = any(has_storage_setting(entry.script) for entry in entries)
+        self._users = defaultdict[bytes, list[_Statement]](list)
+        self._droppable_names: dict[bytes, bytes] = {}  # An index stands for its table.
+        for statement in self._statements:
+            names = _NAMES.findall(statement.text)
+            for name in set(names):
+                self._users[name].append(statement)
+            if names and statement.dependent_names:
+                for name in statement.dependent_names:
+                    self._droppable_names.setdefault(name, names[0])
+
+    def build_patch(self, entries: list[RestoreEntry]) -> bytes | None:
+        """Return the script that turns a copy into `entries`, or None if a restore is better."""
+        new_digests = {entry.digest for entry in entries}
+        subjects = [
+            self._find_subject(s) for s in self._statements if s.entry.digest not in new_digests
+        ]
+        if None in subjects or self._has_storage_setting:
+            return None
+        dropped = self._find_dependents({name for name in subjects if name})
+        kept = [s.entry for s in self._statements if s.entry.digest not in dropped]
+        kept_digests = {entry.digest for entry in kept}
+        added = [entry.script for entry in entries[1:-1] if entry.digest not in kept_digests]
+        # An extension's script expects a schema without other objects.
+        if len(added) > MAX_PATCHED_FRACTION * len(entries) or any(
+            b"CREATE EXTENSION" in script or has_storage_setting(script) for script in added
+        ):
+            return None
+        guards = [statement.entry.guard for statement in self._statements]
+        drops = map(_build_drop, dropped.values())
+        return b"".join([entries[0].script, *guards, *drops, *added, entries[-1].script])
+
+    def _find_subject(self, statement: _Statement) -> bytes | None:
+        """Return the name of an object whose removal undoes `statement`."""
+        names = [*_ATTACHMENT.findall(statement.text), *_NAMES.findall(statement.text)]
+        return next(filter(None, map(self._droppable_names.get, names)), None)
+
+    def _find_dependents(self, names: set[bytes]) -> dict[bytes, _Statement]:
+        """Return, by digest, the statements whose effects end when `names` are dropped."""
+        dependents: dict[bytes, _Statement] = {}
+        remaining_names = sorted(names)
+        while remaining_names:
+            for statement in self._users.get(remaining_names.pop(), ()):
+                if statement.entry.digest not in dependents:
+                    dependents[statement.entry.digest] = statement
+                    remaining_names += statement.dependent_names
+        return dependents
+
+
+def _parse_entry(entry: RestoreEntry) -> _Statement:
+    start = _STATEMENT_START.match(entry.script)
+    text = entry.script[start.end() if start else 0 :]
+    if creation := _CREATION.match(text):
+        return _Statement(entry, text, [creation[2]])
+    if index := _INDEX.match(text) or _CONSTRAINT.match(text):
+        return _Statement(entry, text, [b"%s.%s" % (index["schema"], index["index"])])
+    return _Statement(entry, text, _ATTACHMENT.findall(text) if text.startswith(b"ALTER ") else [])
+
+
+def _build_drop(statement: _Statement) -> bytes:
+    """A routine's signature comes from a whole statement, never from the text of its body."""
+    creation = _CREATION.match(statement.text)
+    if creation is None:
+        return b""
+    kind, name = creation.groups()
+    if kind in (b"FUNCTION", b"PROCEDURE"):
+        owners = filter(None, map(_ROUTINE_OWNER.fullmatch, split_script(statement.text)))
+        name = next((owner[1] for owner in owners), name)
+    return b"\nDROP %s IF EXISTS %s CASCADE;" % (kind, name)
