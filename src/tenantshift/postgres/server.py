@@ -7,16 +7,27 @@ import weakref
 from collections.abc import AsyncIterator, Mapping
 from typing import Any
 
+import psycopg
 from psycopg.conninfo import make_conninfo
 
 from tenantshift.postgres.programs import find_client_program
-from tenantshift.postgres.session import SESSION_OPTIONS, Session, SqlError
+from tenantshift.postgres.session import SESSION_OPTIONS, Session, SessionLostError, SqlError
 from tenantshift.protocol.errors import NotPrimaryError
 from tenantshift.protocol.postgres import START_TIME_EXPRESSION
+from tenantshift.runtime.libpq import describe_error, open_connection
 
 APPLICATION_NAME = "tenantshift-agent"
 MAX_IDLE_SESSIONS = 4
 POLL_INTERVAL_SECONDS = 0.002
+DEFAULTS_MAX_AGE_SECONDS = 1.0
+
+# A setting of the agent's own role or database hides the server's, which a file may then have.
+_DEFAULTS_QUERY = """
+SELECT name, CASE WHEN source NOT IN ('database', 'user', 'database user') THEN setting
+    ELSE coalesce((SELECT setting FROM pg_catalog.pg_file_settings f
+                   WHERE lower(f.name) = lower(s.name) AND applied), boot_val) END
+FROM pg_catalog.pg_settings s WHERE context = 'user'
+"""
 
 
 class PostgresServer:
@@ -38,6 +49,8 @@ class PostgresServer:
         self._sessions: weakref.WeakSet[Session] = weakref.WeakSet()
         self._idle_sessions: list[Session] = []
         self._is_closed = False
+        self._default_settings: dict[str, str] = {}
+        self._defaults_expiry_time = 0.0
 
     def close(self) -> None:
         self._is_closed = True
@@ -106,6 +119,25 @@ class PostgresServer:
 
     async def fetch_column(self, query: str, *parameters: object) -> list[Any]:
         return [row[0] for row in await self.fetch_rows(query, *parameters)]
+
+    async def read_default_settings(self) -> dict[str, str]:
+        """Return the server-wide values of the settings that a client can change.
+
+        An agent's session cannot show them: its start-up options replace them, and they may come
+        from the server's command line. The result is at most `DEFAULTS_MAX_AGE_SECONDS` old.
+        """
+        now = asyncio.get_running_loop().time()
+        if now >= self._defaults_expiry_time:
+            try:
+                parameters = self._parameters | {"client_encoding": "UTF8"}
+                async with await open_connection(**parameters) as connection:
+                    cursor = await connection.execute(_DEFAULTS_QUERY)
+                    self._default_settings = dict(await cursor.fetchall())
+            except psycopg.Error as error:
+                cause = describe_error(error)
+                raise SessionLostError(f"cannot read PostgreSQL's settings: {cause}") from None
+            self._defaults_expiry_time = now + DEFAULTS_MAX_AGE_SECONDS
+        return self._default_settings
 
     async def terminate_backends(self, pids: list[int]) -> None:
         """Return once the processes have exited. A signalled backend can still commit."""

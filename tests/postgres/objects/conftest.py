@@ -18,10 +18,16 @@ def versions(request):
 
 
 @pytest.fixture(scope="module")
-def servers(versions, create_shared_cluster):
+def server_parameters():
+    return {}
+
+
+@pytest.fixture(scope="module")
+def servers(versions, server_parameters, create_shared_cluster):
     cluster = create_shared_cluster(
         servers=[{"name": name, "postgres_version": value} for name, value in versions.items()],
         server_defaults={"driver": "postgres"},
+        postgres={"parameters": server_parameters},
         orchestrator_count=1,
         app_server_count=1,
         pgbouncer={"shard_count": 1, "instance_count": 1},

@@ -53,6 +53,16 @@ INSERT INTO site (point) VALUES (st_point(-1, 1, 4326));
 SELECT count(*) FROM site WHERE st_transform(point, 990001) && st_makeenvelope(0,0,1e6,1e6,990001);
 SELECT count(*) FROM duplicate;
 """)
+SERVER_TIME_ZONE = parse_case("""
+-- setup
+CREATE FUNCTION get_date(timestamptz) RETURNS date LANGUAGE sql IMMUTABLE AS 'SELECT $1::date';
+CREATE TABLE sale (sold_at timestamptz);
+CREATE UNIQUE INDEX ON sale (get_date(sold_at));
+INSERT INTO sale VALUES ('2030-01-05 08:00');
+
+-- check
+INSERT INTO sale VALUES ('2030-01-05 20:00');
+""")
 FUNCTION_IN_SUPERUSER_TABLE = parse_case("""
 -- setup
 CREATE FUNCTION require_ordinary_role(value bytea) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$
@@ -78,6 +88,17 @@ INSERT INTO token VALUES ('abc');
 @pytest.fixture(scope="module")
 def versions():
     return dict.fromkeys((SOURCE, TARGET, REFERENCE), 18)
+
+
+@pytest.fixture(scope="module")
+def server_parameters():
+    return {"TimeZone": "Australia/Sydney"}
+
+
+def test_index_is_built_with_settings_from_server_command_line(servers):
+    pair = DatabasePair(servers, SERVER_TIME_ZONE)
+    pair.assert_move_succeeds("dump")
+    pair.assert_equal()
 
 
 @pytest.mark.parametrize("strategy", ["dump", "stream"])

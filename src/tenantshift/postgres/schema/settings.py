@@ -10,25 +10,20 @@ from collections.abc import Mapping
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.server import PostgresServer
 
-# The rows are in ascending order of precedence. The session's own values are the agent's, so the
-# server's defaults come from the configuration files.
-_SETTINGS_QUERY = r"""
-SELECT lower(name), value, pg_get_userbyid(datdba) FROM pg_database d, LATERAL (
-    SELECT 0, name, coalesce(
-        (SELECT setting FROM pg_file_settings f WHERE lower(f.name) = lower(s.name) AND applied
-         ORDER BY seqno DESC LIMIT 1), boot_val)
-    FROM pg_settings s WHERE name IN (
-        'search_path', 'standard_conforming_strings', 'quote_all_identifiers', 'DateStyle',
-        'extra_float_digits', 'IntervalStyle', 'TimeZone', 'bytea_output', 'lc_monetary',
-        'xmloption', 'array_nulls', 'transform_null_equals', 'row_security')
-    UNION ALL SELECT 1 + (setdatabase <> 0)::int + 2 * (setrole <> 0)::int,
-        split_part(item, '=', 1), substr(item, strpos(item, '=') + 1)
-    FROM pg_db_role_setting, unnest(setconfig) item
-    WHERE setdatabase IN (0, d.oid) AND setrole IN (0, datdba)
-) settings(precedence, name, value)
-WHERE datname = %s AND NOT EXISTS (
-    SELECT FROM pg_settings s WHERE lower(s.name) = lower(settings.name) AND context <> 'user')
-ORDER BY precedence
+_OVERRIDDEN_SETTINGS = (
+    *("search_path", "standard_conforming_strings", "quote_all_identifiers", "DateStyle"),
+    *("extra_float_digits", "IntervalStyle", "TimeZone", "bytea_output", "lc_monetary"),
+    *("xmloption", "array_nulls", "transform_null_equals", "row_security"),
+)
+# The items are in ascending order of precedence.
+_SETTINGS_QUERY = """
+SELECT pg_get_userbyid(datdba), ARRAY(
+    SELECT item FROM pg_db_role_setting, unnest(setconfig) item
+    WHERE setdatabase IN (0, d.oid) AND setrole IN (0, datdba) AND NOT EXISTS (
+        SELECT FROM pg_settings
+        WHERE lower(name) = lower(split_part(item, '=', 1)) AND context <> 'user')
+    ORDER BY setrole, setdatabase)
+FROM pg_database d WHERE datname = %s
 """
 _SESSION_CONTROL_SETTING = re.compile(
     r"role|session_authorization|client_\w+|application_name|synchronous_commit|\w+_timeout"
@@ -43,11 +38,13 @@ async def read_owner_settings(server: PostgresServer, database: str) -> dict[str
     Settings that control the session itself, such as timeouts and `role`, are left out. `"$user"`
     in `search_path` is replaced with the owner's name.
     """
-    rows = await server.fetch_rows(_SETTINGS_QUERY, database)
-    settings = {
-        name: value for name, value, _ in rows if not _SESSION_CONTROL_SETTING.fullmatch(name)
-    }
-    owner = quote_identifier(rows[0][2])
+    defaults = await server.read_default_settings()
+    ((owner_name, items),) = await server.fetch_rows(_SETTINGS_QUERY, database)
+    settings = {name.lower(): defaults[name] for name in _OVERRIDDEN_SETTINGS}
+    for name, _, value in (item.partition("=") for item in items):
+        if not _SESSION_CONTROL_SETTING.fullmatch(name.lower()):
+            settings[name.lower()] = value
+    owner = quote_identifier(owner_name)
     settings["search_path"] = _USER_SCHEMA.sub(lambda m: m[1] + owner, settings["search_path"])
     return settings
 
