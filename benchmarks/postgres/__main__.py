@@ -32,6 +32,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--separate-owners", action="store_true", help="give each tenant its own owner role"
     )
+    parser.add_argument(
+        "--differing-schemas", action="store_true", help="add plugin tables and a migration"
+    )
     parser.add_argument("--idle", action="store_true", help="send no writes, as for a peer")
     return parser.parse_args()
 
@@ -43,7 +46,9 @@ def set_fsync(servers: PostgresServers, is_enabled: bool) -> None:
         tenants.execute_statements(servers.get_conninfo(server), *statements)
 
 
-def create_databases(servers: PostgresServers, owners: dict[str, str]) -> dict[str, object]:
+def create_databases(
+    servers: PostgresServers, owners: dict[str, str], has_variations: bool
+) -> dict[str, object]:
     """Returns the contents of each database. Both servers then have no unwritten data."""
     source, target = servers.get_conninfo("source"), servers.get_conninfo("target")
     set_fsync(servers, False)
@@ -60,7 +65,11 @@ def create_databases(servers: PostgresServers, owners: dict[str, str]) -> dict[s
         tenants.execute_statements(source, creation)
         url = servers.get_conninfo("source", name)
         reassignment = f"REASSIGN OWNED BY {tenants.TEMPLATE} TO {owners[name]}"
-        statements = reassignment, *tenants.build_row_statements(), "ANALYZE"
+        tenants.execute_statements(url, reassignment)
+        variations = tenants.build_variation_statements(name, tenants.MIGRATED_TABLES)
+        if has_variations:
+            tenants.execute_statements(url, f"SET ROLE {owners[name]}", *variations)
+        statements = *tenants.build_row_statements(), "ANALYZE"
         tenants.execute_statements(url, *statements)
         return tenants.read_contents(url)[0]
 
@@ -100,7 +109,7 @@ def measure_drain(servers: PostgresServers, method: str, arguments: argparse.Nam
         name: f"{name}_owner" if arguments.separate_owners else tenants.SHARED_OWNER
         for name in names
     }
-    expected, conninfos = create_databases(servers, owners), {}
+    expected, conninfos = create_databases(servers, owners, arguments.differing_schemas), {}
     if method in STRATEGIES:
         servers.cluster.run_json("tenant", "adopt", "--server", "source")
     if method in STRATEGIES and not arguments.idle:

@@ -1,10 +1,15 @@
-"""The benchmark's databases: about 5,000 files each, with one schema and different rows."""
+"""The benchmark's databases: about 5,000 files each, with similar schemas and different rows."""
+
+import random
 
 import psycopg
 
 TABLE_COUNT = 600
 FILLED_TABLE_INTERVAL = 5
 LARGEST_ROW_COUNT = 20_000
+PLUGIN_COUNT = 40
+MAX_EXTRA_TABLE_COUNT = 10
+MIGRATED_TABLES = ["table_1", "table_12", "table_301"]
 TEMPLATE = "benchmark_schema"
 """A database, and the role that owns its objects."""
 SHARED_OWNER = "tenant_owner"
@@ -30,6 +35,25 @@ def build_schema_statements() -> list[str]:
         columns = ("parent_id", "owner_id, created_at", "name")[: 2 + index % 2]
         statements += [f"CREATE INDEX ON table_{index} ({column})" for column in columns]
     return [*statements, "RESET ROLE", f"REVOKE CREATE ON SCHEMA public FROM {TEMPLATE}"]
+
+
+def build_variation_statements(seed: str, table_names: list[str]) -> list[str]:
+    """Adds up to 10 tables of plugins, and to two schemas in three the latest migration."""
+    generator = random.Random(seed)
+    statements = []
+    for index in generator.sample(range(PLUGIN_COUNT), generator.randint(0, MAX_EXTRA_TABLE_COUNT)):
+        statements += [
+            f"CREATE TABLE plugin_{index} (id bigserial PRIMARY KEY, name text, settings jsonb)",
+            f"CREATE INDEX ON plugin_{index} (name)",
+        ]
+    if generator.random() < 2 / 3:
+        statements.append("CREATE TABLE archive_reason (id serial PRIMARY KEY, name text UNIQUE)")
+        for table in table_names:
+            statements += [
+                f"ALTER TABLE {table} ADD archive_reason_id int REFERENCES archive_reason",
+                f"CREATE INDEX ON {table} (archive_reason_id)",
+            ]
+    return statements
 
 
 def build_row_statements() -> list[str]:

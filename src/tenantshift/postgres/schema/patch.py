@@ -37,6 +37,8 @@ _CONSTRAINT = re.compile(
 )
 # Dropping the other object of such a statement also drops this one.
 _ATTACHMENT = re.compile(rb"(?:^ALTER SEQUENCE|SEQUENCE NAME|ATTACH PARTITION) (%s)" % _NAME)
+_TABLE_ATTACHMENT = re.compile(STATEMENT_PREFIX + rb"ALTER TABLE ONLY %s ATTACH " % _NAME)
+_INDEX_ATTACHMENT = re.compile(STATEMENT_PREFIX + rb"ALTER INDEX %s ATTACH " % _NAME)
 
 
 class _Statement(NamedTuple):
@@ -80,7 +82,8 @@ class PatchBase:
             return None
         guards = [statement.entry.guard for statement in self._statements]
         drops = map(_build_drop, dropped.values())
-        return b"".join([entries[0].script, *guards, *drops, *added, entries[-1].script])
+        scripts = entries[0].script, *guards, *drops, *_delay_attachments(added), entries[-1].script
+        return b"".join(scripts)
 
     def _find_subject(self, statement: _Statement) -> bytes | None:
         """Return the name of an object whose removal undoes `statement`."""
@@ -107,6 +110,13 @@ def _parse_entry(entry: RestoreEntry) -> _Statement:
     if index := _INDEX.match(text) or _CONSTRAINT.match(text):
         return _Statement(entry, text, [b"%s.%s" % (index["schema"], index["index"])])
     return _Statement(entry, text, _ATTACHMENT.findall(text) if text.startswith(b"ALTER ") else [])
+
+
+def _delay_attachments(scripts: list[bytes]) -> list[bytes]:
+    """Attach partitions after their indexes exist. An indexed parent would otherwise add some."""
+    end = next((i for i, script in enumerate(scripts) if _INDEX_ATTACHMENT.match(script)), 0)
+    earlier = sorted(scripts[:end], key=lambda script: bool(_TABLE_ATTACHMENT.match(script)))
+    return earlier + scripts[end:]
 
 
 def _build_drop(statement: _Statement) -> bytes:

@@ -151,7 +151,7 @@ class TemplateCache:
                     await self._restorer.run_script(database, patch)
                     return await self._verify_database(database, step.properties, schema, roles)
                 except RefusedError as error:
-                    logger.info("template_patch_failed", database=database, error=str(error))
+                    logger.warning("template_patch_failed", database=database, error=str(error))
                     await self._usage.drop_database(database)
         return await self._restore_database(database, step.properties, schema, roles)
 
