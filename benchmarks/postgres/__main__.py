@@ -129,18 +129,22 @@ def measure_drain(servers: PostgresServers, method: str, arguments: argparse.Nam
 
     set_fsync(servers, False)
 
+    admin = servers.cluster.create_admin_client()
+    views = admin.send_request("GET", "/v1/servers/target/databases")
+    databases = {view["tenant"]: view["database"] for view in views}
+
     def check_and_drop_database(name: str) -> None:
+        database = databases.get(name, name)
         write_count = probes[name].result().write_count if conninfos else 0
-        actual = tenants.read_contents(servers.get_conninfo("target", name))
+        actual = tenants.read_contents(servers.get_conninfo("target", database))
         assert actual == (expected[name], write_count), f"{name} differs on the target"
         # In parallel, this is much faster than removing the data directory afterwards.
         tenants.execute_statements(
-            servers.get_conninfo("target"), f"DROP DATABASE {name} WITH (FORCE)"
+            servers.get_conninfo("target"), f"DROP DATABASE {database} WITH (FORCE)"
         )
 
     with ThreadPoolExecutor(SETUP_THREAD_COUNT) as executor:
         list(executor.map(check_and_drop_database, names))
-    admin = servers.cluster.create_admin_client()
     if moves := admin.list_items("/v1/moves", include_finished="true"):
         result["strategies"] = sorted({move["strategy"] for move in moves})
         result["freeze_ms"] = summarize_pauses([move["write_pause_ms"] for move in moves])
