@@ -15,7 +15,7 @@ import urllib.request
 import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -28,6 +28,8 @@ from tenantshift.verification.polling import wait_until
 START_TIMEOUT_SECONDS = 600
 STATUS_TIMEOUT_SECONDS = 10
 POLL_INTERVAL_SECONDS = 1.0
+
+StatusT = TypeVar("StatusT")
 
 
 class HostStatus(msgspec.Struct):
@@ -75,8 +77,8 @@ def issue_secrets(options: argparse.Namespace, fleet: dict[str, Any]) -> None:
 
 
 @contextlib.contextmanager
-def _publish_status(
-    options: argparse.Namespace, get_status: Callable[[], HostStatus]
+def publish_status(
+    options: argparse.Namespace, get_status: Callable[[], msgspec.Struct], port: int
 ) -> Iterator[None]:
     class StatusHandler(http.server.BaseHTTPRequestHandler):
         def do_GET(self) -> None:
@@ -84,7 +86,7 @@ def _publish_status(
             self.end_headers()
             self.wfile.write(msgspec.json.encode(get_status()))
 
-    address = options.addresses[options.host_index], options.status_port
+    address = options.addresses[options.host_index], port
     with http.server.ThreadingHTTPServer(address, StatusHandler) as server:
         server.socket.listen(len(options.addresses))
         threading.Thread(target=server.serve_forever, daemon=True).start()
@@ -94,13 +96,13 @@ def _publish_status(
             server.shutdown()
 
 
-def _fetch_status(options: argparse.Namespace, address: str) -> HostStatus | None:
+def fetch_status(address: str, port: int, status_type: type[StatusT]) -> StatusT | None:
     """Returns None if the benchmark does not run at `address`. Raises other network errors."""
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    url = f"http://{address}:{options.status_port}"
+    url = f"http://{address}:{port}"
     try:
         with opener.open(url, timeout=STATUS_TIMEOUT_SECONDS) as response:
-            return msgspec.json.decode(response.read(), type=HostStatus)
+            return msgspec.json.decode(response.read(), type=status_type)
     except urllib.error.URLError as error:
         if isinstance(error.reason, ConnectionRefusedError):
             return None
@@ -113,7 +115,11 @@ def run_client_host(
 ) -> Iterator[tuple[LocalCluster, ReportReader]]:
     def fetch_statuses() -> list[HostStatus | None]:
         with ThreadPoolExecutor(len(options.addresses)) as executor:
-            return list(executor.map(lambda item: _fetch_status(options, item), addresses))
+            return list(
+                executor.map(
+                    lambda item: fetch_status(item, options.status_port, HostStatus), addresses
+                )
+            )
 
     def are_hosts_waiting() -> bool:
         with contextlib.suppress(OSError):
@@ -125,7 +131,10 @@ def run_client_host(
 
     addresses, status = options.addresses[1:], HostStatus(uuid.uuid4().hex)
     wait_until(are_hosts_waiting, f"this command runs on {addresses}", START_TIMEOUT_SECONDS)
-    with _publish_status(options, lambda: status), HostCluster(options, fleet) as cluster:
+    with (
+        publish_status(options, lambda: status, options.status_port),
+        HostCluster(options, fleet) as cluster,
+    ):
         wait_until(lambda: len(cluster.get_servers()) == options.server_count, "servers are added")
         cluster.wait_until_in_sync()
         yield cluster, fetch_reports
@@ -141,7 +150,8 @@ def run_server_host(options: argparse.Namespace, fleet: dict[str, Any]) -> None:
 
     def fetch_run_id() -> str | None:
         try:
-            return (_fetch_status(options, options.addresses[0]) or HostStatus()).run_id
+            status = fetch_status(options.addresses[0], options.status_port, HostStatus)
+            return status.run_id if status else None
         except OSError:
             return run_id
 
@@ -150,7 +160,9 @@ def run_server_host(options: argparse.Namespace, fleet: dict[str, Any]) -> None:
             monitor.measure_roofline(options.scale)
             stack.enter_context(mount_new_file_system(monitor.directory))
         stack.enter_context(
-            _publish_status(options, lambda: HostStatus(run_id, monitor.build_report()))
+            publish_status(
+                options, lambda: HostStatus(run_id, monitor.build_report()), options.status_port
+            )
         )
         run_id = wait_until(fetch_run_id, "the client starts a run", START_TIMEOUT_SECONDS)
         with cluster, monitor.keep_sampling():

@@ -1,0 +1,188 @@
+"""Rebuilds servers with a script around `pg_dump | pg_restore`, following a recorded plan.
+
+Each pipeline runs on the machine of its target's primary, which reads its transfers from the
+client's status. A tenant is offline while it moves, and nothing is verified.
+"""
+
+import argparse
+import contextlib
+import os
+import subprocess
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from threading import Event
+
+import msgspec
+import psycopg
+
+from benchmarks.postgres.tenants import execute_statements
+from benchmarks.postgres_rebuild.databases import OWNER_PASSWORD, Tenant
+from benchmarks.postgres_rebuild.result import TimedMove
+from benchmarks.postgres_rebuild.servers import ServerDirectory
+from benchmarks.postgres_rebuild.traffic import Traffic
+from benchmarks.rebuild.remote_fleet import fetch_status, publish_status
+from tenantshift.postgres.programs import find_client_program
+from tenantshift.verification.polling import wait_until
+
+NEW_VERSION = 17
+POLL_INTERVAL_SECONDS = 0.1
+TRANSFER_TIMEOUT_SECONDS = 900
+MAX_TRANSFER_COUNT = 32
+CHUNK_BYTES = 64 << 10
+
+
+class Transfer(msgspec.Struct, frozen=True):
+    id: int
+    host: str
+    source: str
+    target: str
+    database: str
+
+
+class PeerStatus(msgspec.Struct):
+    """The client publishes `transfers`. The other machines publish their errors, by transfer."""
+
+    transfers: list[Transfer] = []
+    errors: dict[int, str | None] = {}
+
+
+def run_pipeline(options: argparse.Namespace, servers: ServerDirectory, transfer: Transfer) -> None:
+    source, target = (
+        servers.get_conninfo(s, transfer.database) for s in (transfer.source, transfer.target)
+    )
+    with psycopg.connect(source) as connection:
+        version = connection.info.server_version // 10_000
+    environment = os.environ | {"PGOPTIONS": "-c synchronous_commit=off -c jit=off"}
+    dump = [find_client_program("pg_dump", version), "-Fc", "-Z0", source]
+    restore = [find_client_program("pg_restore", version), "--single-transaction", "-d", target]
+    with (
+        subprocess.Popen(dump, stdout=subprocess.PIPE, env=environment) as producer,
+        subprocess.Popen(restore, stdin=subprocess.PIPE, env=environment) as consumer,
+    ):
+        while chunk := producer.stdout.read(CHUNK_BYTES):
+            consumer.stdin.write(chunk)
+            time.sleep(len(chunk) / options.peer_bytes_per_second)
+    if producer.returncode or consumer.returncode:
+        raise RuntimeError(f"{transfer}: exit codes {producer.returncode}, {consumer.returncode}")
+    execute_statements(target, "ANALYZE")
+
+
+@contextlib.contextmanager
+def run_local_transfers(
+    options: argparse.Namespace, get_servers: Callable[[], ServerDirectory]
+) -> Iterator[None]:
+    """Runs the client's transfers to this machine."""
+    futures: dict[int, Future[None]] = {}
+    is_stopped = Event()
+
+    def get_status() -> PeerStatus:
+        finished = {id_: item.exception() for id_, item in futures.copy().items() if item.done()}
+        return PeerStatus(errors={id_: error and repr(error) for id_, error in finished.items()})
+
+    def follow_client() -> None:
+        while not is_stopped.wait(POLL_INTERVAL_SECONDS):
+            for item in _fetch_peer_status(options, options.addresses[0]).transfers:
+                if item.host == options.addresses[options.host_index] and item.id not in futures:
+                    futures[item.id] = executor.submit(run_pipeline, options, get_servers(), item)
+
+    with (
+        publish_status(options, get_status, options.status_port + 1),
+        ThreadPoolExecutor(MAX_TRANSFER_COUNT) as executor,
+    ):
+        executor.submit(follow_client)
+        try:
+            yield
+        finally:
+            is_stopped.set()
+
+
+def _fetch_peer_status(options: argparse.Namespace, address: str) -> PeerStatus:
+    with contextlib.suppress(OSError):
+        return fetch_status(address, options.status_port + 1, PeerStatus) or PeerStatus()
+    return PeerStatus()
+
+
+class PeerRebuild:
+    def __init__(
+        self, options: argparse.Namespace, servers: ServerDirectory, tenants: list[Tenant]
+    ) -> None:
+        self._options, self._servers = options, servers
+        self._tenants = {tenant.name: tenant for tenant in tenants}
+        self._transfers: dict[int, Transfer] = {}
+        self.placements = {tenant.name: tenant.server for tenant in tenants}
+
+    def follow_plan(
+        self, plan: list[TimedMove], traffic: Traffic, convert_server: Callable[[str], object]
+    ) -> list[TimedMove]:
+        """Starts the moves in order. A server is converted when the plan first leaves it empty."""
+        placements, unconverted = dict(self.placements), set(self._options.rebuilt_servers)
+        dependencies = defaultdict[str, list[Future]](list)  # of each tenant and server
+        moves = defaultdict[str, list[Future]](list)  # by source
+
+        def run_after(futures: list[Future], function: Callable, *arguments: object) -> object:
+            for future in futures:
+                future.result()
+            return function(*arguments)
+
+        with contextlib.ExitStack() as stack:
+            if self._options.addresses:
+                stack.enter_context(
+                    publish_status(
+                        self._options,
+                        lambda: PeerStatus(list(self._transfers.copy().values())),
+                        self._options.status_port + 1,
+                    )
+                )
+            conversions = stack.enter_context(ThreadPoolExecutor(1))
+            executor = stack.enter_context(ThreadPoolExecutor(self._options.peer_concurrency))
+            for index, move in enumerate(plan):
+                earlier = dependencies[move.tenant] + dependencies[move.target]
+                future = executor.submit(
+                    run_after, earlier, self._move_tenant, index, move, traffic
+                )
+                dependencies[move.tenant] = [future]
+                moves[move.source].append(future)
+                placements[move.tenant] = move.target
+                for server in unconverted - set(placements.values()):
+                    unconverted.remove(server)
+                    dependencies[server] = [
+                        conversions.submit(run_after, moves[server].copy(), convert_server, server)
+                    ]
+        for future in (item for items in dependencies.values() for item in items):
+            future.result()
+        return [future.result() for futures in moves.values() for future in futures]
+
+    def _move_tenant(self, index: int, move: TimedMove, traffic: Traffic) -> TimedMove:
+        started_at, tenant = time.time(), self._tenants[move.tenant]
+        source, target = map(self._servers.get_conninfo, (move.source, move.target))
+        traffic.offline_tenants.add(tenant.name)
+        with contextlib.suppress(psycopg.errors.DuplicateObject):
+            execute_statements(
+                target, f"CREATE ROLE {tenant.owner} LOGIN PASSWORD '{OWNER_PASSWORD}'"
+            )
+        execute_statements(target, f"CREATE DATABASE {tenant.name} OWNER {tenant.owner}")
+        with psycopg.connect(target) as connection:
+            transfer = Transfer(index, connection.info.host, move.source, move.target, tenant.name)
+        self._run_transfer(transfer)
+        execute_statements(source, f"DROP DATABASE {tenant.name} WITH (FORCE)")
+        self.placements[tenant.name] = move.target
+        traffic.offline_tenants.remove(tenant.name)
+        return msgspec.structs.replace(
+            move, started_at=started_at, finished_at=time.time(), write_pause_ms=None
+        )
+
+    def _run_transfer(self, transfer: Transfer) -> None:
+        if not self._options.addresses:
+            return run_pipeline(self._options, self._servers, transfer)
+        self._transfers[transfer.id] = transfer
+        wait_until(
+            lambda: transfer.id in _fetch_peer_status(self._options, transfer.host).errors,
+            f"{transfer} has finished",
+            TRANSFER_TIMEOUT_SECONDS,
+        )
+        del self._transfers[transfer.id]
+        if error := _fetch_peer_status(self._options, transfer.host).errors[transfer.id]:
+            raise RuntimeError(error)
+        return None
