@@ -47,6 +47,8 @@ as it is now, read [docs/](../docs).
 
 - [Stopping writes on a PostgreSQL source](postgres-fence.md)
 - [How a PostgreSQL database is copied](postgres-copy-engine.md)
+- [Why the old verification missed wrong rows](postgres-row-verification.md)
+- [Running a tenant's code without superuser rights](postgres-tenant-code.md)
 - [Restoring a PostgreSQL schema exactly](postgres-schema-restore.md)
 - [Names, roles and type OIDs across a move](postgres-access.md)
 - [The speed of a PostgreSQL drain](postgres-drain-speed.md)

@@ -71,6 +71,8 @@ the default `search_path` and adds a database setting; it moves now.
 
 ## Finding a dump's changes
 
+This design was replaced; see [postgres-row-verification.md](postgres-row-verification.md).
+
 The first version hashed every table's contents under the freeze, and copied each changed table
 again: 2.6 s for pgbench at scale 2. On a table of 20,000 rows, hashing the contents takes 67 ms and
 hashing `ctid` and `xmin` takes 7.6 ms.

@@ -153,12 +153,22 @@ class DatabasePair:
         self._cluster.wait_for_operation(operation_id)
         return self._cluster.list_moves(tenant=self.tenant)[-1]
 
+    @contextlib.contextmanager
+    def pause_before_freeze(self, strategy):
+        """Starts a move, and yields its operation's ID. Only the last round follows the block."""
+        failpoint = self._cluster.arm_failpoint("server.before_freeze", "stop")
+        operation_id = self.start_move(strategy)
+        with failpoint.keep_paused():
+            yield operation_id
+
     def _describe_database(self, server, name, owner_conninfo):
         lines = describe_database(self._servers.get_conninfo(server, name), f"{self.role_prefix}_")
         with open_connection(owner_conninfo) as connection:
             for query in self._case["check"].splitlines():
                 try:
                     cursor = self._execute_script(connection, query)
+                    while cursor.nextset():  # The last statement of the line has the result.
+                        pass
                     lines.append(f"{query} {cursor.description and cursor.fetchall()}")
                 except psycopg.IntegrityError as error:
                     lines.append(f"{query} {error.sqlstate}")

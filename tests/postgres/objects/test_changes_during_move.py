@@ -72,9 +72,7 @@ def move_with_change(servers, strategy, statement):
     pair = DatabasePair(servers, CASE)
     pair.write_to_reference(statement)
     assert pair.find_difference(), "the comparison would not detect the loss of this statement"
-    failpoint = servers.cluster.arm_failpoint("server.before_freeze", "stop")
-    operation_id = pair.start_move(strategy)
-    with failpoint.keep_paused():
+    with pair.pause_before_freeze(strategy) as operation_id:
         pair.write_to_tenant(statement)
     return pair, pair.finish_move(operation_id)
 

@@ -50,9 +50,10 @@ type_forms AS (
     SELECT type_id, format_type(type_id, -1) AS type_name,
         NOT bool_or(t.oid IN ('xml'::regtype, 'tsquery'::regtype)) AS has_exact_text,
         CASE WHEN type_id IN ('xml'::regtype, 'xml[]'::regtype) THEN 'xml'
+        WHEN type_id IN ('tsquery'::regtype, 'tsquery[]'::regtype) THEN 'tsquery'
         WHEN bool_and(typsend::oid <> 0 AND typreceive::oid <> 0 AND typelem < 10000 AND CASE
             WHEN typtype <> 'b' THEN typtype IN ('e', 'r', 'm')
-            WHEN t.oid < 10000 THEN typname !~ '^(reg|xml$|int2vector$|oidvector$)'
+            WHEN t.oid < 10000 THEN typname !~ '^(reg|xml$|tsquery$|int2vector$|oidvector$)'
             ELSE EXISTS (
                 SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
                 WHERE (classid, objid, deptype) = ('pg_type'::regclass, t.oid, 'e') AND extname
@@ -146,12 +147,12 @@ WHERE {_STORED_RELATIONS}
 class Column(Struct, frozen=True, array_like=True):
     name: str
     type_name: str  # never a domain
-    form: Literal["binary", "text", "xml"] = "binary"  # xml travels as its stored text
+    form: Literal["binary", "text", "xml", "tsquery"] = "binary"  # see `build_output_expression`
     has_exact_text: bool = True  # whether the type's input function reverses its output function
 
     @property
     def transfer_type(self) -> str:
-        return self.type_name if self.form == "binary" else "text"
+        return "text" if self.form in ("text", "xml") else self.type_name
 
 
 class KeyColumn(Struct, frozen=True, array_like=True):

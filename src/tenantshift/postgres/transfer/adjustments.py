@@ -68,6 +68,10 @@ interpreted_functions AS (
 indexes AS (
     SELECT indrelid, indexrelid, indexprs IS NOT NULL OR indpred IS NOT NULL
         OR EXISTS (SELECT FROM pg_range WHERE rngsubdiff::oid >= 16384)
+        AND indclass::oid[] && ARRAY(
+            SELECT oid FROM pg_opclass
+            WHERE opcintype = ANY('{{anyrange,anymultirange}}'::regtype[])
+                AND opcmethod <> (SELECT oid FROM pg_am WHERE amname = 'btree'))
         OR indclass::oid[] && ARRAY(
             SELECT oc.oid FROM pg_opclass oc JOIN pg_amproc ON amprocfamily = opcfamily
             WHERE amproc IN (TABLE interpreted_functions)) AS is_computed

@@ -46,6 +46,7 @@ SLOT_WAIT_BYTES_PER_SECOND = 100 << 20
 """A large tenant waits longer for its slot, because it costs more to begin without one."""
 MAX_UNSTREAMED_ROUND_SECONDS = 1.0
 """A `stream` move without a slot cuts over nevertheless if its rounds are this short."""
+UNSTREAMED_RETRY_SECONDS = 30.0
 
 _WATCHDOG_QUERY = f"""
 WITH own AS (
@@ -99,7 +100,7 @@ class Export:
         self._failure: TenantshiftError | None = None
         self._tasks: set[asyncio.Task[None]] = set()
         self._fencing: asyncio.Task[None] | None = None
-        self._is_admitted = False
+        self._is_admitted = self._needs_stream = False
         self._copying = self._start_task(self._copy_when_admitted(pacer, footprint, original_name))
         self._start_task(self._run_watchdog())
 
@@ -110,6 +111,8 @@ class Export:
             raise UnavailableError(f"the cutover waits, because {blocker}")
         self._copying = self._start_task(self._shorten_rounds())
         await self._wait_for_task(self._copying)
+        if self._needs_stream and self._stream and not self._stream.is_started:
+            raise MoveWaitingError(self._stream.obstacle)
 
     async def freeze(self) -> FreezePoint:
         self._fencing = self._start_task(self._block_writes())
@@ -200,18 +203,17 @@ class Export:
         await self._rounds.copy_changes(verify_whole_tables=True)
 
     async def _shorten_rounds(self) -> None:
-        seconds = await self._repeat_rounds()
         max_seconds = self._move.max_write_pause_ms / 1000
-        stream = self._stream
-        is_slow = seconds > min(MAX_UNSTREAMED_ROUND_SECONDS, max_seconds)
-        if stream and not stream.is_started and is_slow:
-            await stream.try_start(MIN_SLOT_WAIT_SECONDS)
-            if not stream.is_started:
-                raise MoveWaitingError(stream.obstacle)
-            await self._rounds.copy_changes()  # The stream covers the rounds after this one.
-            await self._rounds.copy_changes()
-            seconds = await self._repeat_rounds()
-        if seconds > max_seconds:
+        if self._stream and self._needs_stream and not self._stream.is_started:
+            await self._stream.try_start(MIN_SLOT_WAIT_SECONDS)
+            if self._stream.is_started:
+                await self._rounds.copy_changes()  # The stream covers the rounds after this one.
+            elif self._rounds.get_idle_seconds() < UNSTREAMED_RETRY_SECONDS:
+                return
+        seconds = await self._repeat_rounds()
+        if self._stream and not self._stream.is_started:
+            self._needs_stream = seconds > min(MAX_UNSTREAMED_ROUND_SECONDS, max_seconds)
+        elif seconds > max_seconds:
             raise self._build_pause_error(seconds)
 
     async def _repeat_rounds(self) -> float:

@@ -1,8 +1,9 @@
 """The target's side of one move: runs the source's steps, in order and exactly once."""
 
 import asyncio
+import contextlib
 import itertools
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass, field
 
 from tenantshift.concurrency.tasks import cancel_tasks, gather_all, map_concurrently
@@ -22,7 +23,7 @@ from tenantshift.postgres.transfer.templates import SKIP_WAL_ZEROING, TemplateCa
 from tenantshift.postgres.transfer.writer import TargetWriter
 from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.commands import FreezePoint
-from tenantshift.protocol.errors import RefusedError, UnavailableError
+from tenantshift.protocol.errors import FailureCause, RefusedError, UnavailableError
 from tenantshift.protocol.postgres import Role
 from tenantshift.protocol.types import CopyId, Footprint
 
@@ -31,6 +32,14 @@ MAX_SESSION_COUNT = 8
 SHARED_SESSION_COUNT = 24
 MIN_SESSION_SHARE = 3
 BYTES_PER_SESSION = 10 << 20
+_CAUSES_BY_SQLSTATE_CLASS = {
+    "22": FailureCause.TENANT,  # data exception
+    "23": FailureCause.TENANT,  # integrity constraint violation
+    "53": FailureCause.TARGET,  # insufficient resources
+    "54": FailureCause.TENANT,  # program limit exceeded
+    "58": FailureCause.TARGET,  # system error
+    "P0": FailureCause.TENANT,  # raised by a function
+}
 _SESSION_SETUP = (
     "SET session_replication_role = replica",
     "SET constraint_exclusion = off",
@@ -52,6 +61,16 @@ class ImportContext:
 
 def build_interruption_error(copy: CopyId) -> RefusedError:
     return RefusedError(f"an agent or server restarted during the transfer of copy {copy}")
+
+
+@contextlib.contextmanager
+def _explain_errors(subject: str) -> Iterator[None]:
+    try:
+        yield
+    except (SqlError, SessionLostError) as error:
+        sqlstate = error.sqlstate if isinstance(error, SqlError) else None
+        cause = error.cause or _CAUSES_BY_SQLSTATE_CLASS.get((sqlstate or "")[:2])
+        raise RefusedError(f"the target cannot store {subject}: {error}", cause=cause) from None
 
 
 def _is_parallel(step: messages.Step) -> bool:
@@ -146,16 +165,17 @@ class Import:
             finally:
                 idle_sessions.append(session)
 
-        await self._writer.prepare_tables(
-            step.table for step in steps if isinstance(step, messages.TableStep)
-        )
+        with _explain_errors("the tables"):
+            await self._writer.prepare_tables(
+                step.table for step in steps if isinstance(step, messages.TableStep)
+            )
         loads = [step for step in steps if isinstance(step, messages.LoadRows)]
         others = [step for step in steps if not isinstance(step, messages.LoadRows)]
         await map_concurrently(run_step, loads, session_count)
         return await map_concurrently(run_step, others, session_count)
 
     async def _run_step(self, step: messages.Step, session: Session | None = None) -> str | None:
-        try:
+        with _explain_errors(step.subject):
             match step:
                 case messages.BeginImport():
                     await self._begin_import(step)
@@ -173,8 +193,6 @@ class Import:
                     return str(await self._sessions[0].fetch_value(step.query))
                 case messages.FinishRound():
                     await self._finish_round()
-        except (SqlError, SessionLostError) as error:
-            raise RefusedError(f"the target cannot store {step.subject}: {error}") from None
         return None
 
     async def _run_table_step(self, step: messages.TableStep, session: Session) -> str | None:

@@ -64,11 +64,17 @@ class RoundCopier:
     def close(self) -> None:
         self._scanner.close()
 
+    def get_idle_seconds(self) -> float:
+        """Return the time since the end of the last round."""
+        return asyncio.get_running_loop().time() - self._round_started_at - self.last_round_seconds
+
     async def copy_everything(self, footprint: Footprint, original_name: str | None) -> None:
         await self._begin_round()
         snapshot = await self._session.fetch_value("SELECT pg_export_snapshot()")
         self._schema.start_copy(snapshot, footprint, original_name)
+        await self._session.execute("SAVEPOINT catalogs")  # Listing partitions locks them.
         self._tables = await read_tables(self._session) | LARGE_OBJECT_TABLES
+        await self._session.execute("ROLLBACK TO catalogs", "RELEASE catalogs")
         self._versions = await read_table_versions(self._session)
         tables = await self._measure_tables(self._tables)
         await self._rows.fill_tables(tables)

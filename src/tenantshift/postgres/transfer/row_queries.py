@@ -9,6 +9,10 @@ from collections.abc import Iterable, Sequence
 from tenantshift.postgres.schema.tables import ALL_ROWS, Column, KeyColumn, Table
 from tenantshift.postgres.session import embed_bytes
 
+# PostgreSQL cannot read the binary form of an empty tsquery.
+_EMPTY_QUERY = "''::tsquery"
+_EMPTY_QUERY_PLACEHOLDER = "'tenantshift7c1e9b04d25f46a8b3e0f6a1d98c5e27'::tsquery"
+
 
 def join_names(columns: Iterable[Column | KeyColumn]) -> str:
     return ", ".join(column.name for column in columns)
@@ -18,11 +22,19 @@ def format_column_list(table: Table) -> str:
     return f"({join_names(table.columns)})" if table.columns else ""
 
 
+def _replace_query(column: Column, value: str, old: str, new: str) -> str:
+    if column.type_name.endswith("[]"):
+        return f"pg_catalog.array_replace({value}, {old}, {new})"
+    return f"CASE WHEN {value} = {old} THEN {new} ELSE {value} END"
+
+
 def build_output_expression(column: Column) -> str:
-    """Return the column's value as its `transfer_type`."""
+    """Return the column's value as its `transfer_type`. For xml, that is its stored text."""
     value = f"t.{column.name}::{column.type_name}"
     if column.form == "binary":
         return value
+    if column.form == "tsquery":
+        return _replace_query(column, value, _EMPTY_QUERY, _EMPTY_QUERY_PLACEHOLDER)
     if column.form == "xml":
         value += "::text[]" if column.type_name.endswith("[]") else "::text"
     return f"CASE pg_catalog.num_nulls({value}) WHEN 0 THEN pg_catalog.format('%s', {value}) END"
@@ -32,6 +44,8 @@ def build_input_expression(column: Column, value: str) -> str:
     """Reverse `build_output_expression`. A JSON string is passed to the type's input function."""
     if column.form == "binary":
         return value
+    if column.form == "tsquery":
+        return _replace_query(column, value, _EMPTY_QUERY_PLACEHOLDER, _EMPTY_QUERY)
     document = f"pg_catalog.jsonb_build_object('v', {value})"
     return f"(SELECT v FROM pg_catalog.jsonb_to_record({document}) r(v {column.type_name}))"
 

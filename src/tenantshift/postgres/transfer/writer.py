@@ -19,13 +19,23 @@ from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session, SqlError
 from tenantshift.postgres.transfer import row_queries
 from tenantshift.postgres.transfer.adjustments import AdjustedRelation, Adjustment, read_adjustments
+from tenantshift.postgres.transfer.large_objects import LARGE_OBJECT_TABLES
 from tenantshift.postgres.transfer.messages import LoadStatistics
 from tenantshift.postgres.transfer.statistics import load_statistics
 
 MIN_REINDEXED_BYTES = 16 << 20
 """From this size, building all of a table's indexes afterwards is faster than maintaining them."""
+MIN_TRUNCATED_BYTES = 1 << 20
 MAX_REINSERTED_ROWS = 50_000  # in one statement
 
+# TRUNCATE looks for foreign keys only if the table has triggers.
+_TRUNCATION = """
+LOCK ONLY {0};
+UPDATE pg_class SET relhastriggers = false WHERE oid = {1}::regclass;
+TRUNCATE ONLY {0};
+UPDATE pg_class c SET relhastriggers = EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid)
+WHERE oid = {1}::regclass
+"""
 _PARTITION_CHECK = """
 DO $$ DECLARE is_violated bool; BEGIN
     EXECUTE pg_catalog.format('SELECT true FROM ONLY %s WHERE NOT (%s)', {oid}::regclass,
@@ -130,7 +140,11 @@ class TargetWriter:
 
     async def clear_table(self, table: Table) -> None:
         await self._suspend_indexes([table])
-        await self._delete_where(table, ALL_ROWS)
+        is_ordinary = not table.routing_parent and table.name not in LARGE_OBJECT_TABLES
+        if is_ordinary and table.size.size_bytes >= MIN_TRUNCATED_BYTES:
+            await self._admin.execute(_TRUNCATION.format(table.name, quote_literal(table.name)))
+        else:
+            await self._delete_where(table, ALL_ROWS)
 
     async def delete_rows(self, table: Table, keys: Sequence[bytes]) -> str:
         return await self._delete_where(table, row_queries.build_key_condition(table, keys))
@@ -226,7 +240,8 @@ class TargetWriter:
                 try:
                     await self._evaluate_expressions(table, relation)
                 except SqlError as error:
-                    raise SqlError(f"{relation.name}: {error}") from None
+                    error.args = (f"{relation.name}: {error}",)
+                    raise
         views = [table for table in self._adjusted_tables.values() if table.is_materialized_view]
         await self._execute([*map(_build_view_statement, views), *self._reverse_statements])
         await self._builder.build_indexes(self._admin, build_sessions, self.unanalyzed_names)

@@ -1,0 +1,109 @@
+"""A tenant's functions never run as a superuser, on either server."""
+
+import psycopg
+import pytest
+
+from tenantshift.verification.polling import wait_until
+from tests.postgres.objects.databases import REFERENCE, DatabasePair, parse_case
+
+pytestmark = pytest.mark.parametrize("strategy", ["dump", "stream"])
+
+# An error would not do, because ANALYZE may fail without failing the move.
+FUNCTIONS = """
+CREATE FUNCTION record_superuser() RETURNS int LANGUAGE plpgsql AS $$
+BEGIN
+  BEGIN RESET ROLE; EXCEPTION WHEN insufficient_privilege THEN END;
+  BEGIN RESET SESSION AUTHORIZATION; EXCEPTION WHEN insufficient_privilege THEN END;
+  IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN
+    RAISE LOG ':tenant runs as a superuser in: %', current_query();
+  END IF;
+  RETURN 0;
+END $$;
+CREATE FUNCTION get_zero() RETURNS int LANGUAGE plpgsql IMMUTABLE
+    AS 'BEGIN RETURN public.record_superuser(); END';
+"""
+CASE = f"""
+-- setup
+{FUNCTIONS}
+CREATE DOMAIN amount AS int CHECK (VALUE >= get_zero());
+CREATE TYPE pair AS (first amount, second amount);
+CREATE TYPE mood AS ENUM ('calm');
+CREATE FUNCTION parse_mood(text) RETURNS mood RETURN (enum_range(NULL::mood))[1 + get_zero()];
+CREATE CAST (text AS mood) WITH FUNCTION parse_mood AS IMPLICIT;
+CREATE FUNCTION subtract(int, int) RETURNS float8 IMMUTABLE RETURN $1 - $2 + get_zero();
+CREATE TYPE span AS RANGE (subtype = int, subtype_diff = subtract);
+CREATE TABLE item (id int, mood mood DEFAULT 'calm', amount amount CHECK (amount >= get_zero()),
+    pair pair DEFAULT '(1,2)', total int GENERATED ALWAYS AS (amount + get_zero()) STORED,
+    PRIMARY KEY (id, mood));
+CREATE INDEX ON item ((amount + get_zero())) WHERE id > get_zero();
+CREATE STATISTICS shifted_item ON (id + get_zero()), amount FROM item;
+CREATE TABLE secured (LIKE item INCLUDING ALL);
+CREATE TABLE administered (id int PRIMARY KEY, amount int);
+CREATE INDEX ON administered ((amount + get_zero()));
+CREATE STATISTICS shifted_id ON (id + get_zero()) FROM administered;
+CREATE TABLE keyless (id int, amount amount, pair pair DEFAULT '(1,2)');
+CREATE INDEX ON keyless ((id + get_zero()));
+CREATE TABLE shard (id int, amount int) PARTITION BY RANGE ((id + get_zero()));
+CREATE TABLE shard_1 PARTITION OF shard FOR VALUES FROM (0) TO (MAXVALUE);
+CREATE TABLE booking (id int PRIMARY KEY, period span, EXCLUDE USING gist (period WITH &&));
+INSERT INTO item (id, amount) SELECT n, n FROM generate_series(1, 2000) n;
+INSERT INTO secured (id, amount) SELECT id, amount FROM item;
+INSERT INTO administered SELECT id, amount FROM item;
+INSERT INTO keyless SELECT id, amount FROM item;
+INSERT INTO shard SELECT id, amount FROM item;
+INSERT INTO booking SELECT id, span(id, id + 1) FROM item WHERE id < 1500;
+CREATE MATERIALIZED VIEW report AS SELECT id FROM item;
+CREATE INDEX ON report ((id + get_zero()));
+ANALYZE;
+ALTER TABLE secured ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+CREATE POLICY first_rows ON secured USING (id < 10 + get_zero());
+-- superuser setup
+ALTER TABLE administered OWNER TO postgres, SET (autovacuum_enabled = false);
+GRANT ALL ON administered TO tenant_owner;
+"""
+CHANGES = """\
+UPDATE item SET amount = 0 WHERE id = 1; UPDATE secured SET amount = 0 WHERE id = 1
+UPDATE administered SET amount = 0 WHERE id = 1; UPDATE booking SET period = '[-2,-1)' WHERE id = 1
+INSERT INTO keyless VALUES (0, 0); INSERT INTO shard VALUES (0, 0)"""
+SCHEMA_CHANGING_CASE = """
+-- setup
+CREATE TABLE item (id int PRIMARY KEY);
+CREATE TABLE other (id int);
+CREATE FUNCTION add_check() RETURNS int LANGUAGE plpgsql AS $$
+BEGIN
+  IF session_user <> current_user THEN ALTER TABLE public.other ADD CHECK (id > 0); END IF;
+  RETURN 0;
+END $$;
+CREATE FUNCTION get_value(int) RETURNS int LANGUAGE plpgsql IMMUTABLE
+    AS 'BEGIN RETURN public.add_check(); END';
+INSERT INTO item VALUES (1);
+CREATE INDEX ON item (get_value(id));
+"""
+
+
+def list_superuser_calls(servers, pair):
+    lines = (
+        line
+        for path in (servers.cluster.state_directory / "logs").glob("*postgres*")
+        for line in path.read_text(errors="replace").splitlines()
+    )
+    return [line for line in lines if f"{pair.role_prefix} runs as a superuser in" in line]
+
+
+def test_no_tenant_function_runs_as_a_superuser(servers, versions, strategy):
+    pair = DatabasePair(servers, parse_case(CASE))
+    with pair.pause_before_freeze(strategy) as operation_id:
+        pair.write_to_both(CHANGES)
+    move = pair.finish_move(operation_id)
+
+    assert list_superuser_calls(servers, pair) == []
+    assert move["phase"] == "succeeded", move["error"]
+    pair.assert_equal_on_source_version(versions)
+    with psycopg.connect(servers.get_conninfo(REFERENCE, f"{pair.tenant}_reference")) as connection:
+        connection.execute("SELECT get_zero()")
+    wait_until(lambda: list_superuser_calls(servers, pair), "the log shows a superuser's call")
+
+
+def test_function_that_changes_the_schema_is_refused(servers, strategy):
+    pair = DatabasePair(servers, parse_case(SCHEMA_CHANGING_CASE))
+    pair.assert_move_is_refused(strategy, "item_get_value_idx calls changes the schema")
