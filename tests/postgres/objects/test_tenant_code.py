@@ -12,15 +12,18 @@ pytestmark = pytest.mark.parametrize("strategy", ["dump", "stream"])
 FUNCTIONS = """
 CREATE FUNCTION record_superuser() RETURNS int LANGUAGE plpgsql AS $$
 BEGIN
-  BEGIN RESET ROLE; EXCEPTION WHEN insufficient_privilege THEN END;
-  BEGIN RESET SESSION AUTHORIZATION; EXCEPTION WHEN insufficient_privilege THEN END;
   IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN
     RAISE LOG ':tenant runs as a superuser in: %', current_query();
   END IF;
   RETURN 0;
 END $$;
-CREATE FUNCTION get_zero() RETURNS int LANGUAGE plpgsql IMMUTABLE
-    AS 'BEGIN RETURN public.record_superuser(); END';
+CREATE FUNCTION reset_setting(name text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN EXECUTE 'RESET ' || name; EXCEPTION WHEN insufficient_privilege THEN END $$;
+CREATE FUNCTION get_zero() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  PERFORM public.reset_setting('role'), public.reset_setting('session_authorization');
+  RETURN public.record_superuser();
+END $$;
 """
 CASE = f"""
 -- setup
@@ -30,7 +33,7 @@ CREATE TYPE pair AS (first amount, second amount);
 CREATE TYPE mood AS ENUM ('calm');
 CREATE FUNCTION parse_mood(text) RETURNS mood RETURN (enum_range(NULL::mood))[1 + get_zero()];
 CREATE CAST (text AS mood) WITH FUNCTION parse_mood AS IMPLICIT;
-CREATE FUNCTION subtract(int, int) RETURNS float8 IMMUTABLE RETURN $1 - $2 + get_zero();
+CREATE FUNCTION subtract(int, int) RETURNS float8 IMMUTABLE RETURN $1 - $2 + record_superuser();
 CREATE TYPE span AS RANGE (subtype = int, subtype_diff = subtract);
 CREATE TABLE item (id int, mood mood DEFAULT 'calm', amount amount CHECK (amount >= get_zero()),
     pair pair DEFAULT '(1,2)', total int GENERATED ALWAYS AS (amount + get_zero()) STORED,
