@@ -95,7 +95,7 @@ class Session:
     async def connect(cls, parameters: Mapping[str, Any]) -> "Session":
         try:
             connection = await open_connection(
-                prepare_threshold=None, options=SESSION_OPTIONS, **parameters
+                prepare_threshold=None, **{"options": SESSION_OPTIONS, **parameters}
             )
         except psycopg.Error as error:
             cause = describe_error(error)
