@@ -31,7 +31,7 @@ async def read_receiver_state(connection):
         stream = ChangeStream(server, await server.open_session("postgres", replication="database"))
         await stream.try_start(timeout_seconds=45)
         await stream.begin_snapshot(session)
-        (await stream.read_changes(session, {})).close()
+        (await stream.read_changes({})).close()
         await stream.send_status()
         return wait_until(lambda: connection.execute(STATE_QUERY).fetchone(), "a status arrives")
 

@@ -8,6 +8,8 @@ first and writes the second. See journal/postgres-tenant-code.md.
 
 from collections.abc import Mapping, Sequence
 
+from xxhash import xxh3_128_hexdigest
+
 from tenantshift.postgres.binary_copy import fetch_fields, format_copy_out
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.schema.settings import build_setting_statement
@@ -16,8 +18,12 @@ from tenantshift.protocol.errors import FailureCause, RefusedError
 
 SUPPRESS_EVENT_TRIGGERS = "SET LOCAL session_replication_role = replica"
 
-_READ_FUNCTION = """(query text, path text) RETURNS SETOF record LANGUAGE plpgsql SECURITY DEFINER
-AS $$ BEGIN PERFORM set_config('search_path', path, true); RETURN QUERY EXECUTE query; END $$"""
+_READ_FUNCTION = """(path text, preparation text, query text) RETURNS SETOF record
+LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN
+    PERFORM set_config('search_path', path, true);
+    EXECUTE preparation;
+    RETURN QUERY EXECUTE query;
+END $$"""
 _RESET_SEARCH_PATH = "SELECT pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true)"
 
 # An index expression must be IMMUTABLE, and only a VOLATILE function can write.
@@ -52,20 +58,32 @@ def build_read_function(role_oid: int, role: str) -> list[str]:
 
 
 def build_confined_query(
-    role_oid: int, search_path: str, query: str, column_types: Sequence[str]
+    role_oid: int,
+    search_path: str,
+    query: str,
+    column_types: Sequence[str],
+    prepared_names: set[str] | None = None,
 ) -> str:
     """Return a query for the rows of `query`, which is planned and run as the role.
 
     The caller must roll back to a savepoint directly afterwards. That discards what the tenant's
     code could leave for the superuser: settings, temporary objects, deferred triggers and cursors.
-    Prepared statements survive, so the session must not use any.
+    Prepared statements survive, so the superuser must not execute any in that session.
+
+    With `prepared_names`, the session's set of such statements, a repeated query keeps its plan.
 
     Planning uses `search_path`, which an inlined function may need. Execution uses the agent's.
     """
     names = [f"c{index}" for index in range(len(column_types))]
     definitions = ", ".join(["unused bool", *map("{} {}".format, names, column_types)])
     body = f"SELECT true, * FROM ({query}) q WHERE ({_RESET_SEARCH_PATH}) IS NOT NULL"
-    arguments = f"{quote_literal(body)}, {quote_literal(f'pg_catalog, {search_path}')}"
+    preparation = ""
+    if prepared_names is not None:
+        name = f"query_{role_oid}_{xxh3_128_hexdigest(body.encode(errors='surrogateescape'))}"
+        preparation = "" if name in prepared_names else f"PREPARE {name} AS {body}"
+        prepared_names.add(name)
+        body = f"EXECUTE {name}"
+    arguments = ", ".join(map(quote_literal, (f"pg_catalog, {search_path}", preparation, body)))
     function = _format_read_function(role_oid)
     return f"SELECT {', '.join(names)} FROM {function}({arguments}) r({definitions})"
 

@@ -5,30 +5,72 @@ out. The export's own sessions are already connected and never need to reconnect
 `is_frozen` distinguishes this fence from a database that its operator has closed.
 """
 
-import asyncio
 from collections.abc import Sequence
 
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
-from tenantshift.postgres.server import POLL_INTERVAL_SECONDS, PostgresServer
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import SqlError
 from tenantshift.protocol.errors import FailureCause, RefusedError, UnavailableError
 
-_STARTING_BACKENDS_QUERY = """
-SELECT pid FROM pg_locks
-WHERE locktype = 'object' AND classid = 'pg_database'::regclass AND mode = 'RowExclusiveLock'
-    AND objid = (SELECT oid FROM pg_database WHERE datname = %s) AND pid IS NOT NULL
+_BLOCKED_SQLSTATE = "TS001"
+_CLOSED_SQLSTATE = "TS002"
+
+# These run on the server, because each round trip would prolong the write pause.
+_DECLARATIONS = """
+DECLARE target name := {database}; own_pids int[] := {own_pids}; pids int[]; blocker text;
+    blocked_at timestamptz;
 """
-_BACKENDS_QUERY = "SELECT pid FROM pg_stat_activity WHERE datname = %s"
-_OLD_TRANSACTIONS_QUERY = """
-SELECT format('the transaction of pid %%s (role %%I) has been open for %%s s',
-              pid, usename, round(extract(epoch FROM now() - xact_start), 1))
+_OPEN_TRANSACTIONS_QUERY = """
+SELECT format('the transaction of pid %s (role %I) has been open for %s s',
+              pid, usename, round(extract(epoch FROM clock_timestamp() - xact_start), 1))
 FROM pg_stat_activity
-WHERE datname = %s AND pid <> ALL(%s::int[]) AND backend_type = 'client backend'
-    AND xact_start < now() - make_interval(secs => %s)
-    AND NOT (wait_event IS NOT DISTINCT FROM 'advisory' AND pg_blocking_pids(pid) && %s::int[])
+WHERE datname = {database} AND pid <> ALL({own_pids}) AND backend_type = 'client backend'
+    AND xact_start < {started_before}
+    AND NOT (wait_event IS NOT DISTINCT FROM 'advisory' AND pg_blocking_pids(pid) && {own_pids})
 """
 _PREPARED_TRANSACTIONS_QUERY = """
-SELECT format('prepared transaction %%L is unresolved', gid) FROM pg_prepared_xacts
-WHERE database = %s AND coalesce(prepared < now() - make_interval(secs => %s), true)
+SELECT format('prepared transaction %L is unresolved', gid) FROM pg_prepared_xacts
+WHERE database = {database} AND prepared < {started_before}
+"""
+_TRANSACTIONS_QUERY = f"{_OPEN_TRANSACTIONS_QUERY} UNION ALL {_PREPARED_TRANSACTIONS_QUERY} LIMIT 1"
+# A backend that has passed the access check is in `pg_locks` before `pg_stat_activity`. A signalled
+# backend can still commit, so this waits until each has exited.
+_TERMINATE_SESSIONS = """
+pids := ARRAY(
+    SELECT pid FROM pg_locks
+    WHERE locktype = 'object' AND classid = 'pg_database'::regclass AND mode = 'RowExclusiveLock'
+        AND objid = (SELECT oid FROM pg_database WHERE datname = target) AND pid IS NOT NULL);
+PERFORM pg_stat_clear_snapshot();
+pids := pids || ARRAY(SELECT pid FROM pg_stat_activity WHERE datname = target);
+LOOP
+    pids := ARRAY(SELECT pid FROM unnest(pids) pid
+                  WHERE CASE WHEN pid <> ALL(own_pids) THEN pg_terminate_backend(pid) END);
+    EXIT WHEN cardinality(pids) = 0;
+    PERFORM pg_sleep(0.001);
+END LOOP;
+"""
+_BLOCK_WRITES = f"""
+IF NOT (SELECT datallowconn FROM pg_database WHERE datname = target) AND NOT EXISTS (
+    SELECT FROM tenantshift.databases WHERE name = target AND is_frozen)
+THEN RAISE SQLSTATE '{_CLOSED_SQLSTATE}'; END IF;
+{{access_statements}};
+COMMIT;
+blocked_at := clock_timestamp();
+LOOP
+    PERFORM pg_stat_clear_snapshot();
+    blocker := ({{transactions_query}});
+    EXIT WHEN blocker IS NULL;
+    IF clock_timestamp() - blocked_at > make_interval(secs => {{grace_seconds}}) THEN
+        RAISE SQLSTATE '{_BLOCKED_SQLSTATE}' USING MESSAGE = blocker;
+    END IF;
+    PERFORM pg_sleep(0.001);
+END LOOP;
+IF (SELECT datallowconn FROM pg_database WHERE datname = target) THEN
+    RAISE SQLSTATE '{_BLOCKED_SQLSTATE}' USING MESSAGE = 'the database was opened again';
+END IF;
+{_TERMINATE_SESSIONS}
+blocker := ({{prepared_query}} LIMIT 1);
+IF blocker IS NOT NULL THEN RAISE SQLSTATE '{_BLOCKED_SQLSTATE}' USING MESSAGE = blocker; END IF;
 """
 _FROZEN_QUERY = "SELECT FROM tenantshift.databases WHERE name = %s AND is_frozen"
 
@@ -37,24 +79,37 @@ class Fence:
     def __init__(self, server: PostgresServer, database: str, own_pids: Sequence[int] = ()) -> None:
         self._server = server
         self._database = database
-        self._own_pids = list(own_pids)
+        self._literals = {
+            "database": quote_literal(database),
+            "own_pids": f"ARRAY{list(own_pids)}::int[]",
+        }
+
+    async def _run_block(self, statements: str) -> None:
+        block = f"{_DECLARATIONS.format(**self._literals)} BEGIN {statements} END"
+        await self._server.execute(f"DO {quote_literal(block)}")
+
+    def _format_query(self, query: str, started_before: str) -> str:
+        return query.format(started_before=started_before, **self._literals)
 
     async def block_writes(self, grace_seconds: float) -> None:
         """Return once nothing can write. Call `unblock_writes` after an error too.
 
         Transactions that are already open get `grace_seconds` to end, and are never terminated.
         """
-        get_time = asyncio.get_running_loop().time
-        await self.check_open()
-        await self.set_access(is_allowed=False)
-        blocked_at = get_time()
-        while blocker := await self.find_long_transaction(get_time() - blocked_at):
-            if get_time() - blocked_at > grace_seconds:
-                raise UnavailableError(blocker)
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
-        await self.terminate_sessions()
-        if blocker := await self._find_prepared_transaction(None):
-            raise UnavailableError(blocker)
+        statements = _BLOCK_WRITES.format(
+            access_statements=self._build_access_statements(is_allowed=False),
+            transactions_query=self._format_query(_TRANSACTIONS_QUERY, "blocked_at"),
+            prepared_query=self._format_query(_PREPARED_TRANSACTIONS_QUERY, "'infinity'"),
+            grace_seconds=grace_seconds,
+        )
+        try:
+            await self._run_block(statements)
+        except SqlError as error:
+            if error.sqlstate == _BLOCKED_SQLSTATE:
+                raise UnavailableError(str(error)) from None
+            if error.sqlstate == _CLOSED_SQLSTATE:
+                raise self._build_closed_error() from None
+            raise
 
     async def is_blocked(self) -> bool:
         query = "SELECT FROM pg_database WHERE datname = %s AND NOT datallowconn"
@@ -67,11 +122,14 @@ class Fence:
     async def check_open(self) -> None:
         """No session could copy a closed database."""
         if await self.is_closed():
-            raise RefusedError(
-                f'database "{self._database}" has ALLOW_CONNECTIONS false: set it to true, and '
-                "keep clients out with REVOKE CONNECT",
-                cause=FailureCause.TENANT,
-            )
+            raise self._build_closed_error()
+
+    def _build_closed_error(self) -> RefusedError:
+        return RefusedError(
+            f'database "{self._database}" has ALLOW_CONNECTIONS false: set it to true, and '
+            "keep clients out with REVOKE CONNECT",
+            cause=FailureCause.TENANT,
+        )
 
     async def _is_frozen(self) -> bool:
         return bool(await self._server.fetch_rows(_FROZEN_QUERY, self._database))
@@ -82,31 +140,21 @@ class Fence:
 
     async def set_access(self, is_allowed: bool) -> None:
         """A crash may lose this change, but it also ends the generation that relies on it."""
-        await self._server.execute(
-            f"ALTER DATABASE {quote_identifier(self._database)} ALLOW_CONNECTIONS {is_allowed}",
+        await self._server.execute(self._build_access_statements(is_allowed))
+
+    def _build_access_statements(self, is_allowed: bool) -> str:
+        return (
+            f"ALTER DATABASE {quote_identifier(self._database)} ALLOW_CONNECTIONS {is_allowed}; "
             f"UPDATE tenantshift.databases SET is_frozen = {not is_allowed} "
-            f"WHERE name = {quote_literal(self._database)}",
+            f"WHERE name = {quote_literal(self._database)}"
         )
 
     async def terminate_sessions(self) -> None:
-        """A backend that has passed the access check is in `pg_locks` before `pg_stat_activity`."""
-        pids = await self._server.fetch_column(_STARTING_BACKENDS_QUERY, self._database)
-        pids += await self._server.fetch_column(_BACKENDS_QUERY, self._database)
-        await self._server.terminate_backends(list(set(pids).difference(self._own_pids)))
+        """Return once every session but the fence's own has exited."""
+        await self._run_block(_TERMINATE_SESSIONS)
 
     async def find_long_transaction(self, min_age_seconds: float) -> str | None:
         """Describe a transaction that would probably make `block_writes` fail."""
-        blocker = await self._find_open_transaction(min_age_seconds)
-        return blocker or await self._find_prepared_transaction(min_age_seconds)
-
-    async def _find_open_transaction(self, min_age_seconds: float) -> str | None:
-        blockers = await self._server.fetch_column(
-            _OLD_TRANSACTIONS_QUERY, self._database, self._own_pids, min_age_seconds, self._own_pids
-        )
-        return next(iter(blockers), None)
-
-    async def _find_prepared_transaction(self, min_age_seconds: float | None) -> str | None:
-        blockers = await self._server.fetch_column(
-            _PREPARED_TRANSACTIONS_QUERY, self._database, min_age_seconds
-        )
-        return next(iter(blockers), None)
+        started_before = f"now() - make_interval(secs => {min_age_seconds})"
+        query = self._format_query(_TRANSACTIONS_QUERY, started_before)
+        return next(iter(await self._server.fetch_column(query)), None)

@@ -24,7 +24,7 @@ from tenantshift.runtime.libpq import (
 COPY_CHUNK_BYTES = 256 << 10
 
 # Python has no codec for this server encoding. Latin-1 returns any bytes to the server unchanged.
-psycopg._encodings.py_codecs.setdefault(b"EUC_TW", "iso8859-1")
+psycopg._encodings.py_codecs.setdefault(b"EUCTW", "iso8859-1")
 
 _SETTINGS = {
     "search_path": "pg_catalog",

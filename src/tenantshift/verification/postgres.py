@@ -40,7 +40,7 @@ class PostgresServers:
                 return None
             conninfo = make_conninfo(url, **self.owner_login)
             try:
-                with psycopg.connect(conninfo) as connection:
+                with psycopg.connect(conninfo, client_encoding="UTF8") as connection:
                     connection.execute("SELECT")
             except psycopg.OperationalError:
                 return None

@@ -19,6 +19,14 @@ CASE = parse_case("""
 CREATE TABLE item (id int PRIMARY KEY, amount int);
 INSERT INTO item SELECT n, 0 FROM generate_series(1, 5000) n;
 """)
+LOSSY_CASE = parse_case("""
+-- setup
+CREATE TYPE named_filter AS (name text, filter tsquery);
+CREATE TABLE exact (item named_filter);
+INSERT INTO exact VALUES (ROW('first', 'a & b')), (NULL), (ROW(NULL, NULL));
+CREATE TABLE lossy (item named_filter);
+INSERT INTO lossy VALUES (ROW('second', 'a & (b & c)'));
+""")
 # Without a stream, each round rebuilds this index, which takes more than a second.
 SLOW_DUMP_CASE = parse_case("""
 -- setup
@@ -67,6 +75,11 @@ def test_damaged_target_rolls_move_back(servers, strategy, failpoint_name, damag
     assert move["phase"] == "rolled_back"
     assert f"public.item differs on the target: {expected_error}" in move["error"]
     pair.assert_equal()
+
+
+def test_value_that_its_text_form_would_change_is_refused(servers):
+    pair = DatabasePair(servers, LOSSY_CASE)
+    pair.assert_move_is_refused("dump", 'column "item" of public.lossy')
 
 
 def test_move_that_needs_a_slot_names_the_transaction_and_waits(servers, versions):

@@ -91,6 +91,17 @@ _STAMP_QUERIES = [
 ]
 
 
+def build_write_queries(oldest_xid: str) -> list[str]:
+    """Return queries whose values change with any write to the catalogs, also an ignored one.
+
+    They take a quarter of a stamp's time. `oldest_xid` precedes every transaction that can still
+    write, so a row that is older can only be deleted.
+    """
+    is_recent = f"age(xmin) <= (SELECT age(xid '{oldest_xid}'))"
+    recent_hash = f"sum(hashtidextended(ctid, int8in(xidout(xmin)))) FILTER (WHERE {is_recent})"
+    return [f"SELECT concat(count(*), ' ', {recent_hash}) FROM {c.name}" for c in _CATALOGS]
+
+
 async def read_schema_stamp(session: Session) -> list[str]:
     return await session.evaluate_queries(_STAMP_QUERIES, _WITH_CLAUSE)
 

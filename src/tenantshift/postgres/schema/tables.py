@@ -18,6 +18,12 @@ SELECT format('%I.%I', nspname, relname), concat_ws(' ', c.xmin, relfilenode)
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE {_STORED_RELATIONS}
 """
 
+VERSIONS_HASH_QUERY = f"""
+SELECT concat(count(*), ' ', sum(hashoidextended(oid, int8in(xidout(xmin)))))
+FROM pg_class c WHERE {_STORED_RELATIONS}
+"""
+"""Its value changes with that of `read_table_versions`, and is much cheaper to compare."""
+
 _SIZES_QUERY = """
 SELECT name, heap_bytes / current_setting('block_size')::int,
     heap_bytes + CASE WHEN heap_bytes > 0
@@ -126,6 +132,7 @@ columns AS (
     FROM attributes JOIN type_forms USING (type_id) GROUP BY 1)
 SELECT coalesce(json_agg(json_strip_nulls(json_build_object(
     'name', format('%I.%I', nspname, relname),
+    'oid', c.oid::int8,
     'columns', columns.items,
     'key', keys.items,
     'is_key_logged', keys.is_logged,
@@ -174,6 +181,7 @@ class Table(Struct, frozen=True, omit_defaults=True):
     name: str
     columns: list[Column] = []  # the stored ones, in an order that all partitions share
     key: list[KeyColumn] = []  # unique and never NULL
+    oid: int = 0  # on the source
     is_key_logged: bool = False  # whether the change stream has the old key of each change
     routing_parent: str | None = None  # the target stores the rows through this partitioned table
     size: TableSize = TableSize()

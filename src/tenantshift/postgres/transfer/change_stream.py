@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from tenantshift.postgres.binary_copy import fetch_fields, format_copy_out
 from tenantshift.postgres.schema.tables import Table
 from tenantshift.postgres.server import POLL_INTERVAL_SECONDS, PostgresServer
 from tenantshift.postgres.session import Session, SqlError
@@ -60,6 +61,7 @@ class ChangeStream:
         self.obstacle = ""
         """Why the last attempt to start failed."""
         self._consumed_lsn = 0
+        self._barrier = ""
         self._messages: deque[memoryview] = deque()
         self._awaited_xids: list[int] = []
         """Transactions that the stream will not deliver again. The next snapshot includes them."""
@@ -101,21 +103,34 @@ class ChangeStream:
         self._awaited_xids = await self._server.fetch_column(_OWN_WRITERS_QUERY, database, database)
         self.is_started = True
 
-    async def begin_snapshot(self, session: Session) -> None:
-        """Open the transaction whose snapshot `read_changes` catches up with."""
+    async def begin_snapshot(self, session: Session, query: str = "SELECT ''") -> bytes:
+        """Open the transaction whose snapshot `read_changes` catches up with.
+
+        Return the text value of `query`, which shares the round trip.
+        """
         while True:
-            await session.execute(BEGIN_SNAPSHOT)
-            snapshot = Snapshot.parse(await session.fetch_value("SELECT pg_current_snapshot()"))
+            # This message follows the commit of every transaction in the snapshot.
+            self._barrier = secrets.token_hex(16)
+            barrier = f"pg_logical_emit_message(false, 'tenantshift', '{self._barrier}')"
+            statement = format_copy_out(f"SELECT pg_current_snapshot()::text, ({query}), {barrier}")
+            ((text, value, _),) = await fetch_fields(session, BEGIN_SNAPSHOT, statement)
+            snapshot = Snapshot.parse(text.decode())
             if all(map(snapshot.includes, self._awaited_xids)):
                 break
             await session.execute("ROLLBACK")
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
         self._awaited_xids.clear()
         self._previous_snapshot, self._snapshot = self._snapshot, snapshot
+        return value
 
-    async def read_changes(self, session: Session, tables: Mapping[str, Table]) -> ChangeSet:
+    async def read_changes(self, tables: Mapping[str, Table]) -> ChangeSet:
         """Return exactly the changes that the current snapshot adds to the previous one."""
-        barrier = await self._write_barrier(session)
+        # Only flushed WAL is decoded, and the snapshot's transaction does not commit yet.
+        await self._server.execute(
+            "SET LOCAL synchronous_commit = local",
+            "SELECT pg_logical_emit_message(true, 'tenantshift', '')",
+        )
+        barrier = self._barrier
         changes = self._deferred_changes or ChangeSet(tables)
         self._deferred_changes = ChangeSet(tables)
         destination: ChangeSet | None = None
@@ -134,17 +149,6 @@ class ChangeStream:
                 return changes
             elif destination:
                 destination.add_decoded_change(line, encoding)
-
-    async def _write_barrier(self, session: Session) -> str:
-        """Log a message that follows the commit of every transaction in the snapshot."""
-        barrier = secrets.token_hex(16)
-        await session.execute(f"SELECT pg_logical_emit_message(false, 'tenantshift', '{barrier}')")
-        # Only flushed WAL is decoded, and the snapshot's transaction does not commit yet.
-        await self._server.execute(
-            "SET LOCAL synchronous_commit = local",
-            "SELECT pg_logical_emit_message(true, 'tenantshift', '')",
-        )
-        return barrier
 
     async def _read_message(self) -> memoryview:
         while not self._messages:

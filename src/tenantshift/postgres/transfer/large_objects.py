@@ -28,6 +28,7 @@ _TABLES = (
             Column("lomacl", "aclitem[]", "text"),
         ],
         [KeyColumn("oid", "oid")],
+        oid=2995,
         is_logged=False,
         after_insert=_INSERT_ROLE_DEPENDENCIES,
         after_delete=_DELETE_ROLE_DEPENDENCIES,
@@ -36,6 +37,7 @@ _TABLES = (
         "pg_catalog.pg_largeobject",
         [Column("loid", "oid"), Column("pageno", "integer"), Column("data", "bytea")],
         [KeyColumn("loid", "oid"), KeyColumn("pageno", "integer")],
+        oid=2613,
         is_logged=False,
     ),
     Table(
@@ -47,6 +49,7 @@ _TABLES = (
             Column("description", "text"),
         ],
         [KeyColumn("objoid", "oid")],
+        oid=2609,
         is_logged=False,
         row_filter=f"t.classoid = {_CLASS}",
     ),

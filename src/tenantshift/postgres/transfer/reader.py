@@ -1,5 +1,6 @@
 """Reads a tenant's relations on the source, without running its code as a superuser."""
 
+import itertools
 from collections import defaultdict
 from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import NamedTuple
@@ -78,6 +79,7 @@ class SourceReader:
         self._session = session
         self._search_path = search_path
         self._access: dict[str, _Access] = {}
+        self._prepared_names: set[str] = set()
 
     async def prepare_session(self) -> None:
         """Create the temporary objects. The session must not be in a transaction."""
@@ -140,18 +142,29 @@ class SourceReader:
     async def evaluate_queries(
         self, queries: Mapping[str, str], type_name: str
     ) -> dict[str, bytes]:
-        """Return the single value of each query. The keys name the relations that they read."""
+        """Return the single value of each query. The keys name the relations that they read.
+
+        This takes one round trip, and a repeated call reuses the plans.
+        """
         names_by_role = defaultdict(list)
         for name in queries:
             names_by_role[self._get_access(name).role_oid].append(name)
-        values: dict[str, bytes] = {}
-        for names in names_by_role.values():
+        statements: list[str] = []
+        for role_oid, names in names_by_role.items():
             for start in range(0, len(names), RELATION_BATCH_SIZE):
                 batch = names[start : start + RELATION_BATCH_SIZE]
-                query = f"SELECT {', '.join(f'({queries[name]})' for name in batch)}"
-                async for chunk in self.read_query(batch[0], query, [type_name] * len(batch)):
-                    values.update(zip(batch, next(chunk.parse_rows()), strict=True))
-        return values
+                values = ", ".join(f"({queries[name]})" for name in batch)
+                query = f"SELECT pg_catalog.unnest(ARRAY[{values}])"
+                if role_oid is not None:
+                    query = build_confined_query(
+                        role_oid, self._search_path, query, [type_name], self._prepared_names
+                    )
+                statements += format_copy_out(query), "ROLLBACK TO scan"
+        if not statements:
+            return {}
+        chunks = self._read_statements("the tables and sequences", *statements)
+        results = [value async for chunk in chunks for (value,) in chunk.parse_rows()]
+        return dict(zip(itertools.chain(*names_by_role.values()), results, strict=True))
 
     async def read_rows(
         self, table: Table, condition: str, uses_indexes: bool = True

@@ -11,7 +11,9 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from tenantshift.concurrency.tasks import gather_all
+from tenantshift.postgres.binary_copy import fetch_fields, format_copy_out
 from tenantshift.postgres.schema.tables import (
+    VERSIONS_HASH_QUERY,
     Table,
     read_table_sizes,
     read_table_versions,
@@ -52,10 +54,11 @@ class RoundCopier:
         self._stream = stream
         self._sender = sender
         self._rows = RowCopier(reader, sender)
-        self._scanner = RowVersionScanner(reader)
+        self._scanner = RowVersionScanner(reader, self._measure_tables)
         self._sequences = SequenceCopier(session, reader, sender)
         self._tables: dict[str, Table] = {}
         self._versions: dict[str, str] = {}
+        self._versions_hash = b""
         self._patched_tables: set[str] = set()  # changed row by row since their last full digest
         self._round_started_at = self.last_round_seconds = 0.0
         self.recopied_keyless_tables: list[str] = []
@@ -69,7 +72,7 @@ class RoundCopier:
         return asyncio.get_running_loop().time() - self._round_started_at - self.last_round_seconds
 
     async def copy_everything(self, footprint: Footprint, original_name: str | None) -> None:
-        await self._begin_round()
+        self._versions_hash = await self._begin_round()
         snapshot = await self._session.fetch_value("SELECT pg_export_snapshot()")
         self._schema.start_copy(snapshot, footprint, original_name)
         await self._session.execute("SAVEPOINT catalogs")  # Listing partitions locks them.
@@ -84,6 +87,7 @@ class RoundCopier:
         await self._scanner.record_tables(
             [t for t in tables if not (is_streaming and t.is_streamed)]
         )
+        await self._sequences.copy_changes()
         await self._finish_round()
 
     async def copy_changes(self, verify_whole_tables: bool = False) -> None:
@@ -91,13 +95,13 @@ class RoundCopier:
 
         `verify_whole_tables` also detects a row that it should have copied and did not.
         """
-        await self._begin_round()
+        versions_hash = await self._begin_round()
         # A schema change is reported first, because it explains a failure to copy rows.
         checks = self._schema.check_catalogs(), self._schema.check_shared_objects()
-        await gather_all([*checks, self._copy_changed_rows(verify_whole_tables)])
+        await gather_all([*checks, self._copy_changed_rows(versions_hash, verify_whole_tables)])
 
-    async def _copy_changed_rows(self, verify_whole_tables: bool) -> None:
-        with contextlib.closing(await self._find_changes()) as changes:
+    async def _copy_changed_rows(self, versions_hash: bytes, verify_whole_tables: bool) -> None:
+        with contextlib.closing(await self._find_changes(versions_hash)) as changes:
             replaced_names = self._add_routed_siblings(changes.invalid_tables)
             patched_names = changes.locator_kinds.keys() - replaced_names
             patched = [self._tables[name] for name in sorted(patched_names)]
@@ -126,36 +130,46 @@ class RoundCopier:
             self._tables[name] = replace(self._tables[name], size=size)
         return [table for name, table in self._tables.items() if name in sizes]
 
-    async def _begin_round(self) -> None:
+    async def _begin_round(self) -> bytes:
+        """Take the round's snapshot, and return the hash of the tables' versions."""
         self._round_started_at = asyncio.get_running_loop().time()
         if self._stream and self._stream.is_started:
-            await self._stream.begin_snapshot(self._session)
-        else:
-            await self._session.execute(BEGIN_SNAPSHOT)
+            return await self._stream.begin_snapshot(self._session, VERSIONS_HASH_QUERY)
+        statement = format_copy_out(VERSIONS_HASH_QUERY)
+        ((versions_hash,),) = await fetch_fields(self._session, BEGIN_SNAPSHOT, statement)
+        return versions_hash
 
     async def _finish_round(self) -> None:
-        await self._sender.flush()
-        await self._sequences.copy_changes()
         await self._sender.add_step(FinishRound("the indexes and constraints"))
-        await self._session.execute("COMMIT")
-        await self._sender.verify_results()
+        await gather_all([self._sender.verify_results(), self._session.execute("COMMIT")])
         self.last_round_seconds = asyncio.get_running_loop().time() - self._round_started_at
 
-    async def _find_changes(self) -> ChangeSet:
+    async def _find_rewritten_tables(self, versions_hash: bytes) -> set[str]:
+        if versions_hash == self._versions_hash:
+            return set()
         previous, self._versions = self._versions, await read_table_versions(self._session)
+        self._versions_hash = versions_hash
         for name in sorted(previous.keys() ^ self._versions.keys()):
             raise RefusedError(f"the schema changed during the move: table {name}")
-        rewritten_names = {name for name, _ in previous.items() - self._versions.items()}
+        return {name for name, _ in previous.items() - self._versions.items()}
+
+    async def _find_changes(self, versions_hash: bytes) -> ChangeSet:
+        """Also send the sequences, while the stream's changes are on their way."""
+        rewritten_names = await self._find_rewritten_tables(versions_hash)
+        scanned = list(self._tables.values())
         if self._stream and self._stream.covers_previous_snapshot:
-            changes = await self._stream.read_changes(self._session, self._tables)
+            reading = self._stream.read_changes(self._tables)
+            changes, _ = await gather_all([reading, self._sequences.copy_changes()])
+            assert changes is not None
             changed_names = changes.unscanned_tables | rewritten_names
-            scanned_names = [
-                name
-                for name, table in self._tables.items()
-                if not table.is_logged or (name in changed_names and not table.is_streamed)
+            scanned = [
+                table
+                for table in scanned
+                if not table.is_logged or (table.name in changed_names and not table.is_streamed)
             ]
         else:
-            changes, scanned_names = ChangeSet(self._tables), list(self._tables)
+            await self._sequences.copy_changes()
+            changes = ChangeSet(self._tables)
         changes.invalid_tables |= rewritten_names
-        await self._scanner.collect_changes(changes, await self._measure_tables(scanned_names))
+        await self._scanner.collect_changes(changes, scanned)
         return changes

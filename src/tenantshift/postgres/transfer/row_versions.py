@@ -5,7 +5,7 @@ compares the rows of the pages that differ with those that it recorded. That dep
 and on the age of no transaction.
 """
 
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
 
 import numpy as np
 
@@ -20,7 +20,9 @@ MAX_UNTRACKED_BYTES = 64 << 10
 """The rows of a smaller table are not recorded. After any change it is copied again."""
 
 _VERSIONS_HASH = "int8send(coalesce(bit_xor(hashtidextended(t.ctid, int8in(xidout(t.xmin)))), 0))"
-_EMPTY_HASH = bytes(8)
+_SIZES_KEY = "pg_catalog.pg_class"
+_SIZES_QUERY = """SELECT string_agg(int8send(coalesce(pg_relation_size(id), 0)), '' ORDER BY index)
+    FROM unnest('{{{}}}'::oid[]) WITH ORDINALITY relations(id, index)"""
 _IS_IN_BUCKET = f"""t.ctid >= pg_catalog.format('(%s,0)', bucket.index * {PAGES_PER_BUCKET})::tid
     AND t.ctid < pg_catalog.format('(%s,0)', (bucket.index + 1) * {PAGES_PER_BUCKET})::tid"""
 
@@ -38,8 +40,14 @@ def _parse_entries(entries: bytes) -> set[bytes]:
 class RowVersionScanner:
     """Covers every table of a dump, and under a stream those that it cannot describe."""
 
-    def __init__(self, reader: SourceReader) -> None:
+    def __init__(
+        self,
+        reader: SourceReader,
+        measure_tables: Callable[[Collection[str]], Awaitable[list[Table]]],
+    ) -> None:
         self._reader = reader
+        self._measure_tables = measure_tables
+        self._empty_tables: set[str] = set()  # These had no page, so they need no query plan.
         self._hashes: dict[str, bytes] = {}  # 8 bytes for each bucket, or for an untracked table
         self._tracked_tables: set[str] = set()
         self._spool = open_spool()
@@ -49,14 +57,20 @@ class RowVersionScanner:
         self._spool.close()
 
     async def record_tables(self, tables: Sequence[Table]) -> None:
-        """Make the session's snapshot the one that `collect_changes` compares `tables` with."""
+        """Make the session's snapshot the one that `collect_changes` compares `tables` with.
+
+        Their sizes must be current.
+        """
+        self._empty_tables.difference_update(table.name for table in tables)
+        self._empty_tables.update(table.name for table in tables if not table.size.page_count)
         for table in tables:
             if table.name in self._tracked_tables:
                 self._tracked_tables.remove(table.name)
                 self._spool.execute("DELETE FROM buckets WHERE name = ?", (table.name,))
             if table.size.size_bytes > MAX_UNTRACKED_BYTES:
                 self._tracked_tables.add(table.name)
-        self._hashes |= await self._hash_versions(tables)
+        self._hashes |= {table.name: bytes(8) for table in tables}
+        self._hashes |= await self._hash_versions([t for t in tables if t.size.page_count])
         for table in tables:
             if table.name in self._tracked_tables:
                 buckets = _find_changed_buckets(b"", self._hashes[table.name])
@@ -64,8 +78,9 @@ class RowVersionScanner:
                     self._store_bucket(table, bucket, entries)
 
     async def collect_changes(self, changes: ChangeSet, tables: Sequence[Table]) -> None:
-        """Add the changes to `tables`, whose sizes must be current."""
-        valid_tables = [table for table in tables if table.name not in changes.invalid_tables]
+        """Add the changes to `tables`. This takes one round trip if there are none."""
+        outdated_names = {table.name for table in tables} & changes.invalid_tables
+        valid_tables = [table for table in tables if table.name not in outdated_names]
         hashes = await self._hash_versions(valid_tables)
         for table in valid_tables:
             if hashes[table.name] == self._hashes[table.name]:
@@ -74,16 +89,16 @@ class RowVersionScanner:
                 buckets = _find_changed_buckets(self._hashes[table.name], hashes[table.name])
                 await self._compare_buckets(changes, table, buckets)
             else:
-                changes.invalid_tables.add(table.name)
+                outdated_names.add(table.name)
         self._hashes |= hashes
-        # The hash of a table that stays small is already current.
+        changes.invalid_tables |= outdated_names
         await self.record_tables(
             [
                 table
-                for table in tables
-                if table.name in changes.invalid_tables
-                and (table.name not in hashes or table.size.size_bytes > MAX_UNTRACKED_BYTES)
-                and not (table.name in hashes and table.name in self._tracked_tables)
+                for table in await self._measure_tables(outdated_names)
+                if table.name not in hashes  # Otherwise, a small table's hash is already current.
+                or table.name in self._empty_tables
+                or table.size.size_bytes > MAX_UNTRACKED_BYTES
             ]
         )
 
@@ -109,19 +124,25 @@ class RowVersionScanner:
         return f"SELECT {aggregate} FROM {source} t WHERE {table.row_filter}"
 
     async def _hash_versions(self, tables: Sequence[Table]) -> dict[str, bytes]:
-        queries = {}
-        for table in tables:
-            query = self._build_scan(table, _VERSIONS_HASH)
-            if table.name in self._tracked_tables:
-                last_bucket = (table.size.page_count - 1) // PAGES_PER_BUCKET
-                query = (
-                    f"SELECT string_agg(({query} AND {_IS_IN_BUCKET}), ''::bytea ORDER BY index) "
-                    f"FROM generate_series(0, {last_bucket}) bucket(index)"
-                )
-            if table.size.page_count:
-                queries[table.name] = query
+        """A table that was empty and now has a page gets a hash that only marks it as changed."""
+        queries = {t.name: self._build_hash(t) for t in tables if t.name not in self._empty_tables}
+        empty_tables = [table for table in tables if table.name in self._empty_tables]
+        if empty_tables:
+            queries[_SIZES_KEY] = _SIZES_QUERY.format(",".join(str(t.oid) for t in empty_tables))
         hashes = await self._reader.evaluate_queries(queries, "bytea")
-        return {table.name: hashes.get(table.name, _EMPTY_HASH) for table in tables}
+        sizes = hashes.pop(_SIZES_KEY, b"")
+        return hashes | {t.name: sizes[8 * i : 8 * i + 8] for i, t in enumerate(empty_tables)}
+
+    def _build_hash(self, table: Table) -> str:
+        query = self._build_scan(table, _VERSIONS_HASH)
+        if table.name not in self._tracked_tables:
+            return query
+        size = f"pg_relation_size({table.oid}::regclass)"
+        last_bucket = f"{size} / current_setting('block_size')::int8 / {PAGES_PER_BUCKET}"
+        return (
+            f"SELECT string_agg(({query} AND {_IS_IN_BUCKET}), ''::bytea ORDER BY index) "
+            f"FROM generate_series(0, ({last_bucket})::int) bucket(index)"
+        )
 
     async def _read_buckets(
         self, table: Table, buckets: list[int]

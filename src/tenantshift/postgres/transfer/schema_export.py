@@ -9,7 +9,11 @@ from tenantshift.postgres.schema.inventory import find_different_object, read_in
 from tenantshift.postgres.schema.properties import DatabaseProperties, check_properties
 from tenantshift.postgres.schema.roles import check_roles_unchanged, read_database_roles
 from tenantshift.postgres.schema.schema_roles import read_schema_roles
-from tenantshift.postgres.schema.stamp import check_schema_stamp, read_schema_stamp
+from tenantshift.postgres.schema.stamp import (
+    build_write_queries,
+    check_schema_stamp,
+    read_schema_stamp,
+)
 from tenantshift.postgres.schema.tablespaces import (
     check_tablespaces_unchanged,
     read_used_tablespaces,
@@ -39,6 +43,8 @@ class SchemaExport:
         self._properties = properties
         self._session = session
         self._sender = sender
+        self._write_queries: list[str] = []
+        self._checked_writes: list[str] = []
 
     def start_copy(self, snapshot: str, footprint: Footprint, original_name: str | None) -> None:
         """`snapshot` must stay open until the sender has taken a step other than a `CopyIn`."""
@@ -88,12 +94,23 @@ class SchemaExport:
         return CreateDatabase("the database", schema)
 
     async def check_catalogs(self) -> None:
-        await check_schema_stamp(
-            self._session,
-            self._stamp,
-            lambda: find_different_object(self._session, self._schema_roles, self._inventory),
-        )
+        await self._check_stamp()
         await refuse_unsupported_objects(self._session, is_schema_checked=True)
+
+    async def _check_stamp(self) -> None:
+        """Catalogs that nothing has written to since the last check need no new one."""
+        session = self._session
+        if not self._write_queries:
+            xid = await session.fetch_value("SELECT pg_snapshot_xmin(pg_current_snapshot())::xid")
+            self._write_queries = build_write_queries(xid)
+        writes = await session.evaluate_queries(self._write_queries)
+        if writes != self._checked_writes:
+            await check_schema_stamp(
+                session,
+                self._stamp,
+                lambda: find_different_object(session, self._schema_roles, self._inventory),
+            )
+            self._checked_writes = writes
 
     async def check_shared_objects(self) -> None:
         await check_properties(self._server, self._database, self._properties)

@@ -2,7 +2,7 @@
 
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.session import Session
-from tenantshift.postgres.transfer.messages import Evaluate, Execute
+from tenantshift.postgres.transfer.messages import Evaluate
 from tenantshift.postgres.transfer.reader import RELATION_BATCH_SIZE, SourceReader
 from tenantshift.postgres.transfer.sender import StepSender
 
@@ -41,7 +41,6 @@ class SequenceCopier:
             subject = f"one of the sequences {names[0]} to {names[-1]}"
             calls = ", ".join(f"setval({quote_literal(name)}, {states[name]})" for name in names)
             reads = ", ".join(f"({_build_state_query(name)})" for name in names)
-            await self._sender.add_step(Execute(subject, f"SELECT {calls}"))
-            query = f"SELECT array_to_string(ARRAY[{reads}], ';')"
+            query = f"SELECT array_to_string(ARRAY[{reads}], ';') FROM (SELECT {calls}) calls"
             await self._sender.add_step(Evaluate(subject, query))
             self._sender.expect_result(subject, ";".join(states[name] for name in names))
