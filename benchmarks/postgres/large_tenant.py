@@ -30,7 +30,8 @@ ROW_SHARES = (0.5, 0.25, 0.15, 0.1)
 ROWS_PER_GB = 3_100_000  # with the indexes
 IDLE_SECONDS = 8
 UPDATE_SCRIPT = """\\set id random_zipfian(1, {row_count}, 1.01)
-UPDATE table_0 SET revision = revision + 1 WHERE id = permute(:id - 1, {row_count}) + 1
+\\set id permute(:id - 1, {row_count}, 1) + 1
+UPDATE table_0 SET revision = revision + 1 WHERE id = :id
 """
 STATIONARY_SCRIPT = """\\set id random(1, 20000)
 \\if :id > 10000
@@ -109,6 +110,16 @@ def copy_with_peer(servers: PostgresServers, peer: str, job_count: int) -> None:
         subprocess.run([*command, str(job_count)], capture_output=True, check=True)
 
 
+def move_tenant(servers: PostgresServers, strategy: str) -> None:
+    """Returns once the tenant is live on the target. Its source is deleted later."""
+    admin = servers.cluster.create_admin_client()
+    servers.cluster.run_json("move", "large", "--to=target", f"--strategy={strategy}", "--detach")
+    while admin.send_request("GET", "/v1/tenants/large")["server"] != "target":
+        moves = admin.list_items("/v1/moves", include_finished="true")
+        assert not any(move["error"] for move in moves), moves
+        time.sleep(0.25)
+
+
 def measure_move(servers: PostgresServers, method: str, arguments: argparse.Namespace) -> dict:
     cluster, row_counts = servers.cluster, [arguments.size_gb * ROWS_PER_GB * s for s in ROW_SHARES]
     set_fsync(servers, False)
@@ -136,11 +147,7 @@ def measure_move(servers: PostgresServers, method: str, arguments: argparse.Name
         if method in PEER_SCRIPTS:
             copy_with_peer(servers, method, arguments.job_count)
         else:
-            options = "--to", "target", "--strategy", method, "--detach"
-            cluster.run_json("move", "large", *options)
-            while cluster.get_tenants()["large"]["server"] != "target":
-                assert all(m["phase"] != "rolled_back" for m in cluster.list_moves()), "rolled back"
-                time.sleep(0.25)
+            move_tenant(servers, method)
         finished_at = time.time()
         cpu_seconds = measure_cpu_seconds(servers) - initial_cpu_seconds
 
