@@ -11,7 +11,6 @@ from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.moves import cancel_move
 from tenantshift.orchestrator.operations.context import (
-    BLOCKED_RETRY_SECONDS,
     OperationContext,
     SchedulingWorkflow,
 )
@@ -29,6 +28,7 @@ from tenantshift.orchestrator.operations.server_states import (
     is_converting,
     release_server,
 )
+from tenantshift.orchestrator.operations.waiting import BLOCKED_RETRY_SECONDS
 from tenantshift.protocol.types import Footprint, MovePhase
 
 MAX_FINISHED_OPERATIONS = 10_000
@@ -83,7 +83,7 @@ class ArchiveWorkflow(SchedulingWorkflow[OperationRecord]):
             await self._delete_oldest_records()
         await self._catalog.synchronize_mirror()
         await stop_operation_work(self._context, record)
-        await self._context.wait_for_open_moves(record.id)
+        await self._context.waiter.wait_for_open_moves(record.id)
         servers = (self._fleet.servers.get(name) for name in record.converted_incarnations)
         if any(s and s.operation_id == record.id and is_converting(s) for s in servers):
             await asyncio.sleep(BLOCKED_RETRY_SECONDS)

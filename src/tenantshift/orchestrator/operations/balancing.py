@@ -11,6 +11,7 @@ from tenantshift.orchestrator.operations.context import OperationContext, Operat
 from tenantshift.orchestrator.operations.records import OperationRecord
 from tenantshift.orchestrator.operations.scheduler import POLL_INTERVAL_SECONDS, MoveOptions
 from tenantshift.orchestrator.operations.snapshot import Snapshot
+from tenantshift.orchestrator.operations.states import conclude_state
 from tenantshift.planner.balance import (
     MAX_SMALL_ROUNDS,
     REBALANCE_POLICY,
@@ -62,14 +63,16 @@ async def balance_servers(
         while round_count < MAX_SMALL_ROUNDS:
             rollback_count = context.history.rollback_counts[operation_id]
             await _wait_for_heartbeats(context)
-            had_running_moves = context.has_running_moves(context.list_open_move_ids(operation_id))
-            result = await context.run_round(driver, plan_moves, options)
-            context.set_blocker(operation_id, "balance", result.blocked_reason)
+            had_running_moves = context.waiter.has_running_moves(
+                context.waiter.list_open_move_ids(operation_id)
+            )
+            result = await context.rounds.run_round(driver, plan_moves, options)
+            context.blockers.set_blocker(operation_id, "balance", result.blocked_reason)
             if result.blocked_reason or result.is_delayed:
-                await context.wait_before_retry()
+                await context.waiter.wait_before_retry()
             elif not (result.planned_count or had_running_moves):
                 break
-            await context.wait_for_running_moves(operation_id)
+            await context.waiter.wait_for_running_moves(operation_id)
             failed_tenants = context.history.failures.list_failed_tenants()
             moved_tenants |= set(result.admitted_tenants).difference(failed_tenants)
             has_rollbacks = context.history.rollback_counts[operation_id] > rollback_count
@@ -120,4 +123,4 @@ class BalanceOperationWorkflow(OperationWorkflow):
             await balance_servers(self._context, options, REFILL_POLICY, servers, servers)
         else:
             await balance_servers(self._context, options, REBALANCE_POLICY)
-        await self._context.conclude_state(record, OperationState.SUCCEEDED)
+        await conclude_state(self._catalog, record, OperationState.SUCCEEDED)

@@ -33,6 +33,7 @@ from tenantshift.orchestrator.operations.server_states import (
     claim_server,
     is_converting,
 )
+from tenantshift.orchestrator.operations.states import conclude_state
 from tenantshift.orchestrator.windows import describe_window_wait
 from tenantshift.planner.balance import REFILL_POLICY
 from tenantshift.planner.campaign import Stage, list_servers, select_drains
@@ -64,7 +65,7 @@ class CampaignWorkflow(OperationWorkflow):
         unfinished = [name for name, stage in stages.items() if stage is not Stage.DONE]
         if removed := [name for name in unfinished if name not in self._fleet.servers]:
             await _advance_stages(context, record, removed, Stage.DONE)
-        elif await context.wait_while_quarantined(record):
+        elif await context.waiter.wait_while_quarantined(record):
             pass
         elif released := self._list_released_servers(record):
             await self._cancel_if_uncordoned(record.id, released[0])
@@ -81,7 +82,7 @@ class CampaignWorkflow(OperationWorkflow):
         elif unfinished:
             await self._pause_after_canary(record)
         else:
-            await context.conclude_state(record, OperationState.SUCCEEDED)
+            await conclude_state(self._catalog, record, OperationState.SUCCEEDED)
 
     def _list_released_servers(self, record: OperationRecord) -> list[str]:
         names = list_servers(record.stages, Stage.DRAINING)
@@ -115,8 +116,8 @@ class CampaignWorkflow(OperationWorkflow):
 
         if not self._list_convertible_servers(record):
             known = [record, *read_records()[1:]]
-            await context.wait_until(
-                lambda: read_records() != known, context.compute_retry_seconds()
+            await context.waiter.wait_until(
+                lambda: read_records() != known, context.waiter.compute_retry_seconds()
             )
 
     async def _finish_drain(self, record: OperationRecord, name: str) -> None:
@@ -154,9 +155,9 @@ class CampaignWorkflow(OperationWorkflow):
         selection = select_drains(
             snapshot.fleet, stages, start_count, record.rebuild_spec.max_unavailable
         )
-        context.set_blocker(record.id, "capacity", selection.blocked_reason)
+        context.blockers.set_blocker(record.id, "capacity", selection.blocked_reason)
         for name in selection.servers:
-            with context.report_errors(record.id, "claim"):
+            with context.blockers.report_errors(record.id, "claim"):
                 await claim_server(self._catalog, name, record.id)
         return bool(selection.servers)
 
@@ -217,6 +218,6 @@ class HealthCheckWorkflow(OperationWorkflow):
         try:
             await self._run_hook(hook, name, incarnation)
         except RefusedError as error:
-            await self._context.conclude_state(record, OperationState.PAUSED, str(error))
+            await conclude_state(self._catalog, record, OperationState.PAUSED, str(error))
         else:
             await _advance_stages(self._context, record, [name], Stage.DONE)

@@ -89,10 +89,10 @@ class ConversionWorkflow(SchedulingWorkflow[ServerRecord]):
                     await asyncio.sleep(_REGISTRATION_POLL_SECONDS)
         except TimeoutError:
             reason = f"not all members of {name} have registered after its conversion; start them"
-            self._context.set_blocker(operation_id, name, reason)
+            self._context.blockers.set_blocker(operation_id, name, reason)
         else:
-            self._context.set_blocker(operation_id, name, None)
-            with self._context.report_errors(operation_id, f"activate/{name}"):
+            self._context.blockers.set_blocker(operation_id, name, None)
+            with self._context.blockers.report_errors(operation_id, f"activate/{name}"):
                 await change_server(self._catalog, name, partial(_activate_server, server))
 
 

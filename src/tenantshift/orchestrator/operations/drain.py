@@ -8,7 +8,6 @@ from tenantshift.catalog.servers import set_server_state
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.fleet import Fleet
 from tenantshift.orchestrator.operations.context import (
-    BLOCKED_RETRY_SECONDS,
     OperationWorkflow,
     SchedulingWorkflow,
 )
@@ -25,6 +24,8 @@ from tenantshift.orchestrator.operations.server_states import (
     release_server,
 )
 from tenantshift.orchestrator.operations.snapshot import UNPUBLISHED_PHASES, Snapshot
+from tenantshift.orchestrator.operations.states import conclude_state
+from tenantshift.orchestrator.operations.waiting import BLOCKED_RETRY_SECONDS
 from tenantshift.planner.campaign import Stage, list_servers
 from tenantshift.planner.dispatch import Priority
 from tenantshift.planner.drain import plan_drain
@@ -55,17 +56,17 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
             await change_server(self._catalog, record.name, release_server)
             return
         name, context = record.name, self._context
-        with context.report_errors(operation.id, f"seal/{name}"):
+        with context.blockers.report_errors(operation.id, f"seal/{name}"):
             if not self._fleet.is_available(record):
                 raise UnavailableError(f"server {name} is unavailable")
             if self._fleet.get_ledger(name).is_empty:
-                context.set_blocker(operation.id, name, None)
+                context.blockers.set_blocker(operation.id, name, None)
                 await self._seal_server(record)
                 return
         if count_unmoved_tenants(self._fleet, name) > 0:
             await self._move_tenants(record, operation)
         else:
-            context.set_blocker(operation.id, name, None)
+            context.blockers.set_blocker(operation.id, name, None)
             await self._catalog.mirror.wait_until(lambda: self._has_work(name))
 
     def _has_work(self, name: str) -> bool:
@@ -83,10 +84,10 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
 
         options = MoveOptions(operation.id, Priority.DRAIN)
         source = await context.reader.read_large_source(server.name)
-        result = await context.run_round(server.driver, plan_moves, options, source=source)
-        context.set_blocker(operation.id, server.name, result.blocked_reason)
+        result = await context.rounds.run_round(server.driver, plan_moves, options, source=source)
+        context.blockers.set_blocker(operation.id, server.name, result.blocked_reason)
         if result.blocked_reason or not result.planned_count:
-            await context.wait_before_retry(
+            await context.waiter.wait_before_retry(
                 lambda: count_unmoved_tenants(self._fleet, server.name) <= 0
             )
 
@@ -98,7 +99,7 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
             record = operations.get(operation_id)
             return record is None or record.state.is_final or may_seal_server(record, server.name)
 
-        await self._context.wait_until(may_continue, BLOCKED_RETRY_SECONDS)
+        await self._context.waiter.wait_until(may_continue, BLOCKED_RETRY_SECONDS)
         reserve = partial(reserve_seal, operation_id=operation_id, server=server.name)
         return may_continue() and await self._catalog.transact([OPERATIONS[operation_id]], reserve)
 
@@ -133,18 +134,18 @@ class DrainOperationWorkflow(OperationWorkflow):
 
     async def run_step(self, record: OperationRecord) -> None:
         context, servers = self._context, self._fleet.servers
-        if await context.wait_while_quarantined(record):
+        if await context.waiter.wait_while_quarantined(record):
             return
         for name in list_servers(record.stages, Stage.PENDING):
             if name in servers:
-                with context.report_errors(record.id, f"claim/{name}"):
+                with context.blockers.report_errors(record.id, f"claim/{name}"):
                     await claim_server(self._catalog, name, record.id)
 
         def is_finished() -> bool:
             states = (servers[name].state for name in record.stages if name in servers)
             return ServerState.DRAINING not in states
 
-        await context.wait_until(is_finished, BLOCKED_RETRY_SECONDS)
+        await context.waiter.wait_until(is_finished, BLOCKED_RETRY_SECONDS)
         if is_finished():
             await self._record_outcome(record)
 
@@ -156,6 +157,6 @@ class DrainOperationWorkflow(OperationWorkflow):
             return
         if name := states.get(ServerState.ACTIVE) or states.get(ServerState.CORDONED):
             reason = f"the drain of server {name} was cancelled"
-            await self._context.conclude_state(record, OperationState.CANCELLED, reason)
+            await conclude_state(self._catalog, record, OperationState.CANCELLED, reason)
         else:
-            await self._context.conclude_state(record, OperationState.SUCCEEDED)
+            await conclude_state(self._catalog, record, OperationState.SUCCEEDED)

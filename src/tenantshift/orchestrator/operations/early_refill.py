@@ -74,9 +74,9 @@ class EarlyRefillWorkflow(OperationWorkflow):
         """Whether a drain has yet to choose its targets."""
         sources = {move.source for move in self._context.scheduler.list_queued_moves()}
         unplanned = set(list_servers(record.stages, Stage.DRAINING)) - sources
-        return self._context.is_planning() or any(
+        return self._context.rounds.is_planning() or any(
             count_unmoved_tenants(self._fleet, name) > 0
-            and not self._context.has_blocker(record.id, name)
+            and not self._context.blockers.has_blocker(record.id, name)
             for name in unplanned
         )
 
@@ -97,4 +97,4 @@ class EarlyRefillWorkflow(OperationWorkflow):
         options = MoveOptions(record.id, Priority.REBALANCE)
         with contextlib.suppress(*TRANSIENT_ERRORS):
             for driver in context.list_drivers(servers):
-                await context.run_round(driver, plan_moves, options)
+                await context.rounds.run_round(driver, plan_moves, options)

@@ -19,6 +19,7 @@ from tenantshift.orchestrator.operations.scheduler import (
     build_move_request,
     is_temporary_refusal,
 )
+from tenantshift.orchestrator.operations.states import conclude_state
 from tenantshift.planner.dispatch import Priority
 from tenantshift.planner.fleet import PlannedMove
 from tenantshift.protocol.admin import MoveSpec, OperationState
@@ -111,19 +112,19 @@ class ManualMoveWorkflow(OperationWorkflow):
             await self._start_move(record)
         except TenantshiftError as error:
             if not _is_permanent(error):
-                self._context.set_blocker(record.id, "move", str(error))
+                self._context.blockers.set_blocker(record.id, "move", str(error))
                 raise
-            await self._context.conclude_state(record, OperationState.FAILED, str(error))
+            await conclude_state(self._catalog, record, OperationState.FAILED, str(error))
 
     async def _start_move(self, record: OperationRecord) -> None:
         assert isinstance(record.spec, MoveSpec)
         context = self._context
         planned = await plan_manual_move(context.core, record.id, record.spec)
         if planned is None:
-            await context.conclude_state(record, OperationState.SUCCEEDED)
+            await conclude_state(self._catalog, record, OperationState.SUCCEEDED)
             return
         move, options = planned
-        context.set_blocker(record.id, "move", None)
+        context.blockers.set_blocker(record.id, "move", None)
         with context.scheduler.enqueue_moves([move], options) as queue:
             servers = self._fleet.servers
             await queue.wait_until_finished(
@@ -135,14 +136,14 @@ class ManualMoveWorkflow(OperationWorkflow):
 
     async def _record_outcome(self, record: OperationRecord) -> None:
         operation_id = record.id
-        if not self._context.list_open_move_ids(operation_id):
+        if not self._context.waiter.list_open_move_ids(operation_id):
             await self._catalog.synchronize_mirror()
-        await self._context.wait_for_open_moves(operation_id)
+        await self._context.waiter.wait_for_open_moves(operation_id)
         totals = next(iter(self._fleet.get_move_totals(operation_id).values()), MoveTotals())
         if totals.succeeded_count:
-            await self._context.conclude_state(record, OperationState.SUCCEEDED)
+            await conclude_state(self._catalog, record, OperationState.SUCCEEDED)
             return
         reason = f"the move rolled back: {totals.last_abort_reason}"
         if not totals.rolled_back_count:
             reason = "a catalog recovery ended the move; `tenantshift tenant show` has the result"
-        await self._context.conclude_state(record, OperationState.FAILED, reason)
+        await conclude_state(self._catalog, record, OperationState.FAILED, reason)

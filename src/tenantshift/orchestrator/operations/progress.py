@@ -151,10 +151,12 @@ class ProgressPublisher:
             return reason
         # A queue behind the moves of other operations is waiting its turn, not blocked.
         is_region_idle = not self._core.fleet.open_moves
-        return self._context.get_blocker(operation_id) or (limit if is_region_idle else None)
+        return self._context.blockers.get_blocker(operation_id) or (
+            limit if is_region_idle else None
+        )
 
     def _explain_open_move(self, move: MoveRecord) -> str | None:
-        server = self._context.find_unavailable_server(move)
+        server = self._context.waiter.find_unavailable_server(move)
         return (
             f"server {server} is unavailable" if server else self._core.fleet.describe_stall(move)
         )

@@ -17,6 +17,7 @@ from tenantshift.orchestrator.operations.records import (
 )
 from tenantshift.orchestrator.operations.scheduler import MoveOptions
 from tenantshift.orchestrator.operations.snapshot import Snapshot
+from tenantshift.orchestrator.operations.states import conclude_state
 from tenantshift.orchestrator.windows import describe_window_wait
 from tenantshift.planner.continuous import (
     has_file_pressure,
@@ -81,9 +82,9 @@ class Rebalancer(OperationWorkflow):
         for driver in context.list_drivers():
             cooldown_seconds = self._settings.rebalancer_cooldown_seconds
             plan_moves = partial(self._plan_moves, driver)
-            await context.run_round(driver, plan_moves, options, cooldown_seconds)
-        await context.wait_for_running_moves(record.id)
-        await context.conclude_state(record, OperationState.SUCCEEDED)
+            await context.rounds.run_round(driver, plan_moves, options, cooldown_seconds)
+        await context.waiter.wait_for_running_moves(record.id)
+        await conclude_state(self._catalog, record, OperationState.SUCCEEDED)
 
     def _observe_creation(self, _: str, previous: CreationRecord | None, __: object) -> None:
         if previous is not None and _is_seeding(previous):

@@ -31,6 +31,7 @@ from tenantshift.orchestrator.operations.records import (
     OPERATOR_PAUSE_REASON,
     OperationRecord,
 )
+from tenantshift.orchestrator.operations.states import set_state
 from tenantshift.orchestrator.operations.views import OperationReader
 from tenantshift.planner.campaign import Stage, list_servers
 from tenantshift.protocol import admin
@@ -112,7 +113,7 @@ class OperationService(OperationReader):
     ) -> admin.OperationView:
         """Pausing lets open moves finish. Cancelling rolls back those that have not cut over."""
         state, reason = _ACTION_RESULTS[action]
-        await self._context.set_state(operation_id, state, reason, attempt)
+        await set_state(self._core.catalog, operation_id, state, reason, attempt)
         record = self._context.operations.get(operation_id)
         if record is not None and record.state is OperationState.CANCELLED:
             with contextlib.suppress(*TRANSIENT_ERRORS):

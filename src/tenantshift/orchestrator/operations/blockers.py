@@ -1,0 +1,47 @@
+"""Why the parts of operations cannot advance. Only the scheduling orchestrator knows this."""
+
+import contextlib
+from collections.abc import Iterator
+
+from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.operations.records import (
+    OPERATIONS,
+    OperationRecord,
+)
+from tenantshift.protocol.errors import TenantshiftError
+
+
+class Blockers:
+    def __init__(self, core: Core) -> None:
+        self._operations = core.catalog.mirror.get_records(OPERATIONS)
+        self._blockers: dict[str, dict[str, str]] = {}
+        core.catalog.mirror.subscribe(OPERATIONS, self._observe_operation)
+
+    def set_blocker(self, operation_id: str, subject: str, reason: str | None) -> None:
+        """Record why the part of an operation that concerns `subject` cannot advance."""
+        if reason is None:
+            self._blockers.get(operation_id, {}).pop(subject, None)
+        elif operation_id in self._operations:
+            self._blockers.setdefault(operation_id, {})[subject] = reason
+
+    @contextlib.contextmanager
+    def report_errors(self, operation_id: str, subject: str) -> Iterator[None]:
+        """Show an error of the block as a blocker, until a later attempt succeeds."""
+        try:
+            yield
+        except TenantshiftError as error:
+            self.set_blocker(operation_id, subject, str(error))
+            raise
+        self.set_blocker(operation_id, subject, None)
+
+    def has_blocker(self, operation_id: str, subject: str) -> bool:
+        return subject in self._blockers.get(operation_id, {})
+
+    def get_blocker(self, operation_id: str) -> str | None:
+        return next(iter(self._blockers.get(operation_id, {}).values()), None)
+
+    def _observe_operation(
+        self, operation_id: str, previous: OperationRecord | None, record: OperationRecord | None
+    ) -> None:
+        if previous is not None and (record is None or record.state is not previous.state):
+            self._blockers.pop(operation_id, None)
