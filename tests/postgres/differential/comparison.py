@@ -21,6 +21,7 @@ from tests.postgres.differential.database import (
     run_transaction,
 )
 from tests.postgres.differential.scenario import Scenario
+from tests.postgres.reconnection import reconnect_after_cutover
 
 SOURCE, TARGET, REFERENCE = "source", "target", "reference"
 WRITER_COUNT = 2
@@ -82,7 +83,7 @@ class _FeatureWriter:
             return function(self._connection)
         except psycopg.OperationalError:
             self.reconnection_count += 1
-            self._connection = self._database.connect_as()
+            self._connection = reconnect_after_cutover(self._database.connect_as)
             self._type_oids = None
             return function(self._connection)
 

@@ -10,6 +10,7 @@ import psycopg
 from psycopg.conninfo import make_conninfo
 
 from tests.postgres.objects.comparison import describe_database, format_difference
+from tests.postgres.reconnection import reconnect_after_cutover
 
 SOURCE, TARGET, REFERENCE = "source", "target", "reference"
 WRITE_INTERVAL_SECONDS = 0.01
@@ -123,7 +124,9 @@ class DatabasePair:
                             is_expected = has_own_types and reconnection_count <= move_count
                             if not (is_expected and connection.broken):
                                 raise
-                            connection = connections.enter_context(open_connection(self._pooled))
+                            connection = connections.enter_context(
+                                reconnect_after_cutover(lambda: open_connection(self._pooled))
+                            )
                             self._execute_script(connection, line)
                     repeat_count += 1
             return repeat_count
