@@ -1,7 +1,7 @@
 """Plans the cheapest moves that balance a fleet, or that fill some of its servers."""
 
 from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from math import inf
 
 import numpy as np
@@ -42,6 +42,9 @@ class BalancePolicy:
     that noise does not move tenants between servers that whole tenants cannot balance. A plan that
     `is_time_critical` minimizes copy time; any other minimizes write pauses and bytes.
 
+    `load_error_factor` times the square root of a server's load is the error of that measurement. A
+    plan whose gain lies within that error is discarded too.
+
     With few tenants the search often ends in a local minimum. It then runs once for each of
     `overload_weights`, and the most balanced result wins, or among equals the cheapest.
     """
@@ -50,6 +53,7 @@ class BalancePolicy:
     goal: Tolerance
     min_gain: float = 0.0
     is_time_critical: bool = False
+    load_error_factor: float = 0.0
     overload_weights: tuple[float, ...] = (DEFAULT_OVERLOAD_WEIGHT, 1.0, 3.0, 64.0)
 
 
@@ -60,6 +64,8 @@ REBALANCE_POLICY = BalancePolicy(
     trigger=Tolerance(above=(0.05, 0.1, 0.5, 0.5), below=(0.1, 0.1, inf, 0.5)),
     goal=Tolerance(above=(0.045, 0.095, 0.4, 0.4), below=(0.09, 0.095, inf, 0.4)),
 )
+# Three standard deviations of a Poisson rate that is averaged over 30 s.
+MEASURED_REBALANCE_POLICY = replace(REBALANCE_POLICY, load_error_factor=0.39)
 # A refill is on the critical path of a rebuild, so it corrects only load and files. Its load
 # band leaves a margin for the error of the measured request rates.
 REFILL_POLICY = BalancePolicy(
@@ -109,7 +115,25 @@ def plan_balance(
         yield from search.correct_servers(is_selected & is_triggered)
         yield from search.remove_unnecessary_moves()
     balanced = Bands(fleet, members, BALANCED_TOLERANCE)
-    return _select_plan(fleet, assignments, balanced, trigger, policy.min_gain)
+    best = _select_assignment(fleet, assignments, balanced, trigger, policy.min_gain)
+    if best is None or _is_gain_within_error(fleet, best.usage, trigger, policy):
+        return Plan([])
+    return Plan(best.build_moves())
+
+
+def _is_gain_within_error(
+    fleet: Fleet, usage: Floats, trigger: Bands, policy: BalancePolicy
+) -> bool:
+    """Whether `usage` corrects only load, and no server's by more than its measurement's error."""
+    if not policy.load_error_factor:
+        return False
+    before, after = (
+        np.maximum(np.maximum(item - trigger.upper, trigger.lower - item), 0)[fleet.is_active]
+        for item in (fleet.usage, usage)
+    )
+    gains = before.max(axis=0, initial=0) - after.max(axis=0, initial=0)
+    error = policy.load_error_factor * np.sqrt(trigger.scale[LOAD])
+    return bool(gains[LOAD] <= error and (before.sum(axis=0) <= after.sum(axis=0))[FILES:].all())
 
 
 def is_balanced(fleet: Fleet) -> bool:
@@ -128,9 +152,9 @@ def find_missing_donor(fleet: Fleet, is_down: Mask) -> str | None:
     return fleet.names[int((fleet.usage[:, FILES] * is_down).argmax())]
 
 
-def _select_plan(
+def _select_assignment(
     fleet: Fleet, assignments: list[Assignment], balanced: Bands, trigger: Bands, min_gain: float
-) -> Plan:
+) -> Assignment | None:
     """Prefer a result inside `balanced`, then the nearest to `trigger`, then the cheapest."""
 
     def rank_usage(usage: Floats, required_gain: float = 0.0) -> tuple[bool, float]:
@@ -140,9 +164,7 @@ def _select_plan(
     best = min(
         assignments, key=lambda result: (rank_usage(result.usage), result.compute_total_cost())
     )
-    return Plan(
-        best.build_moves() if rank_usage(best.usage) < rank_usage(fleet.usage, min_gain) else []
-    )
+    return best if rank_usage(best.usage) < rank_usage(fleet.usage, min_gain) else None
 
 
 def _compute_cost_weights(fleet: Fleet, policy: BalancePolicy) -> Floats:

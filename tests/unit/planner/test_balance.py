@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from tenantshift.planner.balance import (
+    MEASURED_REBALANCE_POLICY,
     REBALANCE_POLICY,
     REFILL_POLICY,
     CampaignServers,
@@ -173,3 +174,16 @@ def test_refill_uses_other_servers_only_if_the_affected_ones_lack_their_share(af
     assert {move.source for move in run_planning(planning, inventories).moves} - {
         "idle"
     } == expected
+
+
+@pytest.mark.parametrize(("excess_rate", "expects_moves"), [(7, False), (14, True)])
+def test_rebalance_ignores_a_gain_within_the_error_of_the_load(excess_rate, expects_moves):
+    """A rate of 100 requests/s is measured with a standard deviation of 1.3."""
+    rates = {"a": 100 + excess_rate, "b": 100 - excess_rate / 2, "c": 100 - excess_rate / 2}
+    fleet, inventories = create_fleet(
+        *(create_server(name, [(rate / 100, 10)] * 100) for name, rate in rates.items())
+    )
+    moves, _ = simulate_operation(
+        fleet, inventories, lambda simulation: simulation.run_balance(MEASURED_REBALANCE_POLICY)
+    )
+    assert bool(moves) == expects_moves

@@ -14,7 +14,7 @@ from tenantshift.orchestrator.operations.snapshot import Snapshot
 from tenantshift.orchestrator.operations.states import conclude_state
 from tenantshift.planner.balance import (
     MAX_SMALL_ROUNDS,
-    REBALANCE_POLICY,
+    MEASURED_REBALANCE_POLICY,
     REFILL_POLICY,
     SMALL_ROUND_MOVE_COUNT,
     BalancePolicy,
@@ -122,5 +122,5 @@ class BalanceOperationWorkflow(OperationWorkflow):
             servers = record.spec.servers
             await balance_servers(self._context, options, REFILL_POLICY, servers, servers)
         else:
-            await balance_servers(self._context, options, REBALANCE_POLICY)
+            await balance_servers(self._context, options, MEASURED_REBALANCE_POLICY)
         await conclude_state(self._catalog, record, OperationState.SUCCEEDED)

@@ -9,7 +9,7 @@ from tenantshift.orchestrator.operations.scheduler import MoveOptions
 from tenantshift.orchestrator.operations.server_states import (
     check_can_claim,
 )
-from tenantshift.planner.balance import REBALANCE_POLICY, REFILL_POLICY
+from tenantshift.planner.balance import MEASURED_REBALANCE_POLICY, REFILL_POLICY
 from tenantshift.planner.campaign import Stage, choose_max_draining, order_servers
 from tenantshift.planner.dispatch import Priority
 from tenantshift.planner.fleet import PlannedMove
@@ -143,7 +143,7 @@ def _simulate(
         case admin.RebuildSpec():
             return simulation.run_campaign(servers, spec.max_unavailable, max_draining)
         case _:
-            return simulation.run_balance(REBALANCE_POLICY)
+            return simulation.run_balance(MEASURED_REBALANCE_POLICY)
 
 
 async def _preview_move(context: OperationContext, spec: admin.MoveSpec) -> admin.PlanView:
