@@ -35,6 +35,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--differing-schemas", action="store_true", help="add plugin tables and a migration"
     )
+    for server in ("source", "target"):
+        parser.add_argument(
+            f"--{server}-neighbor-count",
+            type=int,
+            default=0,
+            help="empty tenants that stay; needs a fixed strategy, and turns autovacuum off",
+        )
     parser.add_argument("--idle", action="store_true", help="send no writes, as for a peer")
     return parser.parse_args()
 
@@ -81,6 +88,20 @@ def create_databases(
     return contents
 
 
+def create_neighbors(servers: PostgresServers, server: str, count: int) -> None:
+    """Autovacuum would visit each database once a minute, and that CPU time is no move's."""
+    conninfo = servers.get_conninfo(server)
+    tenants.execute_statements(conninfo, "ALTER SYSTEM SET autovacuum = off")
+    set_fsync(servers, False)
+
+    def create_neighbor(name: str) -> None:
+        creation = f"CREATE DATABASE {name} OWNER {name} TEMPLATE template0 STRATEGY FILE_COPY"
+        tenants.execute_statements(conninfo, f"CREATE ROLE {name} LOGIN PASSWORD 'x'", creation)
+
+    with ThreadPoolExecutor(SETUP_THREAD_COUNT) as executor:
+        list(executor.map(create_neighbor, (f"{server}_{index}" for index in range(count))))
+
+
 def drain_with_tenantshift(servers: PostgresServers, strategy: str, names: list[str]) -> None:
     """`drain` always chooses the strategy, so a fixed one needs a `move` for each tenant."""
     cluster, admin = servers.cluster, servers.cluster.create_admin_client()
@@ -109,9 +130,14 @@ def measure_drain(servers: PostgresServers, method: str, arguments: argparse.Nam
         name: f"{name}_owner" if arguments.separate_owners else tenants.SHARED_OWNER
         for name in names
     }
+    neighbor_counts = arguments.source_neighbor_count, arguments.target_neighbor_count
+    for server, count in zip(("source", "target"), neighbor_counts, strict=True):
+        if any(neighbor_counts):
+            create_neighbors(servers, server, count)
     expected, conninfos = create_databases(servers, owners, arguments.differing_schemas), {}
     if method in STRATEGIES:
-        servers.cluster.run_json("tenant", "adopt", "--server", "source")
+        for server in ("source", "target")[: 1 + bool(arguments.target_neighbor_count)]:
+            servers.cluster.run_json("tenant", "adopt", "--server", server)
     if method in STRATEGIES and not arguments.idle:
         for name, owner in owners.items():
             conninfos[name] = make_conninfo(servers.wait_for_pooled_conninfo(name), user=owner)
