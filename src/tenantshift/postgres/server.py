@@ -7,14 +7,12 @@ import weakref
 from collections.abc import AsyncIterator, Mapping
 from typing import Any
 
-import psycopg
 from psycopg.conninfo import make_conninfo
 
 from tenantshift.postgres.programs import find_client_program
-from tenantshift.postgres.session import SESSION_OPTIONS, Session, SessionLostError, SqlError
+from tenantshift.postgres.session import SESSION_OPTIONS, Session, SqlError
 from tenantshift.protocol.errors import NotPrimaryError
 from tenantshift.protocol.postgres import START_TIME_EXPRESSION
-from tenantshift.runtime.libpq import describe_error, open_connection
 
 APPLICATION_NAME = "tenantshift-agent"
 MAX_IDLE_SESSIONS = 4
@@ -46,6 +44,8 @@ class PostgresServer:
         self.major_version = major_version
         self.generation = generation
         self.start_time = 0
+        # A login event trigger would call a function of the tenant as superuser.
+        self._options = SESSION_OPTIONS + (" -c event_triggers=off" if major_version >= 17 else "")
         self._sessions: weakref.WeakSet[Session] = weakref.WeakSet()
         self._idle_sessions: list[Session] = []
         self._is_closed = False
@@ -83,7 +83,9 @@ class PostgresServer:
         self, database: str, encoding: str = "UTF8", **parameters: str
     ) -> Session:
         """Return a session that the caller closes."""
-        session = await self._connect(dbname=database, client_encoding=encoding, **parameters)
+        session = await self._connect(
+            dbname=database, client_encoding=encoding, options=self._options, **parameters
+        )
         try:
             async with self.borrow_session() as maintenance:
                 await self.check_generation(maintenance)
@@ -128,14 +130,9 @@ class PostgresServer:
         """
         now = asyncio.get_running_loop().time()
         if now >= self._defaults_expiry_time:
-            try:
-                parameters = self._parameters | {"client_encoding": "UTF8"}
-                async with await open_connection(**parameters) as connection:
-                    cursor = await connection.execute(_DEFAULTS_QUERY)
-                    self._default_settings = dict(await cursor.fetchall())
-            except psycopg.Error as error:
-                cause = describe_error(error)
-                raise SessionLostError(f"cannot read PostgreSQL's settings: {cause}") from None
+            session = await self._connect(options="", client_encoding="UTF8")
+            with contextlib.closing(session):
+                self._default_settings = dict(await session.fetch_rows(_DEFAULTS_QUERY))
             self._defaults_expiry_time = now + DEFAULTS_MAX_AGE_SECONDS
         return self._default_settings
 
@@ -155,7 +152,7 @@ class PostgresServer:
     ) -> bytes:
         """Run `pg_dump` or `psql`, with the password in its environment, and return its output."""
         # A dump sets its own path, but the script of postgis_topology returns to this one.
-        options = f"{SESSION_OPTIONS} -c search_path=public"
+        options = f"{self._options} -c search_path=public"
         if self.major_version >= 17:
             options += " -c transaction_timeout=0"
         parameters = self._parameters | {"dbname": database, "options": options}

@@ -1,4 +1,7 @@
-"""Indexes that depend on the rows present at build time, on settings or on an extension."""
+"""Indexes that depend on the rows present at build time, on settings or on an extension.
+
+The fleet has version 18, so this module also covers login triggers.
+"""
 
 import pytest
 
@@ -62,6 +65,15 @@ INSERT INTO sale VALUES ('2030-01-05 08:00');
 
 -- check
 INSERT INTO sale VALUES ('2030-01-05 20:00');
+""")
+LOGIN_TRIGGER = parse_case("""
+-- setup
+CREATE TABLE login (role_name text);
+CREATE FUNCTION record_login() RETURNS event_trigger LANGUAGE plpgsql
+AS 'BEGIN INSERT INTO public.login VALUES (current_user); END';
+
+-- superuser setup
+CREATE EVENT TRIGGER record_login ON login EXECUTE FUNCTION record_login();
 """)
 FUNCTION_IN_SUPERUSER_TABLE = parse_case("""
 -- setup
@@ -127,3 +139,11 @@ def test_index_of_superuser_table_is_built_with_rights_of_function_owner(servers
     pair = DatabasePair(servers, FUNCTION_IN_SUPERUSER_TABLE)
     pair.assert_move_succeeds("dump")
     pair.assert_equal()
+
+
+def test_login_trigger_does_not_run_in_agent_sessions(servers):
+    pair = DatabasePair(servers, LOGIN_TRIGGER)
+    assert "record_login" in pair.get_blocked_reason()
+    pair.assert_move_is_refused("dump", "record_login")
+    with open_connection(servers.wait_for_pooled_conninfo(pair.tenant)) as connection:
+        assert connection.execute("SELECT DISTINCT * FROM login").fetchall() == [("tenant_owner",)]

@@ -36,6 +36,8 @@ from tenantshift.protocol.types import Footprint
 
 MAX_TEMPLATE_COUNT = 8
 IDLE_TIMEOUT_SECONDS = 15.0
+BUSY_SERVER_IDLE_TIMEOUT_SECONDS = 180.0
+"""Longer than the gap between two drains, because a restore there is slow and delays tenants."""
 SKIP_WAL_ZEROING = "SET wal_init_zero = off"
 """A copy fills a new WAL segment at once, so writing zeros first would only double its writes."""
 
@@ -227,7 +229,10 @@ class TemplateCache:
             self._user_counts -= Counter([name])
             self._last_use_times[name] = asyncio.get_running_loop().time()
 
-    async def drop_idle_templates(self, idle_seconds: float = IDLE_TIMEOUT_SECONDS) -> None:
+    async def drop_idle_templates(self, idle_seconds: float | None = None) -> None:
+        if idle_seconds is None:
+            is_busy = self._usage.has_traffic()
+            idle_seconds = BUSY_SERVER_IDLE_TIMEOUT_SECONDS if is_busy else IDLE_TIMEOUT_SECONDS
         for name in list(self._discarded_names):
             await self._usage.drop_database(name)
             self._discarded_names.discard(name)
