@@ -13,7 +13,7 @@ import typer
 from tenantshift.cli.command_table import COMMAND_SECTIONS, COMMANDS
 from tenantshift.cli.common_options import COMMON_PARAMETERS
 from tenantshift.cli.main import build_application
-from tenantshift.launcher.fleet import Fleet, Section
+from tenantshift.launcher.fleet import FleetConfig, Section
 from tenantshift.orchestrator.api.app import ROUTES
 from tenantshift.orchestrator.api.openapi import build_openapi_document
 
@@ -136,7 +136,7 @@ def generate_pages() -> dict[Path, str]:
     """Return each page, with its text before `MARKER` unchanged."""
     blocks_by_path = {
         DOCS_DIRECTORY / "cli.md": generate_cli_blocks(),
-        DOCS_DIRECTORY / "configuration.md": generate_section_blocks("Top level", Fleet),
+        DOCS_DIRECTORY / "configuration.md": generate_section_blocks("Top level", FleetConfig),
         DOCS_DIRECTORY / "admin-api.md": generate_api_blocks(),
     }
     return {

@@ -11,7 +11,7 @@ import numpy as np
 
 from tenantshift.planner.balance import REBALANCE_POLICY
 from tenantshift.planner.bands import Bands, Tolerance
-from tenantshift.planner.fleet import BYTES, FILES, LOAD, Constraints, Fleet
+from tenantshift.planner.fleet import BYTES, FILES, LOAD, Constraints, FleetArrays
 from tenantshift.planner.simulation import Simulation, Timing
 from tenantshift.planner.steps import run_planning
 from tenantshift.planner.synthetic import generate_region
@@ -23,7 +23,7 @@ PEAK_LOAD_TOLERANCE = Tolerance(above=(LOAD_TOLERANCE, inf, inf, inf), below=(in
 
 def run_planner(servers, inventories):
     """Return the final usage, the move count and the bytes moved."""
-    fleet = Fleet(servers)
+    fleet = FleetArrays(servers)
     simulation = Simulation(fleet, Constraints(), Timing())
     run_planning(simulation.run_balance(REBALANCE_POLICY), inventories)
     return fleet.usage, simulation.outcome.move_count, simulation.outcome.size_bytes
@@ -35,7 +35,7 @@ def run_greedy(servers, inventories, tolerance):
     This is the usual greedy rebalancer, given the planner's definition of balance. It ignores
     what a move costs, and stops when `tolerance` is met or no single move helps.
     """
-    fleet = Fleet(servers)
+    fleet = FleetArrays(servers)
     demands = [inventories[name].demand for name in fleet.names]
     bands = Bands(fleet, fleet.is_active, tolerance, fleet.find_largest_demand(inventories))
     demand = np.vstack(demands)

@@ -6,7 +6,7 @@ Usage: python -m benchmarks.planner.campaign_moves
 import itertools
 
 from tenantshift.planner.campaign import order_servers
-from tenantshift.planner.fleet import Constraints, Fleet
+from tenantshift.planner.fleet import Constraints, FleetArrays
 from tenantshift.planner.simulation import Simulation, Timing
 from tenantshift.planner.steps import run_planning
 from tenantshift.planner.synthetic import generate_region
@@ -18,7 +18,7 @@ SEEDS = (1000, 1001, 1002)
 def count_moves_per_tenant(seed, tenant_count, file_use, max_unavailable):
     """With `max_unavailable=None`, each server is drained and refilled by a rebuild of its own."""
     servers, inventories = generate_region(seed, SERVER_COUNT, tenant_count, file_use)
-    fleet = Fleet(servers)
+    fleet = FleetArrays(servers)
     simulation = Simulation(fleet, Constraints(), Timing())
     order = order_servers(fleet, fleet.names)
     for names in [order] if max_unavailable else [[name] for name in order]:

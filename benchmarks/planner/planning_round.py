@@ -12,7 +12,7 @@ from tenantshift.concurrency.batching import split_batches
 from tenantshift.orchestrator.operations.snapshot import PLANNING_STEPS_PER_YIELD
 from tenantshift.planner.balance import REBALANCE_POLICY, plan_balance
 from tenantshift.planner.drain import plan_drain
-from tenantshift.planner.fleet import Constraints, Fleet
+from tenantshift.planner.fleet import Constraints, FleetArrays
 from tenantshift.planner.steps import run_planning
 from tenantshift.planner.synthetic import generate_region
 
@@ -35,8 +35,8 @@ def main():
         servers, inventories = generate_region(seed, 1_000, 1_500_000)
         gc.freeze()
         rounds = {
-            "rebalance": plan_balance(Fleet(servers), REBALANCE_POLICY, Constraints()),
-            "drain": plan_drain(Fleet(servers), "db-0", Constraints(), {}),
+            "rebalance": plan_balance(FleetArrays(servers), REBALANCE_POLICY, Constraints()),
+            "drain": plan_drain(FleetArrays(servers), "db-0", Constraints(), {}),
         }
         for name, planning in rounds.items():
             durations = []

@@ -13,7 +13,7 @@ import typer
 
 from benchmarks.region_campaign.campaign import Campaign, handle_termination, record_campaign
 from benchmarks.region_campaign.timeline import Timeline, print_timeline
-from tenantshift.verification.admin_client import AdminClient
+from tenantshift.verification.admin_client import CheckerAdminClient
 from tenantshift.verification.checks.limits import check_limits
 from tenantshift.verification.checks.violation import Violation
 from tenantshift.verification.cluster import read_seed_file
@@ -54,7 +54,7 @@ def run_campaigns(
 ) -> None:
     """Record and check a history."""
     endpoints = read_endpoints(state_dir)
-    admin = AdminClient(endpoints, ADMIN_TIMEOUT_SECONDS)
+    admin = CheckerAdminClient(endpoints, ADMIN_TIMEOUT_SECONDS)
     generator = random.Random(seed)
     tenants = read_seed_file(seed_file)
     generator.shuffle(tenants)

@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.region_campaign.timeline import Timeline, print_timeline
-from tenantshift.verification.admin_client import AdminClient
+from tenantshift.verification.admin_client import CheckerAdminClient
 from tenantshift.verification.checks.violation import Violation
 from tenantshift.verification.endpoints import Endpoints
 from tenantshift.verification.faults.rolling_rebuild import RollingRebuild
@@ -47,7 +47,7 @@ def record_campaign(
     check_fleet: Callable[[Timeline], list[Violation]],
 ) -> Report:
     """Prints the results. `check_fleet` precedes the final check, which corrects stale routes."""
-    admin = AdminClient(endpoints, campaign.admin_timeout_seconds)
+    admin = CheckerAdminClient(endpoints, campaign.admin_timeout_seconds)
     rebuild = RollingRebuild(
         admin, campaign.servers, campaign.max_unavailable, workload.move_poll_interval_seconds
     )

@@ -8,7 +8,7 @@ from typing import Self
 
 import msgspec
 
-from tenantshift.verification.admin_client import AdminClient
+from tenantshift.verification.admin_client import CheckerAdminClient
 from tenantshift.verification.checks.termination import list_outages
 from tenantshift.verification.guards import (
     measure_move_impacts,
@@ -48,7 +48,7 @@ class Timeline(msgspec.Struct):
     moves: list[FinishedMove]
 
     @classmethod
-    def fetch(cls, admin: AdminClient, started_at: float, stopped_at: float) -> Self:
+    def fetch(cls, admin: CheckerAdminClient, started_at: float, stopped_at: float) -> Self:
         items = retry_while_unavailable(
             lambda: admin.list_items("/v1/moves", include_finished="true")
         )

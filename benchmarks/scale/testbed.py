@@ -17,7 +17,7 @@ from benchmarks.scale.servers import HandoffEvent, ListActiveTenants, ServerHost
 from benchmarks.scale.workers import Region, WorkerPool, start_workers
 from tenantshift.launcher.state import StateDirectory
 from tenantshift.runtime.credentials import read_credentials
-from tenantshift.verification.admin_client import AdminClient
+from tenantshift.verification.admin_client import CheckerAdminClient
 from tenantshift.verification.cluster import create_cluster_directory
 from tenantshift.verification.endpoints import Endpoints
 from tenantshift.verification.polling import wait_until
@@ -64,7 +64,7 @@ class Testbed:
     def wait_until_healthy(self, *orchestrator_urls: str) -> None:
         """Waits until the given orchestrators, or else all, report every server as healthy."""
 
-        def is_healthy(admin: AdminClient) -> bool:
+        def is_healthy(admin: CheckerAdminClient) -> bool:
             if all(server["healthy"] for server in admin.list_servers()):
                 return True
             time.sleep(HEALTH_POLL_SECONDS)  # Listing 1,000 servers is a load of its own.
@@ -82,8 +82,8 @@ class Testbed:
         self.cluster.run_json("audit")
 
 
-def create_admin_client(endpoints: Endpoints, orchestrator_url: str) -> AdminClient:
-    return AdminClient(
+def create_admin_client(endpoints: Endpoints, orchestrator_url: str) -> CheckerAdminClient:
+    return CheckerAdminClient(
         replace(endpoints, orchestrator_urls=[orchestrator_url]), timeout_seconds=120
     )
 
@@ -92,7 +92,7 @@ def post_concurrently(endpoints: Endpoints, path: str, bodies: list[object]) -> 
     """Spread the requests over the orchestrators, and repeat each until it has no error."""
     clients = [create_admin_client(endpoints, url) for url in endpoints.orchestrator_urls]
 
-    def post_body(client: AdminClient, body: object) -> None:
+    def post_body(client: CheckerAdminClient, body: object) -> None:
         wait_until(lambda: not client.send_request("POST", path, body).get("errors"), path)
 
     with ThreadPoolExecutor(CONCURRENT_REQUESTS_PER_ORCHESTRATOR * len(clients)) as pool:

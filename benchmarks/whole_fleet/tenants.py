@@ -12,7 +12,7 @@ import msgspec
 
 from benchmarks.scale.testbed import post_concurrently
 from benchmarks.whole_fleet.topology import get_tenants_per_server, split_evenly
-from tenantshift.verification.admin_client import AdminClient
+from tenantshift.verification.admin_client import CheckerAdminClient
 from tenantshift.verification.contents import read_row
 from tenantshift.verification.data_client import AppServerPool, format_row_path
 from tenantshift.verification.endpoints import Endpoints
@@ -28,7 +28,7 @@ class RegionTenants:
     def __init__(self, endpoints: Endpoints, region: str, tenants_per_large_server: int) -> None:
         self._endpoints = endpoints
         self.servers: dict[str, list[str]] = {pool: [] for pool in CONTENTS_BY_POOL}
-        for server in retry_while_unavailable(AdminClient(endpoints).list_servers):
+        for server in retry_while_unavailable(CheckerAdminClient(endpoints).list_servers):
             self.servers[server["labels"]["pool"]].append(server["name"])
         self.server_count = sum(map(len, self.servers.values()))
         large_count = tenants_per_large_server * len(self.servers["large"])

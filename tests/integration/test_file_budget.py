@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import pytest
 
-from tenantshift.verification.admin_client import AdminClient
+from tenantshift.verification.admin_client import CheckerAdminClient
 from tenantshift.verification.polling import wait_until
 
 SOURCES = ("db-0", "db-1")
@@ -33,7 +33,7 @@ def request_moves_through_both_orchestrators(cluster, tenants):
     """Returns the IDs of the operations that were not refused at once."""
     endpoints = cluster.get_endpoints()
     admins = [
-        AdminClient(msgspec.structs.replace(endpoints, orchestrator_urls=[url]), 180)
+        CheckerAdminClient(msgspec.structs.replace(endpoints, orchestrator_urls=[url]), 180)
         for url in endpoints.orchestrator_urls
     ]
 

@@ -145,8 +145,8 @@ def choose_strategy(request: MoveRequest) -> Strategy:
         if strategy is not Strategy.AUTO:
             return strategy
     is_small = request.footprint.size_bytes <= MAX_DUMP_SIZE_BYTES
-    is_quiet = request.write_rate <= MAX_DUMP_WRITE_RATE
-    return Strategy.DUMP if is_small and is_quiet else Strategy.STREAM
+    has_low_write_rate = request.write_rate <= MAX_DUMP_WRITE_RATE
+    return Strategy.DUMP if is_small and has_low_write_rate else Strategy.STREAM
 
 
 def admit_creations(

@@ -83,7 +83,9 @@ class Catalog:
                 await self.transact([key], lambda transaction: transaction.put(key, True))
                 await self.mirror.wait_for_revision(self.mirror.get_version(key))
         except (TimeoutError, OutcomeUnknownError):
-            raise UnavailableError("the catalog did not answer in time") from None
+            raise UnavailableError(
+                f"the catalog did not answer within {SYNCHRONIZATION_TIMEOUT_SECONDS} s"
+            ) from None
 
     async def delete_records(self, keys: Sequence[AnyKey]) -> None:
         """Delete any number of `keys`, unconditionally and not atomically."""

@@ -34,6 +34,7 @@ from tenantshift.protocol.errors import InvalidRequestError, OutcomeUnknownError
 MAX_KEYS_PER_TRANSACTION = 500
 MAX_CONCURRENT_COMMITS = 2
 TRANSACTION_TIMEOUT_SECONDS = 10.0
+_TIMEOUT_MESSAGE = f"the catalog did not answer within {TRANSACTION_TIMEOUT_SECONDS} s"
 RETRY_DELAY_SECONDS = 0.1
 
 COMMITS = Counter("tenantshift_catalog_commits", "Committed catalog transactions.")
@@ -108,9 +109,7 @@ class Committer:
         (self._waiting if is_cached else self._uncached).append(submission)
         self._unfinished[submission] = None
         self._can_dispatch.notify()
-        timer = loop.call_later(
-            TRANSACTION_TIMEOUT_SECONDS, submission.abandon, "the catalog did not answer in time"
-        )
+        timer = loop.call_later(TRANSACTION_TIMEOUT_SECONDS, submission.abandon, _TIMEOUT_MESSAGE)
         try:
             return await future
         finally:

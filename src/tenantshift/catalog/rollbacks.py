@@ -7,8 +7,9 @@ from tenantshift.catalog.placements import compute_next_epoch, read_placement, w
 from tenantshift.catalog.records import Ledger, Placement, ServerRecord
 from tenantshift.catalog.servers import read_server, write_ledger, write_server
 from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import RefusedError, UnavailableError
-from tenantshift.protocol.types import CopyId, DriverName
+from tenantshift.protocol.types import CopyId
 
 
 def build_quarantine_reason(server: str, member: str, finding: str) -> str:
@@ -33,7 +34,7 @@ def report_rollback(transaction: RecordTransaction, name: str, finding: str) -> 
     """
     request_repair(transaction, name)
     server = transaction.get(SERVERS[name])
-    if not server or server.driver is DriverName.POSTGRES or server.has_diverged:
+    if not server or DRIVERS[server.driver].repairs_tenants_after_rollback or server.has_diverged:
         return
     if server.accepted_workflow_ids is None:
         reason = build_quarantine_reason(name, server.members[0], f"is old: {finding}")

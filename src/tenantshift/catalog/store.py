@@ -77,7 +77,7 @@ class Change(msgspec.Struct, frozen=True, array_like=True, gc=False):
     version: int
 
 
-class Snapshot(msgspec.Struct, frozen=True):
+class StoreSnapshot(msgspec.Struct, frozen=True):
     """Entries that were all current at `revision`."""
 
     entries: list[Entry]
@@ -122,9 +122,9 @@ class Store(Protocol):
 
     async def get_status(self) -> StoreStatus: ...
 
-    async def read_keys(self, boot_id: str, keys: Sequence[str]) -> Snapshot: ...
+    async def read_keys(self, boot_id: str, keys: Sequence[str]) -> StoreSnapshot: ...
 
-    async def read_range(self, boot_id: str, start: str, end: str, limit: int) -> Snapshot: ...
+    async def read_range(self, boot_id: str, start: str, end: str, limit: int) -> StoreSnapshot: ...
 
     async def commit(self, boot_id: str, transaction: Transaction) -> int: ...
 
@@ -148,7 +148,7 @@ class StoreSession:
         snapshot = await self._store.read_keys(self.boot_id, [key])
         return snapshot.entries[0] if snapshot.entries else None
 
-    async def read_keys(self, keys: Sequence[str]) -> Snapshot:
+    async def read_keys(self, keys: Sequence[str]) -> StoreSnapshot:
         """Read up to `MAX_READ_KEYS` keys atomically, in the given order, omitting absent ones."""
         if len(keys) > MAX_READ_KEYS:
             raise TransactionTooLargeError(f"key_count={len(keys)} exceeds {MAX_READ_KEYS}")
@@ -161,7 +161,7 @@ class StoreSession:
         after_key: str | None = None,
         before_key: str | None = None,
         limit: int = MAX_READ_KEYS,
-    ) -> Snapshot:
+    ) -> StoreSnapshot:
         """Read the first `limit` keys with `prefix` between `after_key` and `before_key`.
 
         Only the last page has fewer than `limit` entries. On etcd, a page costs about 0.4 µs for
@@ -171,14 +171,14 @@ class StoreSession:
         end = before_key or get_prefix_end(prefix)
         return await self._store.read_range(self.boot_id, start, end, limit)
 
-    async def read_prefix(self, prefix: str) -> Snapshot:
+    async def read_prefix(self, prefix: str) -> StoreSnapshot:
         """Read all keys with `prefix`, page by page.
 
         The revision is that of the first page, and later pages may be newer. A watch from it
         misses nothing, but may repeat changes: skip those not newer than the entry's version.
         """
         page = await self.read_page(prefix)
-        snapshot = Snapshot(list(page.entries), page.revision)
+        snapshot = StoreSnapshot(list(page.entries), page.revision)
         while len(page.entries) == MAX_READ_KEYS:
             page = await self.read_page(prefix, after_key=page.entries[-1].key)
             snapshot.entries.extend(page.entries)

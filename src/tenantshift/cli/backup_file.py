@@ -17,7 +17,7 @@ _MAX_HEADER_LENGTH = 1000
 _TRAILER = b'{"complete":true}'
 
 
-class _Header(msgspec.Struct):
+class _BackupHeader(msgspec.Struct):
     format: str
     format_version: int
 
@@ -25,7 +25,7 @@ class _Header(msgspec.Struct):
 def write_backup(path: Path, pages: Iterable[BackupPage]) -> None:
     try:
         with open_replacement(path) as file:
-            file.write(msgspec.json.encode(_Header(_FORMAT_NAME, FORMAT_VERSION)) + b"\n")
+            file.write(msgspec.json.encode(_BackupHeader(_FORMAT_NAME, FORMAT_VERSION)) + b"\n")
             file.writelines(msgspec.json.encode(page) + b"\n" for page in pages)
             file.write(_TRAILER + b"\n")
     except OSError as error:
@@ -50,6 +50,6 @@ def read_backup(path: Path) -> Iterator[BackupPage]:
 
 def _check_header(path: Path, line: str) -> None:
     with contextlib.suppress(InvalidRequestError):
-        if decode_stored_json(line.encode(), _Header, path).format == _FORMAT_NAME:
+        if decode_stored_json(line.encode(), _BackupHeader, path).format == _FORMAT_NAME:
             return
     raise InvalidRequestError(f"{path} was not written by `tenantshift catalog backup`")

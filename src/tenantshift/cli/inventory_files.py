@@ -14,7 +14,7 @@ import numpy as np
 from tenantshift.cli.csv_file import read_csv_rows
 from tenantshift.cli.formatting import format_labels
 from tenantshift.cli.parameters import parse_labels
-from tenantshift.planner.fleet import RESOURCE_COUNT, Constraints, Inventory, Server
+from tenantshift.planner.fleet import RESOURCE_COUNT, Constraints, Server, TenantInventory
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.types import ServerLimits
@@ -47,7 +47,7 @@ class TenantRow(msgspec.Struct, frozen=True, kw_only=True, gc=False):
 @dataclass
 class RegionInventory:
     servers: list[Server] = field(default_factory=list)
-    inventories: dict[str, Inventory] = field(default_factory=dict)
+    inventories: dict[str, TenantInventory] = field(default_factory=dict)
     constraints: Constraints = field(default_factory=Constraints)
 
 
@@ -103,7 +103,7 @@ def _read_server_rows(path: Path) -> dict[str, ServerRow]:
 
 def _read_inventories(
     path: Path, servers: Iterable[str], constraints: Constraints
-) -> dict[str, Inventory]:
+) -> dict[str, TenantInventory]:
     """Also add the tenants' pins and selectors to `constraints`."""
     columns: dict[str, tuple[list[str], array[float]]] = {
         name: ([], array("d")) for name in servers
@@ -125,7 +125,7 @@ def _read_inventories(
         if row.selector:
             constraints.selectors[row.name] = _parse_label_cell(path, row.selector)
     return {
-        server: Inventory(names, np.array(demand).reshape(-1, RESOURCE_COUNT))
+        server: TenantInventory(names, np.array(demand).reshape(-1, RESOURCE_COUNT))
         for server, (names, demand) in columns.items()
     }
 

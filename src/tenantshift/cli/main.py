@@ -12,7 +12,7 @@ from typing import Annotated, Any
 import typer
 from typer.core import TyperGroup
 
-from tenantshift.cli.command_table import COMMAND_SECTIONS, COMMANDS, GROUP_SUMMARIES, Command
+from tenantshift.cli.command_table import COMMAND_SECTIONS, COMMANDS, GROUP_SUMMARIES, CommandEntry
 from tenantshift.cli.common_options import COMMON_PARAMETERS, CommonOptions
 
 COMPLETION_VARIABLE = "_TENANTSHIFT_COMPLETE"
@@ -25,7 +25,7 @@ def main() -> None:
     try:
         _run_application()
     except SystemExit as exit_request:
-        # typer has printed the usage error. `Session` prints the document for any other error.
+        # typer has printed the usage error. The session prints the document for other errors.
         if (
             isinstance(error := exit_request.__context__, typer.TyperException)
             and "--json" in sys.argv
@@ -55,7 +55,7 @@ def _run_application() -> None:
     build_application(selected)(prog_name="tenantshift")
 
 
-def build_application(selected_commands: Collection[Command]) -> typer.Typer:
+def build_application(selected_commands: Collection[CommandEntry]) -> typer.Typer:
     """Only `selected_commands` are imported. The others appear in listings, but cannot run."""
     option_values: dict[str, Any] = {}
     root = typer.Typer(
@@ -103,13 +103,13 @@ def _configure_root(
     pass
 
 
-def _load_command(command: Command, option_values: dict[str, Any]) -> Callable[..., None]:
-    from tenantshift.cli.session import Session  # Not needed for a listing of the commands.
+def _load_command(command: CommandEntry, option_values: dict[str, Any]) -> Callable[..., None]:
+    from tenantshift.cli.session import CommandSession  # Not needed for a listing of the commands.
 
     function = pkgutil.resolve_name(f"tenantshift.cli.commands.{command.function}")
 
     def run_command(**arguments: Any) -> None:
-        session = Session(CommonOptions(**option_values))
+        session = CommandSession(CommonOptions(**option_values))
         with session.report_errors():
             function(session, **arguments)
 

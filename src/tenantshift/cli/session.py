@@ -37,7 +37,7 @@ def _is_interactive() -> bool:
     return sys.stdin.isatty() and sys.stderr.isatty()
 
 
-class Session:
+class CommandSession:
     def __init__(self, options: CommonOptions) -> None:
         self.options = options
         self.state = StateDirectory(

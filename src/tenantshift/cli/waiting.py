@@ -11,7 +11,7 @@ from tenantshift.cli.fleet_client import FleetClient
 from tenantshift.cli.formatting import format_count, format_elapsed, format_names
 from tenantshift.cli.operation_parts import merge_parts
 from tenantshift.cli.progress import ProgressBar
-from tenantshift.cli.session import Session
+from tenantshift.cli.session import CommandSession
 from tenantshift.protocol.admin import MoveView, OperationState, OperationView
 from tenantshift.protocol.errors import NotFoundError, RefusedError, UnavailableError
 from tenantshift.protocol.types import MovePhase
@@ -22,7 +22,9 @@ POLL_SECONDS = 0.25
 _IDLE_STEPS = ("pending", "done")
 
 
-def wait_for_operation(session: Session, parts: list[OperationView], deadline: float) -> None:
+def wait_for_operation(
+    session: CommandSession, parts: list[OperationView], deadline: float
+) -> None:
     """Wait, print the result, and raise unless the operation succeeds."""
     with _explain_interruption(session, parts[0].id):
         parts = follow_operation(session.fleet, parts, deadline)
@@ -100,7 +102,7 @@ def _describe_state(operation: OperationView) -> str:
     return operation.state + (f": {operation.blocked_reason}" if operation.blocked_reason else "")
 
 
-def print_operation(session: Session, parts: Sequence[OperationView]) -> None:
+def print_operation(session: CommandSession, parts: Sequence[OperationView]) -> None:
     session.print_result(merge_parts(parts), "\n".join(map(_format_outcome, parts)))
 
 
@@ -110,7 +112,7 @@ def _format_outcome(operation: OperationView) -> str:
     return f"{operation.id} {operation.state}: {moves} in {elapsed} (region {operation.region})"
 
 
-def wait_for_move(session: Session, move: MoveView, deadline: float) -> None:
+def wait_for_move(session: CommandSession, move: MoveView, deadline: float) -> None:
     """Wait, print the result, and raise unless the move succeeds."""
     final_phases = (MovePhase.SUCCEEDED, MovePhase.ROLLED_BACK)
     with _explain_interruption(session, move.id):
@@ -125,7 +127,7 @@ def wait_for_move(session: Session, move: MoveView, deadline: float) -> None:
         raise RefusedError(f"{move.tenant} stays on {move.source}: {move.error or 'rolled back'}")
 
 
-def retry_until_available(session: Session, function: Callable[[], T], deadline: float) -> T:
+def retry_until_available(session: CommandSession, function: Callable[[], T], deadline: float) -> T:
     while True:
         try:
             return function()
@@ -150,7 +152,7 @@ def _build_timeout_error(identifier: str, state: str) -> RefusedError:
 
 
 @contextlib.contextmanager
-def _explain_interruption(session: Session, identifier: str) -> Iterator[None]:
+def _explain_interruption(session: CommandSession, identifier: str) -> Iterator[None]:
     try:
         yield
     except KeyboardInterrupt:

@@ -27,7 +27,7 @@ from tenantshift.launcher.state import (
     ClusterFile,
     ProcessEndpoint,
     ProcessRecord,
-    Role,
+    ProcessRole,
     StateDirectory,
     write_json_file,
 )
@@ -110,7 +110,7 @@ class Cluster:
         """Refuse to stop a healthy member of a server or catalog that already lacks another."""
         processes = {p.name: p for p in (*self.file.processes, *self.file.remote_processes)}
         own = processes.pop(name)
-        replicated_roles = Role.CATALOG, Role.DB_SERVER, Role.PATRONI_ETCD
+        replicated_roles = ProcessRole.CATALOG, ProcessRole.DB_SERVER, ProcessRole.PATRONI_ETCD
         if own.role not in replicated_roles or self._check_process(own):
             return
         for peer in processes.values():
@@ -168,7 +168,7 @@ class Cluster:
         for server in servers:
             yield from _poll_check(self._check_server, server)
         for record in records:
-            if record.role in (Role.ORCHESTRATOR, Role.CATALOG):
+            if record.role in (ProcessRole.ORCHESTRATOR, ProcessRole.CATALOG):
                 yield from _poll_check(self._check_region, record)
 
     def _check_process(self, record: ProcessEndpoint) -> str | None:
@@ -211,7 +211,7 @@ def _build_cluster_file(state: StateDirectory, deployment: Deployment) -> Cluste
     layout = Layout(deployment, state)
     specs = build_process_specs(layout)
     credentials = read_credentials(state.credentials_file)
-    has_postgres = any(spec.identity.role == Role.PGBOUNCER for spec in specs)
+    has_postgres = any(spec.identity.role == ProcessRole.PGBOUNCER for spec in specs)
     return ClusterFile(
         admin_token=credentials.admin_tokens[0],
         read_only_token=credentials.read_only_tokens[0],

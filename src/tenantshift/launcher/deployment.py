@@ -6,7 +6,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from tenantshift.launcher import secret_files
-from tenantshift.launcher.fleet import Fleet, ServerConfig
+from tenantshift.launcher.fleet import FleetConfig, ServerConfig
 from tenantshift.launcher.fleet_file import check_topology
 from tenantshift.launcher.layout import Deployment
 from tenantshift.launcher.processes import find_processes, stop_processes
@@ -23,7 +23,7 @@ def read_deployment(state: StateDirectory) -> Deployment:
 
 def install_fleet(
     state: StateDirectory,
-    fleet: Fleet,
+    fleet: FleetConfig,
     fleet_path: Path,
     host: str | None,
     secrets_directory: Path | None,
@@ -39,7 +39,7 @@ def install_fleet(
     return deployment
 
 
-def check_host(fleet: Fleet, fleet_path: Path, host: str | None) -> None:
+def check_host(fleet: FleetConfig, fleet_path: Path, host: str | None) -> None:
     if fleet.hosts and host is None:
         raise InvalidRequestError(f"{fleet_path} has [[hosts]]: name this machine with --host")
     if host is not None and all(known.name != host for known in fleet.hosts):
@@ -47,7 +47,7 @@ def check_host(fleet: Fleet, fleet_path: Path, host: str | None) -> None:
 
 
 def apply_fleet(
-    state: StateDirectory, fleet: Fleet, fleet_path: Path, host: str | None
+    state: StateDirectory, fleet: FleetConfig, fleet_path: Path, host: str | None
 ) -> Deployment:
     """Return the deployment of `fleet`, which keeps the ports of the previous one."""
     working_directory = str(fleet_path.absolute().parent)

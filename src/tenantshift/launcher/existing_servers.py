@@ -3,7 +3,7 @@
 import asyncio
 import os
 
-from tenantshift.launcher.fleet import Fleet
+from tenantshift.launcher.fleet import FleetConfig
 from tenantshift.launcher.secret_files import store_password
 from tenantshift.launcher.state import StateDirectory
 from tenantshift.postgres.hosts import build_connection_parameters, connect_to_primaries
@@ -15,7 +15,7 @@ from tenantshift.runtime.libpq import split_password
 
 
 def accept_connection_string(
-    state: StateDirectory, fleet: Fleet, server: str, connection_string: str
+    state: StateDirectory, fleet: FleetConfig, server: str, connection_string: str
 ) -> str:
     """Check that an agent can use the string. Move its password to the credentials file."""
     connection_string, password = split_password(connection_string)

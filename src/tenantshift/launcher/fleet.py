@@ -209,7 +209,7 @@ class ServerConfig(ServerDefaults, frozen=True, kw_only=True):
     ] = None
 
 
-class Fleet(Section, frozen=True, kw_only=True):
+class FleetConfig(Section, frozen=True, kw_only=True):
     """Keys before the first table."""
 
     catalog: Annotated[

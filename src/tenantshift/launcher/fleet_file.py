@@ -12,7 +12,7 @@ from typing import Any
 
 import msgspec
 
-from tenantshift.launcher.fleet import Fleet, Section, ServerConfig
+from tenantshift.launcher.fleet import FleetConfig, Section, ServerConfig
 from tenantshift.protocol.admin import describe_validation_error
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.types import DriverName
@@ -20,7 +20,7 @@ from tenantshift.protocol.types import DriverName
 CATALOG_MEMBER_COUNTS = {"sqlite": 1, "etcd": 3}
 
 
-def read_fleet_file(path: Path) -> Fleet:
+def read_fleet_file(path: Path) -> FleetConfig:
     """Return the fleet, with defaults applied to each server and absolute hook paths."""
     try:
         fleet = _convert_document(tomllib.loads(path.read_text(encoding="utf-8-sig")))
@@ -43,18 +43,18 @@ def read_fleet_file(path: Path) -> Fleet:
     return msgspec.structs.replace(fleet, hooks=hooks)
 
 
-def build_server(fleet: Fleet, keys: dict[str, Any]) -> ServerConfig:
+def build_server(fleet: FleetConfig, keys: dict[str, Any]) -> ServerConfig:
     """Return the server that has `keys`, and the fleet's defaults for all other keys."""
     defaults = msgspec.to_builtins(fleet.server_defaults)
     labels = fleet.server_defaults.labels | keys.get("labels", {})
     return msgspec.convert(defaults | keys | {"labels": labels}, ServerConfig)
 
 
-def _convert_document(document: dict[str, Any]) -> Fleet:
+def _convert_document(document: dict[str, Any]) -> FleetConfig:
     try:
-        fleet = msgspec.convert(document, Fleet)
+        fleet = msgspec.convert(document, FleetConfig)
     except msgspec.ValidationError as error:
-        _check_table(document, Fleet, "")
+        _check_table(document, FleetConfig, "")
         raise InvalidRequestError(str(error)) from None
     for key in ("orchestrator_count", "app_server_count"):
         if fleet.hosts and key in document:
@@ -115,7 +115,7 @@ def check_unique_names(description: str, names: Iterable[str]) -> None:
             raise InvalidRequestError(f'{count} {description} have name = "{name}": rename one')
 
 
-def check_topology(fleet: Fleet) -> None:
+def check_topology(fleet: FleetConfig) -> None:
     """Check the rules that involve several tables."""
     check_unique_names("servers", (server.name for server in fleet.servers))
     check_unique_names("hosts", (host.name for host in fleet.hosts))
@@ -130,7 +130,7 @@ def check_topology(fleet: Fleet) -> None:
             _check_region_hosts(fleet, region)
 
 
-def _check_etcd_clusters(fleet: Fleet) -> None:
+def _check_etcd_clusters(fleet: FleetConfig) -> None:
     subject = _format_key("etcd.clusters", fleet.etcd.clusters)
     addresses = [address for members in fleet.etcd.clusters.values() for address in members]
     if fleet.catalog != "etcd" or fleet.etcd.tls_directory is None:
@@ -170,7 +170,7 @@ def _check_connection_string(server: ServerConfig) -> None:
         )
 
 
-def _check_region_hosts(fleet: Fleet, region: str) -> None:
+def _check_region_hosts(fleet: FleetConfig, region: str) -> None:
     hosts = [host for host in fleet.hosts if host.region == region]
     catalog_count = sum(host.catalog for host in hosts)
     is_existing = region in fleet.etcd.clusters

@@ -8,10 +8,10 @@ from typing import Any
 
 import msgspec
 
-from tenantshift.launcher.fleet import Fleet, HostConfig, ServerConfig
+from tenantshift.launcher.fleet import FleetConfig, HostConfig, ServerConfig
 from tenantshift.launcher.fleet_file import CATALOG_MEMBER_COUNTS
 from tenantshift.launcher.ports import LOOPBACK_ADDRESS, allocate_loopback_port
-from tenantshift.launcher.state import Role, StateDirectory
+from tenantshift.launcher.state import ProcessRole, StateDirectory
 from tenantshift.protocol.admin import ServerSpec
 from tenantshift.runtime.settings import ProcessSettings, build_flags
 from tenantshift.runtime.stored_json import FORMAT_VERSION
@@ -19,12 +19,12 @@ from tenantshift.runtime.stored_json import FORMAT_VERSION
 # Each role has its own ports above `base_port`, so adding a process of one role to a host does
 # not change the ports that other hosts compute for another role.
 PORT_OFFSETS = {
-    Role.CATALOG: 0,
-    Role.ORCHESTRATOR: 10,
-    Role.APP_SERVER: 30,
-    Role.PGBOUNCER: 70,
-    Role.DB_SERVER: 100,
-    Role.PATRONI_ETCD: 600,
+    ProcessRole.CATALOG: 0,
+    ProcessRole.ORCHESTRATOR: 10,
+    ProcessRole.APP_SERVER: 30,
+    ProcessRole.PGBOUNCER: 70,
+    ProcessRole.DB_SERVER: 100,
+    ProcessRole.PATRONI_ETCD: 600,
 }
 WORKER_PORT_OFFSET = 1000
 
@@ -33,7 +33,7 @@ class Deployment(msgspec.Struct, kw_only=True):
     """What `up` stores, so that later commands compute the same processes."""
 
     format_version: int = FORMAT_VERSION
-    fleet: Fleet
+    fleet: FleetConfig
     host: str | None  # None: the fleet has no hosts
     working_directory: str
     registered_servers: dict[str, ServerSpec] = {}  # as last sent to the catalog
@@ -42,7 +42,7 @@ class Deployment(msgspec.Struct, kw_only=True):
 
 class ProcessIdentity(msgspec.Struct, frozen=True, kw_only=True):
     name: str
-    role: Role
+    role: ProcessRole
     region: str
     host: str | None
     server: str | None = None
@@ -72,7 +72,7 @@ class Layout:
         for host in self.fleet.hosts:
             self._hosts_by_region[host.region].append(host)
         self._orchestrators = {
-            region: self.list_processes(Role.ORCHESTRATOR, region)
+            region: self.list_processes(ProcessRole.ORCHESTRATOR, region)
             for region in self.fleet.list_regions()
         }
         self.region_urls = {
@@ -80,9 +80,9 @@ class Layout:
             for region, orchestrators in self._orchestrators.items()
         }
 
-    def list_processes(self, role: Role, region: str) -> list[ProcessIdentity]:
+    def list_processes(self, role: ProcessRole, region: str) -> list[ProcessIdentity]:
         """Return a region's catalog members, orchestrators or app servers."""
-        if role == Role.CATALOG and region in self.fleet.etcd.clusters:
+        if role == ProcessRole.CATALOG and region in self.fleet.etcd.clusters:
             return []
         prefix = role.removesuffix("_server")
         groups: list[tuple[str, str | None, int]]
@@ -103,7 +103,7 @@ class Layout:
         return [
             ProcessIdentity(
                 name=f"{server.name}-{index}",
-                role=Role.DB_SERVER,
+                role=ProcessRole.DB_SERVER,
                 region=server.region,
                 host=server.hosts[index] if server.hosts else None,
                 server=server.name,
@@ -163,7 +163,11 @@ class Layout:
         }
 
 
-def _get_process_count(scope: Fleet | HostConfig, role: Role) -> int:
-    if role == Role.CATALOG:
-        return CATALOG_MEMBER_COUNTS[scope.catalog] if isinstance(scope, Fleet) else scope.catalog
-    return scope.orchestrator_count if role == Role.ORCHESTRATOR else scope.app_server_count
+def _get_process_count(scope: FleetConfig | HostConfig, role: ProcessRole) -> int:
+    if role == ProcessRole.CATALOG:
+        return (
+            CATALOG_MEMBER_COUNTS[scope.catalog]
+            if isinstance(scope, FleetConfig)
+            else scope.catalog
+        )
+    return scope.orchestrator_count if role == ProcessRole.ORCHESTRATOR else scope.app_server_count

@@ -8,7 +8,7 @@ from tenantshift.catalog.etcd.settings import MEMBER_COUNT
 from tenantshift.launcher.etcd import build_etcd_member
 from tenantshift.launcher.fleet import Parameters, ServerConfig
 from tenantshift.launcher.layout import Layout, ProcessIdentity, ProcessSpec
-from tenantshift.launcher.state import Role
+from tenantshift.launcher.state import ProcessRole
 from tenantshift.pgbouncer.instance.settings import PoolerSettings
 from tenantshift.pgbouncer.settings import SidecarSettings
 from tenantshift.postgres.instance.settings import (
@@ -56,7 +56,7 @@ def _list_etcd_members(layout: Layout, server: ServerConfig) -> list[ProcessIden
     if len(instances) < 2:
         return []
     return [
-        replace(instance, name=f"{server.name}-etcd-{index}", role=Role.PATRONI_ETCD)
+        replace(instance, name=f"{server.name}-etcd-{index}", role=ProcessRole.PATRONI_ETCD)
         for index, instance in zip(range(MEMBER_COUNT), itertools.cycle(instances))
     ]
 
@@ -69,7 +69,7 @@ def _build_patroni_settings(
     return PatroniSettings(
         scope=server.name,
         # Not in the range of the instance's role, whose later ports are in use since 0.1.0.
-        api_address=layout.get_address(replace(identity, role=Role.PATRONI_ETCD), "patroni"),
+        api_address=layout.get_address(replace(identity, role=ProcessRole.PATRONI_ETCD), "patroni"),
         etcd_addresses=tuple(layout.get_address(member, "etcd-client") for member in members),
         tls_directory=str(layout.state.tls_directory),
     )
@@ -166,7 +166,7 @@ def _list_pooler_shards(layout: Layout, region: str) -> list[list[ProcessIdentit
         [
             ProcessIdentity(
                 name=f"pgbouncer-{region}-{shard_index}-{index}",
-                role=Role.PGBOUNCER,
+                role=ProcessRole.PGBOUNCER,
                 region=region,
                 host=next(hosts, None),
             )

@@ -10,7 +10,7 @@ from tenantshift.launcher.fleet import ServerConfig
 from tenantshift.launcher.fleet_file import check_unique_names
 from tenantshift.launcher.layout import Layout, ProcessIdentity, ProcessSpec
 from tenantshift.launcher.postgres import build_poolers, build_postgres_server
-from tenantshift.launcher.state import Role
+from tenantshift.launcher.state import ProcessRole
 from tenantshift.orchestrator.settings import OrchestratorSettings
 from tenantshift.protocol.types import DriverName
 
@@ -33,7 +33,7 @@ def build_process_specs(layout: Layout) -> list[ProcessSpec]:
 
 def _build_catalog(layout: Layout, identity: ProcessIdentity) -> ProcessSpec:
     if layout.fleet.catalog == "etcd":
-        members = layout.list_processes(Role.CATALOG, identity.region)
+        members = layout.list_processes(ProcessRole.CATALOG, identity.region)
         return build_etcd_member(layout, identity, members)
     settings = CatalogSettings(
         **layout.get_common_settings(identity),
@@ -44,7 +44,7 @@ def _build_catalog(layout: Layout, identity: ProcessIdentity) -> ProcessSpec:
 
 def _build_orchestrator(layout: Layout, identity: ProcessIdentity) -> ProcessSpec:
     fleet = layout.fleet
-    catalog_members = layout.list_processes(Role.CATALOG, identity.region)
+    catalog_members = layout.list_processes(ProcessRole.CATALOG, identity.region)
     uses_etcd = fleet.catalog == "etcd"
     port_name = "etcd-client" if uses_etcd else "rpc"
     existing_addresses = fleet.etcd.clusters.get(identity.region)
@@ -100,10 +100,10 @@ def _build_standin_members(layout: Layout, server: ServerConfig) -> list[Process
     ]
 
 
-_REGION_BUILDERS: dict[Role, Callable[[Layout, ProcessIdentity], ProcessSpec]] = {
-    Role.CATALOG: _build_catalog,
-    Role.ORCHESTRATOR: _build_orchestrator,
-    Role.APP_SERVER: _build_app_server,
+_REGION_BUILDERS: dict[ProcessRole, Callable[[Layout, ProcessIdentity], ProcessSpec]] = {
+    ProcessRole.CATALOG: _build_catalog,
+    ProcessRole.ORCHESTRATOR: _build_orchestrator,
+    ProcessRole.APP_SERVER: _build_app_server,
 }
 _SERVER_BUILDERS: dict[DriverName, Callable[[Layout, ServerConfig], list[ProcessSpec]]] = {
     DriverName.STANDIN: _build_standin_members,

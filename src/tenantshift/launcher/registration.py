@@ -4,18 +4,16 @@ import msgspec
 
 from tenantshift.launcher.fleet import ServerConfig
 from tenantshift.protocol.admin import ServerSpec, ServerUpdate, ServerView
+from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import NotFoundError
-from tenantshift.protocol.postgres import AGENT_COUNT
 from tenantshift.protocol.server_problems import find_health_problem
-from tenantshift.protocol.types import DriverName
 from tenantshift.runtime.admin_client import AdminClient
 
 
 def build_server_spec(server: ServerConfig) -> ServerSpec:
     spec = msgspec.convert(server, ServerSpec, from_attributes=True)
-    if server.driver is DriverName.POSTGRES:  # Its members are its agents, not its standbys.
-        return msgspec.structs.replace(spec, replica_count=AGENT_COUNT)
-    return spec
+    member_count = DRIVERS[server.driver].agent_count or spec.replica_count
+    return msgspec.structs.replace(spec, replica_count=member_count)
 
 
 def build_server_update(previous: ServerSpec, current: ServerSpec) -> ServerUpdate:

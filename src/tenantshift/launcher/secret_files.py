@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from tenantshift.launcher.certificates import CertificateAuthority
-from tenantshift.launcher.fleet import Fleet
+from tenantshift.launcher.fleet import FleetConfig
 from tenantshift.launcher.state import StateDirectory, write_json_file, write_private_file
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.postgres import OWNER_ROLE, POOLER_ADMIN_ROLE, SUPERUSER_ROLE
@@ -62,7 +62,7 @@ def create_local_secrets(state: StateDirectory) -> None:
         CertificateAuthority(state.tls_directory).issue_certificate([], state.tls_directory)
 
 
-def issue_host_secrets(fleet: Fleet, secrets_directory: Path, *, renew: bool) -> list[str]:
+def issue_host_secrets(fleet: FleetConfig, secrets_directory: Path, *, renew: bool) -> list[str]:
     """Create the subdirectory of each new host, or of all with `renew`. Return their names."""
     _create_credentials(secrets_directory / CREDENTIALS_FILE_NAME)
     credentials = (secrets_directory / CREDENTIALS_FILE_NAME).read_bytes()
@@ -93,7 +93,7 @@ def install_host_secrets(secrets_directory: Path, host: str, state: StateDirecto
         write_private_file(state.tls_directory / name, (host_directory / name).read_bytes())
 
 
-def store_webhook_url(fleet: Fleet, state: StateDirectory) -> None:
+def store_webhook_url(fleet: FleetConfig, state: StateDirectory) -> None:
     """The URL often contains a secret, so it is not a command-line flag."""
     credentials = read_credentials(state.credentials_file)
     credentials = msgspec.structs.replace(credentials, webhook_url=fleet.webhook.url)

@@ -16,7 +16,7 @@ from tenantshift.runtime.stored_json import FORMAT_VERSION, decode_stored_json
 T = TypeVar("T")
 
 
-class Role(StrEnum):
+class ProcessRole(StrEnum):
     CATALOG = "catalog"
     ORCHESTRATOR = "orchestrator"
     DB_SERVER = "db_server"
@@ -27,7 +27,7 @@ class Role(StrEnum):
 
 class ProcessEndpoint(msgspec.Struct, kw_only=True):
     name: str
-    role: Role
+    role: ProcessRole
     server: str | None
     region: str
     host: str | None
@@ -58,7 +58,7 @@ class ClusterFile(msgspec.Struct, kw_only=True):
         """Return the orchestrators' URLs by region."""
         urls: dict[str, list[str]] = {}
         for process in (*self.processes, *self.remote_processes):
-            if process.role == Role.ORCHESTRATOR:
+            if process.role == ProcessRole.ORCHESTRATOR:
                 urls.setdefault(process.region, []).append(process.url)
         return urls
 

@@ -4,12 +4,14 @@ from tenantshift.catalog.records import ServerRecord
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.operations.records import OPERATIONS
 from tenantshift.protocol.admin import RebuildSpec
-from tenantshift.protocol.types import DriverName, ServerState
+from tenantshift.protocol.drivers import DRIVERS
+from tenantshift.protocol.types import ServerState
 
 
 def is_erased_by(core: Core, server: ServerRecord, hook: str | None) -> bool:
     """A stand-in member erases its own data directory in each new incarnation."""
-    return server.driver is DriverName.STANDIN or hook in core.settings.erasing_hooks
+    is_always_erased = DRIVERS[server.driver].is_erased_by_every_conversion
+    return is_always_erased or hook in core.settings.erasing_hooks
 
 
 def find_erasure_revision(core: Core, name: str) -> int:

@@ -7,13 +7,13 @@ from tenantshift.planner.fleet import (
     RESOURCE_COUNT,
     SOFT_LIMIT_FRACTION,
     Constraints,
-    Fleet,
+    FleetArrays,
     Floats,
     Indexes,
-    Inventory,
     Labels,
     Mask,
     PlannedMove,
+    TenantInventory,
 )
 from tenantshift.planner.steps import Inventories, Planning
 
@@ -25,7 +25,11 @@ class Assignment:
     """Tenants are numbered across all loaded inventories. Only movable tenants are numbered."""
 
     def __init__(
-        self, fleet: Fleet, constraints: Constraints, cost_weights: Floats, max_tenant_count: int
+        self,
+        fleet: FleetArrays,
+        constraints: Constraints,
+        cost_weights: Floats,
+        max_tenant_count: int,
     ) -> None:
         """Moving a tenant costs `demand @ cost_weights`."""
         self._cost_weights = cost_weights
@@ -57,7 +61,7 @@ class Assignment:
             self._add_inventory(self._fleet.indexes[name], inventory)
             yield ()
 
-    def _add_inventory(self, server: int, inventory: Inventory) -> None:
+    def _add_inventory(self, server: int, inventory: TenantInventory) -> None:
         names, demand = inventory.names, inventory.demand
         if not self._immovable.isdisjoint(names):
             movable = [index for index, name in enumerate(names) if name not in self._immovable]

@@ -14,7 +14,7 @@ from tenantshift.planner.fleet import (
     MOVE_COST_WEIGHTS,
     TENANTS,
     Constraints,
-    Fleet,
+    FleetArrays,
     Floats,
     Mask,
     Plan,
@@ -82,7 +82,7 @@ class CampaignServers:
 
 
 def plan_balance(
-    fleet: Fleet,
+    fleet: FleetArrays,
     policy: BalancePolicy,
     constraints: Constraints,
     filled: Collection[str] | None = None,
@@ -122,7 +122,7 @@ def plan_balance(
 
 
 def _is_gain_within_error(
-    fleet: Fleet, usage: Floats, trigger: Bands, policy: BalancePolicy
+    fleet: FleetArrays, usage: Floats, trigger: Bands, policy: BalancePolicy
 ) -> bool:
     """Whether `usage` corrects only load, and no server's by more than its measurement's error."""
     if not policy.load_error_factor:
@@ -136,12 +136,12 @@ def _is_gain_within_error(
     return bool(gains[LOAD] <= error and (before.sum(axis=0) <= after.sum(axis=0))[FILES:].all())
 
 
-def is_balanced(fleet: Fleet) -> bool:
+def is_balanced(fleet: FleetArrays) -> bool:
     bands = Bands(fleet, fleet.is_active, BALANCED_TOLERANCE)
     return not _compute_penalties(fleet, bands, fleet.usage).any()
 
 
-def find_missing_donor(fleet: Fleet, is_down: Mask) -> str | None:
+def find_missing_donor(fleet: FleetArrays, is_down: Mask) -> str | None:
     """Name the fullest server in `is_down` if without those servers a fill would end too low."""
     with_all, without = (
         fleet.usage[members, FILES].sum() / max(fleet.capacity[members, FILES].sum(), 1)
@@ -153,7 +153,11 @@ def find_missing_donor(fleet: Fleet, is_down: Mask) -> str | None:
 
 
 def _select_assignment(
-    fleet: Fleet, assignments: list[Assignment], balanced: Bands, trigger: Bands, min_gain: float
+    fleet: FleetArrays,
+    assignments: list[Assignment],
+    balanced: Bands,
+    trigger: Bands,
+    min_gain: float,
 ) -> Assignment | None:
     """Prefer a result inside `balanced`, then the nearest to `trigger`, then the cheapest."""
 
@@ -167,18 +171,18 @@ def _select_assignment(
     return best if rank_usage(best.usage) < rank_usage(fleet.usage, min_gain) else None
 
 
-def _compute_cost_weights(fleet: Fleet, policy: BalancePolicy) -> Floats:
+def _compute_cost_weights(fleet: FleetArrays, policy: BalancePolicy) -> Floats:
     if policy.is_time_critical:
         return MOVE_COST_WEIGHTS
     total = np.maximum(fleet.usage.sum(axis=0), 1)
     return np.asarray(_DISRUPTION_COSTS * total[TENANTS] / total)
 
 
-def _compute_penalties(fleet: Fleet, bands: Bands, usage: Floats) -> Floats:
+def _compute_penalties(fleet: FleetArrays, bands: Bands, usage: Floats) -> Floats:
     return bands.compute_penalty(np.arange(len(fleet.names)), usage) * fleet.is_active
 
 
-def _select_scope(fleet: Fleet, bands: Bands, campaign: CampaignServers | None) -> Mask:
+def _select_scope(fleet: FleetArrays, bands: Bands, campaign: CampaignServers | None) -> Mask:
     """Leave the rest of the region alone if the servers of `campaign` hold at least their share."""
     if campaign is not None:
         affected = fleet.build_mask(campaign.affected)
@@ -187,7 +191,7 @@ def _select_scope(fleet: Fleet, bands: Bands, campaign: CampaignServers | None) 
     return np.ones_like(fleet.is_active)
 
 
-def _select_sources(fleet: Fleet, bands: Bands, scope: Mask) -> Mask:
+def _select_sources(fleet: FleetArrays, bands: Bands, scope: Mask) -> Mask:
     """Select the servers above their bands, and the fullest others, which can fill a deficit."""
     sources = (fleet.usage > bands.upper).any(axis=1) & scope
     others = np.flatnonzero(scope & ~sources)

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tenantshift.planner.fleet import FILES, LOAD, MINIMUM_SCALE, Fleet, Floats, Indexes, Mask
+from tenantshift.planner.fleet import FILES, LOAD, MINIMUM_SCALE, FleetArrays, Floats, Indexes, Mask
 
 _RESOURCE_WEIGHTS = np.array([1.0, 1.0, 0.1, 0.1])
 DEFAULT_OVERLOAD_WEIGHT = 8.0
@@ -30,7 +30,7 @@ class Bands:
 
     def __init__(
         self,
-        fleet: Fleet,
+        fleet: FleetArrays,
         members: Mask,
         tolerance: Tolerance,
         largest_demand: Floats | float = 0.0,

@@ -15,7 +15,7 @@ from tenantshift.planner.fleet import (
     FILES,
     MOVE_COST_WEIGHTS,
     SOFT_LIMIT_FRACTION,
-    Fleet,
+    FleetArrays,
     describe_resources,
 )
 
@@ -64,7 +64,7 @@ def count_withdrawn(stages: Stages) -> int:
     return len(list_servers(stages, Stage.DRAINING, Stage.CONVERTING))
 
 
-def order_servers(fleet: Fleet, names: Collection[str]) -> list[str]:
+def order_servers(fleet: FleetArrays, names: Collection[str]) -> list[str]:
     """Order a campaign smallest first, because the tenants of its first servers move twice.
 
     Servers on the least used hosts take precedence, so that concurrent drains and refills do not
@@ -88,7 +88,7 @@ def order_servers(fleet: Fleet, names: Collection[str]) -> list[str]:
     return ordered
 
 
-def describe_excluded_targets(fleet: Fleet, source: str) -> str:
+def describe_excluded_targets(fleet: FleetArrays, source: str) -> str:
     """Return clauses that name the active servers which the version of `source` excludes."""
     source_index = fleet.indexes[source]
     older = fleet.list_names(fleet.is_active & ~fleet.match_version(source_index))
@@ -101,7 +101,7 @@ def describe_excluded_targets(fleet: Fleet, source: str) -> str:
 
 
 def select_drains(
-    fleet: Fleet, stages: Stages, max_count: int, max_unavailable: int
+    fleet: FleetArrays, stages: Stages, max_count: int, max_unavailable: int
 ) -> DrainSelection:
     """Select up to `max_count` pending servers whose drains start now.
 

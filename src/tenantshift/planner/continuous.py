@@ -9,7 +9,14 @@ import numpy as np
 from tenantshift.planner.balance import REBALANCE_POLICY, BalancePolicy, plan_balance
 from tenantshift.planner.bands import DEFAULT_OVERLOAD_WEIGHT, Bands, Tolerance
 from tenantshift.planner.campaign import Stage, Stages, list_servers
-from tenantshift.planner.fleet import FILES, SOFT_LIMIT_FRACTION, Constraints, Fleet, Mask, Plan
+from tenantshift.planner.fleet import (
+    FILES,
+    SOFT_LIMIT_FRACTION,
+    Constraints,
+    FleetArrays,
+    Mask,
+    Plan,
+)
 from tenantshift.planner.steps import Planning
 
 # Above this fraction of its file budget, a server that is fuller than the others is urgent.
@@ -42,17 +49,17 @@ def _build_relief_policy(policy: BalancePolicy) -> BalancePolicy:
     )
 
 
-def list_imbalanced_servers(fleet: Fleet, dead_band: float) -> list[str]:
+def list_imbalanced_servers(fleet: FleetArrays, dead_band: float) -> list[str]:
     bands = Bands(fleet, fleet.is_active, _build_policy(dead_band).trigger)
     is_outside = (fleet.usage > bands.upper) | (fleet.usage < bands.lower)
     return fleet.list_names(is_outside.any(axis=1) & fleet.is_active)
 
 
-def has_file_pressure(fleet: Fleet, dead_band: float) -> bool:
+def has_file_pressure(fleet: FleetArrays, dead_band: float) -> bool:
     return bool(_select_pressured_servers(fleet, dead_band).any())
 
 
-def _select_pressured_servers(fleet: Fleet, dead_band: float) -> Mask:
+def _select_pressured_servers(fleet: FleetArrays, dead_band: float) -> Mask:
     """Select the active servers that approach their file budgets while others have capacity."""
     bands = Bands(fleet, fleet.is_active, _build_policy(dead_band).trigger)
     file_counts = fleet.usage[:, FILES]
@@ -61,7 +68,7 @@ def _select_pressured_servers(fleet: Fleet, dead_band: float) -> Mask:
 
 
 def plan_continuous_round(
-    fleet: Fleet,
+    fleet: FleetArrays,
     constraints: Constraints,
     stages: Stages,
     *,

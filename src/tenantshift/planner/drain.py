@@ -23,12 +23,12 @@ from tenantshift.planner.fleet import (
     TENANTS,
     Alternatives,
     Constraints,
-    Fleet,
+    FleetArrays,
     Floats,
-    Inventory,
     Mask,
     Plan,
     PlannedMove,
+    TenantInventory,
     describe_resources,
 )
 from tenantshift.planner.placement import Placer
@@ -50,7 +50,7 @@ _SHARED_REFINEMENT_STEP_COUNT = 600
 
 
 def plan_drain(
-    fleet: Fleet,
+    fleet: FleetArrays,
     source: str,
     constraints: Constraints,
     stages: Stages,
@@ -103,7 +103,7 @@ def _narrow_mask(mask: Mask, condition: Mask) -> Mask:
     return mask & condition if (mask & condition).any() else mask
 
 
-def _select_spare_targets(fleet: Fleet, source: int, targets: Mask) -> Mask:
+def _select_spare_targets(fleet: FleetArrays, source: int, targets: Mask) -> Mask:
     """Select the underfilled `targets` that this drain leaves to the campaign's other drains.
 
     It keeps enough of them for its tenants and its outbound slots. If every drain used every
@@ -122,15 +122,15 @@ def _select_spare_targets(fleet: Fleet, source: int, targets: Mask) -> Mask:
     return is_spare
 
 
-def _compute_free_capacity(fleet: Fleet, eligible: Mask) -> Floats:
+def _compute_free_capacity(fleet: FleetArrays, eligible: Mask) -> Floats:
     return np.asarray(np.maximum(fleet.capacity - fleet.usage, 0)[eligible])
 
 
 def _place_tenants(
-    fleet: Fleet,
+    fleet: FleetArrays,
     placer: Placer,
     source: str,
-    inventory: Inventory,
+    inventory: TenantInventory,
     order: list[int],
     constraints: Constraints,
 ) -> Planning[tuple[list[PlannedMove], list[int]]]:
@@ -155,7 +155,7 @@ def _place_tenants(
 
 
 def _iterate_target_masks(
-    fleet: Fleet, tenant: str, constraints: Constraints, has_avoided: bool
+    fleet: FleetArrays, tenant: str, constraints: Constraints, has_avoided: bool
 ) -> Iterator[Mask | None]:
     """Yield the sets of servers to try for `tenant`, the best first. None means all servers."""
     selector = constraints.selectors.get(tenant, {})
@@ -170,7 +170,11 @@ def _iterate_target_masks(
 
 
 def _refine_targets(
-    fleet: Fleet, moves: list[PlannedMove], targets: Mask, constraints: Constraints, stages: Stages
+    fleet: FleetArrays,
+    moves: list[PlannedMove],
+    targets: Mask,
+    constraints: Constraints,
+    stages: Stages,
 ) -> Planning[list[PlannedMove]]:
     """Exchange targets between `moves`, which costs nothing, so that less balancing follows."""
     matches = [fleet.match_selector(constraints.selectors.get(move.tenant, {})) for move in moves]
@@ -181,7 +185,9 @@ def _refine_targets(
     projected.apply_moves(moves)
     has_excess = (fleet.usage > Bands(projected, members, REFILL_POLICY.goal).upper).any(axis=1)
     inventories = yield fleet.list_names(targets & has_excess)
-    drained = Inventory([move.tenant for move in moves], np.array([move.demand for move in moves]))
+    drained = TenantInventory(
+        [move.tenant for move in moves], np.array([move.demand for move in moves])
+    )
     selectors = Constraints(selectors=constraints.selectors)
     assignment = Assignment(fleet, selectors, MOVE_COST_WEIGHTS, len(moves))
     yield from assignment.add_inventories({moves[0].source: drained})
@@ -199,7 +205,7 @@ def _refine_targets(
 
 
 def _list_alternatives(
-    fleet: Fleet,
+    fleet: FleetArrays,
     moves: list[PlannedMove],
     preferred: Mask,
     constraints: Constraints,
@@ -222,7 +228,7 @@ def _list_alternatives(
 
 
 def _plan_evictions(
-    fleet: Fleet, placer: Placer, tenant: str, demand: Floats, constraints: Constraints
+    fleet: FleetArrays, placer: Placer, tenant: str, demand: Floats, constraints: Constraints
 ) -> Planning[list[PlannedMove]]:
     """Return moves after which one server has capacity for `demand`, or no moves."""
     allowed = placer.eligible & fleet.match_selector(constraints.selectors.get(tenant, {}))
@@ -238,10 +244,10 @@ def _plan_evictions(
 
 
 def _evict_tenants(
-    fleet: Fleet,
+    fleet: FleetArrays,
     placer: Placer,
     server: str,
-    inventory: Inventory,
+    inventory: TenantInventory,
     demand: Floats,
     constraints: Constraints,
 ) -> Planning[list[PlannedMove]]:
@@ -260,7 +266,7 @@ def _evict_tenants(
 
 
 def _describe_immovable_tenants(
-    source: str, inventory: Inventory, constraints: Constraints
+    source: str, inventory: TenantInventory, constraints: Constraints
 ) -> str | None:
     reasons = [reason for name in inventory.names if (reason := constraints.delayed.get(name))]
     if len(reasons) > 1:
@@ -274,10 +280,10 @@ def _describe_immovable_tenants(
 
 
 def _describe_shortage(
-    fleet: Fleet,
+    fleet: FleetArrays,
     placer: Placer,
     source: str,
-    inventory: Inventory,
+    inventory: TenantInventory,
     unplaced: list[int],
     constraints: Constraints,
 ) -> str:

@@ -10,10 +10,10 @@ from tenantshift.planner.fleet import (
     FILES,
     HEADROOM_THRESHOLD,
     Constraints,
-    Fleet,
-    Inventory,
+    FleetArrays,
     PlannedMove,
     Server,
+    TenantInventory,
 )
 from tenantshift.planner.simulation import Simulation, Timing
 from tenantshift.planner.steps import Inventories, run_planning
@@ -48,10 +48,10 @@ def estimate_campaign(
     on_move_started: Callable[[PlannedMove], object],
 ) -> CampaignEstimate:
     """Simulate rebuilding the servers named in `rebuilt`, in that order."""
-    spares = _create_spare_servers(Fleet(servers), rebuilt, max_unavailable)
+    spares = _create_spare_servers(FleetArrays(servers), rebuilt, max_unavailable)
     max_draining = max_draining or choose_max_draining(max_unavailable, len(servers))
-    empty = Inventory.from_columns([], [], [], [])
-    simulation = Simulation(Fleet([*servers, *spares]), constraints, timing, on_move_started)
+    empty = TenantInventory.from_columns([], [], [], [])
+    simulation = Simulation(FleetArrays([*servers, *spares]), constraints, timing, on_move_started)
     run_planning(
         simulation.run_campaign(rebuilt, max_unavailable, max_draining),
         {**inventories, **{spare.name: empty for spare in spares}},
@@ -72,7 +72,7 @@ def estimate_campaign(
 
 
 def _create_spare_servers(
-    fleet: Fleet, rebuilt: Sequence[str], max_unavailable: int
+    fleet: FleetArrays, rebuilt: Sequence[str], max_unavailable: int
 ) -> list[Server]:
     """Return as many empty copies of the largest server as `max_unavailable` requires."""
     capacity = fleet.capacity * HEADROOM_THRESHOLD
@@ -82,7 +82,7 @@ def _create_spare_servers(
     missing = np.maximum(fleet.usage.sum(axis=0) - available, 0)
     largest = int(capacity[:, FILES].argmax())
     spare_count = int(np.ceil(missing / capacity[largest]).max()) if rebuilt else 0
-    template = Inventory.from_columns([], [], [], []).apply_totals(fleet.servers[largest])
+    template = TenantInventory.from_columns([], [], [], []).apply_totals(fleet.servers[largest])
     return [
         dataclasses.replace(template, name=f"spare.{index}")
         for index in range(min(spare_count, MAX_SPARE_SERVER_COUNT))

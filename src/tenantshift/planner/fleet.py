@@ -106,7 +106,7 @@ class Plan:
 
 
 @dataclass(frozen=True, slots=True)
-class Inventory:
+class TenantInventory:
     """The tenants of one server that are not already moving. `demand` has one row per name."""
 
     names: Sequence[str]
@@ -119,7 +119,7 @@ class Inventory:
         request_rates: ArrayLike,
         file_counts: ArrayLike,
         sizes_bytes: ArrayLike,
-    ) -> "Inventory":
+    ) -> "TenantInventory":
         columns = [request_rates, file_counts, sizes_bytes, np.ones(len(names))]
         return cls(names, np.column_stack(columns))
 
@@ -153,7 +153,7 @@ class Constraints:
     failed_targets: dict[str, Sequence[str]] = field(default_factory=dict)
 
 
-class Fleet:
+class FleetArrays:
     """The servers of one region as arrays, with rows in name order so that ties break by name."""
 
     def __init__(self, servers: Iterable[Server]) -> None:
@@ -192,7 +192,7 @@ class Fleet:
         """Return the servers whose major version can receive the tenants of `source`."""
         return np.asarray(self.major_versions >= self.major_versions[source])
 
-    def copy_with_usage(self, usage: Floats) -> "Fleet":
+    def copy_with_usage(self, usage: Floats) -> "FleetArrays":
         fleet = copy.copy(self)
         fleet.usage = usage
         return fleet
@@ -216,7 +216,7 @@ class Fleet:
     def list_names(self, mask: Mask) -> list[str]:
         return [self.names[index] for index in np.flatnonzero(mask)]
 
-    def find_largest_demand(self, inventories: Mapping[str, Inventory]) -> Floats:
+    def find_largest_demand(self, inventories: Mapping[str, TenantInventory]) -> Floats:
         """Return the largest tenant's demand per server and resource; zero without an inventory."""
         largest_demand = np.zeros_like(self.usage)
         for name, inventory in inventories.items():

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
-from tenantshift.planner.fleet import RESOURCE_COUNT, Inventory, PlannedMove
+from tenantshift.planner.fleet import RESOURCE_COUNT, PlannedMove, TenantInventory
 from tenantshift.planner.steps import Inventories, Planning, Result
 
 
@@ -13,7 +13,7 @@ class InventoryModel:
     """Requests each server's real inventory once, on first use, and applies moves to it."""
 
     def __init__(self) -> None:
-        self._inventories: dict[str, Inventory] = {}
+        self._inventories: dict[str, TenantInventory] = {}
         self._arrivals: defaultdict[str, dict[str, PlannedMove]] = defaultdict(dict)
         self._departures: defaultdict[str, set[str]] = defaultdict(set)
 
@@ -45,14 +45,14 @@ class InventoryModel:
                 yield ()
         return inventories
 
-    def _merge_moves(self, server: str) -> Inventory:
+    def _merge_moves(self, server: str) -> TenantInventory:
         inventory = self._inventories[server]
         departures, arrivals = self._departures.pop(server, ()), self._arrivals.pop(server, {})
         if not (departures or arrivals):
             return inventory
         kept = [index for index, name in enumerate(inventory.names) if name not in departures]
         arrived = np.array([move.demand for move in arrivals.values()]).reshape(-1, RESOURCE_COUNT)
-        return Inventory(
+        return TenantInventory(
             [*(inventory.names[index] for index in kept), *arrivals],
             np.vstack([inventory.demand[kept], arrived]),
         )

@@ -12,7 +12,7 @@ from tenantshift.planner.fleet import (
     RESOURCE_COUNT,
     SOFT_LIMIT_FRACTION,
     TENANTS,
-    Fleet,
+    FleetArrays,
     Floats,
     Labels,
     Mask,
@@ -37,7 +37,7 @@ class Placer:
     is linear in `(d, d * d, 1)`, so one matrix-vector product scores every server.
     """
 
-    def __init__(self, fleet: Fleet, eligible: Mask, preferred: Mask | None = None) -> None:
+    def __init__(self, fleet: FleetArrays, eligible: Mask, preferred: Mask | None = None) -> None:
         self.usage = fleet.usage.copy()
         self.eligible = eligible
         self._capacity = fleet.capacity
@@ -89,7 +89,9 @@ class Placer:
         return index if scores[index] < np.inf else None
 
 
-def place_new_tenants(fleet: Fleet, tenants: Sequence[tuple[int, int, Labels]]) -> list[str | None]:
+def place_new_tenants(
+    fleet: FleetArrays, tenants: Sequence[tuple[int, int, Labels]]
+) -> list[str | None]:
     """Choose a server for each `(file_count, size_bytes, selector)`, or None if none fits."""
     if not fleet.is_active.any():
         return [None] * len(tenants)

@@ -27,7 +27,7 @@ from tenantshift.planner.campaign import (
 )
 from tenantshift.planner.dispatch import MoveQueue, Priority, ServerSlots, dispatch_moves
 from tenantshift.planner.drain import plan_drain
-from tenantshift.planner.fleet import Constraints, Fleet, Plan, PlannedMove
+from tenantshift.planner.fleet import Constraints, FleetArrays, Plan, PlannedMove
 from tenantshift.planner.inventory_model import InventoryModel
 from tenantshift.planner.steps import Planning
 
@@ -54,7 +54,7 @@ class Timing:
 
 
 @dataclass(slots=True)
-class Outcome:
+class SimulationResult:
     """`waiting_seconds` is, by limit, for how long it determined the pace."""
 
     move_count: int = 0
@@ -80,12 +80,12 @@ class Simulation:
 
     def __init__(
         self,
-        fleet: Fleet,
+        fleet: FleetArrays,
         constraints: Constraints,
         timing: Timing,
         on_move_started: Callable[[PlannedMove], object] = lambda _: None,
     ) -> None:
-        self.outcome = Outcome()
+        self.outcome = SimulationResult()
         self._fleet = fleet
         self._constraints = constraints
         self._timing = timing

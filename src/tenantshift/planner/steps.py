@@ -8,10 +8,10 @@ event loop may run other tasks. A server that cannot be read is absent from the 
 from collections.abc import Generator, Mapping, Sequence
 from typing import TypeVar
 
-from tenantshift.planner.fleet import Inventory
+from tenantshift.planner.fleet import TenantInventory
 
 Result = TypeVar("Result")
-Inventories = Mapping[str, Inventory]
+Inventories = Mapping[str, TenantInventory]
 Planning = Generator[Sequence[str], Inventories, Result]
 
 

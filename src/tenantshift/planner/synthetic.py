@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tenantshift.planner.fleet import FILES, Floats, Inventory, Server
+from tenantshift.planner.fleet import FILES, Floats, Server, TenantInventory
 
 MEAN_FILE_COUNT = 5_000
 MEAN_SIZE_BYTES = 25_000_000
@@ -31,20 +31,20 @@ def _generate_columns(random: np.random.Generator, tenant_count: int) -> tuple[F
 
 def generate_region(
     seed: int, server_count: int, tenant_count: int, file_use: float = 0.7, name_prefix: str = ""
-) -> tuple[list[Server], dict[str, Inventory]]:
+) -> tuple[list[Server], dict[str, TenantInventory]]:
     """Spread tenants at random over equal servers, at a mean `file_use` of their budgets.
 
     A server whose random share exceeds that budget gets a budget that just holds it.
     """
     random = np.random.default_rng(seed)
     names = [f"{name_prefix}tenant-{index}" for index in range(tenant_count)]
-    demand = Inventory.from_columns(names, *_generate_columns(random, tenant_count)).demand
+    demand = TenantInventory.from_columns(names, *_generate_columns(random, tenant_count)).demand
     file_budget = int(demand[:, FILES].sum() / server_count / file_use)
     bounds = np.linspace(0, tenant_count, server_count + 1).astype(int)
     servers, inventories = [], {}
     for index in range(server_count):
         name, rows = f"{name_prefix}db-{index}", slice(bounds[index], bounds[index + 1])
-        inventories[name] = Inventory(names[rows], demand[rows])
+        inventories[name] = TenantInventory(names[rows], demand[rows])
         server = Server(
             name,
             file_budget=max(file_budget, int(demand[rows, FILES].sum())),

@@ -14,7 +14,7 @@ from tenantshift.protocol.postgres import LocateDatabase, OwnedLocation, Primary
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import CopyId, Redirect
 from tenantshift.router.postgres_primary import PrimaryTracker
-from tenantshift.router.postgres_slots import GrowthSchedule, ServerSlots
+from tenantshift.router.postgres_slots import ConnectionSlots, GrowthSchedule
 from tenantshift.router.route_cache import Destination
 from tenantshift.runtime.libpq import (
     NETWORK_TIMEOUTS,
@@ -49,7 +49,7 @@ async def locate_database(
 class Lease(contextlib.AbstractContextManager[Connection]):
     """Returns its connection to the pool when the block ends."""
 
-    def __init__(self, pool: ServerSlots, copy: CopyId, connection: Connection) -> None:
+    def __init__(self, pool: ConnectionSlots, copy: CopyId, connection: Connection) -> None:
         self._pool = pool
         self._copy = copy
         self._connection = connection
@@ -68,7 +68,7 @@ class ConnectionPool:
         self.client = ServerClient(network)
         self._get_parameters = get_parameters
         growth = GrowthSchedule()
-        self._pools: dict[str, ServerSlots] = defaultdict(lambda: ServerSlots(growth))
+        self._pools: dict[str, ConnectionSlots] = defaultdict(lambda: ConnectionSlots(growth))
         self._trackers: dict[str, PrimaryTracker] = defaultdict(lambda: PrimaryTracker(network))
 
     def close(self) -> None:

@@ -59,7 +59,7 @@ class GrowthSchedule:
     next_time: float = 0.0
 
 
-class ServerSlots:
+class ConnectionSlots:
     def __init__(self, growth: GrowthSchedule) -> None:
         self._growth = growth
         self._get_time = asyncio.get_running_loop().time

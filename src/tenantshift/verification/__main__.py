@@ -10,7 +10,7 @@ from typing import Annotated, Literal, NoReturn
 
 import typer
 
-from tenantshift.verification.admin_client import AdminClient
+from tenantshift.verification.admin_client import CheckerAdminClient
 from tenantshift.verification.cluster import create_cluster_directory
 from tenantshift.verification.endpoints import read_endpoints
 from tenantshift.verification.faults.harness import FaultHarness, HarnessSettings
@@ -127,7 +127,9 @@ def record_history(
         raise typer.BadParameter(f"the cluster in {state_dir} has no {region=}")
     names = []
     if requests_per_second:
-        tenants = retry_while_unavailable(lambda: AdminClient(endpoints).list_items("/v1/tenants"))
+        tenants = retry_while_unavailable(
+            lambda: CheckerAdminClient(endpoints).list_items("/v1/tenants")
+        )
         names = [tenant["name"] for tenant in tenants[shard_index::shard_count]]
         if not names:
             raise typer.BadParameter(

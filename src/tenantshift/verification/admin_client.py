@@ -17,7 +17,7 @@ class ControlPlaneUnavailableError(Exception):
     """No orchestrator answered with a status below 500."""
 
 
-class AdminClient:
+class CheckerAdminClient:
     def __init__(self, endpoints: Endpoints, timeout_seconds: float = 30.0) -> None:
         self._urls = list(endpoints.orchestrator_urls)
         self._timeout_seconds = timeout_seconds

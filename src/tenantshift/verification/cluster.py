@@ -10,7 +10,7 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
-from tenantshift.verification.admin_client import AdminClient
+from tenantshift.verification.admin_client import CheckerAdminClient
 from tenantshift.verification.endpoints import Endpoints, read_cluster_file, read_endpoints
 from tenantshift.verification.polling import retry_while_unavailable, wait_until
 from tenantshift.verification.process import ClusterProcess
@@ -135,8 +135,8 @@ class LocalCluster:
     def get_endpoints(self, region: str | None = None) -> Endpoints:
         return read_endpoints(self.state_directory, region)
 
-    def create_admin_client(self, region: str | None = None) -> AdminClient:
-        return AdminClient(self.get_endpoints(region), timeout_seconds=5.0)
+    def create_admin_client(self, region: str | None = None) -> CheckerAdminClient:
+        return CheckerAdminClient(self.get_endpoints(region), timeout_seconds=5.0)
 
     def get_servers(self) -> dict[str, dict[str, Any]]:
         """Returns the first region's servers by name."""

@@ -6,7 +6,7 @@ import functools
 import hashlib
 from collections.abc import Iterator, Sequence
 
-from tenantshift.verification.admin_client import AdminClient
+from tenantshift.verification.admin_client import CheckerAdminClient
 from tenantshift.verification.checks.violation import Promise, Violation
 from tenantshift.verification.cluster import SeededTenant
 from tenantshift.verification.data_client import AppServerPool, format_row_path
@@ -37,7 +37,7 @@ def list_seeded_rows(tenant: SeededTenant, driver: str) -> Iterator[_SeededRow]:
 
 def check_seeded_rows(endpoints: Endpoints, tenants: Sequence[SeededTenant]) -> list[Violation]:
     """Raises `TimeoutError` if a row stays unavailable."""
-    servers = retry_while_unavailable(AdminClient(endpoints).list_servers)
+    servers = retry_while_unavailable(CheckerAdminClient(endpoints).list_servers)
     drivers = {server["name"]: server["driver"] for server in servers}
     rows = [row for tenant in tenants for row in list_seeded_rows(tenant, drivers[tenant.server])]
     results = map_shards(functools.partial(_check_shard, endpoints), rows)

@@ -19,7 +19,7 @@ class ProcessEntry(msgspec.Struct, frozen=True):
     argv: tuple[str, ...] = ()
 
 
-class ClusterFile(msgspec.Struct, frozen=True):
+class ClusterFileContents(msgspec.Struct, frozen=True):
     admin_token: str
     data_token: str
     processes: list[ProcessEntry]
@@ -43,8 +43,10 @@ class Endpoints(msgspec.Struct, frozen=True):
         return ssl.create_default_context(cafile=self.ca_file) if self.ca_file else None
 
 
-def read_cluster_file(state_directory: Path) -> ClusterFile:
-    return msgspec.json.decode((state_directory / "cluster.json").read_bytes(), type=ClusterFile)
+def read_cluster_file(state_directory: Path) -> ClusterFileContents:
+    return msgspec.json.decode(
+        (state_directory / "cluster.json").read_bytes(), type=ClusterFileContents
+    )
 
 
 def read_endpoints(state_directory: Path, region: str | None = None) -> Endpoints:

@@ -35,7 +35,7 @@ class Response(msgspec.Struct, gc=False):
     body: bytes
 
 
-class _Connection(asyncio.Protocol):
+class _HttpClientConnection(asyncio.Protocol):
     """Carries one request at a time. The `on_*` methods are callbacks of the parser."""
 
     transport: asyncio.Transport
@@ -113,7 +113,7 @@ class HttpClient:
         self._tls_context = tls_context if self._url.scheme == "https" else None
         self._pacer = pacer if self._tls_context else None
         self._common_headers = f"Host: {self._url.netloc}\r\nAuthorization: Bearer {token}\r\n"
-        self._idle_connections: list[_Connection] = []
+        self._idle_connections: list[_HttpClientConnection] = []
         self._connectors: list[asyncio.Task[None]] = []
         self._waiters: dict[asyncio.Future[None], None] = {}
         self._request_count = 0
@@ -159,7 +159,7 @@ class HttpClient:
         while self._idle_connections:
             self._idle_connections.pop().transport.abort()
 
-    async def _acquire_connection(self) -> _Connection:
+    async def _acquire_connection(self) -> _HttpClientConnection:
         while True:
             while self._idle_connections:
                 connection = self._idle_connections.pop()
@@ -175,7 +175,7 @@ class HttpClient:
             finally:
                 self._waiters.pop(waiter, None)
 
-    def _release_connection(self, connection: _Connection) -> None:
+    def _release_connection(self, connection: _HttpClientConnection) -> None:
         self._idle_connections.append(connection)
         if waiter := self._pop_newest_waiter():
             waiter.set_result(None)
@@ -195,7 +195,7 @@ class HttpClient:
                     return
                 async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
                     _, connection = await asyncio.get_running_loop().create_connection(
-                        _Connection, host, port, ssl=self._tls_context
+                        _HttpClientConnection, host, port, ssl=self._tls_context
                     )
                 self._release_connection(connection)
         except OSError as error:

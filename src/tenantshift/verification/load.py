@@ -5,7 +5,7 @@ import random
 import time
 
 from tenantshift.verification.history import Method, Operation, Origin, Outcome
-from tenantshift.verification.session import Session, sleep_until
+from tenantshift.verification.session import TrafficSession, sleep_until
 from tenantshift.verification.workload import MIN_VALUE_BYTES, format_table_name
 
 
@@ -27,7 +27,7 @@ class LoadGenerator:
 
     origin = Origin.LOAD
 
-    def __init__(self, session: Session) -> None:
+    def __init__(self, session: TrafficSession) -> None:
         self._session = session
         self._workload = workload = session.settings.workload
         self._random = random.Random(f"{workload.seed}/{session.name}")

@@ -7,11 +7,11 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from tenantshift.verification.admin_client import AdminClient, ControlPlaneUnavailableError
+from tenantshift.verification.admin_client import CheckerAdminClient, ControlPlaneUnavailableError
 from tenantshift.verification.endpoints import ProcessEntry
 from tenantshift.verification.history import Move, MoveInterval, Origin
 from tenantshift.verification.sampling import scan_directory
-from tenantshift.verification.session import Session, sleep_until
+from tenantshift.verification.session import TrafficSession, sleep_until
 
 PROBE_INTERVAL_SECONDS = 0.005
 SECONDS_AFTER_CUTOVER = 0.25
@@ -52,7 +52,7 @@ class _CopyProgress:
 
 
 class PauseProbe:
-    def __init__(self, session: Session) -> None:
+    def __init__(self, session: TrafficSession) -> None:
         self._session = session
         self._workload = session.settings.workload
         self._eligible_tenants = set(self._workload.tenants) - set(self._workload.probed_tenants)
@@ -62,7 +62,7 @@ class PauseProbe:
     async def run(self) -> None:
         for tenant in self._workload.probed_tenants:
             self._session.tasks.create_task(self._write_while(tenant, lambda: True))
-        admin = AdminClient(self._session.settings.endpoints, _POLL_TIMEOUT_SECONDS)
+        admin = CheckerAdminClient(self._session.settings.endpoints, _POLL_TIMEOUT_SECONDS)
         while not self._session.is_stopping:
             try:
                 self._update_open_moves(await asyncio.to_thread(admin.list_moves))

@@ -17,7 +17,7 @@ from typing import Protocol, Self
 import msgspec
 import uvloop
 
-from tenantshift.verification.admin_client import AdminClient
+from tenantshift.verification.admin_client import CheckerAdminClient
 from tenantshift.verification.batches import create_tables, run_final_check
 from tenantshift.verification.endpoints import Endpoints
 from tenantshift.verification.history import History, HistoryWriter, Move, MoveResult, read_records
@@ -30,7 +30,7 @@ from tenantshift.verification.polling import (
 )
 from tenantshift.verification.report import Report, build_report
 from tenantshift.verification.sampling import SamplingLoop
-from tenantshift.verification.session import Session, SessionSettings
+from tenantshift.verification.session import SessionSettings, TrafficSession
 from tenantshift.verification.workload import Workload
 
 # Far below a process's capacity, so that queueing in the generator adds little latency.
@@ -42,7 +42,7 @@ _RESPONSE_PROBE_TIMEOUT_SECONDS = 10.0
 
 
 class _Activity(Protocol):
-    def __init__(self, session: Session) -> None: ...
+    def __init__(self, session: TrafficSession) -> None: ...
 
     async def run(self) -> None: ...
 
@@ -58,7 +58,7 @@ class Recording:
 
     def __init__(self, endpoints: Endpoints, workload: Workload, directory: Path) -> None:
         self._directory = directory
-        self._admin = AdminClient(endpoints)
+        self._admin = CheckerAdminClient(endpoints)
         servers = retry_while_unavailable(self._admin.list_servers)
         self._uses_postgres = any(server["driver"] == "postgres" for server in servers)
         member_urls = {
@@ -162,7 +162,7 @@ def _run_worker(
             session.is_stopping = True
 
         async with asyncio.TaskGroup() as tasks:
-            session = Session(name, settings, writer, tasks)
+            session = TrafficSession(name, settings, writer, tasks)
             if settings.endpoints.ca_file and activity is not SamplingLoop:
                 await session.open_connections()
             tasks.create_task(activity(session).run())

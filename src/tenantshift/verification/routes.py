@@ -7,7 +7,7 @@ import time
 import msgspec
 import uvloop
 
-from tenantshift.verification.admin_client import AdminClient
+from tenantshift.verification.admin_client import CheckerAdminClient
 from tenantshift.verification.checks.violation import Promise, Violation
 from tenantshift.verification.endpoints import Endpoints
 from tenantshift.verification.http_client import HttpClient
@@ -18,7 +18,7 @@ MAX_ROUTE_DELAY_SECONDS = 180.0
 _RETRY_DELAY_SECONDS = 0.2
 
 
-class _CachedRoute(msgspec.Struct):
+class _ReportedRoute(msgspec.Struct):
     epoch: int
 
 
@@ -26,7 +26,9 @@ def check_cached_routes(
     endpoints: Endpoints, timeout_seconds: float = MAX_ROUTE_DELAY_SECONDS
 ) -> list[Violation]:
     """Reports the cached routes that are still older than the catalog's after the timeout."""
-    tenants = retry_while_unavailable(lambda: AdminClient(endpoints).list_items("/v1/tenants"))
+    tenants = retry_while_unavailable(
+        lambda: CheckerAdminClient(endpoints).list_items("/v1/tenants")
+    )
     epochs = {tenant["name"]: tenant["epoch"] for tenant in tenants}
     return check_cached_epochs(endpoints, epochs, timeout_seconds)
 
@@ -55,7 +57,7 @@ async def _check_app_server(
         reply = await client.send_request("GET", path, {}, b"", DEFAULT_TIMEOUT_SECONDS)
         if reply.status == 404:
             return False
-        return msgspec.json.decode(reply.body, type=_CachedRoute).epoch < epochs[tenant]
+        return msgspec.json.decode(reply.body, type=_ReportedRoute).epoch < epochs[tenant]
 
     async def check_route(tenant: str) -> None:
         while await is_stale(tenant):

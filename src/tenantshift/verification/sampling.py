@@ -9,7 +9,7 @@ from collections.abc import Iterable
 
 import msgspec
 
-from tenantshift.verification.admin_client import AdminClient, ControlPlaneUnavailableError
+from tenantshift.verification.admin_client import CheckerAdminClient, ControlPlaneUnavailableError
 from tenantshift.verification.endpoints import Endpoints
 from tenantshift.verification.history import (
     CopySample,
@@ -18,7 +18,7 @@ from tenantshift.verification.history import (
     ServerReport,
     ServerSample,
 )
-from tenantshift.verification.session import Session
+from tenantshift.verification.session import TrafficSession
 
 _COPY_NAME_PATTERN = re.compile(r"([a-z0-9_-]+)\.(\d+)")
 _STOP_CHECK_INTERVAL_SECONDS = 0.05
@@ -59,7 +59,7 @@ class LimitSampler:
 
     def __init__(self, endpoints: Endpoints) -> None:
         self._members = endpoints.local_members
-        self._admin = AdminClient(endpoints, _REPORT_TIMEOUT_SECONDS)
+        self._admin = CheckerAdminClient(endpoints, _REPORT_TIMEOUT_SECONDS)
         self._reports: dict[str, ServerReport] = {}
         self._known_copies: set[tuple[str, str]] = set()
         self._peak_inode_counts: dict[str, int] = {}
@@ -104,7 +104,7 @@ class LimitSampler:
 class SamplingLoop:
     """Lengthens the sample interval in order to use at most `_MAX_DUTY_CYCLE` of one core."""
 
-    def __init__(self, session: Session) -> None:
+    def __init__(self, session: TrafficSession) -> None:
         self._session = session
 
     async def run(self) -> None:

@@ -35,7 +35,7 @@ async def sleep_until(deadline: float) -> None:
         await asyncio.sleep(max(remaining_seconds, _TIMER_RESOLUTION_SECONDS))
 
 
-class Session:
+class TrafficSession:
     """The traffic of one process. The process exits after all of `tasks` have finished."""
 
     def __init__(

@@ -11,12 +11,12 @@ from typing import Any
 import psycopg
 from psycopg import sql
 
-from tenantshift.verification.admin_client import AdminClient
+from tenantshift.verification.admin_client import CheckerAdminClient
 from tenantshift.verification.checks.termination import MAX_WRITE_OUTAGE_SECONDS
 from tenantshift.verification.data_client import decode_value, encode_value
 from tenantshift.verification.history import Method, Operation, Origin, Outcome
 from tenantshift.verification.polling import wait_until
-from tenantshift.verification.session import Session
+from tenantshift.verification.session import TrafficSession
 
 _MEAN_INTERVAL_SECONDS = 0.1
 _READ_FRACTION = 0.5
@@ -34,7 +34,7 @@ _SELECT_ADDRESS = "SELECT host(inet_server_addr()), inet_server_port(), current_
 class _SqlClient:
     """Connects again after an error. `address` overrides parts of `url`."""
 
-    def __init__(self, session: Session, url: str, **address: Any) -> None:
+    def __init__(self, session: TrafficSession, url: str, **address: Any) -> None:
         self._session = session
         self._url = url
         password = session.settings.endpoints.postgres_password
@@ -99,10 +99,10 @@ async def _send_operation(connection: psycopg.AsyncConnection, operation: Operat
 class SqlProbe:
     """Closed-loop, because it measures no latency."""
 
-    def __init__(self, session: Session) -> None:
+    def __init__(self, session: TrafficSession) -> None:
         self._session = session
         self._random = random.Random(session.settings.workload.seed)
-        self._admin = AdminClient(session.settings.endpoints)
+        self._admin = CheckerAdminClient(session.settings.endpoints)
         self._urls = {name: self._fetch_url(name) for name in session.settings.workload.sql_tenants}
 
     async def run(self) -> None:

@@ -4,7 +4,7 @@ import pytest
 
 from tenantshift.launcher.cluster import Cluster
 from tenantshift.launcher.deployment import apply_fleet
-from tenantshift.launcher.fleet import Fleet, HostConfig, ServerConfig
+from tenantshift.launcher.fleet import FleetConfig, HostConfig, ServerConfig
 from tenantshift.launcher.ports import allocate_loopback_port
 from tenantshift.launcher.registration import build_server_update
 from tenantshift.launcher.secret_files import (
@@ -28,7 +28,7 @@ HOSTS = tuple(
 def create_fleet(*server_names, hosts=(), **server_keys):
     host_names = tuple(host.name for host in hosts)
     servers = (ServerConfig(name=name, hosts=host_names, **server_keys) for name in server_names)
-    return Fleet(catalog="etcd", hosts=hosts, servers=tuple(servers))
+    return FleetConfig(catalog="etcd", hosts=hosts, servers=tuple(servers))
 
 
 def save_fleet(directory, fleet, host=None):

@@ -1,6 +1,6 @@
 """Builds small fleets for the planner's tests."""
 
-from tenantshift.planner.fleet import Constraints, Fleet, Inventory, Server
+from tenantshift.planner.fleet import Constraints, FleetArrays, Server, TenantInventory
 from tenantshift.planner.simulation import Simulation, Timing
 from tenantshift.planner.steps import run_planning
 
@@ -8,7 +8,7 @@ from tenantshift.planner.steps import run_planning
 def create_server(name, tenants=(), file_budget=1_000_000, max_tenants=4000, **fields):
     """`tenants` has a `(request_rate, file_count)` each. They are named `NAME/INDEX`."""
     file_counts = [file_count for _, file_count in tenants]
-    inventory = Inventory.from_columns(
+    inventory = TenantInventory.from_columns(
         [f"{name}/{index}" for index in range(len(tenants))],
         [request_rate for request_rate, _ in tenants],
         file_counts,
@@ -20,7 +20,7 @@ def create_server(name, tenants=(), file_budget=1_000_000, max_tenants=4000, **f
 def create_fleet(*entries):
     """Returns the fleet and the inventories of results of `create_server`."""
     inventories = {server.name: inventory for server, inventory in entries}
-    return Fleet(server for server, _ in entries), inventories
+    return FleetArrays(server for server, _ in entries), inventories
 
 
 def simulate_operation(fleet, inventories, start, constraints=None):

@@ -9,7 +9,7 @@ from tenantshift.planner.balance import (
     plan_balance,
 )
 from tenantshift.planner.continuous import plan_continuous_round
-from tenantshift.planner.fleet import FILES, LOAD, Constraints, Fleet, Inventory
+from tenantshift.planner.fleet import FILES, LOAD, Constraints, FleetArrays, TenantInventory
 from tenantshift.planner.steps import run_planning
 from tenantshift.planner.synthetic import generate_region
 from tests.unit.planner.fleets import create_fleet, create_server, simulate_operation
@@ -39,7 +39,7 @@ def plan_automatic_moves(fleet, inventories, used_move_count=0, is_sustained=Tru
 @pytest.mark.parametrize(("server_count", "tenant_count"), [(8, 160), (30, 6000)])
 def test_rebalance_ends_near_the_lower_bound(seed, server_count, tenant_count):
     servers, inventories = generate_region(seed, server_count, tenant_count)
-    fleet = Fleet(servers)
+    fleet = FleetArrays(servers)
     rebalance_fleet(fleet, inventories)
     loads, file_counts = fleet.usage[:, LOAD], fleet.usage[:, FILES]
     hottest_load = fleet.find_largest_demand(inventories)[:, LOAD].max()
@@ -122,10 +122,12 @@ def test_noisy_load_causes_no_move_after_convergence():
         noisy_demand = demand.copy()
         noisy_demand[:, LOAD] *= random.uniform(0.9, 1.1, len(names))
         observed = {
-            name: Inventory(names[locations == name].tolist(), noisy_demand[locations == name])
+            name: TenantInventory(
+                names[locations == name].tolist(), noisy_demand[locations == name]
+            )
             for name in inventories
         }
-        fleet = Fleet(observed[server.name].apply_totals(server) for server in servers)
+        fleet = FleetArrays(observed[server.name].apply_totals(server) for server in servers)
         moves = plan_automatic_moves(fleet, observed)
         for move in moves:
             locations[names == move.tenant] = move.target

@@ -1,7 +1,7 @@
 import pytest
 
 from tenantshift.planner.campaign import Stage, order_servers, select_drains
-from tenantshift.planner.fleet import FILES, Fleet, Server
+from tenantshift.planner.fleet import FILES, FleetArrays, Server
 from tenantshift.planner.synthetic import generate_region
 from tests.unit.planner.fleets import create_fleet, create_server, simulate_operation
 
@@ -10,7 +10,7 @@ from tests.unit.planner.fleets import create_fleet, create_server, simulate_oper
 @pytest.mark.parametrize("max_unavailable", [1, 3])
 def test_campaign_moves_each_tenant_about_once(file_use, max_unavailable):
     servers, inventories = generate_region(3, 50, 30_000, file_use)
-    fleet = Fleet(servers)
+    fleet = FleetArrays(servers)
     order = order_servers(fleet, fleet.names)
     moves, outcome = simulate_operation(
         fleet, inventories, lambda simulation: simulation.run_campaign(order, max_unavailable)
@@ -38,7 +38,7 @@ def test_campaign_without_capacity_reports_the_missing_files():
 
 
 def test_consecutive_servers_of_a_campaign_are_on_different_hosts():
-    fleet = Fleet(
+    fleet = FleetArrays(
         Server(f"db-{index}", 100, 100, hosts=[f"host-{(index + step) % 9}" for step in range(3)])
         for index in range(9)
     )

@@ -23,7 +23,7 @@ from tenantshift.catalog.store import (
     ConflictError,
     Entry,
     RevisionCompactedError,
-    Snapshot,
+    StoreSnapshot,
     StoreStatus,
     StoreUnavailableError,
     Transaction,
@@ -57,11 +57,11 @@ class EtcdStore:
         reply = await self._send_transaction(request, is_read_only=True)
         return StoreStatus(parse_boot_id(reply), reply.header.revision)
 
-    async def read_keys(self, boot_id: str, keys: Sequence[str]) -> Snapshot:
+    async def read_keys(self, boot_id: str, keys: Sequence[str]) -> StoreSnapshot:
         key_ranges = [{"key": key.encode()} for key in keys]
         return await self._read_ranges(boot_id, key_ranges, through_log=True)
 
-    async def read_range(self, boot_id: str, start: str, end: str, limit: int) -> Snapshot:
+    async def read_range(self, boot_id: str, start: str, end: str, limit: int) -> StoreSnapshot:
         """A range can be slow to read, so only the minimum revision is read through the log."""
         min_revision = (await self.read_keys(boot_id, [])).revision
         key_range = {"key": start.encode(), "range_end": end.encode(), "limit": limit}
@@ -131,14 +131,14 @@ class EtcdStore:
 
     async def _read_ranges(
         self, boot_id: str, key_ranges: list[dict[str, Any]], *, through_log: bool = False
-    ) -> Snapshot:
+    ) -> StoreSnapshot:
         reads = [READ_BOOT_ID, *({"request_range": key_range} for key_range in key_ranges)]
         request = rpc.TxnRequest(success=reads, failure=_UNREACHABLE_WRITES if through_log else [])
         reply = await self._send_transaction(request, is_read_only=True)
         check_boot_id(boot_id, parse_boot_id(reply))
         key_values = (item for read in reply.responses[1:] for item in read.response_range.kvs)
         entries = [Entry(item.key.decode(), item.value, item.mod_revision) for item in key_values]
-        return Snapshot(entries, reply.header.revision)
+        return StoreSnapshot(entries, reply.header.revision)
 
     async def _send_transaction(
         self, request: rpc.TxnRequest, is_read_only: bool

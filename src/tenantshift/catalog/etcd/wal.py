@@ -32,7 +32,7 @@ class LogEnd(NamedTuple):
     entry_index: int
 
 
-class _Record(NamedTuple):
+class _WalRecord(NamedTuple):
     record_type: int
     crc: int
     data: bytes
@@ -60,7 +60,7 @@ def commit_whole_log(data_directory: Path) -> LogEnd:
     return log_end
 
 
-def _advance_log_end(log_end: LogEnd, record: _Record) -> LogEnd:
+def _advance_log_end(log_end: LogEnd, record: _WalRecord) -> LogEnd:
     if record.record_type == _ENTRY_TYPE:
         entry = _decode_fields(record.data)  # Entry(type, term, index, data)
         return LogEnd(term=entry[2], entry_index=entry[3])
@@ -70,7 +70,7 @@ def _advance_log_end(log_end: LogEnd, record: _Record) -> LogEnd:
     return log_end
 
 
-def _read_records(path: Path) -> Iterator[_Record]:
+def _read_records(path: Path) -> Iterator[_WalRecord]:
     """Yield the records before the preallocated space, or before a torn write."""
     content, offset, crc = path.read_bytes(), 0, 0
     while size := int.from_bytes(content[offset : offset + _FRAME_HEADER_BYTES - 1], "little"):
@@ -85,10 +85,10 @@ def _read_records(path: Path) -> Iterator[_Record]:
         yield record
 
 
-def _decode_record(encoded: bytes, previous_crc: int, end_offset: int) -> _Record | None:
+def _decode_record(encoded: bytes, previous_crc: int, end_offset: int) -> _WalRecord | None:
     try:
         fields = _decode_fields(encoded)
-        record = _Record(fields[1], fields[2], fields.get(3, b""), end_offset)
+        record = _WalRecord(fields[1], fields[2], fields.get(3, b""), end_offset)
         is_intact = record.crc == google_crc32c.extend(previous_crc, record.data)
     except (LookupError, TypeError):
         return None
@@ -100,7 +100,7 @@ def _has_unwritten_sector(content: bytes, start: int, end: int) -> bool:
     return not all(any(content[max(start, s) : min(end, s + _SECTOR_BYTES)]) for s in sectors)
 
 
-def _append_state(path: Path, last_record: _Record, state: bytes) -> None:
+def _append_state(path: Path, last_record: _WalRecord, state: bytes) -> None:
     crc = google_crc32c.extend(last_record.crc, state)
     record = _encode_fields({1: _STATE_TYPE, 2: crc, 3: state})
     padding_bytes = -len(record) % _FRAME_HEADER_BYTES

@@ -7,7 +7,7 @@ from tenantshift.catalog.store import (
     Change,
     ChangeBatch,
     Entry,
-    Snapshot,
+    StoreSnapshot,
     StoreStatus,
     Transaction,
     check_boot_id,
@@ -25,26 +25,26 @@ class MemoryStore:
     def __init__(
         self,
         boot_id: str = "memory",
-        snapshot: Snapshot | None = None,
+        snapshot: StoreSnapshot | None = None,
         retained_change_count: int = DEFAULT_RETAINED_CHANGE_COUNT,
     ) -> None:
-        snapshot = snapshot or Snapshot([], revision=1)
+        snapshot = snapshot or StoreSnapshot([], revision=1)
         self.boot_id = boot_id
         self.change_log = ChangeLog(snapshot.revision, retained_change_count)
         self._entries = {entry.key: entry for entry in snapshot.entries}
         self._sorted_keys = sorted(self._entries)
 
-    def take_snapshot(self) -> Snapshot:
+    def take_snapshot(self) -> StoreSnapshot:
         return self._select_entries(self._sorted_keys)
 
     async def get_status(self) -> StoreStatus:
         return StoreStatus(self.boot_id, self.change_log.revision)
 
-    async def read_keys(self, boot_id: str, keys: Sequence[str]) -> Snapshot:
+    async def read_keys(self, boot_id: str, keys: Sequence[str]) -> StoreSnapshot:
         check_boot_id(boot_id, self.boot_id)
         return self._select_entries(keys)
 
-    async def read_range(self, boot_id: str, start: str, end: str, limit: int) -> Snapshot:
+    async def read_range(self, boot_id: str, start: str, end: str, limit: int) -> StoreSnapshot:
         check_boot_id(boot_id, self.boot_id)
         start_index = bisect.bisect_left(self._sorted_keys, start)
         end_index = min(bisect.bisect_left(self._sorted_keys, end), start_index + limit)
@@ -66,9 +66,9 @@ class MemoryStore:
         check_boot_id(boot_id, self.boot_id)
         return self.change_log.watch(prefix, after_revision)
 
-    def _select_entries(self, keys: Sequence[str]) -> Snapshot:
+    def _select_entries(self, keys: Sequence[str]) -> StoreSnapshot:
         entries = [self._entries[key] for key in keys if key in self._entries]
-        return Snapshot(entries, self.change_log.revision)
+        return StoreSnapshot(entries, self.change_log.revision)
 
     def _apply_change(self, change: Change) -> None:
         if change.value is None:

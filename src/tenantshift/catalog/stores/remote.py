@@ -8,8 +8,8 @@ from typing import Protocol
 from tenantshift.catalog.store import (
     ChangeBatch,
     CommitOutcomeUnknownError,
-    Snapshot,
     Store,
+    StoreSnapshot,
     StoreStatus,
     StoreUnavailableError,
     Transaction,
@@ -28,12 +28,12 @@ class GetStoreStatus(Request[StoreStatus], frozen=True):
     pass
 
 
-class ReadStoreKeys(Request[Snapshot], frozen=True):
+class ReadStoreKeys(Request[StoreSnapshot], frozen=True):
     boot_id: str
     keys: list[str]
 
 
-class ReadStoreRange(Request[Snapshot], frozen=True):
+class ReadStoreRange(Request[StoreSnapshot], frozen=True):
     boot_id: str
     start: str
     end: str
@@ -90,10 +90,10 @@ class RemoteStore:
     async def get_status(self) -> StoreStatus:
         return await self._call(GetStoreStatus())
 
-    async def read_keys(self, boot_id: str, keys: Sequence[str]) -> Snapshot:
+    async def read_keys(self, boot_id: str, keys: Sequence[str]) -> StoreSnapshot:
         return await self._call(ReadStoreKeys(boot_id, list(keys)))
 
-    async def read_range(self, boot_id: str, start: str, end: str, limit: int) -> Snapshot:
+    async def read_range(self, boot_id: str, start: str, end: str, limit: int) -> StoreSnapshot:
         return await self._call(ReadStoreRange(boot_id, start, end, limit))
 
     async def commit(self, boot_id: str, transaction: Transaction) -> int:

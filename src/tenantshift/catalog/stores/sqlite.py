@@ -10,7 +10,7 @@ from tenantshift.catalog.store import (
     ChangeBatch,
     ConflictError,
     Entry,
-    Snapshot,
+    StoreSnapshot,
     StoreStatus,
     Transaction,
     check_boot_id,
@@ -65,13 +65,13 @@ class SqliteStore:
     async def get_status(self) -> StoreStatus:
         return StoreStatus(self.boot_id, self._read_revision())
 
-    async def read_keys(self, boot_id: str, keys: Sequence[str]) -> Snapshot:
+    async def read_keys(self, boot_id: str, keys: Sequence[str]) -> StoreSnapshot:
         check_boot_id(boot_id, self.boot_id)
         snapshot = self._select_entries(_format_key_condition(len(keys)), keys)
         entries = {entry.key: entry for entry in snapshot.entries}
-        return Snapshot([entries[key] for key in keys if key in entries], snapshot.revision)
+        return StoreSnapshot([entries[key] for key in keys if key in entries], snapshot.revision)
 
-    async def read_range(self, boot_id: str, start: str, end: str, limit: int) -> Snapshot:
+    async def read_range(self, boot_id: str, start: str, end: str, limit: int) -> StoreSnapshot:
         check_boot_id(boot_id, self.boot_id)
         condition = "key >= ? AND key < ? ORDER BY key LIMIT ?"
         return self._select_entries(condition, (start, end, limit))
@@ -125,12 +125,12 @@ class SqliteStore:
                 self._writer.execute("REPLACE INTO entries VALUES (?, ?, ?)", row)
         return changes
 
-    def _select_entries(self, condition: str, parameters: Sequence[str | int]) -> Snapshot:
+    def _select_entries(self, condition: str, parameters: Sequence[str | int]) -> StoreSnapshot:
         self._reader.execute("BEGIN")
         with self._reader:
             query = f"SELECT key, value, version FROM entries WHERE {condition}"
             entries = [Entry(*row) for row in self._reader.execute(query, parameters)]
-            return Snapshot(entries, self._read_revision())
+            return StoreSnapshot(entries, self._read_revision())
 
     def _read_revision(self) -> int:
         return int(self._reader.execute("SELECT revision FROM store").fetchone()[0])

@@ -10,8 +10,9 @@ import typer
 
 from tenantshift.cli.formatting import format_bytes, format_table
 from tenantshift.cli.parameters import DryRunOption, TenantArgument, YesOption, parse_server_name
-from tenantshift.cli.session import Session
+from tenantshift.cli.session import CommandSession
 from tenantshift.protocol import admin, postgres_admin
+from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import NotFoundError, RefusedError, UnavailableError
 from tenantshift.protocol.types import DriverName
 from tenantshift.runtime.admin_client import AdminClient
@@ -28,7 +29,7 @@ class ExportedRoute(msgspec.Struct):
 
 
 def adopt_tenants(
-    session: Session,
+    session: CommandSession,
     server: Annotated[
         str, typer.Option(metavar="NAME", parser=parse_server_name, help="A PostgreSQL server.")
     ],
@@ -70,7 +71,7 @@ def adopt_tenants(
         raise RefusedError(f"{failed_count} of {len(views)} databases cannot be adopted")
 
 
-def release_tenant(session: Session, name: TenantArgument, yes: YesOption = False) -> None:
+def release_tenant(session: CommandSession, name: TenantArgument, yes: YesOption = False) -> None:
     """Stop managing a PostgreSQL tenant, and give its database its original name.
 
     The data stays on the tenant's current server. A rename ends the database's sessions.
@@ -88,7 +89,7 @@ def release_tenant(session: Session, name: TenantArgument, yes: YesOption = Fals
 
 
 def update_tenant_roles(
-    session: Session,
+    session: CommandSession,
     name: TenantArgument,
     add: Annotated[
         list[str] | None, typer.Option(metavar="ROLE", help="Carry this login role too.")
@@ -112,7 +113,7 @@ def update_tenant_roles(
 
 
 def export_routes(
-    session: Session,
+    session: CommandSession,
     output_file: Annotated[
         Path | None, typer.Argument(metavar="ROUTES.csv", help="Default: standard output.")
     ] = None,
@@ -134,7 +135,9 @@ def _list_routes(client: AdminClient) -> list[ExportedRoute]:
     tenants = [tenant for page in pages for tenant in page.items]
     routes = {t.name: ExportedRoute(t.name, t.region, t.server, t.epoch) for t in tenants}
     servers = client.get("/v1/servers", list[admin.ServerView])
-    postgres_servers = {server.name for server in servers if server.driver == DriverName.POSTGRES}
+    postgres_servers = {
+        server.name for server in servers if DRIVERS[DriverName(server.driver)].has_named_databases
+    }
     for server in sorted(postgres_servers & {tenant.server for tenant in tenants}):
         for view in client.get(
             f"/v1/servers/{server}/databases", list[postgres_admin.DatabaseView]

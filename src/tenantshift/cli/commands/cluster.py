@@ -9,7 +9,7 @@ import typer
 
 from tenantshift.cli.formatting import format_count, format_names
 from tenantshift.cli.parameters import FleetArgument, TimeoutOption
-from tenantshift.cli.session import Session
+from tenantshift.cli.session import CommandSession
 from tenantshift.launcher.cluster import Cluster
 from tenantshift.launcher.deployment import check_host, install_fleet, read_deployment
 from tenantshift.launcher.fleet_file import read_fleet_file
@@ -35,7 +35,7 @@ ProcessesArgument = Annotated[
 
 
 def start_fleet(
-    session: Session,
+    session: CommandSession,
     fleet_path: Annotated[
         Path | None, typer.Argument(metavar="FLEET.toml", help="Default: as at the last `up`.")
     ] = None,
@@ -79,7 +79,7 @@ def start_fleet(
 
 
 def supervise_fleet(
-    session: Session,
+    session: CommandSession,
     fleet_path: FleetArgument,
     host: HostOption = None,
     secrets_dir: SecretsOption = None,
@@ -100,7 +100,7 @@ def supervise_fleet(
         stop_processes(find_processes(session.state).values())
 
 
-def _start_stopped_processes(session: Session) -> bool:
+def _start_stopped_processes(session: CommandSession) -> bool:
     """Use the settings of the last `up`: a half-edited fleet file must not prevent a restart."""
     try:
         with session.state.acquire_lock():
@@ -114,7 +114,7 @@ def _start_stopped_processes(session: Session) -> bool:
     return True
 
 
-def stop_fleet(session: Session, selection: ProcessesArgument = None) -> None:
+def stop_fleet(session: CommandSession, selection: ProcessesArgument = None) -> None:
     """Stop this host's processes, and keep their data."""
     running = find_processes(session.state)
     if selection:
@@ -128,7 +128,7 @@ def stop_fleet(session: Session, selection: ProcessesArgument = None) -> None:
 
 
 def restart_fleet(
-    session: Session,
+    session: CommandSession,
     selection: ProcessesArgument = None,
     timeout: TimeoutOption = START_TIMEOUT_SECONDS,
 ) -> None:
@@ -148,7 +148,9 @@ def restart_fleet(
     session.print_result({"restarted": names}, f"Restarted {format_count(len(names), 'process')}.")
 
 
-def _restart_processes(session: Session, names: list[str], timeout_seconds: float | None) -> None:
+def _restart_processes(
+    session: CommandSession, names: list[str], timeout_seconds: float | None
+) -> None:
     with session.state.acquire_lock():
         cluster = Cluster(session.state, read_deployment(session.state))
         session.print_note(f"Restarting {format_names(names)}")
@@ -161,7 +163,7 @@ def _restart_processes(session: Session, names: list[str], timeout_seconds: floa
         cluster.wait_until_healthy(timeout_seconds, session.print_note)
 
 
-def _select_processes(session: Session, selection: list[str] | None) -> list[str]:
+def _select_processes(session: CommandSession, selection: list[str] | None) -> list[str]:
     records = session.state.read_cluster_file().processes
     aliases = {record.name: {record.name, record.server, record.role} for record in records}
     if selection is None:

@@ -10,7 +10,7 @@ from tenantshift.cli.commands.moves import format_move, format_queued_moves
 from tenantshift.cli.commands.operations import describe_subject, format_remaining_time
 from tenantshift.cli.operation_parts import find_operation_parts, merge_parts, require_all_parts
 from tenantshift.cli.parameters import IdArgument, TimeoutOption, WatchOption
-from tenantshift.cli.session import Session
+from tenantshift.cli.session import CommandSession
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, RefusedError
 from tenantshift.protocol.types import MovePhase
@@ -18,7 +18,9 @@ from tenantshift.protocol.types import MovePhase
 MAX_SHOWN_QUEUED_MOVES = 20
 
 
-def _find_workflow(session: Session, identifier: str) -> list[admin.OperationView] | admin.MoveView:
+def _find_workflow(
+    session: CommandSession, identifier: str
+) -> list[admin.OperationView] | admin.MoveView:
     if parts := find_operation_parts(session.fleet, identifier):
         return parts
     try:
@@ -30,7 +32,9 @@ def _find_workflow(session: Session, identifier: str) -> list[admin.OperationVie
         ) from None
 
 
-def show_workflow(session: Session, identifier: IdArgument, watch: WatchOption = False) -> None:
+def show_workflow(
+    session: CommandSession, identifier: IdArgument, watch: WatchOption = False
+) -> None:
     """Show an operation's progress and what it waits for, or a move's timeline."""
 
     def print_workflow() -> None:
@@ -67,7 +71,7 @@ def _format_operation(operation: admin.OperationView) -> str:
 
 
 def wait_for_workflow(
-    session: Session, identifier: IdArgument, timeout: TimeoutOption = None
+    session: CommandSession, identifier: IdArgument, timeout: TimeoutOption = None
 ) -> None:
     """Wait for an operation or a move. Exits 0 only if it succeeds."""
 
@@ -85,22 +89,24 @@ def wait_for_workflow(
         waiting.wait_for_operation(session, workflow, deadline)
 
 
-def pause_workflow(session: Session, identifier: IdArgument) -> None:
+def pause_workflow(session: CommandSession, identifier: IdArgument) -> None:
     """Pause an operation or a move. An operation's running moves finish, and no more start."""
     _control_workflow(session, identifier, "pause")
 
 
-def resume_workflow(session: Session, identifier: IdArgument) -> None:
+def resume_workflow(session: CommandSession, identifier: IdArgument) -> None:
     """Resume a paused operation or move."""
     _control_workflow(session, identifier, "resume")
 
 
-def cancel_workflow(session: Session, identifier: IdArgument) -> None:
+def cancel_workflow(session: CommandSession, identifier: IdArgument) -> None:
     """Cancel an operation or a move. A move that is past its cutover still completes."""
     _control_workflow(session, identifier, "cancel")
 
 
-def _control_workflow(session: Session, identifier: str, action: admin.ControlAction) -> None:
+def _control_workflow(
+    session: CommandSession, identifier: str, action: admin.ControlAction
+) -> None:
     workflow = _find_workflow(session, identifier)
     clients = session.fleet.regions
     if isinstance(workflow, admin.MoveView):
@@ -124,20 +130,20 @@ def _control_workflow(session: Session, identifier: str, action: admin.ControlAc
 
 
 def pause_region(
-    session: Session,
+    session: CommandSession,
     reason: Annotated[str, typer.Option(metavar="TEXT", help="Shown by `status`.")] = "",
 ) -> None:
     """Start no more moves in any region, or only in --region. Running moves finish."""
     _update_regions(session, admin.RegionUpdate(moves_paused=True, reason=reason), "Paused")
 
 
-def resume_region(session: Session) -> None:
+def resume_region(session: CommandSession) -> None:
     """Start moves again in every region, or only in --region."""
     _update_regions(session, admin.RegionUpdate(moves_paused=False), "Resumed")
 
 
 def set_windows(
-    session: Session,
+    session: CommandSession,
     windows: Annotated[list[str] | None, typer.Argument(metavar="WINDOW")] = None,
     clear: Annotated[bool, typer.Option("--clear", help="Allow moves at any time.")] = False,
 ) -> None:
@@ -161,7 +167,7 @@ def set_windows(
     session.fleet.require_all_regions()
 
 
-def _update_regions(session: Session, update: admin.RegionUpdate, verb: str) -> None:
+def _update_regions(session: CommandSession, update: admin.RegionUpdate, verb: str) -> None:
     views = session.fleet.call_regions(
         lambda client: client.call("PATCH", "/v1/region", admin.RegionView, update)
     )

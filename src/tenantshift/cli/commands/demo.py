@@ -14,7 +14,7 @@ import typer
 from tenantshift.cli.commands import cluster, operations, seed, servers, status
 from tenantshift.cli.common_options import CommonOptions
 from tenantshift.cli.formatting import format_fields
-from tenantshift.cli.session import Session
+from tenantshift.cli.session import CommandSession
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.types import DriverName
 from tenantshift.verification.cluster import (
@@ -35,7 +35,7 @@ REQUESTS_PER_SECOND = 200
 
 
 def run_demo(
-    session: Session,
+    session: CommandSession,
     driver: Annotated[DriverName, typer.Option(help="The kind of database.")] = DriverName.STANDIN,
 ) -> None:
     """Start a small fleet, then drain, rebuild and refill a server under traffic.
@@ -44,7 +44,7 @@ def run_demo(
     """
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Clean up after `kill` too.
     directory = create_cluster_directory("demo")
-    demo_session = Session(CommonOptions(state_dir=directory / "state"))
+    demo_session = CommandSession(CommonOptions(state_dir=directory / "state"))
     with contextlib.redirect_stdout(sys.stderr if session.options.json else sys.stdout):
         try:
             report = _rebuild_under_traffic(demo_session, directory, driver)
@@ -58,7 +58,7 @@ def run_demo(
         raise RefusedError(f"a promise was violated:\n{report.format_summary()}")
 
 
-def _rebuild_under_traffic(session: Session, directory: Path, driver: DriverName) -> Report:
+def _rebuild_under_traffic(session: CommandSession, directory: Path, driver: DriverName) -> Report:
     fleet = {"server_defaults": {"driver": driver}, "servers": [{"name": name} for name in SERVERS]}
     tenants = [
         SeededTenant(f"tenant-{index}", server, file_count, file_count * BYTES_PER_FILE)

@@ -8,19 +8,20 @@ import typer
 from tenantshift.cli.commands import servers
 from tenantshift.cli.commands.cluster import START_TIMEOUT_SECONDS
 from tenantshift.cli.parameters import ServerArgument, YesOption, parse_labels
-from tenantshift.cli.session import Session
+from tenantshift.cli.session import CommandSession
 from tenantshift.launcher import deployment as deployments
 from tenantshift.launcher.cluster import Cluster
 from tenantshift.launcher.fleet import ServerConfig
 from tenantshift.launcher.fleet_file import build_server
 from tenantshift.launcher.registration import build_server_spec
 from tenantshift.protocol.admin import ServerView
+from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, RefusedError
 from tenantshift.protocol.types import DriverName
 
 
 def add_server(
-    session: Session,
+    session: CommandSession,
     name: ServerArgument,
     driver: Annotated[DriverName | None, typer.Option(help="The kind of database.")] = None,
     replica_count: Annotated[
@@ -84,7 +85,7 @@ def _check_requested_values(server: ServerView, keys: dict[str, Any]) -> None:
     actual = msgspec.structs.asdict(server) | {
         "labels": {key: server.labels.get(key) for key in keys["labels"]},
     }
-    if server.driver == DriverName.STANDIN:  # The members of a PostgreSQL server are its agents.
+    if DRIVERS[DriverName(server.driver)].agent_count is None:
         actual["replica_count"] = len(server.members)
     for key in sorted(keys.keys() & actual.keys()):
         if actual[key] != keys[key]:
@@ -95,7 +96,7 @@ def _check_requested_values(server: ServerView, keys: dict[str, Any]) -> None:
 
 
 def _start_local_server(
-    session: Session, keys: dict[str, Any], connection_string: str | None
+    session: CommandSession, keys: dict[str, Any], connection_string: str | None
 ) -> None:
     regions = session.fleet.regions
     with session.state.acquire_lock():
@@ -124,7 +125,7 @@ def _start_local_server(
         cluster.wait_until_healthy(START_TIMEOUT_SECONDS, session.print_note)
 
 
-def remove_server(session: Session, name: ServerArgument, yes: YesOption = False) -> None:
+def remove_server(session: CommandSession, name: ServerArgument, yes: YesOption = False) -> None:
     """Remove a server that has no tenants, and stop its members on this host."""
     session.confirm_action(f"Remove server {name} from the fleet?", assume_yes=yes)
     try:
@@ -139,14 +140,14 @@ def remove_server(session: Session, name: ServerArgument, yes: YesOption = False
     session.print_result({"name": name}, message)
 
 
-def _check_region_was_searched(session: Session, name: str) -> None:
+def _check_region_was_searched(session: CommandSession, name: str) -> None:
     """A server outside --region is not found, but its members must keep running."""
     for process in () if session.api_url else session.state.read_cluster_file().processes:
         if process.server == name and process.region not in session.fleet.regions:
             raise InvalidRequestError(f"server {name} is in region {process.region}")
 
 
-def stop_local_server(session: Session, name: str) -> None:
+def stop_local_server(session: CommandSession, name: str) -> None:
     """Remove a server that has left the catalog from the state directory."""
     if not session.api_url:
         with session.state.acquire_lock():

@@ -12,13 +12,13 @@ from tenantshift.cli.parameters import (
     parse_server_name,
     parse_tenant_name,
 )
-from tenantshift.cli.session import Session
+from tenantshift.cli.session import CommandSession
 from tenantshift.protocol.admin import MAX_PAGE_SIZE, MovePage, MoveView, QueuedMoveView
 from tenantshift.runtime.admin_client import AdminClient
 
 
 def list_moves(
-    session: Session,
+    session: CommandSession,
     include_finished: Annotated[
         bool, typer.Option("--all", help="Include finished moves.")
     ] = False,

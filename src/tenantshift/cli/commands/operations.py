@@ -23,7 +23,7 @@ from tenantshift.cli.parameters import (
     parse_labels,
     parse_server_name,
 )
-from tenantshift.cli.session import Session
+from tenantshift.cli.session import CommandSession
 from tenantshift.cli.waiting import get_deadline, wait_for_operation
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, RefusedError
@@ -37,7 +37,7 @@ AllowDowngradeOption = Annotated[
 
 
 def move_tenant(
-    session: Session,
+    session: CommandSession,
     tenant: TenantArgument,
     target: Annotated[
         str, typer.Option("--to", metavar="SERVER", parser=parse_server_name, help="The target.")
@@ -60,7 +60,7 @@ def move_tenant(
 
 
 def drain_servers(
-    session: Session,
+    session: CommandSession,
     names: OptionalServersArgument = None,
     selector: SelectorOption = None,
     allow_downgrade: AllowDowngradeOption = False,
@@ -82,7 +82,7 @@ def drain_servers(
 
 
 def fill_servers(
-    session: Session,
+    session: CommandSession,
     names: ServersArgument,
     allow_downgrade: AllowDowngradeOption = False,
     detach: DetachOption = False,
@@ -99,7 +99,7 @@ def fill_servers(
 
 
 def rebuild_servers(
-    session: Session,
+    session: CommandSession,
     names: OptionalServersArgument = None,
     selector: SelectorOption = None,
     max_unavailable: Annotated[
@@ -160,7 +160,7 @@ def rebuild_servers(
 
 
 def rebalance_fleet(
-    session: Session,
+    session: CommandSession,
     detach: DetachOption = False,
     dry_run: DryRunOption = False,
     timeout: TimeoutOption = None,
@@ -172,7 +172,7 @@ def rebalance_fleet(
 
 
 def _select_servers(
-    session: Session, names: list[str] | None, labels: dict[str, str]
+    session: CommandSession, names: list[str] | None, labels: dict[str, str]
 ) -> dict[AdminClient, list[str]]:
     if bool(names) == bool(labels):
         raise InvalidRequestError("give either server names or --selector")
@@ -186,7 +186,7 @@ def _select_servers(
 
 
 def _run_operation(
-    session: Session,
+    session: CommandSession,
     specs: RegionalSpecs,
     *,
     detach: bool,
@@ -207,7 +207,7 @@ def _run_operation(
     session.fleet.require_all_regions()  # A region that was skipped is a partial failure.
 
 
-def _print_plan(session: Session, specs: RegionalSpecs) -> None:
+def _print_plan(session: CommandSession, specs: RegionalSpecs) -> None:
     plans = [c.call("POST", "/v1/preview", admin.PlanView, spec) for c, spec in specs.items()]
     moves = [move for plan in plans for move in plan.moves]
     blocked_reason = "; ".join(plan.blocked_reason for plan in plans if plan.blocked_reason)
@@ -227,7 +227,7 @@ def _print_plan(session: Session, specs: RegionalSpecs) -> None:
 
 
 def list_operations(
-    session: Session,
+    session: CommandSession,
     state: Annotated[
         admin.OperationState | None, typer.Option(help="Only operations in this state.")
     ] = None,
@@ -244,7 +244,7 @@ def list_operations(
     session.run_view(print_operations, watch=watch)
 
 
-def format_operations(session: Session, operations: list[admin.OperationView]) -> str:
+def format_operations(session: CommandSession, operations: list[admin.OperationView]) -> str:
     rows = (
         {
             "ID": operation.id,

@@ -23,10 +23,10 @@ from tenantshift.cli.formatting import (
 from tenantshift.cli.inventory_files import RegionInventory, read_regions, write_regions
 from tenantshift.cli.parameters import MaxDrainingOption, SelectorOption, parse_labels
 from tenantshift.cli.progress import ProgressBar
-from tenantshift.cli.session import Session
+from tenantshift.cli.session import CommandSession
 from tenantshift.planner.campaign import order_servers
 from tenantshift.planner.estimate import CampaignEstimate, estimate_campaign
-from tenantshift.planner.fleet import Fleet, PlannedMove
+from tenantshift.planner.fleet import FleetArrays, PlannedMove
 from tenantshift.planner.simulation import Timing
 from tenantshift.planner.synthetic import generate_region, split_fleet
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
@@ -48,7 +48,7 @@ def _build_timing_option(description: str, minimum: float = 1) -> Any:
 
 
 def plan_campaign(
-    session: Session,
+    session: CommandSession,
     servers_path: Annotated[Path, typer.Argument(metavar="SERVERS.csv")],
     tenants_path: Annotated[Path, typer.Argument(metavar="TENANTS.csv")],
     selector: SelectorOption = None,
@@ -150,7 +150,7 @@ def _select_servers(
         raise InvalidRequestError("give --selector or --server, not both")
     campaigns = {}
     for region_name, region in regions.items():
-        fleet = Fleet(region.servers)
+        fleet = FleetArrays(region.servers)
         matching = order_servers(fleet, fleet.list_names(fleet.match_selector(selector)))
         named = [name for name in dict.fromkeys(names) if name in fleet.indexes]
         if selected := named if names else matching:
@@ -162,7 +162,7 @@ def _select_servers(
     return campaigns
 
 
-def _print_estimates(session: Session, estimates: dict[str, CampaignEstimate]) -> None:
+def _print_estimates(session: CommandSession, estimates: dict[str, CampaignEstimate]) -> None:
     move_count = sum(estimate.move_count for estimate in estimates.values())
     tenant_count = sum(estimate.tenant_count for estimate in estimates.values())
     spare_count = sum(estimate.spare_server_count for estimate in estimates.values())
@@ -201,7 +201,7 @@ def _format_row(region: str, estimate: CampaignEstimate) -> dict[str, object]:
 
 
 def generate_inventory(
-    session: Session,
+    session: CommandSession,
     output_directory: Annotated[Path, typer.Argument(metavar="DIRECTORY")],
     tenant_count: Annotated[int, typer.Option(min=1, max=20_000_000)] = 4_000_000,
     server_count: Annotated[int, typer.Option(min=2, max=100_000)] = 3_000,

@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 
 from tenantshift.cli.parameters import TenantArgument, parse_server_name
-from tenantshift.cli.session import Session
+from tenantshift.cli.session import CommandSession
 from tenantshift.launcher.reinstallation import reinstall_instances
 from tenantshift.launcher.secret_files import store_password
 from tenantshift.postgres.instance.settings import Installation
@@ -27,7 +27,7 @@ from tenantshift.protocol.types import ServerState
 
 
 def run_doctor(
-    session: Session,
+    session: CommandSession,
     server: Annotated[
         str | None,
         typer.Option(
@@ -54,7 +54,7 @@ def run_doctor(
 
 
 def synchronize_role(
-    session: Session,
+    session: CommandSession,
     role: Annotated[str, typer.Argument(metavar="ROLE")],
     source: Annotated[
         str,
@@ -73,7 +73,7 @@ def synchronize_role(
 
 
 def set_role_password(
-    session: Session, role: Annotated[str, typer.Argument(metavar="ROLE")]
+    session: CommandSession, role: Annotated[str, typer.Argument(metavar="ROLE")]
 ) -> None:
     """Give this host's PgBouncers and app servers an existing role's password.
 
@@ -96,7 +96,7 @@ def set_role_password(
 
 
 def set_pool_mode(
-    session: Session,
+    session: CommandSession,
     name: TenantArgument,
     pool_mode: Annotated[PoolMode, typer.Argument(metavar="MODE")],
 ) -> None:
@@ -112,7 +112,7 @@ def set_pool_mode(
 
 
 def accept_difference(
-    session: Session,
+    session: CommandSession,
     name: TenantArgument,
     object_name: Annotated[str, typer.Argument(metavar="OBJECT", help="As `doctor` names it.")],
     revoke: Annotated[bool, typer.Option("--revoke", help="Refuse its moves again.")] = False,
@@ -128,7 +128,7 @@ def accept_difference(
 
 
 def reinstall_server(
-    session: Session,
+    session: CommandSession,
     name: Annotated[
         str, typer.Argument(metavar="SERVER", parser=parse_server_name, envvar="TENANTSHIFT_SERVER")
     ],

@@ -12,7 +12,7 @@ from tenantshift.cli.backup_file import read_backup, write_backup
 from tenantshift.cli.commands.membership import stop_local_server
 from tenantshift.cli.formatting import format_count
 from tenantshift.cli.parameters import ServerArgument, ServersArgument, YesOption, parse_copy_name
-from tenantshift.cli.session import Session
+from tenantshift.cli.session import CommandSession
 from tenantshift.protocol.admin import ServerView, TenantView
 from tenantshift.protocol.errors import (
     InvalidRequestError,
@@ -32,7 +32,7 @@ FileArgument = Annotated[Path, typer.Argument(metavar="FILE", dir_okay=False)]
 CopyArgument = Annotated[CopyId, typer.Argument(metavar="TENANT.EPOCH", parser=parse_copy_name)]
 
 
-def back_up_catalog(session: Session, path: FileArgument) -> None:
+def back_up_catalog(session: CommandSession, path: FileArgument) -> None:
     """Write the servers, cordons, placements and pins of every region to FILE, as JSON lines.
 
     FILE is replaced only by a complete backup. It holds no tenant data and no secret.
@@ -54,7 +54,7 @@ def back_up_catalog(session: Session, path: FileArgument) -> None:
     )
 
 
-def restore_catalog(session: Session, path: FileArgument, yes: YesOption = False) -> None:
+def restore_catalog(session: CommandSession, path: FileArgument, yes: YesOption = False) -> None:
     """Add the cordons, pins, servers and tenants of a backup that the catalog lacks.
 
     An old backup is safe: where each tenant is comes from the servers, never from FILE.
@@ -72,7 +72,7 @@ def restore_catalog(session: Session, path: FileArgument, yes: YesOption = False
     )
 
 
-def force_start(session: Session, names: ServersArgument, yes: YesOption = False) -> None:
+def force_start(session: CommandSession, names: ServersArgument, yes: YesOption = False) -> None:
     """Start servers that wait for an absent member, or for a table that no member has intact.
 
     It is refused unless two in-sync members are running. It can lose acknowledged writes only if
@@ -98,7 +98,7 @@ def force_start(session: Session, names: ServersArgument, yes: YesOption = False
 
 
 def declare_server_lost(
-    session: Session,
+    session: CommandSession,
     name: ServerArgument,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only list the tenants.")] = False,
     yes: YesOption = False,
@@ -133,7 +133,7 @@ def declare_server_lost(
     )
 
 
-def accept_rollback(session: Session, name: ServerArgument, yes: YesOption = False) -> None:
+def accept_rollback(session: CommandSession, name: ServerArgument, yes: YesOption = False) -> None:
     """End a quarantine with the old disk or restored backup that the server has now.
 
     Its tenants continue without their later writes. Copies of tenants that have left are fenced,
@@ -148,7 +148,7 @@ def accept_rollback(session: Session, name: ServerArgument, yes: YesOption = Fal
 
 
 def revive_copy(
-    session: Session, name: ServerArgument, copy: CopyArgument, yes: YesOption = False
+    session: CommandSession, name: ServerArgument, copy: CopyArgument, yes: YesOption = False
 ) -> None:
     """Make a fenced, retired or prepared copy live, for a tenant that has no live copy.
 
@@ -164,7 +164,7 @@ def revive_copy(
 
 
 def delete_copy(
-    session: Session, name: ServerArgument, copy: CopyArgument, yes: YesOption = False
+    session: CommandSession, name: ServerArgument, copy: CopyArgument, yes: YesOption = False
 ) -> None:
     """Permanently delete a copy that `audit` reports as an unexpected_copy.
 

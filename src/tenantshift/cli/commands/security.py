@@ -8,7 +8,7 @@ import typer
 
 from tenantshift.cli.formatting import format_count
 from tenantshift.cli.parameters import FleetArgument, YesOption
-from tenantshift.cli.session import Session
+from tenantshift.cli.session import CommandSession
 from tenantshift.launcher.cluster import Cluster
 from tenantshift.launcher.deployment import read_deployment
 from tenantshift.launcher.fleet_file import read_fleet_file
@@ -31,7 +31,7 @@ SecretsOption = Annotated[
 
 
 def issue_secrets(
-    session: Session,
+    session: CommandSession,
     fleet_path: FleetArgument,
     secrets_dir: Annotated[
         Path | None, typer.Option(metavar="DIR", help="Default: secrets/ beside the fleet file.")
@@ -61,7 +61,7 @@ def _describe_distribution(directory: Path) -> str:
 
 
 def show_token(
-    session: Session,
+    session: CommandSession,
     kind: Annotated[Literal["admin", "read-only", "data"], typer.Argument()] = "admin",
 ) -> None:
     """Print a token of the cluster in the state directory."""
@@ -71,7 +71,7 @@ def show_token(
 
 
 def rotate_token(
-    session: Session,
+    session: CommandSession,
     kind: KindArgument,
     secrets_dir: SecretsOption = None,
     activate: Annotated[
@@ -92,7 +92,10 @@ def rotate_token(
 
 
 def revoke_tokens(
-    session: Session, kind: KindArgument, secrets_dir: SecretsOption = None, yes: YesOption = False
+    session: CommandSession,
+    kind: KindArgument,
+    secrets_dir: SecretsOption = None,
+    yes: YesOption = False,
 ) -> None:
     """Stop accepting every token of a kind except the current one."""
     session.confirm_action(f"Refuse clients that use an earlier {kind} token?", assume_yes=yes)
@@ -100,7 +103,7 @@ def revoke_tokens(
 
 
 def _apply_steps(
-    session: Session,
+    session: CommandSession,
     kind: TokenKind,
     steps: list[RotationStep],
     secrets_directory: Path | None,
@@ -115,7 +118,7 @@ def _apply_steps(
     session.print_result({"kind": kind, "steps": steps}, f"Changed the {kind} tokens. {message}")
 
 
-def _apply_local_step(session: Session, kind: TokenKind, step: RotationStep) -> None:
+def _apply_local_step(session: CommandSession, kind: TokenKind, step: RotationStep) -> None:
     if read_deployment(session.state).fleet.hosts:
         raise InvalidRequestError("this fleet has [[hosts]]: change its tokens with --secrets-dir")
     with session.state.acquire_lock():

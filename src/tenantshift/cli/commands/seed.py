@@ -15,7 +15,7 @@ from tenantshift.cli.csv_file import read_csv_rows
 from tenantshift.cli.fleet_client import FleetClient
 from tenantshift.cli.formatting import format_bytes, format_count, format_duration
 from tenantshift.cli.progress import ProgressBar
-from tenantshift.cli.session import Session
+from tenantshift.cli.session import CommandSession
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
 from tenantshift.runtime.admin_client import AdminClient, start_thread
@@ -34,7 +34,7 @@ class SeedRow(msgspec.Struct, frozen=True, kw_only=True, gc=False):
 
 
 def seed_tenants(
-    session: Session, path: Annotated[Path, typer.Argument(metavar="TENANTS.csv")]
+    session: CommandSession, path: Annotated[Path, typer.Argument(metavar="TENANTS.csv")]
 ) -> None:
     """Create tenants with generated, incompressible rows.
 

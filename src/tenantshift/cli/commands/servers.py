@@ -20,7 +20,7 @@ from tenantshift.cli.parameters import (
     parse_labels,
     parse_load_weight,
 )
-from tenantshift.cli.session import Session
+from tenantshift.cli.session import CommandSession
 from tenantshift.launcher.registration import describe_server_problem
 from tenantshift.protocol.admin import ServerSelection, ServerUpdate, ServerView
 from tenantshift.protocol.errors import InvalidRequestError
@@ -46,7 +46,7 @@ LabelOption = Annotated[
 
 
 def list_servers(
-    session: Session,
+    session: CommandSession,
     selector: SelectorOption = None,
     state: Annotated[ServerState | None, typer.Option(help="Only servers in this state.")] = None,
     unhealthy: Annotated[
@@ -70,7 +70,7 @@ def list_servers(
     session.run_view(print_servers, watch=watch)
 
 
-def _print_servers(session: Session, servers: list[ServerView]) -> None:
+def _print_servers(session: CommandSession, servers: list[ServerView]) -> None:
     servers.sort(key=lambda server: (server.region, get_natural_sort_key(server.name)))
     rows = (_build_row(server, session.get_region_cell(server.region)) for server in servers)
     session.print_result(servers, lambda: format_table(rows, "No servers."))
@@ -99,13 +99,13 @@ def _format_health(server: ServerView) -> str:
     return format_state("degraded" if describe_server_problem(server) else "healthy")
 
 
-def show_server(session: Session, name: ServerArgument) -> None:
+def show_server(session: CommandSession, name: ServerArgument) -> None:
     """Show a server's limits, usage and members."""
     _, server = session.fleet.find_server(name)
     print_server(session, server)
 
 
-def print_server(session: Session, server: ServerView) -> None:
+def print_server(session: CommandSession, server: ServerView) -> None:
     byte_budget = f" of {format_bytes(server.byte_budget)}" if server.byte_budget else ""
     fields = {
         "Server": f"{server.name} ({server.driver}, region {server.region})",
@@ -139,7 +139,7 @@ def print_server(session: Session, server: ServerView) -> None:
 
 
 def update_server(
-    session: Session,
+    session: CommandSession,
     name: ServerArgument,
     file_budget: FileBudgetOption = None,
     byte_budget: ByteBudgetOption = None,
@@ -184,17 +184,17 @@ def update_server(
     print_server(session, client.call("PATCH", f"/v1/servers/{name}", ServerView, update))
 
 
-def cordon_servers(session: Session, names: ServersArgument) -> None:
+def cordon_servers(session: CommandSession, names: ServersArgument) -> None:
     """Stop placing tenants on servers. Their tenants stay and keep working."""
     _change_servers(session, "/v1/cordon", names)
 
 
-def uncordon_servers(session: Session, names: ServersArgument) -> None:
+def uncordon_servers(session: CommandSession, names: ServersArgument) -> None:
     """Allow new tenants on servers, and cancel their drains."""
     _change_servers(session, "/v1/uncordon", names)
 
 
-def _change_servers(session: Session, path: str, names: list[str]) -> None:
+def _change_servers(session: CommandSession, path: str, names: list[str]) -> None:
     servers = []
     for client, group in session.fleet.group_servers(names).items():
         servers += client.call("POST", path, list[ServerView], ServerSelection(servers=group))

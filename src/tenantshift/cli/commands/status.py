@@ -8,7 +8,7 @@ import typer
 from tenantshift.cli import formatting
 from tenantshift.cli.commands.operations import format_operations
 from tenantshift.cli.parameters import WatchOption
-from tenantshift.cli.session import Session
+from tenantshift.cli.session import CommandSession
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.problems import Problem
@@ -35,7 +35,7 @@ class RegionStatus(msgspec.Struct, kw_only=True):
     open_operations: list[admin.OperationView] = []
 
 
-def show_status(session: Session, watch: WatchOption = False) -> None:
+def show_status(session: CommandSession, watch: WatchOption = False) -> None:
     """Summarize each region, its open operations and its problems."""
 
     def print_status() -> None:
@@ -95,7 +95,9 @@ def _format_problem(problem: Problem) -> str:
     return f"{prefix}{problem.message}. Next: {problem.next_step}"
 
 
-def _format_status(session: Session, regions: list[RegionStatus], problems: list[str]) -> str:
+def _format_status(
+    session: CommandSession, regions: list[RegionStatus], problems: list[str]
+) -> str:
     if len(problems) > MAX_PRINTED_PROBLEMS:
         problems = [*problems[:MAX_PRINTED_PROBLEMS], "`status --json` lists the others"]
     operations = [operation for region in regions for operation in region.open_operations]
@@ -121,7 +123,7 @@ def _build_row(region: RegionStatus) -> dict[str, object]:
 
 
 def list_events(
-    session: Session,
+    session: CommandSession,
     limit: Annotated[int, typer.Option(metavar="N", min=1, max=1000, help="The newest N.")] = 50,
     watch: WatchOption = False,
 ) -> None:
@@ -146,7 +148,7 @@ def list_events(
     session.run_view(print_events, watch=watch)
 
 
-def run_audit(session: Session) -> None:
+def run_audit(session: CommandSession) -> None:
     """Compare the catalog with every server's disk. Exits 1 on any mismatch."""
     audits = session.fleet.call_regions(
         lambda c: c.call("GET", "/v1/audit", admin.AuditView)
@@ -173,7 +175,7 @@ def run_audit(session: Session) -> None:
 
 
 def show_dashboard_url(
-    session: Session,
+    session: CommandSession,
     open_browser: Annotated[bool, typer.Option("--open", help="Open it in a browser.")] = False,
 ) -> None:
     """Print a URL that opens the dashboard. The URL contains your token."""

@@ -25,7 +25,7 @@ from tenantshift.cli.parameters import (
     parse_server_name,
     parse_tenant_name,
 )
-from tenantshift.cli.session import Session
+from tenantshift.cli.session import CommandSession
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import NotFoundError, RefusedError, UnavailableError, build_error
 from tenantshift.runtime.admin_client import AdminClient
@@ -34,7 +34,7 @@ _SECONDS_BY_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
 
 
 def create_tenant(
-    session: Session,
+    session: CommandSession,
     name: TenantArgument,
     server: Annotated[
         str | None,
@@ -78,13 +78,13 @@ def create_tenant(
     _print_tenant(session, result.tenants[0])
 
 
-def show_tenant(session: Session, name: TenantArgument) -> None:
+def show_tenant(session: CommandSession, name: TenantArgument) -> None:
     """Show a tenant's server, epoch and size, and the servers that have held it."""
     _, tenant = session.fleet.find_tenant(name)
     _print_tenant(session, tenant)
 
 
-def _print_tenant(session: Session, tenant: admin.TenantView) -> None:
+def _print_tenant(session: CommandSession, tenant: admin.TenantView) -> None:
     fields = {
         "Tenant": tenant.name,
         "Server": f"{tenant.server} (region {tenant.region})",
@@ -117,7 +117,7 @@ def _format_pin(tenant: admin.TenantView) -> str | None:
 
 
 def list_tenants(
-    session: Session,
+    session: CommandSession,
     server: Annotated[
         str | None,
         typer.Option(metavar="NAME", parser=parse_server_name, help="Only tenants on this server."),
@@ -175,7 +175,7 @@ def _parse_expiry(text: str) -> datetime:
 
 
 def pin_tenant(
-    session: Session,
+    session: CommandSession,
     name: TenantArgument,
     selector: SelectorOption = None,
     until: Annotated[
@@ -193,17 +193,17 @@ def pin_tenant(
     _update_tenant(session, name, update)
 
 
-def unpin_tenant(session: Session, name: TenantArgument) -> None:
+def unpin_tenant(session: CommandSession, name: TenantArgument) -> None:
     """Let the planner place a tenant on any server."""
     _update_tenant(session, name, admin.TenantUpdate(pinned=False, selector={}))
 
 
-def _update_tenant(session: Session, name: str, update: admin.TenantUpdate) -> None:
+def _update_tenant(session: CommandSession, name: str, update: admin.TenantUpdate) -> None:
     client, _ = session.fleet.find_tenant(name)
     _print_tenant(session, client.call("PATCH", f"/v1/tenants/{name}", admin.TenantView, update))
 
 
-def delete_tenant(session: Session, name: TenantArgument, yes: YesOption = False) -> None:
+def delete_tenant(session: CommandSession, name: TenantArgument, yes: YesOption = False) -> None:
     """Delete a tenant and all of its data, permanently."""
     try:
         client, tenant = session.fleet.find_tenant(name)

@@ -130,7 +130,7 @@ class _Block(Struct, frozen=True, array_like=True, gc=False):
     checksum: int
 
 
-class _Header(Struct, frozen=True):
+class _ManifestHeader(Struct, frozen=True):
     summary: CopySummary
     blocks: list[_Block]
 
@@ -154,7 +154,7 @@ def encode_manifest(manifest: Manifest) -> bytes:
         data = msgspec.msgpack.encode({name: manifest.tables[name] for name in names})
         blocks.append(_Block(names[0], len(body), len(data), xxh3_64_intdigest(data)))
         body += data
-    header = encode_envelope(_Header(manifest.summary, blocks))
+    header = encode_envelope(_ManifestHeader(manifest.summary, blocks))
     return len(header).to_bytes(_HEADER_SIZE_BYTES, "little") + header + body
 
 
@@ -167,7 +167,9 @@ class _ManifestReader:
         self._read_at = read_at
         self._description = description
         header_size = min(size, int.from_bytes(read_at(0, _HEADER_SIZE_BYTES), "little"))
-        header = decode_envelope(read_at(_HEADER_SIZE_BYTES, header_size), _Header, description)
+        header = decode_envelope(
+            read_at(_HEADER_SIZE_BYTES, header_size), _ManifestHeader, description
+        )
         self.summary, self.blocks = header.summary, header.blocks
         self._body_offset = _HEADER_SIZE_BYTES + header_size
         body_size = self.blocks[-1].offset + self.blocks[-1].size if self.blocks else 0

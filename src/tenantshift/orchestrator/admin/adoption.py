@@ -12,6 +12,7 @@ from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.orchestrator.admin.tenant_creation import TenantCreation
 from tenantshift.orchestrator.command_sender import Recipient, get_recipient
 from tenantshift.orchestrator.core import Core
+from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, RefusedError
 from tenantshift.protocol.names import NAME_PATTERN
 from tenantshift.protocol.postgres import (
@@ -22,14 +23,13 @@ from tenantshift.protocol.postgres import (
     UnmanagedDatabase,
 )
 from tenantshift.protocol.postgres_admin import AdoptionSpec, AdoptionView
-from tenantshift.protocol.types import DriverName
 
 LISTING_TIMEOUT_SECONDS = 120.0
 
 
 def get_postgres_recipient(core: Core, name: str) -> Recipient:
     server = core.fleet.get_server(name)
-    if server.driver is not DriverName.POSTGRES:
+    if not DRIVERS[server.driver].has_named_databases:
         raise InvalidRequestError(f"server {name} is not a PostgreSQL server")
     if not core.fleet.get_endpoint(server).addresses:
         raise RefusedError(f"no agent of server {name} has ever run; run `tenantshift up`")

@@ -19,6 +19,7 @@ from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.operations.snapshot import choose_servers
 from tenantshift.orchestrator.poolers import wait_for_pooler_routes
+from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import (
     InvalidRequestError,
     RefusedError,
@@ -26,7 +27,6 @@ from tenantshift.protocol.errors import (
     UnavailableError,
     build_error,
 )
-from tenantshift.protocol.types import DriverName
 
 MAX_CONCURRENT_SERVERS = 64
 MAX_CONCURRENT_BATCHES_PER_SERVER = 2
@@ -98,8 +98,8 @@ class TenantCreation:
         for request in requests:
             server = request.server or next(chosen)
             record = self._core.fleet.servers.get(server or "")
-            is_standin = record is not None and record.driver is not DriverName.POSTGRES
-            if is_standin and (request.owner or request.template):
+            lacks_databases = record and not DRIVERS[record.driver].has_named_databases
+            if lacks_databases and (request.owner or request.template):
                 self.errors[request.tenant] = InvalidRequestError(
                     f"owner and template apply only to PostgreSQL, not to server {server}"
                 )

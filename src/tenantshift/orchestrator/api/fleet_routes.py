@@ -2,10 +2,10 @@
 
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.event_log import read_events
-from tenantshift.orchestrator.api.routes import RouteTable
+from tenantshift.orchestrator.api.routes import HttpRouteTable
 from tenantshift.protocol import admin
 
-routes = RouteTable()
+routes = HttpRouteTable()
 
 
 @routes.add_route("GET", "/v1/regions")

@@ -2,10 +2,10 @@
 
 from tenantshift.orchestrator.admin.preflight import add_move_blockers
 from tenantshift.orchestrator.api.context import AdminContext
-from tenantshift.orchestrator.api.routes import RouteTable
+from tenantshift.orchestrator.api.routes import HttpRouteTable
 from tenantshift.protocol import admin
 
-routes = RouteTable()
+routes = HttpRouteTable()
 
 
 @routes.add_route("GET", "/v1/operations")

@@ -2,7 +2,7 @@
 
 from tenantshift.orchestrator.admin import adoption, doctor
 from tenantshift.orchestrator.api.context import AdminContext
-from tenantshift.orchestrator.api.routes import RouteTable
+from tenantshift.orchestrator.api.routes import HttpRouteTable
 from tenantshift.protocol import admin, postgres_admin
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.poolers import SetPoolMode
@@ -10,7 +10,7 @@ from tenantshift.protocol.postgres import GetReleaseName, UpdateTenantRoles
 from tenantshift.protocol.preflight import SetDifferenceAcceptance
 from tenantshift.protocol.types import CopyId
 
-routes = RouteTable()
+routes = HttpRouteTable()
 
 
 @routes.add_route("POST", "/v1/servers/{name}/adopt")

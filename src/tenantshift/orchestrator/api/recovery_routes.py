@@ -5,7 +5,7 @@ from functools import partial
 from tenantshift.catalog import rollbacks
 from tenantshift.catalog.servers import get_server_keys
 from tenantshift.orchestrator.api.context import AdminContext
-from tenantshift.orchestrator.api.routes import RouteTable
+from tenantshift.orchestrator.api.routes import HttpRouteTable
 from tenantshift.orchestrator.recovery import backup, forced_start, lost_server, unexpected_copies
 from tenantshift.protocol.admin import Name
 from tenantshift.protocol.recovery import (
@@ -17,7 +17,7 @@ from tenantshift.protocol.recovery import (
 )
 from tenantshift.protocol.types import CopyId
 
-routes = RouteTable()
+routes = HttpRouteTable()
 
 
 @routes.add_route("GET", "/v1/catalog/backup")

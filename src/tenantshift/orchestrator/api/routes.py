@@ -26,7 +26,7 @@ class Route:
     reply_type: Any  # None: the status is 204
 
 
-class RouteTable(list[Route]):
+class HttpRouteTable(list[Route]):
     def add_route(
         self, method: str, path: str, *, is_read_only: bool = False
     ) -> Callable[[HandlerT], HandlerT]:

@@ -1,10 +1,10 @@
 """Routes for tenants."""
 
 from tenantshift.orchestrator.api.context import AdminContext
-from tenantshift.orchestrator.api.routes import RouteTable
+from tenantshift.orchestrator.api.routes import HttpRouteTable
 from tenantshift.protocol import admin
 
-routes = RouteTable()
+routes = HttpRouteTable()
 
 
 @routes.add_route("GET", "/v1/tenants")

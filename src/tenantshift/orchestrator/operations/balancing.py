@@ -10,7 +10,7 @@ from functools import partial
 from tenantshift.orchestrator.operations.context import OperationContext, OperationWorkflow
 from tenantshift.orchestrator.operations.records import OperationRecord
 from tenantshift.orchestrator.operations.scheduler import POLL_INTERVAL_SECONDS, MoveOptions
-from tenantshift.orchestrator.operations.snapshot import Snapshot
+from tenantshift.orchestrator.operations.snapshot import PlanningSnapshot
 from tenantshift.orchestrator.operations.states import conclude_state
 from tenantshift.planner.balance import (
     MAX_SMALL_ROUNDS,
@@ -24,7 +24,7 @@ from tenantshift.planner.balance import (
     plan_balance,
 )
 from tenantshift.planner.dispatch import Priority
-from tenantshift.planner.fleet import Constraints, Fleet, Plan
+from tenantshift.planner.fleet import Constraints, FleetArrays, Plan
 from tenantshift.planner.steps import Planning
 from tenantshift.protocol.admin import FillSpec, OperationState, RebalanceSpec
 from tenantshift.protocol.types import ServerState
@@ -46,7 +46,7 @@ async def balance_servers(
     operation_id = options.operation_id
     moved_tenants: set[str] = set()
 
-    def plan_moves(snapshot: Snapshot) -> Planning[Plan]:
+    def plan_moves(snapshot: PlanningSnapshot) -> Planning[Plan]:
         fleet, servers = snapshot.fleet, context.core.fleet.servers
         inactive = fleet.list_names(~fleet.is_active)
         down = [name for name in inactive if servers[name].state is ServerState.ACTIVE]
@@ -81,7 +81,9 @@ async def balance_servers(
 
 
 def _plan_around_failures(
-    fleet: Fleet, constraints: Constraints, plan_moves: Callable[[Constraints], Planning[Plan]]
+    fleet: FleetArrays,
+    constraints: Constraints,
+    plan_moves: Callable[[Constraints], Planning[Plan]],
 ) -> Planning[Plan]:
     """Leave out failed tenants and avoided targets, unless the fleet then stays unbalanced."""
     delayed = constraints.delayed

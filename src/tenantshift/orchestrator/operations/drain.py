@@ -23,7 +23,7 @@ from tenantshift.orchestrator.operations.server_states import (
     claim_server,
     release_server,
 )
-from tenantshift.orchestrator.operations.snapshot import UNPUBLISHED_PHASES, Snapshot
+from tenantshift.orchestrator.operations.snapshot import UNPUBLISHED_PHASES, PlanningSnapshot
 from tenantshift.orchestrator.operations.states import conclude_state
 from tenantshift.orchestrator.operations.waiting import BLOCKED_RETRY_SECONDS
 from tenantshift.planner.campaign import Stage, list_servers
@@ -75,7 +75,7 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
     async def _move_tenants(self, server: ServerRecord, operation: OperationRecord) -> None:
         context = self._context
 
-        def plan_moves(snapshot: Snapshot) -> Planning[Plan]:
+        def plan_moves(snapshot: PlanningSnapshot) -> Planning[Plan]:
             fleet = snapshot.fleet
             if isinstance(operation.spec, DrainSpec):
                 fleet.is_active &= ~fleet.build_mask(list_servers(operation.stages, Stage.PENDING))

@@ -11,7 +11,7 @@ from tenantshift.orchestrator.operations.context import OperationContext, Operat
 from tenantshift.orchestrator.operations.drain import count_unmoved_tenants
 from tenantshift.orchestrator.operations.records import OperationRecord
 from tenantshift.orchestrator.operations.scheduler import MoveOptions
-from tenantshift.orchestrator.operations.snapshot import Snapshot
+from tenantshift.orchestrator.operations.snapshot import PlanningSnapshot
 from tenantshift.planner.balance import REFILL_POLICY, CampaignServers, plan_balance
 from tenantshift.planner.campaign import (
     REPLANNED_DRAINS_PER_SERVER,
@@ -88,7 +88,7 @@ class EarlyRefillWorkflow(OperationWorkflow):
     async def _fill_servers(self, record: OperationRecord, servers: list[str]) -> None:
         context = self._context
 
-        def plan_moves(snapshot: Snapshot) -> Planning[Plan]:
+        def plan_moves(snapshot: PlanningSnapshot) -> Planning[Plan]:
             campaign = describe_campaign(context, record)
             return plan_balance(
                 snapshot.fleet, REFILL_POLICY, snapshot.constraints, servers, campaign

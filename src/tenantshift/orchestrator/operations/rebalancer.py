@@ -16,7 +16,7 @@ from tenantshift.orchestrator.operations.records import (
     OperationRecord,
 )
 from tenantshift.orchestrator.operations.scheduler import MoveOptions
-from tenantshift.orchestrator.operations.snapshot import Snapshot
+from tenantshift.orchestrator.operations.snapshot import PlanningSnapshot
 from tenantshift.orchestrator.operations.states import conclude_state
 from tenantshift.orchestrator.windows import describe_window_wait
 from tenantshift.planner.continuous import (
@@ -121,7 +121,7 @@ class Rebalancer(OperationWorkflow):
         plan = await context.reader.run_planning(snapshot, self._plan_moves(driver, snapshot))
         return bool(plan.moves)
 
-    def _plan_moves(self, driver: DriverName, snapshot: Snapshot) -> Planning[Plan]:
+    def _plan_moves(self, driver: DriverName, snapshot: PlanningSnapshot) -> Planning[Plan]:
         context = self._context
         wall_time = context.core.environment.get_wall_time()
         counts = _list_recent_counts(self._catalog.mirror.get_record(ALLOWANCE), wall_time)

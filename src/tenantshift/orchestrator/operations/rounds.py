@@ -15,7 +15,7 @@ from tenantshift.orchestrator.operations.scheduler import (
     OperationQueue,
 )
 from tenantshift.orchestrator.operations.snapshot import (
-    Snapshot,
+    PlanningSnapshot,
     SnapshotReader,
     SourceTenants,
 )
@@ -52,7 +52,7 @@ class RoundRunner:
     async def run_round(
         self,
         driver: DriverName,
-        plan_moves: Callable[[Snapshot], Planning[Plan]],
+        plan_moves: Callable[[PlanningSnapshot], Planning[Plan]],
         options: MoveOptions,
         cooldown_seconds: float = 0.0,
         source: SourceTenants | None = None,

@@ -18,7 +18,7 @@ from tenantshift.orchestrator.fleet import Fleet as FleetView
 from tenantshift.orchestrator.operations.move_history import MoveHistory
 from tenantshift.orchestrator.poolers import find_pooler_hold
 from tenantshift.planner.failures import FailurePolicy
-from tenantshift.planner.fleet import Constraints, Fleet, Inventory, PlannedMove, Server
+from tenantshift.planner.fleet import Constraints, FleetArrays, PlannedMove, Server, TenantInventory
 from tenantshift.planner.placement import place_new_tenants
 from tenantshift.planner.steps import Planning, Result
 from tenantshift.protocol.commands import ListTenantUsage
@@ -94,7 +94,7 @@ def is_target_avoided(view: FleetView, failures: FailurePolicy, server: ServerRe
 
 def choose_servers(view: FleetView, requests: Sequence[CreationRequest]) -> list[str | None]:
     """Choose a server for each new tenant; None means that no server has capacity for it."""
-    fleet = Fleet(describe_server(view, server) for server in view.servers.values())
+    fleet = FleetArrays(describe_server(view, server) for server in view.servers.values())
     tenants = [(r.footprint.file_count, r.footprint.size_bytes, r.selector) for r in requests]
     return place_new_tenants(fleet, tenants)
 
@@ -109,13 +109,13 @@ class SourceTenants:
 
 
 @dataclass
-class Snapshot:
+class PlanningSnapshot:
     """The servers of one driver as they will be when all queued and open moves have finished.
 
     `constraints` and `write_rates` cover the tenants of the inventories read so far.
     """
 
-    fleet: Fleet
+    fleet: FleetArrays
     moving_tenants: set[str]
     usage_by_server: dict[str, list[TenantUsage]]
     moved_rates: dict[str, float]
@@ -124,9 +124,9 @@ class Snapshot:
     constraints: Constraints = field(default_factory=Constraints)
     write_rates: dict[str, float] = field(default_factory=dict)
 
-    def build_inventory(self, usages: Sequence[TenantUsage]) -> Inventory:
+    def build_inventory(self, usages: Sequence[TenantUsage]) -> TenantInventory:
         usages = [usage for usage in usages if usage.tenant not in self.moving_tenants]
-        return Inventory.from_columns(
+        return TenantInventory.from_columns(
             [usage.tenant for usage in usages],
             [self.moved_rates.get(usage.tenant, usage.request_rate) for usage in usages],
             [usage.file_count for usage in usages],
@@ -157,12 +157,12 @@ class SnapshotReader:
         self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_READS)
         self._overheads: dict[str, tuple[int, int]] = {}
 
-    def build_reported_fleet(self, driver: DriverName) -> Fleet:
+    def build_reported_fleet(self, driver: DriverName) -> FleetArrays:
         """Return the fleet as ledgers and heartbeats describe it, without contacting a server."""
         view = self._core.fleet
         known = list(self._overheads.values()) or [(0, 0)]
         typical_overhead = statistics.median_low(known)
-        return Fleet(
+        return FleetArrays(
             describe_server(
                 view,
                 record,
@@ -185,7 +185,7 @@ class SnapshotReader:
 
     async def take_snapshot(
         self, driver: DriverName, cooldown_seconds: float = 0.0, source: SourceTenants | None = None
-    ) -> Snapshot:
+    ) -> PlanningSnapshot:
         # A move that finishes during the reads may appear on both of its servers or on neither.
         moves = self._list_unfinished_moves()
         names = self._select_measured_servers(driver, 0 if source else MAX_RECENT_SERVERS)
@@ -199,7 +199,7 @@ class SnapshotReader:
         fleet = self.build_reported_fleet(driver)
         fleet.is_active &= ~fleet.build_mask(name for name in names if name not in usage_by_server)
         now = self._core.environment.get_wall_time()
-        snapshot = Snapshot(
+        snapshot = PlanningSnapshot(
             fleet,
             set(moves),
             usage_by_server,
@@ -220,7 +220,7 @@ class SnapshotReader:
                 is_reported = series.is_persistent or series.last.cause is FailureCause.TENANT
                 constraints.delayed[tenant] = series.describe_failures() if is_reported else None
 
-    async def run_planning(self, snapshot: Snapshot, planning: Planning[Result]) -> Result:
+    async def run_planning(self, snapshot: PlanningSnapshot, planning: Planning[Result]) -> Result:
         """Run `planning`, yielding to the event loop every few milliseconds."""
         step_counter = itertools.count(1)
         try:
@@ -235,7 +235,7 @@ class SnapshotReader:
             result: Result = stop.value
             return result
 
-    def _project_usage(self, snapshot: Snapshot, moves: list[PlannedMove]) -> None:
+    def _project_usage(self, snapshot: PlanningSnapshot, moves: list[PlannedMove]) -> None:
         fleet, measured = snapshot.fleet, snapshot.usage_by_server
         known = fleet.indexes
         fleet.apply_moves(
@@ -313,7 +313,9 @@ class SnapshotReader:
             entries = await self._core.catalog.read_table(TENANT_INDEX, f"{name}/")
         return SourceTenants(name, usages, entries)
 
-    async def _read_inventory(self, snapshot: Snapshot, name: str) -> Inventory | None:
+    async def _read_inventory(
+        self, snapshot: PlanningSnapshot, name: str
+    ) -> TenantInventory | None:
         """Join the server's usage with the catalog's placements, which hold the constraints."""
         source = snapshot.source
         if source is None or source.server != name:

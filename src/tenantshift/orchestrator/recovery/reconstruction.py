@@ -24,10 +24,10 @@ from tenantshift.catalog.records import (
 from tenantshift.catalog.server_states import change_server_state
 from tenantshift.catalog.servers import ServerRecords, apply_report
 from tenantshift.protocol.commands import CopyEntry, ServerInventory
+from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.types import (
     CopyId,
     CopyRole,
-    DriverName,
     Footprint,
     MovePhase,
     MoveSpec,
@@ -208,7 +208,7 @@ class Reconstruction:
     def _discard_creation(self, server: ServerRecord, entry: CopyEntry) -> None:
         """A PostgreSQL database is released rather than dropped, since it may be an adopted one."""
         creation_id, footprint = f"creation-{entry.copy}", entry.reservation or Footprint()
-        adopted = entry.copy.tenant if server.driver is DriverName.POSTGRES else None
+        adopted = entry.copy.tenant if DRIVERS[server.driver].has_named_databases else None
         self._reservations[server.name][str(entry.copy)] = Reservation(
             creation_id, is_move=False, footprint=footprint
         )

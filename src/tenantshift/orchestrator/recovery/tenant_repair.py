@@ -16,8 +16,9 @@ from tenantshift.orchestrator.recovery.live_copy import (
 )
 from tenantshift.protocol import commands
 from tenantshift.protocol.commands import CopyEntry
+from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import UnavailableError
-from tenantshift.protocol.types import CopyId, CopyRole, DriverName
+from tenantshift.protocol.types import CopyId, CopyRole
 
 
 def get_current_header(core: Core, server: str) -> CommandHeader:
@@ -58,7 +59,7 @@ async def repair_copy(core: Core, server: str, entry: CopyEntry, placement: Plac
     ):
         return False
     # An unfinished creation may be an adoption, whose database must stay.
-    keep_data = core.fleet.get_server(server).driver is DriverName.POSTGRES
+    keep_data = DRIVERS[core.fleet.get_server(server).driver].has_named_databases
     await core.commands.send(
         build_deletion(copy, role, get_current_header(core, server), keep_data)
     )

@@ -25,6 +25,7 @@ from tenantshift.protocol.commands import (
     RunExport,
     StartImport,
 )
+from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import (
     TRANSIENT_ERRORS,
     FailureCause,
@@ -34,14 +35,12 @@ from tenantshift.protocol.errors import (
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.types import (
     CopyRole,
-    DriverName,
     MovePhase,
     MoveSpec,
     ServerEndpoint,
     UsageReport,
 )
 
-DEFAULT_MAX_WRITE_PAUSE_MS = {DriverName.STANDIN: 1000, DriverName.POSTGRES: 5000}
 PROMPT_ACTIVATION_SECONDS = 1.0
 
 _HANDED_OFF_WITHOUT_TOKEN = ExportStatus(ExportState.HANDED_OFF)
@@ -186,7 +185,7 @@ class MoveSteps:
     def _build_spec(self) -> MoveSpec:
         move, settings = self._move, self._core.settings
         source = self._get_endpoint(move.source, move.source_incarnation)
-        default_pause_ms = DEFAULT_MAX_WRITE_PAUSE_MS[source.driver]
+        default_pause_ms = DRIVERS[source.driver].default_max_write_pause_ms
         return MoveSpec(
             move_id=move.id,
             tenant=move.tenant,

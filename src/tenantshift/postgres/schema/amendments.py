@@ -10,7 +10,7 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from tenantshift.postgres.quoting import quote_literal
-from tenantshift.postgres.schema.script import Address, Entry
+from tenantshift.postgres.schema.script import Address, DumpEntry
 from tenantshift.postgres.session import Session
 
 _EXTENSION_CREATION = re.compile(rb'\nCREATE EXTENSION IF NOT EXISTS (?:"[^"]*"|[^";])*;')
@@ -82,7 +82,7 @@ class Amendments(NamedTuple):
     surroundings: dict[Address, list[tuple[bytes, bytes]]]  # the statements before and after
     extension_creations: dict[Address, bytes]
 
-    def amend_entry(self, entry: Entry) -> bytes:
+    def amend_entry(self, entry: DumpEntry) -> bytes:
         text, creation = entry.text, self.extension_creations.get(entry.address)
         if creation and (match := _EXTENSION_CREATION.search(text)):
             text = text.replace(match[0], b"\n" + creation, 1)
@@ -91,7 +91,7 @@ class Amendments(NamedTuple):
                 text = b"\n".join((b"", prefix, text, suffix))
         return text
 
-    def build_guard(self, entry: Entry) -> bytes:
+    def build_guard(self, entry: DumpEntry) -> bytes:
         """Return the statements that make the existing object of `entry` inactive."""
         surroundings = self.surroundings.get(entry.address, ())
         return b"".join(b"\n" + suffix for prefix, suffix in surroundings if not prefix)

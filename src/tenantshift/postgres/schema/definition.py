@@ -12,10 +12,10 @@ from tenantshift.postgres.schema.amendments import REACTIVATION_SCRIPT, read_ame
 from tenantshift.postgres.schema.corrections import build_correction_script
 from tenantshift.postgres.schema.features import read_required_features
 from tenantshift.postgres.schema.index_order import order_indexes, read_index_orders
-from tenantshift.postgres.schema.inventory import Inventory
+from tenantshift.postgres.schema.inventory import SchemaInventory
 from tenantshift.postgres.schema.properties import DatabaseProperties
 from tenantshift.postgres.schema.schema_roles import SchemaRole, create_normalizer
-from tenantshift.postgres.schema.script import Entry, has_storage_setting, split_entries
+from tenantshift.postgres.schema.script import DumpEntry, has_storage_setting, split_entries
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session
 
@@ -42,11 +42,13 @@ class SchemaDefinition(Struct, frozen=True):
             zlib.decompress(self.compressed_entries), type=list[RestoreEntry]
         )
 
-    def get_inventory(self) -> Inventory:
-        return msgspec.msgpack.decode(zlib.decompress(self.compressed_inventory), type=Inventory)
+    def get_inventory(self) -> SchemaInventory:
+        return msgspec.msgpack.decode(
+            zlib.decompress(self.compressed_inventory), type=SchemaInventory
+        )
 
 
-def hash_inventory(inventory: Inventory, properties: DatabaseProperties) -> bytes:
+def hash_inventory(inventory: SchemaInventory, properties: DatabaseProperties) -> bytes:
     contents = msgspec.msgpack.encode((inventory, properties.creation_options))
     return hashlib.sha256(contents).digest()
 
@@ -68,7 +70,7 @@ async def dump_schema(server: PostgresServer, database: str, snapshot: str, enco
 async def build_definition(
     session: Session,
     script: bytes,
-    inventory: Inventory,
+    inventory: SchemaInventory,
     properties: DatabaseProperties,
     roles: list[SchemaRole],
 ) -> SchemaDefinition:
@@ -105,5 +107,5 @@ async def build_definition(
     return await asyncio.to_thread(hash_and_compress)
 
 
-def _hash_entry(entry: Entry, normalize: Callable[[bytes], bytes]) -> bytes:
+def _hash_entry(entry: DumpEntry, normalize: Callable[[bytes], bytes]) -> bytes:
     return hashlib.sha256(b"%d %s" % (entry.position, normalize(entry.text).strip())).digest()[:16]

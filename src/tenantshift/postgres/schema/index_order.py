@@ -4,7 +4,7 @@ A write checks them in the order of their OIDs, and reports the first violation.
 by name.
 """
 
-from tenantshift.postgres.schema.script import Address, Entry
+from tenantshift.postgres.schema.script import Address, DumpEntry
 from tenantshift.postgres.session import Session
 
 _ORDERS_QUERY = """
@@ -21,7 +21,7 @@ async def read_index_orders(session: Session) -> list[list[Address]]:
     return [list(zip(catalogs, oids, strict=True)) for catalogs, oids in rows]
 
 
-def order_indexes(entries: list[Entry], orders: list[list[Address]]) -> list[Entry]:
+def order_indexes(entries: list[DumpEntry], orders: list[list[Address]]) -> list[DumpEntry]:
     """A table's entries go to the first of their positions, before every entry that needs one."""
     positions = {entry.address: position for position, entry in enumerate(entries)}
     keys: dict[int, tuple[int, int]] = {}

@@ -9,7 +9,7 @@ from tenantshift.postgres.schema.schema_roles import SchemaRole
 from tenantshift.postgres.session import Session
 
 
-class Inventory(Struct, frozen=True):
+class SchemaInventory(Struct, frozen=True):
     """One line for each object."""
 
     own_objects: str
@@ -21,14 +21,14 @@ class Inventory(Struct, frozen=True):
 
 async def read_inventory(
     session: Session, roles: list[SchemaRole], scope: InventoryScope = InventoryScope.CHANGED
-) -> Inventory:
+) -> SchemaInventory:
     query = build_inventory_query([role.oid for role in roles], scope)
     (row,) = await session.fetch_rows(query)
-    return Inventory(*row)
+    return SchemaInventory(*row)
 
 
 async def find_different_object(
-    session: Session, roles: list[SchemaRole], expected: Inventory
+    session: Session, roles: list[SchemaRole], expected: SchemaInventory
 ) -> str | None:
     """Describe a difference, preferably an object that the session's database lacks."""
     actual = await read_inventory(session, roles)

@@ -21,7 +21,7 @@ _DEFAULT_STORAGE_SETTINGS = (
 _DEFAULT_COMMENT = b"""\nCOMMENT ON SCHEMA "public" IS 'standard public schema';"""
 
 
-class Entry(NamedTuple):
+class DumpEntry(NamedTuple):
     """The statements for one object. Comments and privileges have the address (0, 0)."""
 
     address: Address
@@ -38,7 +38,7 @@ def split_script(script: bytes) -> list[bytes]:
     return [match[0] for match in _PIECE.finditer(script)]
 
 
-def split_entries(script: bytes) -> list[Entry]:
+def split_entries(script: bytes) -> list[DumpEntry]:
     """`script` is the output of `pg_dump --verbose`."""
     groups: list[tuple[Address, list[bytes]]] = [((0, 0), [])]
     omitted = _DEFAULT_COMMENT, *(() if has_storage_setting(script) else _DEFAULT_STORAGE_SETTINGS)
@@ -47,4 +47,4 @@ def split_entries(script: bytes) -> list[Entry]:
             groups.append(((int(match[1]), int(match[2])), []))
         if not piece.endswith(omitted):
             groups[-1][1].append(piece)
-    return [Entry(address, b"".join(pieces)) for address, pieces in groups]
+    return [DumpEntry(address, b"".join(pieces)) for address, pieces in groups]

@@ -35,12 +35,12 @@ UNION ALL SELECT transaction::text::int8 FROM pg_prepared_xacts WHERE database =
 """
 
 
-class Snapshot(NamedTuple):
+class TransactionSnapshot(NamedTuple):
     next_xid: int
     running_xids: frozenset[int]
 
     @classmethod
-    def parse(cls, text: str) -> "Snapshot":
+    def parse(cls, text: str) -> "TransactionSnapshot":
         _, next_xid, running_xids = text.split(":")
         return cls(int(next_xid), frozenset(int(xid) for xid in running_xids.split(",") if xid))
 
@@ -66,7 +66,7 @@ class ChangeStream:
         self._awaited_xids: list[int] = []
         """Transactions that the stream will not deliver again. The next snapshot includes them."""
         self._deferred_changes: ChangeSet | None = None
-        self._snapshot = self._previous_snapshot = Snapshot(0, frozenset())
+        self._snapshot = self._previous_snapshot = TransactionSnapshot(0, frozenset())
 
     @property
     def covers_previous_snapshot(self) -> bool:
@@ -114,7 +114,7 @@ class ChangeStream:
             barrier = f"pg_logical_emit_message(false, 'tenantshift', '{self._barrier}')"
             statement = format_copy_out(f"SELECT pg_current_snapshot()::text, ({query}), {barrier}")
             ((text, value, _),) = await fetch_fields(session, BEGIN_SNAPSHOT, statement)
-            snapshot = Snapshot.parse(text.decode())
+            snapshot = TransactionSnapshot.parse(text.decode())
             if all(map(snapshot.includes, self._awaited_xids)):
                 break
             await session.execute("ROLLBACK")

@@ -28,7 +28,7 @@ def _get_effect_deadline(operation: Operation) -> float:
     return math.inf if operation.is_error else operation.completed_at
 
 
-class _Block:
+class _OperationGroup:
     """Operations that are adjacent in any linearization: one version, or a chain of versions."""
 
     def __init__(self, operations: list[Operation]) -> None:
@@ -37,24 +37,26 @@ class _Block:
         self.started_by = _get_effect_deadline(self.first_completed)
         self.current_until = self.last_sent.sent_at
 
-    def merge(self, other: "_Block") -> "_Block":
-        return _Block([*self.get_bounds(), *other.get_bounds()])
+    def merge(self, other: "_OperationGroup") -> "_OperationGroup":
+        return _OperationGroup([*self.get_bounds(), *other.get_bounds()])
 
     def get_bounds(self) -> tuple[Operation, Operation]:
         return self.first_completed, self.last_sent
 
 
 class _BlockIndex:
-    def __init__(self, blocks: Iterable[_Block]) -> None:
+    def __init__(self, blocks: Iterable[_OperationGroup]) -> None:
         self.blocks = sorted(blocks, key=lambda block: block.started_by)
         self._start_times = [block.started_by for block in self.blocks]
-        self._prefix_maxima: list[_Block] = list(
+        self._prefix_maxima: list[_OperationGroup] = list(
             itertools.accumulate(
                 self.blocks, lambda *pair: max(pair, key=lambda block: block.current_until)
             )
         )
 
-    def find_between(self, after: float, before: float, limit: int | None = None) -> _Block | None:
+    def find_between(
+        self, after: float, before: float, limit: int | None = None
+    ) -> _OperationGroup | None:
         """Finds one of the first `limit` blocks that is ordered after and before these times."""
         count = bisect.bisect_left(self._start_times, before, hi=limit)
         if count and self._prefix_maxima[count - 1].current_until > after:
@@ -76,7 +78,7 @@ class _Row:
         ]
         self._deletes = [item for item in self._possible_changes if item.method is Method.DELETE]
         self._versions = {
-            value: _Block([write, *self._reads.get(value, ())])
+            value: _OperationGroup([write, *self._reads.get(value, ())])
             for value, write in self._writes.items()
             if write.outcome is Outcome.SUCCEEDED
             or (value in self._reads and not _is_refused(write))
@@ -85,7 +87,7 @@ class _Row:
 
     def find_violations(self) -> list[Violation]:
         self._check_read_values()
-        deletions = [_Block([delete]) for delete in self._deletes if not delete.is_error]
+        deletions = [_OperationGroup([delete]) for delete in self._deletes if not delete.is_error]
         self._check_order(_BlockIndex([*self._merge_conditional_writes(), *deletions]))
         self._check_absent_reads()
         self._check_failed_preconditions()
@@ -108,7 +110,7 @@ class _Row:
             elif read.completed_at < write.sent_at:
                 self._add_violation("a read returned a value before it was written", read, write)
 
-    def _merge_conditional_writes(self) -> Iterator[_Block]:
+    def _merge_conditional_writes(self) -> Iterator[_OperationGroup]:
         """Yields one block for each chain: a conditional write directly follows what it matched."""
         successors = group_by(
             (self._writes[value] for value in self._versions), lambda write: write.expected_value

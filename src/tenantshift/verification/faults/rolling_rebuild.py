@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 from urllib.error import HTTPError
 
-from tenantshift.verification.admin_client import AdminClient, ControlPlaneUnavailableError
+from tenantshift.verification.admin_client import CheckerAdminClient, ControlPlaneUnavailableError
 from tenantshift.verification.checks.violation import Promise, Violation
 from tenantshift.verification.polling import retry_while_unavailable, wait_until
 
@@ -30,7 +30,7 @@ class RollingRebuild:
 
     def __init__(
         self,
-        admin: AdminClient,
+        admin: CheckerAdminClient,
         servers: Sequence[str] | dict[str, str],
         max_unavailable: int = 1,
         poll_interval_seconds: float = 0.1,

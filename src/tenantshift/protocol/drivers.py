@@ -1,0 +1,35 @@
+"""What the control plane has to know about each kind of database server."""
+
+from msgspec import Struct
+
+from tenantshift.protocol.postgres import AGENT_COUNT
+from tenantshift.protocol.types import DriverName
+
+
+class DriverTraits(Struct, frozen=True, kw_only=True):
+    default_max_write_pause_ms: int
+    agent_count: int | None
+    """The members are this many agents of one database server. None: each has its own disk."""
+    has_named_databases: bool
+    """A tenant is a database that can be adopted or released, and has an owner and a template."""
+    is_erased_by_every_conversion: bool
+    repairs_tenants_after_rollback: bool
+    """The server can lose commits by design, so an old disk quarantines none of its tenants."""
+
+
+DRIVERS = {
+    DriverName.STANDIN: DriverTraits(
+        default_max_write_pause_ms=1000,
+        agent_count=None,
+        has_named_databases=False,
+        is_erased_by_every_conversion=True,
+        repairs_tenants_after_rollback=False,
+    ),
+    DriverName.POSTGRES: DriverTraits(
+        default_max_write_pause_ms=5000,
+        agent_count=AGENT_COUNT,
+        has_named_databases=True,
+        is_erased_by_every_conversion=False,
+        repairs_tenants_after_rollback=True,
+    ),
+}
