@@ -8,6 +8,7 @@ import pytest
 from tenantshift.verification.checks.termination import MAX_WRITE_OUTAGE_SECONDS
 from tenantshift.verification.checks.violation import Promise
 from tenantshift.verification.history import Origin
+from tenantshift.verification.polling import wait_until
 from tenantshift.verification.recording import Recording
 from tenantshift.verification.workload import Workload
 
@@ -97,4 +98,32 @@ def test_source_never_resumes_during_a_long_target_outage_after_the_commit_point
     report = recording.verify()
     assert [violation.promise for violation in report.violations] == [Promise.TERMINATION]
     assert report.longest_write_outage_seconds > MAX_WRITE_OUTAGE_SECONDS
+    cluster.assert_converged()
+
+
+@pytest.mark.parametrize("stopped_roles", [("catalog",), ("catalog", "orchestrator")], ids="+".join)
+def test_members_fail_over_without_the_control_plane(create_cluster, stopped_roles):
+    cluster = create_cluster(1, app_server_count=1, server_defaults={"replica_count": 3})
+    (tenant,) = cluster.create_tenants("db-0")
+    cluster.wait_for_write(tenant, "db-0")
+    members = cluster.get_processes("db_server")
+
+    def wait_for_log_event(member, event, previous_count=0):
+        wait_until(lambda: member.log_file.read_text().count(event) > previous_count, event)
+
+    primary = cluster.get_primary("db-0")
+    standby = next(member for member in members if member.name != primary.name)
+    with cluster.check_traffic([tenant]):
+        for process in cluster.get_processes(*stopped_roles):
+            process.kill()
+        wait_for_log_event(primary, "GRANTED")
+        standby.kill()
+        cluster.wait_for_write(tenant, "db-0")
+        change_count = primary.log_file.read_text().count("in_sync_changed")
+        standby.start()
+        wait_for_log_event(primary, "in_sync_changed", change_count)
+        primary.kill()
+        cluster.wait_for_write(tenant, "db-0")
+        cluster.start()
+        cluster.wait_until_in_sync()
     cluster.assert_converged()

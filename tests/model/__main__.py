@@ -17,9 +17,11 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0, help="of the sample")
     parser.add_argument("--workers", type=int, default=2)
     parser.add_argument("--table-files", action="store_true", help="search that model instead")
+    parser.add_argument("--require", nargs="+", default=[], help="events that a schedule must have")
     arguments = parser.parse_args()
     model = FileModel() if arguments.table_files else Model()
     schedules, state_count = list_schedules(model, arguments.event_count), 0
+    schedules = [item for item in schedules if set(item.events).issuperset(arguments.require)]
     if arguments.sample_size:
         Random(arguments.seed).shuffle(schedules)
         del schedules[arguments.sample_size :]

@@ -13,6 +13,9 @@ Log = tuple[tuple[int, int], ...]
 LogEnd = tuple[int, int]
 EMPTY_END = (0, 0)
 
+Order = tuple[int, int]
+EMPTY_ORDER = (0, 0)
+
 
 class Rule(Enum):
     WAIT_FOR_ALL_MEMBERS = auto()
@@ -27,6 +30,13 @@ class Rule(Enum):
     CONFIRM_ONLY_WHILE_SERVING = auto()
     CONFIRM_WITH_STANDBYS = auto()
     TAKE_OVER_ONLY_NEWER = auto()
+    REVOKE_ON_ALL_MEMBERS = auto()
+    REVOKE_PENDING_CONFIRMATION = auto()
+    REVOCATION_ENDS_TRUSTED_PROMOTION = auto()
+    REVOCATION_ENDS_TRUSTED_RESTART = auto()
+    WITHDRAW_BEFORE_CONFIRMING = auto()
+    AUTONOMY_OF_MAJORITY = auto()
+    RECHECK_BOOTS_WITHOUT_AUTONOMY = auto()
 
 
 class Record(Struct, frozen=True, cache_hash=True, gc=False):
@@ -40,9 +50,10 @@ class Configuration(Record, order=True):
     in_sync: str  # one character for each member
     boot_id: int = 0  # of the catalog, at the promotion or the last confirmation
     may_be_stale: bool = False
+    confirmed_order: Order = EMPTY_ORDER  # of the last confirmation
 
     @property
-    def order(self) -> tuple[int, int]:
+    def order(self) -> Order:
         return self.generation, self.version
 
 
@@ -59,7 +70,11 @@ class Starting(Record):
 
 class Candidate(Record):
     configuration: Configuration
-    has_fenced: bool = False
+    is_self_promoted: bool = False
+    fenced: frozenset[str] = frozenset()
+    restarted: frozenset[str] = frozenset()  # since they were fenced, and before their recheck
+    rechecked: frozenset[str] = frozenset()
+    has_autonomous_peer: bool = False
     has_in_sync_witness: bool = False  # A witness is a fenced member without a newer log.
     has_verified_witness: bool = False
 
@@ -70,6 +85,7 @@ class Primary(Record):
     is_serving: bool = False
     proposed: frozenset[str] = frozenset()  # the union of the pending proposals
     reply: Configuration | None = None  # to a proposal, and still in transit
+    unnotified: str | None = None  # the members that lack the revocation that it announces
 
     @property
     def required(self) -> frozenset[str]:
@@ -85,6 +101,10 @@ class Member(Record):
     is_caught_up: bool = True
     unread_peers: str = ""  # whose log ends it lacks since its restart
     peer_end: LogEnd = EMPTY_END  # the greatest that it has read
+    peer_generation: int = 0  # likewise
+    trusted_order: Order | None = None  # of the confirmation on which its generation relies
+    revoked_order: Order = EMPTY_ORDER  # Earlier confirmations are void. Stored on its disk.
+    is_autonomous: bool = False
 
     @property
     def is_verified(self) -> bool:

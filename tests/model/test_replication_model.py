@@ -4,7 +4,7 @@ import pytest
 
 from tests.model.search import list_schedules, parse_schedule, search_schedule
 from tests.model.state import Rule
-from tests.model.transitions import Model
+from tests.model.transitions import AUTONOMY_EVENT_KINDS, Model
 
 SCHEDULES = {
     Rule.WAIT_FOR_ALL_MEMBERS: parse_schedule(
@@ -38,6 +38,29 @@ SCHEDULES = {
     Rule.CONFIRM_WITH_STANDBYS: parse_schedule(
         "AB", "promote B, propose B BC, write B, roll_back g1, confirm A AB, promote A"
     ),
+    Rule.REVOKE_ON_ALL_MEMBERS: parse_schedule(
+        "ABC", "announce A, change_in_sync A AB, write A, lose_disk B g1 i1, promote C"
+    ),
+    Rule.REVOKE_PENDING_CONFIRMATION: parse_schedule(
+        "ABC", "confirm A ABC, announce A, change_in_sync A AB, write A, promote C"
+    ),
+    Rule.REVOCATION_ENDS_TRUSTED_PROMOTION: parse_schedule(
+        "ABC", "announce A, change_in_sync A AB, write A, promote C"
+    ),
+    Rule.REVOCATION_ENDS_TRUSTED_RESTART: parse_schedule(
+        "ABC",
+        "announce A, change_in_sync A AB, self_promote C, change_in_sync C BC, write C, "
+        "lose_disk B g1",
+    ),
+    Rule.WITHDRAW_BEFORE_CONFIRMING: parse_schedule(
+        "ABC", "announce A, confirm A ABC, change_in_sync A AB, write A, promote C"
+    ),
+    Rule.AUTONOMY_OF_MAJORITY: parse_schedule(
+        "AB", "self_promote C, change_in_sync C BC, write C, lose_disk B g1"
+    ),
+    Rule.RECHECK_BOOTS_WITHOUT_AUTONOMY: parse_schedule(
+        "AB", "write A, self_promote C, lose_disk B g0"
+    ),
     Rule.TAKE_OVER_ONLY_NEWER: parse_schedule(
         "ABC", "propose A AB, roll_back, confirm A ABC, write A, promote C"
     ),
@@ -50,6 +73,8 @@ def test_schedule_is_safe_only_with_its_rule(rule):
     assert search_schedule(Model(), SCHEDULES[rule]).counterexample == []
 
 
-def test_every_schedule_of_three_events_is_safe():
+@pytest.mark.parametrize("has_autonomy", [False, pytest.param(True, marks=pytest.mark.extended)])
+def test_every_schedule_of_three_events_is_safe(has_autonomy):
     for schedule in list_schedules(Model(), event_count=3):
-        assert search_schedule(Model(), schedule).counterexample == [], schedule
+        if has_autonomy != set(schedule.events).isdisjoint(AUTONOMY_EVENT_KINDS):
+            assert search_schedule(Model(), schedule).counterexample == [], schedule

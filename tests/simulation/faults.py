@@ -50,6 +50,8 @@ class FaultInjector:
         async with asyncio.TaskGroup() as tasks:
             if self._loses_disks and random.random() < 0.35:
                 tasks.create_task(self._lose_disks([fleet.catalog], DISK_LOSSES))
+            if random.random() < 0.25 and fleet.replica_count > 1:
+                tasks.create_task(self._interrupt_control_plane())
             if random.random() < 0.5 and fleet.replica_count > 1:
                 for server in fleet.servers:
                     members = [node for node in fleet.members if node.server is server]
@@ -62,6 +64,21 @@ class FaultInjector:
                     fault = random.choice(self._fleet_faults)
                     self._schedule_repair(fault.__name__, fault())
 
+    async def _interrupt_control_plane(self):
+        """Lasts long enough that members fail over among themselves."""
+        fleet, random = self._fleet, self._random
+        await asyncio.sleep(random.uniform(0, 3))
+        fault = random.choice([self.kill_node, self.pause_node, self.isolate_node])
+        nodes = random.choice([[fleet.catalog], fleet.orchestrators])
+        logger.info("FAULT", fault=f"{fault.__name__} {[node.name for node in nodes]}")
+        seconds = random.uniform(4, 12)
+        for node in nodes:
+            self._schedule_repair(f"{fault.__name__} {node.name}", fault(node), seconds)
+        await asyncio.sleep(random.uniform(1, 4))
+        for server in fleet.servers:
+            members = [node for node in fleet.members if node.server is server]
+            self._inject_node_fault(random.choice(members))
+
     def repair_all(self):
         self._fleet.handle_failpoint = lambda node, name: None
         self._fleet.network.duplication_probability = 0
@@ -69,14 +86,14 @@ class FaultInjector:
             repair()
         self._repairs.clear()
 
-    def _schedule_repair(self, description, repair):
+    def _schedule_repair(self, description, repair, seconds=None):
         def repair_once():
             if repair in self._repairs:
                 logger.info("REPAIR", fault=description)
                 self._repairs.remove(repair)
                 repair()
 
-        seconds = self._random.choice([0.05, 1, 3, 8]) * self._random.random()
+        seconds = seconds or self._random.choice([0.05, 1, 3, 8]) * self._random.random()
         logger.info("FAULT", fault=description, seconds=seconds)
         self._repairs.append(repair)
         self._fleet.loop.call_later(seconds, repair_once, context=contextvars.Context())

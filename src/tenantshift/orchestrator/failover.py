@@ -92,6 +92,7 @@ def promote_member(
     server = _read_server(transaction, request.server, request.incarnation, request.expected)
     current = server.configuration
     is_current = (server.incarnation, current) == (request.incarnation, request.expected)
+    current = rules.apply_revocation(current, request.revoked_order)
     may_be_stale = rules.may_be_stale(current, transaction.boot_id)
     candidates = server.members if may_be_stale else current.in_sync
     if not is_current or request.member not in candidates or server.is_lost:

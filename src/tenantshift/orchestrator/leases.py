@@ -22,6 +22,7 @@ from tenantshift.protocol.errors import TRANSIENT_ERRORS
 RENEWAL_INTERVAL_SECONDS = 0.5
 MIN_RENEWAL_INTERVAL_SECONDS = 0.1
 LEASE_TIMEOUT_SECONDS = 2.5
+CATALOG_TIMEOUT_SECONDS = 1.5
 MOVE_SHARD = "moves"
 """One orchestrator both admits and runs the region's moves, so that their changes to a ledger share
 commits instead of conflicting. See journal/admission.md."""
@@ -37,6 +38,7 @@ class Leases:
         self._rpc_address = rpc_address
         # Each expiry is measured on the local clock, so clocks need not agree.
         self._renewed_at: dict[str, float] = {}
+        self._own_renewed_at = asyncio.get_running_loop().time()
         self._unreachable_servers: dict[str, frozenset[str]] = {process_name: frozenset()}
         self._listeners: list[Callable[[], None]] = []
         for name, lease in catalog.mirror.get_records(LEASES).items():
@@ -50,6 +52,10 @@ class Leases:
     @property
     def live_peer_count(self) -> int:
         return len(self._renewed_at)
+
+    def is_catalog_reachable(self) -> bool:
+        """Return whether this process has recently renewed its own lease."""
+        return asyncio.get_running_loop().time() - self._own_renewed_at < CATALOG_TIMEOUT_SECONDS
 
     def is_owner(self, shard: str, servers: Sequence[str] = ()) -> bool:
         """Whether this process should do the work of `shard`, which needs to reach `servers`.
@@ -75,6 +81,7 @@ class Leases:
                     self._renew_lease, unreachable_servers=tuple(list_unreachable_servers())
                 )
                 await self._catalog.transact([LEASES[self._process_name]], renew)
+                self._own_renewed_at = asyncio.get_running_loop().time()
                 self._expire_leases()
                 delay_seconds = min([delay_seconds, *self._list_remaining_seconds()])
             await asyncio.sleep(max(delay_seconds, MIN_RENEWAL_INTERVAL_SECONDS))

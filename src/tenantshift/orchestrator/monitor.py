@@ -47,6 +47,8 @@ class ServerMonitor:
         ):
             self._outdated_servers[server.name] = None
             self._has_outdated_servers.notify()
+        if not self._core.leases.is_catalog_reachable():
+            return replace(reply, is_catalog_reachable=False)
         return reply
 
     async def run(self) -> None:

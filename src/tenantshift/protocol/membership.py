@@ -44,6 +44,10 @@ class QuarantinedError(RefusedError):
     code = "quarantined"
 
 
+ConfigurationOrder = tuple[int, int]  # a generation and a version
+EMPTY_ORDER: ConfigurationOrder = (0, 0)
+
+
 class ReplicaConfiguration(Struct, frozen=True, array_like=True):
     """The roles of one incarnation's members. Each change increments `version`."""
 
@@ -57,9 +61,11 @@ class ReplicaConfiguration(Struct, frozen=True, array_like=True):
     """No primary has confirmed `in_sync` to the catalog boot `boot_id`."""
     boot_id: str | None = None
     """The catalog boot of the promotion, or of the primary's last confirmation."""
+    confirmed_order: ConfigurationOrder = EMPTY_ORDER
+    """Identifies that confirmation. Members revoke it before they act without the catalog."""
 
     @property
-    def order(self) -> tuple[int, int]:
+    def order(self) -> ConfigurationOrder:
         return self.generation, self.version
 
 
@@ -86,6 +92,7 @@ class AssignmentReply(Struct, frozen=True):
     boot_id: str  # of the catalog
     accepted_position: LogPosition | None = None
     """Only for a promotion: the committed position that the promoted log was allowed to lack."""
+    is_catalog_reachable: bool = True  # only in the reply to a heartbeat
 
 
 class MemberReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -153,6 +160,7 @@ class RequestPromotion(Request[AssignmentReply], frozen=True, kw_only=True):
     expected: ReplicaConfiguration
     member: str
     log_end: LogPosition = EMPTY_LOG_POSITION
+    revoked_order: ConfigurationOrder = EMPTY_ORDER  # Earlier confirmations are void.
     is_tentative: bool = False
     """`log_end` may be that of a superseded PostgreSQL primary, so it must not cause quarantine."""
     timeline_start: LogPosition = EMPTY_LOG_POSITION

@@ -78,6 +78,18 @@ class ControlPlaneClient:
         self._build_heartbeat = build_heartbeat
         self._receive_assignment = receive_assignment
         self._wakeups = {address: Wakeup() for address in orchestrator_addresses}
+        self._failed_addresses: set[str] = set()
+        self.on_reachability_change: Callable[[], None] = lambda: None
+
+    def is_reachable(self) -> bool:
+        """Return False if the last heartbeats found no orchestrator that reaches the catalog."""
+        return len(self._failed_addresses) < len(self._addresses)
+
+    def _record_reachability(self, address: str, *, is_reachable: bool) -> None:
+        was_reachable = self.is_reachable()
+        (self._failed_addresses.discard if is_reachable else self._failed_addresses.add)(address)
+        if self.is_reachable() != was_reachable:
+            self.on_reachability_change()
 
     def register_handlers(self, dispatcher: Dispatcher) -> None:
         async def refresh_assignment(_: RefreshAssignment) -> None:
@@ -136,6 +148,8 @@ class ControlPlaneClient:
                 if error.code != last_error_code:
                     logger.warning("heartbeat_failed", orchestrator=address, error=str(error))
                 last_error_code = error.code
+                is_refusal = not isinstance(error, TRANSIENT_ERRORS)
+                self._record_reachability(address, is_reachable=is_refusal)
                 self._addresses.sort(key=address.__eq__)  # `call` tries this address last.
                 max_delay_seconds = _get_max_retry_delay(heartbeat, error, random)
                 max_delay_seconds *= interval_fraction
@@ -146,4 +160,5 @@ class ControlPlaneClient:
                 delay_seconds, last_error_code = interval_seconds, None
                 has_reply = True
                 self._receive_assignment(reply)
+                self._record_reachability(address, is_reachable=reply.is_catalog_reachable)
             await self._wakeups[address].wait(delay_seconds)

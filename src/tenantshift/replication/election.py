@@ -6,9 +6,9 @@ from collections.abc import Callable, Sequence
 import structlog
 from msgspec.structs import replace
 
-from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, TenantshiftError
 from tenantshift.protocol.failpoints import reach_failpoint
-from tenantshift.protocol.membership import QuarantinedError, RequestPromotion
+from tenantshift.protocol.membership import QuarantinedError, ReplicaConfiguration, RequestPromotion
 from tenantshift.protocol.types import LogPosition
 from tenantshift.replication import rules
 from tenantshift.replication.group import ReplicaGroup
@@ -40,6 +40,8 @@ async def probe_members(
             return None
         if reply.configuration.order > group.configuration.order:
             group.observe_configuration(reply.configuration)
+        group.observe_revocation(reply.log.revoked_order)
+        group.addresses = reply.addresses | group.addresses
         return reply
 
     replies = await asyncio.gather(*map(probe_member, names))
@@ -57,6 +59,8 @@ class Election:
     ) -> None:
         self.suspects: list[str] = []  # did not answer the last probe
         self.quarantine_reason: str | None = None
+        self.self_promotion: ReplicaConfiguration | None = None  # the last without the catalog
+        self._has_request_failed = False  # since a primary was last heard
         self._group = group
         self._standby = standby
         self._describe_member = describe_member
@@ -69,7 +73,7 @@ class Election:
         contact_time = standby.last_contact_time
         if loop.time() < contact_time + HEARTBEAT_TIMEOUT_SECONDS:
             self._backoff_started_at, self._retry_seconds = None, RETRY_SECONDS
-            self.quarantine_reason = None
+            self.quarantine_reason, self._has_request_failed = None, False
             return max(contact_time + HEARTBEAT_TIMEOUT_SECONDS - loop.time(), 0.01)
         generation = self._group.configuration.generation
         replies = await self._probe_peers()
@@ -82,8 +86,13 @@ class Election:
         )
         if has_changed or any(reply.has_primary for reply in replies.values()):
             self._backoff_started_at = None
-        elif self._is_next_candidate(reports, loop.time()):
-            await self._request_promotion()
+        elif self._group.own.name in (names := self._list_self_promotion_candidates(reports)):
+            if self._is_next_candidate(names, reports, loop.time()):
+                self._promote_itself()
+        else:
+            names = self._list_candidates(reports, may_be_stale=self._group.may_be_stale())
+            if self._is_next_candidate(names, reports, loop.time()):
+                await self._request_promotion()
         self._retry_seconds = min(self._retry_seconds * 1.1, MAX_RETRY_SECONDS)
         return self._retry_seconds
 
@@ -96,20 +105,41 @@ class Election:
             self.suspects = [n for n in names if n not in replies or replies[n].is_stalled]
         return replies
 
-    def _list_candidates(self, reports: dict[str, ProbeReply]) -> list[str]:
+    def _list_self_promotion_candidates(self, reports: dict[str, ProbeReply]) -> list[str]:
+        """Return no member if the catalog should decide."""
+        group, logs = self._group, [report.log for report in reports.values()]
+        is_reachable = group.is_control_plane_reachable() and not self._has_request_failed
+        may_skip_catalog = len(group.members) > 1 and (group.is_autonomous or not is_reachable)
+        if may_skip_catalog and rules.can_lead_without_catalog(logs, len(group.members)):
+            return self._list_candidates(reports, may_be_stale=True)
+        return []
+
+    def _promote_itself(self) -> None:
+        group, standby = self._group, self._standby
+        generation = max(group.configuration.generation, standby.generation or 0)
+        current = replace(group.configuration, generation=generation, may_be_stale=True)
+        self.self_promotion = rules.apply_promotion(
+            current, group.members, group.own.name, standby.summarize_log().end, None
+        )
+        self._has_request_failed, self._backoff_started_at = False, None
+        group.observe_revocation(self.self_promotion.order)
+        group.observe_configuration(self.self_promotion)
+
+    def _list_candidates(self, reports: dict[str, ProbeReply], *, may_be_stale: bool) -> list[str]:
         group = self._group
-        configuration = replace(group.configuration, may_be_stale=group.may_be_stale())
+        configuration = replace(group.configuration, may_be_stale=may_be_stale)
         logs = {name: reports[name].log for name in group.members if name in reports}
         return [
             name for name in logs if rules.can_lead(name, logs, configuration, len(group.members))
         ]
 
-    def _is_next_candidate(self, reports: dict[str, ProbeReply], now: float) -> bool:
+    def _is_next_candidate(
+        self, names: list[str], reports: dict[str, ProbeReply], now: float
+    ) -> bool:
         def get_rank(name: str) -> tuple[bool, bool, LogPosition]:
             report = reports[name]
             return not report.is_stalled, report.is_complete, report.log.end
 
-        names = self._list_candidates(reports)
         if self._group.own.name not in names:
             return False
         if self._backoff_started_at is None:
@@ -129,6 +159,7 @@ class Election:
             expected=group.configuration,
             member=group.own.name,
             log_end=self._standby.summarize_log().end,
+            revoked_order=group.revoked_order,
         )
         try:
             reach_failpoint("replication.before_promotion")
@@ -140,5 +171,6 @@ class Election:
             self.quarantine_reason = str(error)
         except TenantshiftError as error:
             logger.warning("promotion_failed", error=str(error))
+            self._has_request_failed = isinstance(error, TRANSIENT_ERRORS)
         else:
             self.quarantine_reason = self._backoff_started_at = None

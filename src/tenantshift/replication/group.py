@@ -5,7 +5,12 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 from tenantshift.protocol.errors import StaleIncarnationError, UnreachableError
-from tenantshift.protocol.membership import AssignmentReply, ReplicaConfiguration
+from tenantshift.protocol.membership import (
+    EMPTY_ORDER,
+    AssignmentReply,
+    ConfigurationOrder,
+    ReplicaConfiguration,
+)
 from tenantshift.protocol.network import Network, ReplyT, Request
 from tenantshift.replication import rules
 from tenantshift.replication.interfaces import Peer
@@ -23,15 +28,28 @@ class ReplicaGroup:
     configuration: ReplicaConfiguration  # the newest that this member has seen
     network: Network
     call_orchestrator: Callable[[Request[AssignmentReply]], Awaitable[AssignmentReply]]
+    is_control_plane_reachable: Callable[[], bool]
     on_configuration: Callable[[], None]
+    on_revocation: Callable[[], None]
     addresses: dict[str, str] = field(default_factory=dict)
     catalog_boot_id: str | None = None  # from the last reply of an orchestrator
+    revoked_order: ConfigurationOrder = EMPTY_ORDER  # The catalog's earlier confirmations are void.
+    is_autonomous: bool = False  # This member may take part in an election without the catalog.
 
     def get_peer_names(self) -> list[str]:
         return [name for name in self.members if name != self.own.name]
 
-    def may_be_stale(self) -> bool:
-        return rules.may_be_stale(self.configuration, self.catalog_boot_id)
+    def may_be_stale(self, configuration: ReplicaConfiguration | None = None) -> bool:
+        configuration = self.apply_revocation(configuration or self.configuration)
+        return rules.may_be_stale(configuration, self.catalog_boot_id)
+
+    def apply_revocation(self, configuration: ReplicaConfiguration) -> ReplicaConfiguration:
+        return rules.apply_revocation(configuration, self.revoked_order)
+
+    def observe_revocation(self, order: ConfigurationOrder) -> None:
+        if order > self.revoked_order:
+            self.revoked_order = order
+            self.on_revocation()
 
     def observe_configuration(self, configuration: ReplicaConfiguration) -> None:
         """Two catalog boots can use one version. Then the catalog's latest reply wins."""

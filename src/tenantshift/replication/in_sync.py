@@ -3,12 +3,14 @@
 from collections.abc import Callable, Sequence
 
 import structlog
+from msgspec.structs import replace
 
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.membership import ProposeInSync, ReplicaConfiguration
 from tenantshift.replication import rules
+from tenantshift.replication.autonomy import Autonomy, AutonomyStage
 from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.local_log import LocalLog
 from tenantshift.replication.standby_link import StandbyLink
@@ -45,6 +47,7 @@ class InSyncTracker:
         self._is_serving = False
         self._wakeup = Wakeup()
         self.required_links = self._select_required_links()
+        self.autonomy = Autonomy(group, log, links)
 
     def observe_serving(self) -> None:
         """The generation record has committed, so every member of `in_sync` has the log."""
@@ -59,7 +62,12 @@ class InSyncTracker:
             elif link not in self.required_links and link.is_healthy():
                 self._join_indexes.setdefault(link.name, last_queued_index)
         self._update_required_links()
+        self.review_autonomy()
         if self._choose_in_sync() is not None:
+            self._wakeup.notify()
+
+    def review_autonomy(self) -> None:
+        if self.autonomy.update_stage() or self.autonomy.can_announce():
             self._wakeup.notify()
 
     def is_blocked(self) -> bool:
@@ -68,9 +76,29 @@ class InSyncTracker:
     async def run(self) -> None:
         while True:
             await self._wakeup.wait()
-            in_sync = self._choose_in_sync()
-            if in_sync is not None:
+            if self.autonomy.can_announce():
+                self._configuration = rules.build_revocation(self._get_newest_configuration())
+                self._group.observe_configuration(self._configuration)
+                self.autonomy.announce_revocation(self._configuration)
+            if (in_sync := self._choose_in_sync()) is None:
+                continue
+            if self.autonomy.stage is AutonomyStage.GRANTED:
+                self._change_in_sync(in_sync)
+            else:
                 await self._propose_in_sync(in_sync)
+
+    def _get_newest_configuration(self) -> ReplicaConfiguration:
+        """Return the primary's configuration, with the highest version that it has seen."""
+        version = max(self._configuration.version, self._group.configuration.version)
+        return replace(self._configuration, version=version)
+
+    def _change_in_sync(self, in_sync: tuple[str, ...]) -> None:
+        """Change the configuration without the catalog, which takes it over later."""
+        current = self._get_newest_configuration()
+        changed = rules.apply_in_sync_proposal(current, current, in_sync, None)
+        self._group.observe_configuration(changed)
+        self._proposals.append(in_sync)
+        self._adopt_configuration(changed)
 
     def _choose_in_sync(self) -> tuple[str, ...] | None:
         """Return the set to propose, or None if no proposal is needed or possible."""
@@ -93,9 +121,10 @@ class InSyncTracker:
         group = self._group
         return (
             self._is_serving
-            and rules.may_be_stale(self._configuration, group.catalog_boot_id)
+            and group.may_be_stale(self._configuration)
             and all(
                 link.confirmed_boot_id == group.catalog_boot_id
+                and self.autonomy.is_withdrawn_from(link)
                 for link in self._links
                 if link.name in in_sync
             )

@@ -9,6 +9,7 @@ import structlog
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.membership import ConfigurationOrder
 from tenantshift.protocol.types import LogPosition
 from tenantshift.replication.interfaces import StateMachine
 from tenantshift.replication.wal import WriteAheadLog
@@ -31,6 +32,7 @@ class LocalLog:
     ) -> None:
         self.base = self.applied = self.end = state_machine.get_checkpoint_position()
         self.fenced_generation = wal.fenced_generation
+        self.revoked_order = wal.revoked_order
         self.retained_bytes = 0
         self.max_batch_bytes = wal.size_bytes // 8
         self.checkpoint_problem: str | None = None  # set while checkpoints fail
@@ -75,15 +77,24 @@ class LocalLog:
             if entries and size_bytes > self.max_batch_bytes:
                 break
             entries.append(self._entries[index])
-        return Frame(previous, entries, self.fenced_generation)
+        return Frame(previous, entries, self.fenced_generation, self.revoked_order)
 
     def record_fence(self, generation: int) -> None:
         """Start to store `generation`. It goes in the WAL, which works on a full disk."""
         self.fenced_generation = max(self.fenced_generation, generation)
         self._writer_wakeup.notify()
 
+    def record_revocation(self, order: ConfigurationOrder) -> None:
+        """Start to store `order`, as a part of the fence."""
+        self.revoked_order = max(self.revoked_order, order)
+        self._writer_wakeup.notify()
+
+    def get_durable_revocation(self) -> ConfigurationOrder:
+        return self._wal.revoked_order
+
     def is_fence_durable(self) -> bool:
-        return self._wal.fenced_generation == self.fenced_generation
+        stored = (self._wal.fenced_generation, self._wal.revoked_order)
+        return stored == (self.fenced_generation, self.revoked_order)
 
     async def wait_until_fence_durable(self) -> None:
         while not self.is_fence_durable():
@@ -182,7 +193,7 @@ class LocalLog:
                 if written.index > self.durable.index and self.contains(written):
                     self.durable = written
                     self.commit_through(self._commit_index)
-                    self.on_durable()
+                self.on_durable()
 
     def _is_checkpoint_due(self) -> bool:
         return (

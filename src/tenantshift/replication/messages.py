@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.membership import ReplicaConfiguration
+from tenantshift.protocol.membership import ConfigurationOrder, ReplicaConfiguration
 from tenantshift.protocol.network import Request
 from tenantshift.protocol.types import LogPosition
 from tenantshift.replication.interfaces import Peer
@@ -28,12 +28,21 @@ class Envelope(Struct, frozen=True, array_like=True, gc=False):
     incarnation: int
 
 
+class AutonomyNotice(Struct, frozen=True, array_like=True, gc=False):
+    """See `autonomy.py`."""
+
+    sequence: int  # orders the notices of one generation
+    revoked_order: ConfigurationOrder
+    granted: ReplicaConfiguration | None  # the primary's, while the members are autonomous
+
+
 class PrimaryState(Struct, frozen=True, array_like=True, gc=False):
     envelope: Envelope
     generation: int
     recipient_boot_id: int  # proves that the request was sent after the recipient's last start
     end: LogPosition
     committed: LogPosition
+    autonomy: AutonomyNotice
     is_stalled: bool  # the primary cannot commit, and a standby should replace it
     is_idle: bool = False  # the next request may come `IDLE_DELAY_SECONDS` later than usual
 
@@ -45,6 +54,7 @@ class StandbyState(Struct, frozen=True, array_like=True, gc=False):
     applied: LogPosition
     sync_state: SyncState
     file_state: FileState
+    revoked_order: ConfigurationOrder  # as stored on its disk
 
     @property
     def is_complete(self) -> bool:
@@ -81,6 +91,9 @@ class LogSummary(Struct, frozen=True):
     is_caught_up: bool
     required_end: LogPosition | None
     """No entry that the member acknowledged and then lost is after this. None if unknown."""
+    revoked_order: ConfigurationOrder
+    is_autonomous: bool
+    boot_id: int
 
 
 class FenceMember(Request[LogSummary | None], frozen=True):
@@ -88,6 +101,7 @@ class FenceMember(Request[LogSummary | None], frozen=True):
 
     envelope: Envelope
     generation: int
+    revoked_order: ConfigurationOrder
 
 
 class ProbeReply(Struct, frozen=True):
@@ -97,6 +111,7 @@ class ProbeReply(Struct, frozen=True):
     is_complete: bool  # it is ready, and holds the files of every copy
     log: LogSummary
     fenced_generation: int
+    addresses: dict[str, str]  # of the members, for one that cannot reach an orchestrator
 
 
 class ProbeMember(Request[ProbeReply], frozen=True):

@@ -16,11 +16,12 @@ from tenantshift.protocol.errors import (
 )
 from tenantshift.protocol.types import LogPosition
 from tenantshift.replication import rules
+from tenantshift.replication.autonomy import AutonomyStage
 from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.in_sync import InSyncTracker
 from tenantshift.replication.interfaces import StateMachine
 from tenantshift.replication.local_log import LocalLog
-from tenantshift.replication.messages import IDLE_DELAY_SECONDS, StandbyState
+from tenantshift.replication.messages import IDLE_DELAY_SECONDS, AutonomyNotice, StandbyState
 from tenantshift.replication.standby_link import TICK_SECONDS, StandbyLink
 from tenantshift.replication.wal_format import RECORD_OVERHEAD_BYTES, LogEntry
 
@@ -158,6 +159,9 @@ class LogPrimary:
             is_stuck |= any(link.is_healthy() for link in self.in_sync.required_links)
         return is_stuck or self._log.checkpoint_problem is not None
 
+    def build_autonomy_notice(self) -> AutonomyNotice:
+        return self.in_sync.autonomy.build_notice()
+
     def observe_standby(self, state: StandbyState) -> None:
         if state.generation > self.generation_record.generation:
             self._on_newer_generation(state.generation)
@@ -167,6 +171,8 @@ class LogPrimary:
     def observe_progress(self) -> None:
         """Complete the commit and the reads that no longer wait for any member."""
         log, links = self._log, self.in_sync.required_links
+        if self.in_sync.autonomy.stage is AutonomyStage.ANNOUNCED:
+            self.in_sync.review_autonomy()
         if self._blocked_ticks and not self.in_sync.is_blocked():
             self._blocked_ticks = 0
         if self._in_flight is not None:

@@ -52,8 +52,11 @@ class Replica:
             configuration=assignment.configuration,
             network=environment.network,
             call_orchestrator=control_plane.call,
+            is_control_plane_reachable=control_plane.is_reachable,
             on_configuration=self._observe_configuration,
+            on_revocation=self._store_revocation,
         )
+        control_plane.on_reachability_change = self._observe_reachability
         self._boot_id = environment.random.randrange(1, 1 << 63)
         self._report_change = control_plane.report_change
         self._primary: LogPrimary | None = None
@@ -63,6 +66,7 @@ class Replica:
     def attach(self, log: LocalLog, state_machine: StateMachine, dispatcher: Dispatcher) -> None:
         self._log = log
         self._state_machine = state_machine
+        self.group.revoked_order = log.revoked_order
         self._standby = Standby(
             self.group, log, state_machine, self._boot_id, self._step_down, self._report_change
         )
@@ -150,7 +154,10 @@ class Replica:
         self._log.record_fence(generation)
         suspects = tuple(self._election.suspects)  # A stalled primary probes once it is fenced.
         self._is_validating_promotion = True
-        is_valid = await validate_promotion(self.group, standby.summarize_log(), suspects)
+        is_self_promoted = configuration == self._election.self_promotion
+        is_valid = await validate_promotion(
+            self.group, standby.summarize_log(), suspects, is_self_promoted=is_self_promoted
+        )
         self._is_validating_promotion = False
         if not is_valid:
             logger.info("promotion_declined", generation=generation, log_end=str(self._log.end))
@@ -159,6 +166,7 @@ class Replica:
             return
         logger.info("promoted", generation=generation, unresponsive=self._election.suspects)
         standby.apply_event(SyncEvent.LOG_MATCHED)
+        self.group.is_autonomous = is_self_promoted
         self._primary = LogPrimary(
             self.group,
             self._log,
@@ -221,6 +229,14 @@ class Replica:
             self._step_down()
         self._wakeup.notify()
 
+    def _store_revocation(self) -> None:
+        self._log.record_revocation(self.group.revoked_order)
+        self._wakeup.notify()
+
+    def _observe_reachability(self) -> None:
+        if self._primary is not None:
+            self._primary.in_sync.review_autonomy()
+
     async def _identify_primary(self, request: ProbePrimary) -> tuple[int, int]:
         if request.server != self.group.server:
             raise NotPrimaryError(f"{self.group.own.name} is no member of server {request.server}")
@@ -253,4 +269,5 @@ class Replica:
             is_complete=self._standby.is_complete(),
             log=self._standby.summarize_log(),
             fenced_generation=self._log.fenced_generation,
+            addresses=self.group.addresses,
         )

@@ -7,7 +7,11 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from tenantshift.protocol.membership import AssignmentReply, ReplicaConfiguration
+from tenantshift.protocol.membership import (
+    AssignmentReply,
+    ConfigurationOrder,
+    ReplicaConfiguration,
+)
 from tenantshift.protocol.types import LogPosition
 from tenantshift.replication.messages import LogSummary
 
@@ -20,6 +24,60 @@ def count_majority(member_count: int) -> int:
 def may_be_stale(configuration: ReplicaConfiguration, catalog_boot_id: str | None) -> bool:
     """Return whether the catalog may have forgotten a promotion or a change of `in_sync`."""
     return configuration.may_be_stale or configuration.boot_id != catalog_boot_id
+
+
+def apply_revocation(
+    configuration: ReplicaConfiguration, revoked_order: ConfigurationOrder
+) -> ReplicaConfiguration:
+    """Mark `configuration` as stale if the members may since have acted without the catalog."""
+    is_revoked = configuration.confirmed_order < revoked_order
+    return replace(configuration, may_be_stale=True) if is_revoked else configuration
+
+
+def build_revocation(current: ReplicaConfiguration) -> ReplicaConfiguration:
+    """Return a configuration that orders after a pending proposal, which may be a confirmation."""
+    return replace(current, version=current.version + 2, may_be_stale=True)
+
+
+def can_grant_autonomy(
+    stored_orders: Iterable[ConfigurationOrder], order: ConfigurationOrder
+) -> bool:
+    """Return whether every member has stored the revocation.
+
+    Any majority then includes a member that knows of it, even after one disk is lost.
+    """
+    return min(stored_orders) >= order
+
+
+def can_lead_without_catalog(logs: Collection[LogSummary], member_count: int) -> bool:
+    """Return whether the members of `logs` may elect a primary among themselves.
+
+    One must have followed a primary since its start. Only the catalog can tell whether all disks
+    are old, or belong to a server that was declared lost.
+    """
+    is_revoked = len(logs) == member_count or has_autonomous_quorum(logs, member_count)
+    return is_revoked and any(log.is_caught_up for log in logs)
+
+
+def has_autonomous_quorum(logs: Collection[LogSummary], member_count: int) -> bool:
+    return has_quorum(sum(log.is_autonomous for log in logs), member_count)
+
+
+def is_revocation_complete(
+    fenced: Mapping[str, LogSummary], later: Mapping[str, LogSummary]
+) -> bool:
+    """Return whether all `fenced` members held the revocation at one moment.
+
+    A member that restarted before the last one was fenced may have lost it, and committed since.
+    """
+    return all(name in later and later[name].boot_id == fenced[name].boot_id for name in fenced)
+
+
+def is_restart_generation_valid(
+    trusted_order: ConfigurationOrder | None, revoked_order: ConfigurationOrder
+) -> bool:
+    """Return whether a restarted member may still rely on the generation that the catalog gave."""
+    return trusted_order is None or trusted_order >= revoked_order
 
 
 def get_commit_index(durable_indexes: Iterable[int], generation_record_index: int) -> int:
@@ -176,9 +234,12 @@ def apply_in_sync_proposal(
     """Return the configuration after a primary's proposal, which may have been delayed."""
     if current != expected:
         return current
-    if confirmed_boot_id is not None:
-        current = replace(current, may_be_stale=False, boot_id=confirmed_boot_id)
-    return replace(current, version=current.version + 1, in_sync=in_sync)
+    changed = replace(current, version=current.version + 1, in_sync=in_sync)
+    if confirmed_boot_id is None:
+        return changed
+    return replace(
+        changed, may_be_stale=False, boot_id=confirmed_boot_id, confirmed_order=changed.order
+    )
 
 
 def apply_promotion(
@@ -186,7 +247,7 @@ def apply_promotion(
     members: Sequence[str],
     member: str,
     log_end: LogPosition,
-    catalog_boot_id: str,
+    catalog_boot_id: str | None,
 ) -> ReplicaConfiguration:
     """Return the configuration in which `member` is the primary.
 
@@ -203,4 +264,5 @@ def apply_promotion(
         primary_log_end=log_end,
         may_be_stale=may_be_stale(current, catalog_boot_id),
         boot_id=catalog_boot_id,
+        confirmed_order=current.confirmed_order,
     )

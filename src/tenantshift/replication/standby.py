@@ -7,6 +7,7 @@ from collections.abc import Callable
 import structlog
 
 from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.membership import ConfigurationOrder
 from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition
 from tenantshift.replication import rules
 from tenantshift.replication.group import ReplicaGroup
@@ -48,6 +49,8 @@ class Standby:
         self.primary: Peer | None = None
         self.state = SyncState.CATCHING_UP
         self.required_end: LogPosition | None = None  # see `LogSummary`
+        self.trusted_order: ConfigurationOrder | None = None
+        """The catalog's confirmation on which `generation` relies, until the member catches up."""
         self.last_contact_time = -math.inf  # plus `IDLE_DELAY_SECONDS` if the primary is idle
         self._installation: asyncio.Task[None] | None = None
         self._group = group
@@ -57,6 +60,7 @@ class Standby:
         self._on_fenced = on_fenced
         self._on_ready = on_ready
         self._catch_up_target: PrimaryState | None = None  # from the generation's first request
+        self._notice_key = (0, 0)  # the generation and sequence of the latest `AutonomyNotice`
         self._progress = asyncio.Event()
         self._snapshot_key = (0, 0)
         self._snapshot = bytearray()
@@ -80,7 +84,7 @@ class Standby:
         if self.state is SyncState.INSTALLING_SNAPSHOT:
             self._catch_up_target = None
         elif self.state is SyncState.APPLYING:
-            self.required_end = EMPTY_LOG_POSITION
+            self.required_end, self.trusted_order = EMPTY_LOG_POSITION, None
         elif self.state is SyncState.REPAIRING:
             self._state_machine.notify_caught_up()
         elif self.state is SyncState.READY:
@@ -106,7 +110,20 @@ class Standby:
         return self.state is SyncState.REPAIRING and is_current
 
     def summarize_log(self) -> LogSummary:
-        return LogSummary(self._log.end, self.state.is_caught_up, self.required_end)
+        return LogSummary(
+            self._log.end,
+            self.state.is_caught_up,
+            self.required_end,
+            self._group.revoked_order,
+            self._group.is_autonomous,
+            self._boot_id,
+        )
+
+    def has_generation_bound(self) -> bool:
+        """Return whether `generation` covers every generation that this member has followed."""
+        return self.generation is not None and rules.is_restart_generation_valid(
+            self.trusted_order, self._group.revoked_order
+        )
 
     def limit_required_end(self, newest_end: LogPosition) -> None:
         """Stop requiring an entry after `newest_end`, the greatest log end of all members."""
@@ -128,7 +145,7 @@ class Standby:
         log.discard_through(log.applied.index)
         if self.is_ready or target is None or not log.contains(target.end):
             return
-        if log.durable.index >= target.end.index:
+        if log.durable.index >= target.end.index and log.is_fence_durable():
             self.apply_event(SyncEvent.LOG_MATCHED)
         # Until its generation record commits, a primary does not know what is committed.
         is_current = log.applied.generation == target.generation
@@ -178,6 +195,7 @@ class Standby:
             raise UnavailableError(f"generation={request.generation} is older than {generation}")
         self.raise_generation(rules.get_fenced_generation(generation, request.generation))
         self._log.record_fence(request.generation)
+        self._group.observe_revocation(request.revoked_order)
         self.last_contact_time = asyncio.get_running_loop().time()
         try:
             await asyncio.wait_for(self._log.wait_until_fence_durable(), FENCE_SYNC_WAIT_SECONDS)
@@ -212,7 +230,11 @@ class Standby:
         """Return whether the request is current. Otherwise the reply tells the sender why not."""
         if primary.generation < self._get_generation(primary.envelope):
             return False
+        self._group.observe_revocation(primary.autonomy.revoked_order)
+        if not self.has_generation_bound():
+            raise UnavailableError(f"{self._group.own.name} has not heard from all other members")
         self.raise_generation(primary.generation)
+        self._observe_autonomy(primary)
         self.primary = primary.envelope.sender
         if not (primary.is_stalled and self.is_complete()):
             delay_seconds = IDLE_DELAY_SECONDS if primary.is_idle else 0.0
@@ -227,6 +249,15 @@ class Standby:
             self.observe_progress()
         return True
 
+    def _observe_autonomy(self, primary: PrimaryState) -> None:
+        """A grant from before this member's start may have been withdrawn since."""
+        notice, group = primary.autonomy, self._group
+        if (key := (primary.generation, notice.sequence)) >= self._notice_key:
+            is_current = primary.recipient_boot_id == self._boot_id
+            self._notice_key, group.is_autonomous = key, is_current and notice.granted is not None
+            if notice.granted is not None:
+                group.observe_configuration(notice.granted)
+
     def _build_state(self, envelope: Envelope) -> StandbyState:
         return StandbyState(
             self._boot_id,
@@ -235,4 +266,5 @@ class Standby:
             self._log.applied,
             self.state,
             self.get_file_state(),
+            self._log.get_durable_revocation(),
         )

@@ -17,6 +17,7 @@ from tenantshift.replication.interfaces import Peer, StateMachine
 from tenantshift.replication.local_log import LocalLog
 from tenantshift.replication.messages import (
     AppendEntries,
+    AutonomyNotice,
     ConfirmGeneration,
     InstallSnapshot,
     LogMismatchError,
@@ -65,6 +66,8 @@ class LinkOwner(Protocol):
 
     def is_stalled(self) -> bool: ...
 
+    def build_autonomy_notice(self) -> AutonomyNotice: ...
+
     def observe_standby(self, state: StandbyState) -> None: ...
 
 
@@ -85,6 +88,7 @@ class StandbyLink:
         self.acknowledged_index = 0  # the part of that which it held while caught up
         self.confirmed_read_count = 0
         self.confirmed_boot_id: str | None = None  # of the catalog
+        self.confirmed_notice_sequence = -1
         self.entries_wakeup = Wakeup()
         self.confirmation_wakeup = Wakeup()
         self._owner = owner
@@ -174,7 +178,12 @@ class StandbyLink:
                 self._is_unreachable = isinstance(error, UnreachableError)
             if self.confirmed_read_count < read_count:
                 await asyncio.sleep(RETRY_SECONDS)
-            await self.confirmation_wakeup.wait()
+            timeout_seconds = RETRY_SECONDS if self._is_storing_revocation(primary) else None
+            await self.confirmation_wakeup.wait(timeout_seconds)
+
+    def _is_storing_revocation(self, primary: PrimaryState) -> bool:
+        order = primary.autonomy.revoked_order
+        return self.is_healthy() and self.state is not None and self.state.revoked_order < order
 
     async def _send_entries(self) -> None:
         """Keep the standby's log equal to the primary's."""
@@ -232,6 +241,7 @@ class StandbyLink:
             self._get_boot_id(),
             self._log.end,
             self._log.applied,
+            self._owner.build_autonomy_notice(),
             self._owner.is_stalled(),
             self._owner.is_idle,
         )
@@ -250,6 +260,7 @@ class StandbyLink:
         if state.generation == primary.generation:
             self._confirmed_change_count = max(self._confirmed_change_count, change_count)
             self.confirmed_boot_id = catalog_boot_id
+            self.confirmed_notice_sequence = primary.autonomy.sequence
             self._record_progress(state)
             if state.sync_state.is_caught_up and state.applied.index >= primary.committed.index:
                 self.confirmed_read_count = max(self.confirmed_read_count, read_count)

@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable
 
 from msgspec import Struct
 
+from tenantshift.protocol.membership import EMPTY_ORDER
 from tenantshift.protocol.types import LogPosition
 from tenantshift.replication import wal_format
 from tenantshift.replication.wal_format import HEADER_BYTES, Block, Frame, LogEntry, WalHeader
@@ -57,6 +58,7 @@ class WriteAheadLog:
     ) -> None:
         self.size_bytes = header.size_bytes
         self.fenced_generation = 0  # of the last durable frame
+        self.revoked_order = EMPTY_ORDER  # likewise
         self._write_durably = write_durably
         self._write_duplicate = write_duplicate
         self._marker = header.marker
@@ -82,6 +84,7 @@ class WriteAheadLog:
         if not frames:
             return []
         self.fenced_generation = frames[-1].fenced_generation
+        self.revoked_order = frames[-1].revoked_order
         entries = [LogEntry(frames[0].previous, [])]
         for frame in frames:
             del entries[frame.previous.index - frames[0].previous.index + 1 :]
@@ -153,7 +156,7 @@ class WriteAheadLog:
         self._sequence += 1
         self._extents.append(_Extent(offset, offset + len(data), frame.previous.index))
         await self._write_durably(offset, data)
-        self.fenced_generation = frame.fenced_generation
+        self.fenced_generation, self.revoked_order = frame.fenced_generation, frame.revoked_order
         return True
 
     def _list_free_ranges(self) -> list[_Range]:

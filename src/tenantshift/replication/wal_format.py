@@ -12,10 +12,11 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from tenantshift.protocol.errors import UnsupportedVersionError
+from tenantshift.protocol.membership import EMPTY_ORDER, ConfigurationOrder
 from tenantshift.protocol.types import LogPosition
 
 FORMAT_VERSION = 2
-"""Version 2 added duplicate frames and LSN steps, both of which a reader of version 1 ignores."""
+"""Version 2 added duplicate frames, LSN steps and revocations. A reader of version 1 skips them."""
 
 OLDEST_FORMAT_VERSION = 1
 HEADER_BYTES = 4096
@@ -55,6 +56,7 @@ class Frame(msgspec.Struct, frozen=True, array_like=True, gc=False):
     previous: LogPosition
     entries: list[LogEntry]
     fenced_generation: int = 0  # of the last promotion that the writer took part in
+    revoked_order: ConfigurationOrder = EMPTY_ORDER  # see `autonomy.py`
 
 
 class Block(NamedTuple):

@@ -191,8 +191,11 @@ class Server:
             self.configuration = rules.apply_in_sync_proposal(
                 self.configuration, expected, request.in_sync, request.confirmed_boot_id
             )
-        elif expected == self.configuration and self.is_candidate(request.member):
-            self.promote(request.member, request.log_end)
+        elif expected == self.configuration:
+            revoked = rules.apply_revocation(expected, request.revoked_order)
+            if revoked.may_be_stale or self.is_candidate(request.member):
+                self.configuration = revoked
+                self.promote(request.member, request.log_end)
         return self.build_reply()
 
     def _observe_reply(self, _, request, outcome):
@@ -237,8 +240,11 @@ class Server:
             self.loop.failures.append(SafetyViolationError(f"logs diverge at record {index}"))
 
     def get_roles(self):
-        """Return the members, the primary first."""
-        return sorted(self.members, key=lambda member: member.name != self.configuration.primary)
+        """Return the members, the primary first. The catalog may not know of a self-promotion."""
+        known = [member.replica.group.configuration for member in self.members if member.replica]
+        self_promotions = [item for item in known if item.boot_id is None]
+        newest = max([self.configuration, *self_promotions], key=lambda item: item.generation)
+        return sorted(self.members, key=lambda member: member.name != newest.primary)
 
     def disconnect(self, name, others):
         for other in others:

@@ -116,6 +116,31 @@ class CatalogFaultInjector(FaultInjector):
         self.server.observe_request = pause_member
 
 
+class OutageFaultInjector(CatalogFaultInjector):
+    """Also cuts the catalog off for long enough that the members become autonomous."""
+
+    def __init__(self, server):
+        super().__init__(server)
+        self.is_catalog_isolated = False
+
+    def inject_fault(self):
+        if self.random.random() < 0.15:
+            self.is_catalog_isolated = self.random.random() < 0.7
+            self.stop_faults()
+        elif self.random.random() < 0.7:
+            super().inject_fault()
+        if self.is_catalog_isolated:
+            self.server.disconnect(CATALOG, self.server.names)
+
+    def _inject_outage_of_minority(self, member):
+        self.is_catalog_isolated = False
+        self.server.network.blocked_links.clear()
+        self.server.disconnect(CATALOG, set(self.server.names) - {member.name})
+
+
+INJECTOR_TYPES = [FaultInjector, CatalogFaultInjector, OutageFaultInjector]
+
+
 async def send_requests(server, member):
     while True:
         await asyncio.sleep(server.random.expovariate(20))
@@ -139,7 +164,7 @@ async def run_fault_schedule(injector_type, server):
     assert not any(client.done() for client in clients)
 
 
-@pytest.mark.parametrize("injector_type", [FaultInjector, CatalogFaultInjector])
+@pytest.mark.parametrize("injector_type", INJECTOR_TYPES)
 @pytest.mark.parametrize("member_count", [1, 2, 3, 4, 5])
 @pytest.mark.parametrize("seed", range(30))
 def test_log_stays_linearizable_and_recovers(seed, member_count, injector_type):
@@ -147,7 +172,7 @@ def test_log_stays_linearizable_and_recovers(seed, member_count, injector_type):
 
 
 @pytest.mark.extended
-@pytest.mark.parametrize("injector_type", [FaultInjector, CatalogFaultInjector])
+@pytest.mark.parametrize("injector_type", INJECTOR_TYPES)
 @pytest.mark.parametrize("first_seed", range(0, 10_000, 100))
 def test_many_fault_schedules(first_seed, injector_type):
     for seed in range(first_seed, first_seed + 100):
