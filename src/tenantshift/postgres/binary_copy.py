@@ -49,28 +49,39 @@ def format_copy_out(query: str) -> str:
     return f"COPY ({query}) TO STDOUT (FORMAT binary)"
 
 
-def _build_chunk(rows: list[memoryview]) -> RowChunk:
-    hash_sum = sum(map(xxh3_64_intdigest, rows)) % 2**64
-    return RowChunk(b"".join(rows), RowDigest(len(rows), hash_sum))
-
-
-async def read_chunks(session: Session, *statements: str) -> AsyncIterator[RowChunk]:
-    """Run `statements` in one round trip, and yield the rows of those that are a binary COPY."""
+async def _read_rows(session: Session, *statements: str) -> AsyncIterator[list[memoryview]]:
     await session.start_copy(*statements)
-    rows: list[memoryview] = []
-    size_bytes, is_first = 0, True
+    is_first = True
     while messages := await session.read_copy_messages():
         if is_first:
             messages[0] = messages[0][len(_HEADER) :]
         if is_first := messages[-1] == _TRAILER:
             messages.pop()
-        rows += messages
-        size_bytes += sum(map(len, messages))
-        if size_bytes >= COPY_CHUNK_BYTES:
-            yield _build_chunk(rows)
-            rows, size_bytes = [], 0
-    if rows:
-        yield _build_chunk(rows)
+        yield messages
+
+
+def _hash_rows(rows: list[memoryview]) -> RowDigest:
+    return RowDigest(len(rows), sum(map(xxh3_64_intdigest, rows)) % 2**64)
+
+
+async def read_chunks(session: Session, *statements: str) -> AsyncIterator[RowChunk]:
+    """Run `statements` in one round trip, and yield the rows of those that are a binary COPY."""
+    data, digest = b"", RowDigest()
+    async for rows in _read_rows(session, *statements):
+        data, digest = b"".join([data, *rows]), digest.combine(_hash_rows(rows))
+        if len(data) >= COPY_CHUNK_BYTES:
+            yield RowChunk(data, digest)
+            data, digest = b"", RowDigest()
+    if data:
+        yield RowChunk(data, digest)
+
+
+async def hash_copy(session: Session, statement: str) -> RowDigest:
+    """Like `read_chunks`, but return only the digest of all rows."""
+    digest = RowDigest()
+    async for rows in _read_rows(session, statement):
+        digest = digest.combine(_hash_rows(rows))
+    return digest
 
 
 async def hash_chunks(chunks: AsyncIterator[RowChunk]) -> RowDigest:

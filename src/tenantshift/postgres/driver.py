@@ -24,11 +24,12 @@ from tenantshift.postgres.lifecycle import DatabaseLifecycle, build_rename_effec
 from tenantshift.postgres.session import SqlError
 from tenantshift.postgres.standbys import StandbyMonitor
 from tenantshift.postgres.transfer.export import Export, ExportContext
+from tenantshift.postgres.transfer.import_pacer import ImportPacer
 from tenantshift.postgres.transfer.imports import Import, ImportContext, build_interruption_error
 from tenantshift.postgres.transfer.messages import ApplyBatch
 from tenantshift.postgres.transfer.pacing import CopyPacer
 from tenantshift.postgres.transfer.templates import TemplateCache
-from tenantshift.postgres.usage import UsageTracker
+from tenantshift.postgres.usage import MIN_TRAFFIC_RATE, UsageTracker
 from tenantshift.protocol.commands import CopyEntry, DiskScan, FreezePoint
 from tenantshift.protocol.errors import (
     StaleEpochError,
@@ -79,6 +80,7 @@ class PostgresDriver:
             self.templates,
             self.lifecycle.roles.provide_roles,
             service.extend_reservation,
+            ImportPacer(server, lambda: self.usage.request_rate >= MIN_TRAFFIC_RATE),
         )
         self._exports: dict[CopyId, Export] = {}  # by the target's copy
         self._imports: dict[CopyId, Import] = {}

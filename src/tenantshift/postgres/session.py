@@ -102,7 +102,8 @@ class Session:
             raise SessionLostError(f"cannot connect to PostgreSQL: {cause}") from None
         session = cls(connection)
         try:
-            if session.major_version >= 17:  # An older server would reject it as a start-up option.
+            # An older server would reject it as a start-up option. A physical walsender has no SQL.
+            if session.major_version >= 17 and parameters.get("replication") != "true":
                 await session.execute("SET transaction_timeout = 0")
         except BaseException:
             session.close()
@@ -206,22 +207,34 @@ class Session:
     async def read_copy_messages(self) -> list[memoryview]:
         """Return at least one message, all of one statement, or none after the last statement."""
         messages: list[memoryview] = []
-        size_bytes, get_copy_data = 0, self._pgconn.get_copy_data
         await asyncio.sleep(0)  # A fast server would otherwise starve the other tasks.
         with self._run_operation():
-            while size_bytes < COPY_CHUNK_BYTES and not self._is_copy_finished:
-                length, message = get_copy_data(1)
-                if length > 0:
-                    messages.append(message)
-                    size_bytes += length
-                    continue
-                if length < 0:
+            while not messages and not self._is_copy_finished:
+                if self._take_copy_messages(messages):
                     await self._skip_to_copy()
-                if messages:
-                    break
-                if length == 0:
+                elif not messages:
                     await receive_input(self._connection)
         return messages
+
+    def _take_copy_messages(self, messages: list[memoryview]) -> bool:
+        """Append the messages that have arrived. Return whether their statement has ended.
+
+        libpq reads 16 KiB at a time, and waiting for the socket costs as much as 50 rows.
+        """
+        get_copy_data, append = self._pgconn.get_copy_data, messages.append
+        size_bytes, previous_size_bytes = 0, -1
+        while previous_size_bytes < size_bytes < COPY_CHUNK_BYTES:
+            previous_size_bytes = size_bytes
+            length, message = get_copy_data(1)
+            while length > 0:
+                append(message)
+                size_bytes += length
+                length, message = get_copy_data(1)
+            if length < 0:
+                return True
+            if previous_size_bytes < size_bytes < COPY_CHUNK_BYTES:
+                self._pgconn.consume_input()
+        return False
 
     def send_copy_message(self, message: bytes) -> None:
         with self._run_operation():

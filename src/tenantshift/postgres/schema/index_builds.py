@@ -41,6 +41,10 @@ WHERE c.oid = indexrelid AND relkind = 'i' AND c.oid >= 16384 AND relpersistence
 RETURNING indrelid)
 UPDATE pg_class SET relchecks = relchecks WHERE oid IN (TABLE suspended) RETURNING oid
 """
+_INDEPENDENT_INDEXES_QUERY = f"""
+SELECT indexrelid::regclass::text FROM pg_index
+WHERE indrelid = %s::regclass AND NOT indisready AND {IS_INDEPENDENT_OF_BUILD_TIME}
+"""
 _INTERPRETED_FUNCTIONS = """
 SELECT p.oid FROM pg_proc p JOIN pg_language l ON l.oid = prolang
 WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal')
@@ -103,6 +107,11 @@ class IndexBuilder:
         selected_tables = None if tables is None else list(tables)
         if await admin_session.fetch_rows(_SUSPEND_STATEMENT, selected_tables, list(large_tables)):
             self.has_suspended_indexes = True
+
+    async def list_independent_builds(self, admin_session: Session, table: str) -> list[str]:
+        """Return a statement for each suspended index that needs only the rows of `table`."""
+        rows = await admin_session.fetch_rows(_INDEPENDENT_INDEXES_QUERY, table)
+        return [f"REINDEX INDEX {name}" for (name,) in rows]
 
     async def build_indexes(
         self,

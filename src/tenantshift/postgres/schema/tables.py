@@ -85,28 +85,33 @@ routed AS (
 """
 
 _KEYS = f"""
+equality_operators AS MATERIALIZED (
+    SELECT oc.oid AS opclass, format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname) AS call
+    FROM pg_opclass oc JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy)
+                                     = (opcfamily, opcintype, opcintype, 3)
+    JOIN pg_operator o ON o.oid = amopopr JOIN pg_proc p ON p.oid = oprcode
+    WHERE prolang IN {COMPILED_LANGUAGES}),
+key_columns AS MATERIALIZED (
+    SELECT pg_index.*, relreplident, part.*
+    FROM pg_index JOIN pg_class c ON c.oid = indrelid,
+        unnest(indkey::int2[], indclass::oid[], indcollation::oid[])
+        part(attnum, opclass, collation_id)
+    WHERE {_STORED_RELATIONS} AND indisunique AND NOT indisexclusion AND indisvalid
+        AND indpred IS NULL),
 unique_keys AS (
     SELECT indrelid AS oid, indexrelid, indisprimary, indimmediate AND CASE relreplident
             WHEN 'i' THEN indisreplident WHEN 'd' THEN indisprimary ELSE relreplident = 'f' END
         AS is_logged,
         json_agg(json_build_array(
-            quoted_name, type_name,
-            format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname),
-            coalesce('COLLATE ' || nullif(indcollation[position], 0)::regcollation::text, '')))
-        AS items
-    FROM pg_index JOIN pg_class c ON c.oid = indrelid
-    CROSS JOIN generate_series(0, indnkeyatts - 1) position
-    JOIN attributes ON attrelid = indrelid AND attnum = indkey[position]
+            quoted_name, type_name, call,
+            coalesce('COLLATE ' || nullif(collation_id, 0)::regcollation::text, ''))) AS items
+    FROM key_columns JOIN equality_operators USING (opclass)
+    JOIN attributes ON (attrelid, attributes.attnum) = (indrelid, key_columns.attnum)
     JOIN type_forms USING (type_id)
-    JOIN pg_opclass oc ON oc.oid = indclass[position]
-    JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy)
-                  = (opcfamily, opcintype, opcintype, 3)
-    JOIN pg_operator o ON o.oid = amopopr JOIN pg_proc p ON p.oid = oprcode
-    WHERE indisunique AND NOT indisexclusion AND indisvalid AND indpred IS NULL
-        AND attnotnull AND has_exact_text AND prolang IN {COMPILED_LANGUAGES}
+    WHERE attnotnull AND has_exact_text
         AND (indrelid NOT IN (SELECT oid FROM routed) OR pg_partition_root(indrelid) IN (
             SELECT indrelid FROM pg_index root
-            WHERE root.indexrelid = pg_partition_root(pg_index.indexrelid)))
+            WHERE root.indexrelid = pg_partition_root(key_columns.indexrelid)))
         AND (indisprimary OR indrelid NOT IN (
             SELECT conrelid FROM pg_constraint WHERE contype = 'n' AND NOT convalidated))
     GROUP BY 1, 2, 3, 4, indnkeyatts HAVING count(*) = indnkeyatts),

@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass, field
 
-from tenantshift.concurrency.tasks import cancel_tasks, gather_all, map_concurrently
+from tenantshift.concurrency.tasks import cancel_tasks, gather_all
 from tenantshift.postgres.databases import DatabaseNames, format_database_name
 from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.schema.definition import SchemaDefinition
@@ -19,6 +20,9 @@ from tenantshift.postgres.schema.tablespaces import provide_tablespace
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session, SessionLostError, SqlError
 from tenantshift.postgres.transfer import messages
+from tenantshift.postgres.transfer.import_pacer import ImportPacer
+from tenantshift.postgres.transfer.parallel_steps import ParallelSteps
+from tenantshift.postgres.transfer.sender import check_result
 from tenantshift.postgres.transfer.templates import SKIP_WAL_ZEROING, TemplateCache
 from tenantshift.postgres.transfer.writer import TargetWriter
 from tenantshift.postgres.usage import UsageTracker
@@ -56,6 +60,7 @@ class ImportContext:
     templates: TemplateCache
     provide_roles: Callable[[list[Role]], Awaitable[None]]
     extend_reservation: Callable[[CopyId, Footprint], Awaitable[None]]
+    pacer: ImportPacer
     loading_copies: set[CopyId] = field(default_factory=set)  # these share `SHARED_SESSION_COUNT`
 
 
@@ -91,6 +96,7 @@ class Import:
         self._sequence = 0
         self._batch: asyncio.Task[list[str] | RefusedError] | None = None
         self._sessions: list[Session] = []
+        self._parallel = ParallelSteps([], None)
         self._partial_data = b""
         self._early_steps: list[messages.Step] | None = []  # None once the schema is confirmed
         self._has_early_error = False
@@ -120,6 +126,7 @@ class Import:
     async def close(self) -> None:
         if self._batch:
             await cancel_tasks(self._batch)
+        await self._parallel.close()
         self._close_sessions()
 
     def _close_sessions(self, kept_count: int = 0) -> None:
@@ -138,9 +145,11 @@ class Import:
                 if is_parallel and self._early_steps is not None:
                     self._early_steps += await self._try_early_steps(list(adjacent))
                 elif is_parallel:
-                    results += await self._run_parallel_steps(list(adjacent))
+                    await self._start_parallel_steps(list(adjacent))
                 else:
-                    results += [await self._run_step(step) for step in adjacent]
+                    for step in adjacent:
+                        await self._parallel.finish()
+                        results.append(await self._run_step(step))
         except RefusedError as error:
             return error
         return [result for result in results if result is not None]
@@ -149,30 +158,26 @@ class Import:
         """Load rows into the predicted template's copy. An error may mean a wrong prediction."""
         if self._predicted_template and not self._has_early_error:
             try:
-                await self._run_parallel_steps(steps)
+                await self._start_parallel_steps(steps)
+                await self._parallel.finish()
             except RefusedError:
                 self._has_early_error = True
         return steps
 
-    async def _run_parallel_steps(self, steps: list[messages.Step]) -> list[str | None]:
-        idle_sessions = self._sessions[1:]
-        session_count = len(idle_sessions)
-
-        async def run_step(step: messages.Step) -> str | None:
-            session = idle_sessions.pop()
-            try:
-                return await self._run_step(step, session)
-            finally:
-                idle_sessions.append(session)
-
+    async def _start_parallel_steps(self, steps: list[messages.Step]) -> None:
         with _explain_errors("the tables"):
             await self._writer.prepare_tables(
                 step.table for step in steps if isinstance(step, messages.TableStep)
             )
         loads = [step for step in steps if isinstance(step, messages.LoadRows)]
-        others = [step for step in steps if not isinstance(step, messages.LoadRows)]
-        await map_concurrently(run_step, loads, session_count)
-        return await map_concurrently(run_step, others, session_count)
+        await self._parallel.add_loads([functools.partial(self._run_step, step) for step in loads])
+        for step in steps:
+            if isinstance(step, messages.FinishTable):
+                with _explain_errors(step.subject):
+                    builds = await self._writer.list_index_builds(step.table)
+                tasks: list[messages.Step] = [messages.Execute(step.subject, b) for b in builds]
+                for task in [step, *tasks]:
+                    self._parallel.add_task(functools.partial(self._run_step, task))
 
     async def _run_step(self, step: messages.Step, session: Session | None = None) -> str | None:
         with _explain_errors(step.subject):
@@ -188,7 +193,7 @@ class Import:
                 case messages.AnalyzeTables():
                     self._writer.unanalyzed_names.update(step.table_names)
                 case messages.Execute():
-                    await self._sessions[0].execute(step.statement)
+                    await (session or self._sessions[0]).execute(step.statement)
                 case messages.Evaluate():
                     return str(await self._sessions[0].fetch_value(step.query))
                 case messages.FinishRound():
@@ -205,6 +210,9 @@ class Import:
                 return await writer.delete_rows(table, step.keys)
             case messages.HashRows():
                 return await writer.hash_rows(session, table, step.keys)
+            case messages.FinishTable():
+                digest = await writer.hash_rows(session, table, None)
+                check_result(step.subject, digest, step.expected_digest)
             case messages.LoadRows(is_partial=True):
                 self._partial_data += step.data
             case messages.LoadRows():
@@ -219,6 +227,7 @@ class Import:
         await self._writer.finish_round(self._sessions[1:])
         if is_first_round:
             self._close_sessions(kept_count=2)
+            self._parallel = ParallelSteps(self._sessions[1:], None)  # Later rounds must catch up.
             verification = verify_schema(self._sessions[0], self._schema, self._roles)
             await gather_all([verification, self._extend_reservation()])
 
@@ -228,6 +237,7 @@ class Import:
 
     async def _begin_import(self, step: messages.BeginImport) -> None:
         context, roles = self._context, step.roles.roles
+        context.pacer.start_probing()
         await context.extend_reservation(self._copy, step.footprint)
         await check_preloaded_libraries(context.server, step.properties.collect_settings(roles))
         await refuse_additional_members(context.server, step.roles)
@@ -255,7 +265,7 @@ class Import:
                 await self._context.usage.drop_database(self._database)
             await templates.create_database(self._database, self._first_step, self._roles, schema)
             await self._open_sessions()
-            await self._run_parallel_steps(early_steps)
+            await self._start_parallel_steps(early_steps)
 
     async def _open_sessions(self) -> None:
         """Then give the database its properties, which also blocks other sessions."""
@@ -277,5 +287,9 @@ class Import:
         await apply_properties(context.server, self._database, properties)
         own_pids = [session.pid for session in self._sessions]
         await Fence(context.server, self._database, own_pids).terminate_sessions()
-        self._writer = TargetWriter(context.server, self._database, *self._sessions[:2])
+        self._parallel = ParallelSteps(self._sessions[1:], context.pacer)
+        admin_session, worker_session = self._sessions[:2]
+        self._writer = TargetWriter(
+            context.server, self._database, admin_session, worker_session, context.pacer
+        )
         await self._writer.read_catalogs()

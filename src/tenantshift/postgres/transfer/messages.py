@@ -16,7 +16,7 @@ BATCH_WAIT_SECONDS = 1.0
 class BaseStep(Struct, frozen=True, tag=True):
     """Steps run in order, except that adjacent ones with `is_parallel` use several sessions.
 
-    Of those, every `LoadRows` finishes before any other starts.
+    Those add nothing to the reply, and may outlast it. `FinishTable` waits for earlier loads.
     """
 
     subject: str  # the object that an error message names
@@ -68,7 +68,13 @@ class HashRows(TableStep, frozen=True):
     """Adds the digest of the rows with `keys`, or of all rows, to the reply."""
 
     keys: list[bytes] | None = None
-    is_parallel: bool = False
+
+
+class FinishTable(TableStep, frozen=True):
+    """Follows the last row of a whole table. Verifies it, and starts to build its indexes."""
+
+    expected_digest: str
+    is_parallel: bool = True
 
 
 class LoadStatistics(BaseStep, frozen=True):
@@ -108,6 +114,7 @@ Step = (
     | DeleteRows
     | LoadRows
     | HashRows
+    | FinishTable
     | LoadStatistics
     | AnalyzeTables
     | Execute

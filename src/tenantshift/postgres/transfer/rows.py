@@ -11,9 +11,15 @@ from tenantshift.postgres.binary_copy import RowChunk, RowDigest, hash_chunks
 from tenantshift.postgres.schema.tables import Table
 from tenantshift.postgres.transfer import row_queries
 from tenantshift.postgres.transfer.changes import ChangeSet, LocatorKind, NewRows
-from tenantshift.postgres.transfer.messages import ClearTable, DeleteRows, HashRows, LoadRows
+from tenantshift.postgres.transfer.messages import (
+    ClearTable,
+    DeleteRows,
+    FinishTable,
+    HashRows,
+    LoadRows,
+)
 from tenantshift.postgres.transfer.reader import SourceReader
-from tenantshift.postgres.transfer.sender import BATCH_BYTES, StepSender
+from tenantshift.postgres.transfer.sender import BATCH_BYTES, MAX_EARLY_BYTES, StepSender
 
 
 def _group_by_target(tables: Iterable[Table]) -> Iterable[list[Table]]:
@@ -45,13 +51,20 @@ class RowCopier:
         await self._copy_tables(tables)
 
     async def _copy_tables(self, tables: Sequence[Table]) -> None:
-        digests: dict[str, RowDigest] = defaultdict(RowDigest)
-        for table in tables:
-            digest = await self._send_rows(table, self._reader.read_table(table), is_parallel=True)
-            digests[table.target_name] = digests[table.target_name].combine(digest)
-        for table, *_ in _group_by_target(tables):  # Between loads, these would idle sessions.
-            await self._sender.add_step(HashRows(table.target_name, table, is_parallel=True))
-            self._sender.expect_result(table.target_name, str(digests[table.target_name]))
+        """The largest table comes first, so that its indexes are built while the others load."""
+        steps = []
+        for group in sorted(_group_by_target(tables), key=lambda group: -group[0].size.size_bytes):
+            digest = RowDigest()
+            for table in group:
+                chunks = self._reader.read_table(table)
+                digest = digest.combine(await self._send_rows(table, chunks, is_parallel=True))
+            step = FinishTable(table.target_name, table, str(digest))
+            if table.size.size_bytes > MAX_EARLY_BYTES:
+                await self._sender.add_step(step)
+            else:  # It would have to wait until the schema is confirmed.
+                steps.append(step)
+        for step in steps:
+            await self._sender.add_step(step)
 
     async def verify_tables(self, tables: Sequence[Table]) -> None:
         """Compare all rows, which also detects a change that was never found."""

@@ -30,6 +30,13 @@ MAX_STEP_BYTES = 16 << 20
 REPLY_TIMEOUT_SECONDS = BATCH_WAIT_SECONDS + 4
 
 
+def check_result(subject: str, actual: str, expected: str) -> None:
+    if actual != expected:
+        raise RefusedError(
+            f"{subject} differs on the target: {actual[:200]}, expected {expected[:200]}"
+        )
+
+
 class StepSender:
     """Batches wait in a short queue, so both servers work at the same time."""
 
@@ -132,10 +139,7 @@ class StepSender:
         await self.flush()
         await self._shorten_queue(0)
         for (subject, expected), actual in zip(self._expected, self._results, strict=True):
-            if actual != expected:
-                raise RefusedError(
-                    f"{subject} differs on the target: {actual[:200]}, expected {expected[:200]}"
-                )
+            check_result(subject, actual, expected)
         self._expected.clear()
         self._results.clear()
 

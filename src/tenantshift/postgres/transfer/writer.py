@@ -19,6 +19,7 @@ from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session, SqlError
 from tenantshift.postgres.transfer import row_queries
 from tenantshift.postgres.transfer.adjustments import AdjustedRelation, Adjustment, read_adjustments
+from tenantshift.postgres.transfer.import_pacer import ImportPacer
 from tenantshift.postgres.transfer.large_objects import LARGE_OBJECT_TABLES
 from tenantshift.postgres.transfer.messages import LoadStatistics
 from tenantshift.postgres.transfer.statistics import load_statistics
@@ -79,11 +80,17 @@ class TargetWriter:
     """
 
     def __init__(
-        self, server: PostgresServer, database: str, admin_session: Session, worker_session: Session
+        self,
+        server: PostgresServer,
+        database: str,
+        admin_session: Session,
+        worker_session: Session,
+        pacer: ImportPacer,
     ) -> None:
         self._server = server
         self._database = database
         self._admin = admin_session
+        self._pacer = pacer
         self._confined = ConfinedWriter(worker_session)
         self._builder = IndexBuilder(server, database)
         self._settings: dict[str, str] | None = None
@@ -134,6 +141,8 @@ class TargetWriter:
         tables = [table for table in tables if table.target_name not in self._reloaded_names]
         self._reloaded_names.update(table.target_name for table in tables)
         large_names = [t.name for t in tables if t.size.size_bytes >= MIN_REINDEXED_BYTES]
+        if self.is_first_round and self._pacer.has_traffic():
+            large_names = []  # An index build cannot be paced.
         relations = [relation for t in tables for relation in self._get_relations(t.target_name)]
         if names := [r.name for r in relations if r.has_deferred_index] + large_names:
             await self._builder.suspend_indexes(self._admin, names, large_names)
@@ -211,13 +220,18 @@ class TargetWriter:
             condition = row_queries.build_key_condition(table, keys)
             return await self._hash_where(session, table, condition)
         if not table.routing_parent and (statement := row_queries.build_table_copy(table)):
-            return str(await binary_copy.hash_chunks(binary_copy.read_chunks(session, statement)))
+            return str(await binary_copy.hash_copy(session, statement))
         return await self._hash_where(session, table, ALL_ROWS)
 
     async def _hash_where(self, session: Session, table: Table, condition: str) -> str:
         query = row_queries.build_select(table, _format_source(table), condition)
-        chunks = binary_copy.read_chunks(session, binary_copy.format_copy_out(query))
-        return str(await binary_copy.hash_chunks(chunks))
+        return str(await binary_copy.hash_copy(session, binary_copy.format_copy_out(query)))
+
+    async def list_index_builds(self, table: Table) -> list[str]:
+        """Return the statements that can run as soon as all of `table` is loaded."""
+        if table.size.size_bytes < MIN_REINDEXED_BYTES or table.routing_parent:
+            return []
+        return await self._builder.list_independent_builds(self._admin, table.name)
 
     async def load_statistics(self, step: LoadStatistics) -> None:
         await self.prepare_tables([])
