@@ -9,7 +9,7 @@ from tenantshift.appserver.app_server import AppServer
 from tenantshift.appserver.settings import AppServerSettings
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.router import Router, RowClient
-from tenantshift.runtime.http_server import HttpRequest
+from tenantshift.runtime.http_parser import HttpRequest
 from tenantshift.runtime.process import ProcessContext, run_process
 
 

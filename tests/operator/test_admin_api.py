@@ -1,11 +1,13 @@
 """Tokens, limits, the event log, metrics and the webhook, on a real cluster."""
 
 import contextlib
+import gzip
 import http.client
 import json
 import queue
 import re
 import resource
+import selectors
 import socket
 import threading
 import urllib.error
@@ -13,7 +15,12 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from tenantshift.orchestrator.api.app import MAX_CONNECTION_COUNT, MAX_REQUEST_BYTES, ROUTES
+from tenantshift.orchestrator.api.app import (
+    MAX_CONNECTION_COUNT,
+    MAX_REQUEST_BYTES,
+    MAX_TOTAL_BODY_BYTES,
+    ROUTES,
+)
 from tenantshift.runtime.addresses import split_address
 
 
@@ -70,6 +77,41 @@ def test_oversized_request_is_refused_before_its_body_arrives(cluster):
     token = get_token(cluster, "admin")
     status, body = send_request(orchestrator, "POST", "/v1/tenants", token, headers)
     assert (status, json.loads(body)["code"]) == (413, "invalid_request")
+
+
+def test_compressed_body_is_never_inflated(cluster):
+    orchestrator = cluster.get_processes("orchestrator")[0]
+    body, token = gzip.compress(b'{"tenants": []}'), get_token(cluster, "admin")
+    connection = http.client.HTTPConnection(orchestrator.url.removeprefix("http://"))
+    # An inflating parser would fail on the second body, and would not answer the third request.
+    for authorization, content, expected_status in [
+        (token, body, 400),
+        ("", b"not gzip", 401),
+        (token, body, 400),
+    ]:
+        headers = {"Authorization": f"Bearer {authorization}", "Content-Encoding": "gzip"}
+        connection.request("POST", "/v1/tenants", content, headers)
+        with connection.getresponse() as response:
+            assert response.status == expected_status
+            assert (b"Content-Encoding=" in response.read()) == bool(authorization)
+    connection.close()
+
+
+def test_unfinished_bodies_of_one_token_are_bounded(cluster):
+    orchestrator = cluster.get_processes("orchestrator")[0]
+    address = split_address(orchestrator.url.removeprefix("http://"))
+    head = (
+        f"POST /v1/tenants HTTP/1.1\r\nHost: test\r\nContent-Length: {MAX_REQUEST_BYTES}\r\n"
+        f"Authorization: Bearer {get_token(cluster, 'admin')}\r\n\r\n"
+    )
+    with contextlib.ExitStack() as stack:
+        selector = stack.enter_context(selectors.DefaultSelector())
+        for _ in range(MAX_TOTAL_BODY_BYTES // MAX_REQUEST_BYTES):
+            connection = stack.enter_context(socket.create_connection(address))
+            connection.sendall(head.encode())
+            selector.register(connection, selectors.EVENT_READ)
+        (key, _), *_ = selector.select(timeout=50)
+        assert key.fileobj.recv(1024).startswith(b"HTTP/1.1 503")
 
 
 def test_connection_past_the_limit_is_refused(cluster):

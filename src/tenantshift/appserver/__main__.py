@@ -33,7 +33,7 @@ async def serve_app(settings: AppServerSettings, context: ProcessContext) -> Non
     rows = RowClient(router, {DriverName.POSTGRES: lambda *call: get_postgres_backend()(*call)})
     app_server = AppServer(router, rows, context.get_credentials)
     REGISTRY.register(app_server.metrics)
-    async with serve_process_http(context, app_server.handle_request):
+    async with serve_process_http(context, app_server):
         await router.run()
 
 

@@ -7,12 +7,13 @@ from collections.abc import Callable
 import msgspec
 
 from tenantshift.appserver.metrics import AppServerMetrics
-from tenantshift.protocol.data import RowRequest, RowResult
-from tenantshift.protocol.errors import NotFoundError, TenantshiftError
+from tenantshift.protocol.data import RowOperation, RowRequest, RowResult
+from tenantshift.protocol.errors import NotFoundError, OverloadedError, TenantshiftError
 from tenantshift.router import Router, RowClient
 from tenantshift.runtime.credentials import Credentials
 from tenantshift.runtime.data_api import DataApi
-from tenantshift.runtime.http_server import JSON_HEADER_LINE, HttpRequest, HttpResponse
+from tenantshift.runtime.http_parser import HttpRequest
+from tenantshift.runtime.http_server import JSON_HEADER_LINE, HttpResponse
 
 _ROUTE_PATH = re.compile(rb"/v1/tenants/([a-z0-9_-]+)/route")
 
@@ -25,6 +26,18 @@ class AppServer:
         self._rows = rows
         self._data_api = DataApi(get_credentials, self._execute_request, requires_epoch=False)
         self.metrics = AppServerMetrics(router)
+
+    def check_head(self, request: HttpRequest) -> bytes:
+        """Refuse the excess load of a tenant before its body is read."""
+        tenant = self._data_api.check_head(request)
+        try:
+            self._rows.check_capacity(tenant.decode(errors="replace"), request.content_length)
+        except OverloadedError as error:
+            method = request.method.decode()
+            if method in RowOperation.__members__ and not _ROUTE_PATH.fullmatch(request.path):
+                self.metrics.record_request(method, error.code, 0.0)
+                raise
+        return tenant
 
     async def handle_request(self, request: HttpRequest) -> HttpResponse:
         if request.method == b"GET" and (match := _ROUTE_PATH.fullmatch(request.path)):

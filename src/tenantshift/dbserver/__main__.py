@@ -79,7 +79,7 @@ async def serve_member(settings: DbServerSettings, context: ProcessContext) -> N
         register_metrics(member, workers)
         data_api = DataApi(context.get_credentials, member.execute_row_request, requires_epoch=True)
         await context.serve_rpc(member.dispatcher)
-        async with serve_process_http(context, data_api.handle_request):
+        async with serve_process_http(context, data_api):
             await member.run()
 
 

@@ -11,6 +11,7 @@ from tenantshift.protocol.types import Redirect, ServerEndpoint
 
 MAX_KEY_BYTES = 1024
 MAX_VALUE_BYTES = 1024 * 1024
+DEFAULT_TIMEOUT_SECONDS = 4.5
 
 
 class RowOperation(IntEnum):
@@ -60,6 +61,7 @@ class RowRequest(Request[RowResult | Redirect], frozen=True, array_like=True):
     precondition: Precondition | None = None  # writes only
     epoch: int = 0
     token: bytes = b""  # the handoff token, which activates a prepared copy
+    timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS  # what remains; it only limits waiting
 
     def validate(self) -> None:
         """Raise `InvalidRequestError` unless the names and sizes are within their limits."""

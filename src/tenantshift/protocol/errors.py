@@ -47,6 +47,15 @@ def attribute_errors(cause: FailureCause) -> Iterator[None]:
         raise
 
 
+def clear_tracebacks(error: BaseException | None) -> None:
+    """Free the frames of a handled error, and the values in them, without a garbage collection.
+
+    A frame that awaited a failed future refers to its own traceback through that future.
+    """
+    while error is not None and error.__traceback__ is not None:
+        error.__traceback__, error = None, error.__context__
+
+
 def build_error(wire_code: str, message: str) -> TenantshiftError:
     """Rebuild an error that a peer sent."""
     code, _, cause = wire_code.partition(":")
@@ -72,6 +81,12 @@ class UnavailableError(TenantshiftError):
 
 class UnreachableError(UnavailableError):
     """The request was never sent, because no connection could be established."""
+
+
+class OverloadedError(UnavailableError):
+    """The request was refused to shed load. Repeating it at once would add to that load."""
+
+    code = "overloaded"
 
 
 class MoveWaitingError(UnavailableError):

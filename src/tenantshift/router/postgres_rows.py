@@ -21,6 +21,7 @@ from tenantshift.protocol.types import CopyId, Redirect
 from tenantshift.router.postgres_pool import ConnectionPool
 from tenantshift.router.postgres_statements import SESSION_OPTIONS, execute_request
 from tenantshift.router.route_cache import Destination
+from tenantshift.router.router import RETRY_WINDOW_FRACTION
 from tenantshift.runtime.libpq import (
     abort_after_timeout,
     describe_error,
@@ -45,7 +46,8 @@ class PostgresRowBackend:
     ) -> RowResult | Redirect:
         get_time = asyncio.get_running_loop().time
         deadline = get_time() + timeout_seconds
-        lease = await self._pool.lease_connection(request.tenant, destination, timeout_seconds)
+        wait_seconds = timeout_seconds * RETRY_WINDOW_FRACTION
+        lease = await self._pool.lease_connection(request.tenant, destination, wait_seconds)
         if isinstance(lease, Redirect):
             return lease
         try:

@@ -4,13 +4,16 @@ import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
+from tenantshift.protocol.data import DEFAULT_TIMEOUT_SECONDS
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import (
     TRANSIENT_ERRORS,
     OutcomeUnknownError,
+    OverloadedError,
     StaleEpochError,
     StaleIncarnationError,
     UnavailableError,
+    clear_tracebacks,
 )
 from tenantshift.protocol.types import Redirect
 from tenantshift.router.feed import follow_feed
@@ -22,7 +25,6 @@ ResultT = TypeVar("ResultT")
 Attempt = Callable[[Destination, float], Awaitable[ResultT | Redirect]]
 """Tries a request once at a destination, and ends within the given number of seconds."""
 
-DEFAULT_TIMEOUT_SECONDS = 4.5
 RETRY_WINDOW_FRACTION = 0.75
 """No attempt starts later in the timeout: it would turn a refusal into an unknown outcome."""
 FIRST_RETRY_DELAY_SECONDS = 0.001
@@ -85,7 +87,7 @@ class Router:
         """Run `attempt` until it is neither redirected nor refused temporarily.
 
         `OutcomeUnknownError` is retried only if `is_idempotent`. So `UnavailableError`, which
-        ends the retries, means that a write was not applied.
+        ends the retries, means that a write was not applied. `OverloadedError` is never retried.
         """
         get_time = asyncio.get_running_loop().time
         start_time = next_refresh_time = get_time()
@@ -93,6 +95,8 @@ class Router:
         while True:
             try:
                 return await self._follow_redirects(tenant, attempt, start_time, timeout_seconds)
+            except OverloadedError:
+                raise
             except (*TRANSIENT_ERRORS, *_STALE_ROUTE_ERRORS) as error:
                 is_route_suspected = isinstance(error, TRANSIENT_ERRORS)
                 if is_route_suspected and get_time() >= next_refresh_time:
@@ -105,6 +109,7 @@ class Router:
                     > start_time + timeout_seconds * RETRY_WINDOW_FRACTION
                 ):
                     raise UnavailableError(f"tenant {tenant} is unavailable: {error}") from None
+                clear_tracebacks(error)
             self.retry_count += 1
             await asyncio.sleep(delay_seconds)
             delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)

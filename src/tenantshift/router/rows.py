@@ -5,12 +5,16 @@ from collections.abc import Awaitable, Callable, Mapping
 
 from msgspec.structs import replace
 
+from tenantshift.concurrency.row_admission import RowAdmission
 from tenantshift.protocol.data import Precondition, RowOperation, RowRequest, RowResult
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.types import DriverName, Redirect, ServerEndpoint
 from tenantshift.router.route_cache import Destination
 from tenantshift.router.router import Router
 from tenantshift.router.server_link import ServerLink, StandbyProbePermit
+
+MAX_WINDOW_BYTES = 4 << 20
+"""For each server. This is 512 small requests, of which one tenant gets at most half."""
 
 RowBackend = Callable[[RowRequest, Destination, float], Awaitable[RowResult | Redirect]]
 """Tries a row request once on one kind of server, within the given number of seconds."""
@@ -28,6 +32,7 @@ class RowClient:
     ) -> None:
         self._router = router
         self._links: dict[str, ServerLink] = {}
+        self._admissions: dict[str, RowAdmission] = {}
         self._permit = StandbyProbePermit()
         self._backends = {DriverName.STANDIN: self._call_standin_server, **(backends or {})}
 
@@ -56,12 +61,28 @@ class RowClient:
     async def execute(self, request: RowRequest) -> RowResult:
         """Run `request`, whose epoch and token are replaced by those of the current route."""
         request.validate()
-        attempt = functools.partial(self._call_backend, request)
+        attempt = functools.partial(self._admit_attempt, request)
         is_read = request.operation is RowOperation.GET
         result = await self._router.call(request.tenant, attempt, is_idempotent=is_read)
         if result.move_target:
             self._get_link(self._router.cache.merge_endpoint(result.move_target)).prepare_calls()
         return result
+
+    def check_capacity(self, tenant: str, value_bytes: int) -> None:
+        """Raise `OverloadedError` if a request of `tenant` would be refused now."""
+        destination = self._router.cache.get_destination(tenant)
+        if destination and (admission := self._admissions.get(destination.endpoint.name)):
+            admission.check_capacity(tenant, value_bytes)
+
+    def _admit_attempt(
+        self, request: RowRequest, destination: Destination, timeout_seconds: float
+    ) -> Awaitable[RowResult | Redirect]:
+        server = destination.endpoint.name
+        admission = self._admissions.get(server)
+        if admission is None:
+            admission = self._admissions[server] = RowAdmission(server, MAX_WINDOW_BYTES)
+        execute = functools.partial(self._call_backend, request, destination)
+        return admission.run_request(request, timeout_seconds, execute)
 
     def _call_backend(
         self, request: RowRequest, destination: Destination, timeout_seconds: float
@@ -70,7 +91,12 @@ class RowClient:
         backend = self._backends.get(driver)
         if backend is None:
             raise InvalidRequestError(f"this client has no backend for driver={driver}")
-        request = replace(request, epoch=destination.epoch, token=destination.token)
+        request = replace(
+            request,
+            epoch=destination.epoch,
+            token=destination.token,
+            timeout_seconds=timeout_seconds,
+        )
         return backend(request, destination, timeout_seconds)
 
     def _call_standin_server(

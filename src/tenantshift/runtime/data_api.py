@@ -8,9 +8,11 @@ from tenantshift.protocol.data import Precondition, RowOperation, RowRequest, Ro
 from tenantshift.protocol.errors import InvalidRequestError, StaleEpochError, UnauthorizedError
 from tenantshift.protocol.types import Redirect
 from tenantshift.runtime.credentials import Credentials, contains_token
-from tenantshift.runtime.http_server import HttpRequest, HttpResponse
+from tenantshift.runtime.http_parser import HttpRequest
+from tenantshift.runtime.http_server import HttpResponse
 
 _ROW_PATH = re.compile(rb"/v1/tenants/([^/]*)/tables/([^/]*)/rows/(.*)")
+_TENANT_PATH = re.compile(rb"/v1/tenants/([^/]+)/")
 _MALFORMED_ESCAPE = re.compile(rb"%(?![0-9a-fA-F]{2})")
 _ENTITY_TAG = re.compile(rb'(W/)?"[^"]*"|\d+')
 _INTEGER = re.compile(rb"0|[1-9]\d{0,17}")
@@ -34,6 +36,12 @@ class DataApi:
         self._get_credentials = get_credentials
         self._execute = execute
         self._requires_epoch = requires_epoch
+
+    def check_head(self, request: HttpRequest) -> bytes:
+        """A `HeadCheck`. The owner is the tenant, or the path if that names none."""
+        self.authenticate_request(request)
+        match = _TENANT_PATH.match(request.path)
+        return match[1] if match else request.path
 
     async def handle_request(self, request: HttpRequest) -> HttpResponse:
         self.authenticate_request(request)

@@ -2,36 +2,43 @@
 
 from collections.abc import Callable
 from contextlib import AbstractAsyncContextManager
+from typing import Protocol
 
 from prometheus_client import REGISTRY, generate_latest
 
 from tenantshift.protocol.errors import NotFoundError
-from tenantshift.runtime.http_server import (
-    JSON_HEADER_LINE,
-    HttpHandler,
-    HttpRequest,
-    HttpResponse,
-    serve_http,
-)
+from tenantshift.runtime.http_parser import HttpRequest
+from tenantshift.runtime.http_server import JSON_HEADER_LINE, HttpResponse, serve_http
 from tenantshift.runtime.process import ProcessContext
 
 _METRICS_HEADER_LINES = b"Content-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
 
 
-async def _refuse_request(request: HttpRequest) -> HttpResponse:
-    raise NotFoundError("this process serves only /healthz and /metrics over HTTP")
+class HttpApi(Protocol):
+    def check_head(self, request: HttpRequest) -> bytes: ...
+
+    async def handle_request(self, request: HttpRequest) -> HttpResponse: ...
 
 
 def serve_process_http(
     context: ProcessContext,
-    handler: HttpHandler = _refuse_request,
+    api: HttpApi | None = None,
     check_health: Callable[[], None] = lambda: None,
 ) -> AbstractAsyncContextManager[int]:
     """Serve at `settings.http_address` until the block exits, and yield the port.
 
     `/metrics` is the default Prometheus registry, `/healthz` fails while `check_health` raises
-    `UnavailableError`, and `handler` receives every other path.
+    `UnavailableError`, and `api` receives every other path.
     """
+
+    def require_api() -> HttpApi:
+        if api is None:
+            raise NotFoundError("this process serves only /healthz and /metrics over HTTP")
+        return api
+
+    def check_head(request: HttpRequest) -> bytes:
+        is_public = request.path in (b"/healthz", b"/metrics")
+        return b"" if is_public else require_api().check_head(request)
 
     async def route_request(request: HttpRequest) -> HttpResponse:
         if request.path == b"/healthz":
@@ -39,7 +46,7 @@ def serve_process_http(
             return HttpResponse(200, JSON_HEADER_LINE, b'{"status":"ok"}')
         if request.path == b"/metrics":
             return HttpResponse(200, _METRICS_HEADER_LINES, generate_latest(REGISTRY))
-        return await handler(request)
+        return await require_api().handle_request(request)
 
     host, port = context.get_listen_address(context.settings.http_address)
-    return serve_http(host, port, route_request, context.server_tls)
+    return serve_http(host, port, route_request, check_head, context.server_tls)

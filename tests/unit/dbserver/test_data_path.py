@@ -16,6 +16,7 @@ from tenantshift.protocol.errors import (
     PreconditionFailedError,
     RowNotFoundError,
     StaleEpochError,
+    UnavailableError,
 )
 from tenantshift.protocol.types import ServerLimits
 from tests.unit.dbserver.storage_harness import FIRST_COPY, TENANT, TIMEOUT_SECONDS, wait_until
@@ -69,6 +70,22 @@ async def test_uncommitted_write_is_revealed_by_neither_a_read_nor_a_refusal(cre
     server.release_commits()
     with pytest.raises(PreconditionFailedError):
         await refused
+
+
+async def test_held_write_is_refused_before_its_caller_times_out(create_server):
+    server = await create_server()
+    await server.create_tenant()
+    engine = server.primary.engine
+    request = RowRequest(RowOperation.PUT, TENANT, "a", b"1", epoch=1, timeout_seconds=0.01)
+    engine.store.memory_available.clear()
+    write = asyncio.ensure_future(engine.execute_row_request(request))
+    await asyncio.sleep(0)
+    await asyncio.sleep(0.02)
+    engine.store.memory_available.set()
+    with pytest.raises(UnavailableError):
+        await write
+    with pytest.raises(RowNotFoundError):
+        await server.get_value("a", b"1")
 
 
 async def test_request_with_another_epoch_or_an_unsafe_name_is_refused(create_server):

@@ -23,7 +23,8 @@ from tenantshift.protocol.data import (
 from tenantshift.protocol.types import Redirect, ServerEndpoint
 from tenantshift.runtime.credentials import Credentials
 from tenantshift.runtime.data_api import DataApi
-from tenantshift.runtime.http_server import MAX_HEADER_BYTES, serve_http
+from tenantshift.runtime.http_parser import MAX_HEADER_BYTES
+from tenantshift.runtime.http_server import serve_http
 
 ROWS_PATH = "/v1/tenants/acme/tables/issues/rows/"
 CREDENTIALS = Credentials(
@@ -82,7 +83,7 @@ class Connection:
 async def connection():
     connection = Connection()
     api = DataApi(lambda: CREDENTIALS, connection.execute, requires_epoch=True)
-    async with serve_http("127.0.0.1", 0, api.handle_request) as port:
+    async with serve_http("127.0.0.1", 0, api.handle_request, api.check_head) as port:
         connection.reader, connection.writer = await asyncio.open_connection("127.0.0.1", port)
         yield connection
         connection.writer.close()
@@ -254,7 +255,7 @@ def test_waiting_connections_are_accepted_in_few_loop_iterations():
 
     async def count_iterations():
         api = DataApi(lambda: CREDENTIALS, backend.execute, requires_epoch=True)
-        async with serve_http("127.0.0.1", 0, api.handle_request) as port:
+        async with serve_http("127.0.0.1", 0, api.handle_request, api.check_head) as port:
             with contextlib.ExitStack() as sockets:
                 for _ in range(connection_count):
                     client = sockets.enter_context(socket.create_connection(("127.0.0.1", port)))

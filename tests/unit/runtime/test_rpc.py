@@ -121,6 +121,20 @@ async def test_unsent_request_is_distinguished_from_unknown_outcome(peer):
         await peer.call(Echo(b""))
 
 
+async def test_request_that_times_out_behind_a_full_socket_is_never_sent(peer):
+    await peer.call(Echo(b""))
+    (connection,) = peer.server.connections
+    connection.transport.pause_reading()
+    large = peer.call(Echo(bytes(32 << 20)))
+    await asyncio.sleep(0.01)
+    with pytest.raises(OutcomeUnknownError):
+        await peer.call(Block(), timeout=0.01)
+    later = peer.call(Echo(b"later"))
+    connection.transport.resume_reading()
+    assert (len(await large), await later) == (32 << 20, b"later")
+    assert not peer.blocked.is_set()
+
+
 async def test_invalid_token_is_refused(peer):
     peer.token = "admin"
     with pytest.raises(UnreachableError, match="token is not valid"):

@@ -1,6 +1,8 @@
 """Reads and writes rows on the primary."""
 
 import asyncio
+import functools
+import math
 from collections import deque
 from collections.abc import Awaitable, Callable
 from random import Random
@@ -9,6 +11,7 @@ from typing import NoReturn
 from msgspec import Struct
 
 from tenantshift.concurrency.tasks import discard_future
+from tenantshift.dbserver.serving.admission import PrimaryAdmission
 from tenantshift.dbserver.serving.write_states import (
     CopyWriteState,
     CopyWriteStates,
@@ -36,6 +39,8 @@ from tenantshift.replication.interfaces import ReplicatedLog
 
 _MAX_HOLD_SECONDS = 2.0
 """A request that is held for longer is refused, so that its router can retry it elsewhere."""
+_MAX_WAIT_FRACTION = 0.75
+"""Of a write's timeout. A later append would turn a refusal into an unknown outcome."""
 
 
 class _PendingReply(Struct, gc=False):
@@ -73,6 +78,8 @@ class DataPath:
         self._log = log
         self._activate_copy = activate_copy
         self._is_closed = False
+        self._admission = PrimaryAdmission(server, self._execute_admitted)
+        self._get_time = asyncio.get_running_loop().time
         self._create_future = asyncio.get_running_loop().create_future
         self._pending_replies: deque[_PendingReply] = deque()
 
@@ -94,8 +101,11 @@ class DataPath:
         return self._store.copies[copy_id] if is_active else None
 
     def execute(self, request: RowRequest) -> Awaitable[RowResult | Redirect]:
-        """A write that need not wait is appended at once, which saves the cost of a task."""
         request.validate()
+        return self._admission.execute_request(request)
+
+    def _execute_admitted(self, request: RowRequest) -> Awaitable[RowResult | Redirect]:
+        """A write that need not wait is appended at once, which saves the cost of a task."""
         copy_id = CopyId(request.tenant, request.epoch)
         if request.operation is not RowOperation.GET and (copy := self.find_active_copy(copy_id)):
             write_state = self.write_states.get_state(copy.id)
@@ -108,20 +118,24 @@ class DataPath:
     async def _execute_with_waits(
         self, copy_id: CopyId, request: RowRequest
     ) -> RowResult | Redirect:
-        attempt = self._try_read if request.operation is RowOperation.GET else self._try_write
+        deadline = self._get_time() + request.timeout_seconds * _MAX_WAIT_FRACTION
+        try_write = functools.partial(self._try_write, deadline=deadline)
+        attempt = self._try_read if request.operation is RowOperation.GET else try_write
         while True:
             if copy := self.find_active_copy(copy_id):
                 if result := await attempt(copy, self.write_states.get_state(copy.id), request):
                     return result
             elif request.token and self._store.ledger.state.get_role(copy_id) is CopyRole.PREPARED:
-                if result := await self._activate_and_write(copy_id, request):
+                if result := await self._activate_and_write(copy_id, request, deadline):
                     return result
             elif redirect := self._store.ledger.find_redirect(request.tenant, request.epoch):
                 return redirect
             else:
                 raise StaleEpochError(f"server {self._server} has no active copy {copy_id}")
 
-    async def _activate_and_write(self, copy_id: CopyId, request: RowRequest) -> RowResult | None:
+    async def _activate_and_write(
+        self, copy_id: CopyId, request: RowRequest, deadline: float
+    ) -> RowResult | None:
         """Append a write behind the activation, so that one commit can serve both.
 
         A request whose answer depends on the row waits for the activation, and then starts over.
@@ -132,8 +146,8 @@ class DataPath:
         is_blind_write = request.operation is RowOperation.PUT and not request.precondition
         if is_blind_write and self._accepts_writes(copy_id):
             copy, write_state = self._store.copies[copy_id], self.write_states.get_state(copy_id)
-            return await self._try_write(copy, write_state, request)
-        await _hold_request(activation, "an activation")
+            return await self._try_write(copy, write_state, request, deadline)
+        await _hold_request(activation, "an activation", deadline)
         return None
 
     def _accepts_writes(self, copy_id: CopyId) -> bool:
@@ -177,21 +191,25 @@ class DataPath:
         return RowResult(self._server, copy.id.epoch, lsn, row.lsn, value, move_target)
 
     async def _try_write(
-        self, copy: TenantCopy, write_state: CopyWriteState, request: RowRequest
+        self, copy: TenantCopy, write_state: CopyWriteState, request: RowRequest, deadline: float
     ) -> RowResult | None:
         """Return None if the request must start over."""
         if write_state.write_interval_seconds:
             await write_state.throttle_write()
         if not self._store.memory_available.is_set():
-            await _hold_request(self._store.memory_available.wait(), "a flush to the table files")
+            await _hold_request(
+                self._store.memory_available.wait(), "a flush to the table files", deadline
+            )
         loaded = self._find_table(copy, request) or await self._cache.load_table(
             copy, request.table
         )
         if write_state.unfrozen:
-            await _hold_request(write_state.unfrozen.wait(), "a cutover")
+            await _hold_request(write_state.unfrozen.wait(), "a cutover", deadline)
             return None
         if not self._accepts_writes(copy.id):
             return None
+        if self._get_time() > deadline:
+            raise UnavailableError(f"the write waited for most of {request.timeout_seconds=:.2f}")
         return await self._write_row(copy, write_state, loaded, request)
 
     def _find_move_target(self, tenant: str) -> ServerEndpoint | None:
@@ -310,10 +328,13 @@ def _build_not_found_error(request: RowRequest) -> RowNotFoundError:
     return RowNotFoundError(f"table {request.table} of tenant {request.tenant} has no such row")
 
 
-async def _hold_request(awaitable: Awaitable[object], cause: str) -> None:
+async def _hold_request(
+    awaitable: Awaitable[object], cause: str, deadline: float = math.inf
+) -> None:
     """Wait on behalf of a request that is not in the log, and so has a known outcome."""
+    deadline = min(deadline, asyncio.get_running_loop().time() + _MAX_HOLD_SECONDS)
     try:
-        async with asyncio.timeout(_MAX_HOLD_SECONDS):
+        async with asyncio.timeout_at(deadline):
             await awaitable
     except (TimeoutError, OutcomeUnknownError):
         raise UnavailableError(f"the request waited for {cause} that did not finish") from None

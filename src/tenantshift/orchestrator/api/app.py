@@ -24,6 +24,7 @@ from tenantshift.orchestrator.api.dashboard_routes import (
     get_dashboard,
 )
 from tenantshift.orchestrator.api.dispatch import (
+    BODY_BUDGET,
     build_json_response,
     dispatch_request,
     encode_errors,
@@ -33,9 +34,11 @@ from tenantshift.orchestrator.api.fleet_metrics import FleetCollector
 from tenantshift.orchestrator.api.openapi import build_openapi_document
 from tenantshift.orchestrator.api.webhook import WebhookNotifier
 from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.runtime.body_budget import BodyBudget
 from tenantshift.runtime.process import ProcessContext
 
 MAX_REQUEST_BYTES = 4 * 1024 * 1024
+MAX_TOTAL_BODY_BYTES = 32 * MAX_REQUEST_BYTES
 MAX_CONNECTION_COUNT = 4096
 IDLE_TIMEOUT_SECONDS = 60
 
@@ -56,6 +59,7 @@ async def serve_admin_api(context: AdminContext, process: ProcessContext) -> Non
         runner = web.AppRunner(
             _build_application(context, process, fleet_http),
             access_log=None,
+            auto_decompress=False,  # It would inflate even a body that is being discarded.
             keepalive_timeout=IDLE_TIMEOUT_SECONDS,
             shutdown_timeout=0.1,
         )
@@ -80,6 +84,7 @@ def _build_application(
     context: AdminContext, process: ProcessContext, fleet_http: aiohttp.ClientSession
 ) -> web.Application:
     application = web.Application(middlewares=[encode_errors], client_max_size=MAX_REQUEST_BYTES)
+    application[BODY_BUDGET] = BodyBudget(MAX_TOTAL_BODY_BYTES)
     router = application.router
     for route in ROUTES:
         handler = functools.partial(dispatch_request, route, context, process.get_credentials)

@@ -8,6 +8,7 @@ from aiohttp import web
 
 from tenantshift import dashboard
 from tenantshift.orchestrator.api.authorization import authorize_request
+from tenantshift.orchestrator.api.dispatch import read_body
 from tenantshift.protocol.admin import ACTOR_HEADER
 from tenantshift.protocol.errors import NotFoundError, OutcomeUnknownError
 from tenantshift.runtime.credentials import Credentials
@@ -42,19 +43,21 @@ class RegionProxy:
         self._get_credentials = get_credentials
 
     async def forward_request(self, request: web.Request) -> web.Response:
-        authorize_request(request, self._get_credentials(), is_read_only=True)
+        token = authorize_request(request, self._get_credentials(), is_read_only=True)
         region = request.match_info["region"]
         if region not in self._region_urls:
             raise NotFoundError(f"unknown region {region!r}")
-        urls = self._region_urls[region]
+        urls, body = self._region_urls[region], await read_body(request, token.id)
         for url in list(urls):
             try:
-                return await self._send_request(url, request)
+                return await self._send_request(url, request, body)
             except (aiohttp.ClientError, TimeoutError):
                 urls.sort(key=url.__eq__)  # Later requests try this orchestrator last.
         raise OutcomeUnknownError(f"no orchestrator of region {region} answers")
 
-    async def _send_request(self, url: str, request: web.Request) -> web.Response:
+    async def _send_request(
+        self, url: str, request: web.Request, request_body: bytes
+    ) -> web.Response:
         async with self._http.request(
             request.method,
             f"{url}/v1/{request.match_info['path']}",
@@ -64,7 +67,7 @@ class RegionProxy:
                 for name in ("Authorization", ACTOR_HEADER)
                 if name in request.headers
             },
-            data=await request.read(),
+            data=request_body,
             timeout=FORWARD_TIMEOUT,
         ) as response:
             body = await response.read()

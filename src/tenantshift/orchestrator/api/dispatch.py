@@ -1,5 +1,6 @@
 """Turns an HTTP request into a call of its route's handler, and the result into a response."""
 
+import asyncio
 import time
 from collections.abc import Callable
 from datetime import UTC, datetime
@@ -27,13 +28,17 @@ from tenantshift.protocol.errors import (
     InvalidRequestError,
     NotFoundError,
     OutcomeUnknownError,
+    OverloadedError,
     TenantshiftError,
     UnavailableError,
 )
+from tenantshift.runtime.body_budget import BodyBudget
 from tenantshift.runtime.credentials import Credentials
 
 MAX_ACTOR_LENGTH = 100
 MAX_ARGUMENTS_LENGTH = 500
+BODY_TIMEOUT_SECONDS = 60.0
+BODY_BUDGET = web.AppKey("body_budget", BodyBudget)
 
 
 def build_json_response(value: object, status: int = 200) -> web.Response:
@@ -64,11 +69,27 @@ async def encode_errors(request: web.Request, handler: Handler) -> web.StreamRes
     except Exception as cause:
         error = _convert_error(cause)
         message = str(error).encode(errors="replace").decode()
-        view = ErrorView(code=error.code, message=message, retryable=error.retryable)
+        code = UnavailableError.code if isinstance(error, OverloadedError) else error.code
+        view = ErrorView(code=code, message=message, retryable=error.retryable)
         response = build_json_response(view, error.http_status)
         if error.retryable:
             response.headers["Retry-After"] = "1"
     return response
+
+
+async def read_body(request: web.Request, token_id: str) -> bytes:
+    """Read the body of an authenticated request, within its token's part of the memory."""
+    if (coding := request.headers.get("Content-Encoding", "identity")).lower() != "identity":
+        raise InvalidRequestError(f"Content-Encoding={coding!r} is not supported: send plain JSON")
+    size_bytes = request.content_length or request.client_max_size * request.body_exists
+    if size_bytes > request.client_max_size:
+        raise web.HTTPRequestEntityTooLarge(request.client_max_size, size_bytes)
+    try:
+        with request.app[BODY_BUDGET].reserve_bytes(token_id, size_bytes):
+            async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
+                return await request.read()
+    except (TimeoutError, ConnectionResetError):
+        raise UnavailableError(f"the body did not arrive in {BODY_TIMEOUT_SECONDS:g} s") from None
 
 
 async def dispatch_request(
@@ -78,7 +99,7 @@ async def dispatch_request(
     request: web.Request,
 ) -> web.Response:
     token = authorize_request(request, get_credentials(), is_read_only=route.is_read_only)
-    arguments = await _parse_arguments(route, request)
+    arguments = await _parse_arguments(route, request, token.id)
     received_at = time.time()
     outcome = OutcomeUnknownError.code
     try:
@@ -107,7 +128,7 @@ async def dispatch_request(
     return response
 
 
-async def _parse_arguments(route: Route, request: web.Request) -> dict[str, Any]:
+async def _parse_arguments(route: Route, request: web.Request, token_id: str) -> dict[str, Any]:
     arguments = {}
     try:
         for name, value_type in route.path_types.items():
@@ -120,11 +141,8 @@ async def _parse_arguments(route: Route, request: web.Request) -> dict[str, Any]
             )
         if route.body_type:
             subject = "request body"
-            if (request.content_length or 0) > request.client_max_size:
-                raise web.HTTPRequestEntityTooLarge(
-                    request.client_max_size, request.content_length or 0
-                )
-            arguments["body"] = msgspec.json.decode(await request.read(), type=route.body_type)
+            body = await read_body(request, token_id)
+            arguments["body"] = msgspec.json.decode(body, type=route.body_type)
     except (msgspec.DecodeError, UnicodeError, RecursionError, web.RequestPayloadError) as error:
         raise InvalidRequestError(
             f"invalid {subject}: {describe_validation_error(error)}"

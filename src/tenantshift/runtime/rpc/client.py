@@ -45,7 +45,8 @@ class _Connection(FrameProtocol):
     """Sends requests only after the peer has answered `Hello`.
 
     A request to a paused or unauthorized peer on a new connection is therefore known not to have
-    been applied.
+    been applied. Requests also wait while the socket is full, and one that times out meanwhile is
+    never sent.
     """
 
     def __init__(self, address: str, token: str, tls: ssl.SSLContext | None) -> None:
@@ -57,7 +58,7 @@ class _Connection(FrameProtocol):
         self._calls: dict[int, _Call] = {}
         self._unsent: dict[int, tuple[bytes, bytes]] = {}
         self._accepted = asyncio.Event()
-        self._has_transport = self._closed = False
+        self._has_transport = self._closed = self._is_paused = False
         self._connect_task = asyncio.create_task(self._connect(token, tls))
 
     def is_closed(self) -> bool:
@@ -89,7 +90,7 @@ class _Connection(FrameProtocol):
             return future
         timer = self._loop.call_later(timeout_seconds, self._fail_call, request_id, "timed out")
         self._calls[request_id] = _Call(future, type(request), timer)
-        if self._accepted.is_set():
+        if self._accepted.is_set() and not self._is_paused:
             self.send_frame(frame)
         else:
             self._unsent[request_id] = frame
@@ -99,7 +100,7 @@ class _Connection(FrameProtocol):
         future, request_type, timer = self._calls.pop(request_id)
         timer.cancel()
         error: TenantshiftError
-        if self._unsent.pop(request_id, None):
+        if self._unsent.pop(request_id, None) and not self._accepted.is_set():
             error = UnreachableError(f"cannot connect to {self._address}: {cause}")
         else:
             error = OutcomeUnknownError(f"{request_type.__name__} to {self._address}: {cause}")
@@ -144,6 +145,14 @@ class _Connection(FrameProtocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         self._has_transport = True
+
+    def pause_writing(self) -> None:
+        self._is_paused = True
+
+    def resume_writing(self) -> None:
+        self._is_paused = False
+        if self._accepted.is_set():
+            self._send_unsent()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.close(f"connection lost: {exc}" if exc else "connection closed")

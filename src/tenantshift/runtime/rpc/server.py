@@ -17,6 +17,7 @@ from tenantshift.protocol.errors import (
     UnauthorizedError,
     UnavailableError,
     UnsupportedVersionError,
+    clear_tracebacks,
 )
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.runtime.credentials import Credentials, contains_token
@@ -154,6 +155,7 @@ class _Connection(FrameProtocol):
     def _send_error(self, request_id: int, error: BaseException) -> None:
         if isinstance(error, TenantshiftError):
             self._send_message(request_id, error.wire_code, str(error))
+            clear_tracebacks(error)
         else:
             structlog.get_logger().error("rpc_handler_failed", exc_info=error)
             self._send_message(request_id, OutcomeUnknownError.code, f"internal error: {error!r}")

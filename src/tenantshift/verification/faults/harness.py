@@ -88,12 +88,15 @@ class FaultHarness:
         with self._cleanup, self._cluster as cluster:
             injector = self._create_injector(requires_isolation)
             cluster.seed_tenants(self._tenants)
+            if Fault.OVERLOAD in self._settings.faults:
+                injector.overload.seed_tenants(SERVERS)
             self._set_file_budgets()
             recording, results = self._record_faults(injector)
             # The final check's requests would correct the routes through redirects.
             self._violations += check_cached_routes(cluster.get_endpoints())
             report = recording.verify()
             self._violations += check_seeded_rows(cluster.get_endpoints(), self._tenants)
+            self._violations += injector.overload.list_violations()
             if (audit := cluster.run_command("audit")).returncode != 0:
                 message = f"audit failed: {audit.stdout}{audit.stderr}"
                 self._violations.append(Violation(Promise.TERMINATION, message))
@@ -174,7 +177,9 @@ class FaultHarness:
         self._cluster.wait_until_in_sync()
         rebuild.wait_for_move(process.server)
         initial_servers = self._cluster.get_servers()
-        overlapping_faults = self._choose_overlapping_faults(process)
+        # Other faults cause unknown outcomes, which the check of an overload counts.
+        is_alone = fault is Fault.OVERLOAD
+        overlapping_faults = [] if is_alone else self._choose_overlapping_faults(process)
         with contextlib.ExitStack() as active_faults:
             active_faults.enter_context(injector.inject_fault(fault, process))
             for overlapping in overlapping_faults:
@@ -190,7 +195,8 @@ class FaultHarness:
         self._cluster.start()  # Waits until every process is healthy.
         self._cluster.wait_until_in_sync()
         failovers = list_failovers(initial_servers, self._cluster.get_servers())
-        unrelated = [server for server in failovers if server != process.server]
+        failed_server = None if fault is Fault.OVERLOAD else process.server
+        unrelated = [server for server in failovers if server != failed_server]
         result = FaultResult(fault, role, process.name, time.monotonic(), unrelated)
         failed_roles = {process.role, *(other.role for _, other in overlapping_faults)}
         result.affects_app_server = Role.APP_SERVER in failed_roles
@@ -211,7 +217,11 @@ class FaultHarness:
         self, first_process: ClusterProcess
     ) -> list[tuple[Fault, ClusterProcess]]:
         """The promises assume one damaged disk at a time, so these faults leave disks intact."""
-        faults = [item for item in self._settings.faults if not item.affects_disk] or [Fault.KILL]
+        faults = [
+            item
+            for item in self._settings.faults
+            if not item.affects_disk and item is not Fault.OVERLOAD
+        ] or [Fault.KILL]
         processes = [item for item in self._cluster.get_processes() if item is not first_process]
         chosen = self._random.sample(processes, self._settings.overlap_count)
         return [(self._random.choice(faults), process) for process in chosen]

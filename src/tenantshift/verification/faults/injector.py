@@ -10,6 +10,7 @@ from tenantshift.verification.checks.violation import Violation, group_by
 from tenantshift.verification.cluster import LocalCluster, SeededTenant
 from tenantshift.verification.contents import check_seeded_rows
 from tenantshift.verification.faults.isolation import Isolation
+from tenantshift.verification.faults.overload import OverloadInjector
 from tenantshift.verification.process import ClusterProcess
 
 
@@ -22,6 +23,7 @@ class Fault(StrEnum):
     OLD_DISK = "old_disk"
     FULL_DISK = "full_disk"
     CORRUPT_FILE = "corrupt_file"
+    OVERLOAD = "overload"
 
     @property
     def affects_disk(self) -> bool:
@@ -53,6 +55,8 @@ _SERVER_ROLES = (Role.PRIMARY, Role.STANDBY, *_INSTANCE_ROLES)
 def is_applicable(fault: Fault, role: Role, driver: str) -> bool:
     if role in (*_INSTANCE_ROLES, Role.PGBOUNCER, Role.SIDECAR) and driver != "postgres":
         return False
+    if fault is Fault.OVERLOAD:
+        return role is Role.PRIMARY
     is_standin_member = driver == "standin" and role in _SERVER_ROLES
     if fault is Fault.CORRUPT_FILE:
         return is_standin_member and role is Role.PRIMARY
@@ -79,6 +83,7 @@ class FaultInjector:
         self._random = generator
         self._snapshots: dict[str, Path] = {}
         self.violations: list[Violation] = []
+        self.overload = OverloadInjector(cluster)
 
     def choose_process(self, role: Role) -> ClusterProcess:
         if role not in _SERVER_ROLES:
@@ -121,6 +126,8 @@ class FaultInjector:
                     process.restore_disk(self._snapshots[process.name])
                 case Fault.CORRUPT_FILE, _:
                     self._corrupt_table_file(process)
+                case Fault.OVERLOAD, _:
+                    repairs.enter_context(self.overload.overload_server(process.server))
                 case Fault.FULL_DISK, Isolation() as isolation:
                     isolation.fill_disk(process)
                     repairs.callback(isolation.free_disk, process)

@@ -34,7 +34,7 @@ def check_fault_reported(
     fault: Fault, role: Role, process: ClusterProcess, problems: Sequence[str]
 ) -> Iterator[Violation]:
     """`problems` are those of `status`, `MAX_UNREPORTED_SECONDS` after the fault began."""
-    if _has_ended(fault, process):
+    if fault is Fault.OVERLOAD or _has_ended(fault, process):  # No process has failed.
         return
     subject = process.name if role in (Role.PRIMARY, Role.STANDBY) else process.server
     pattern = _ROLE_PATTERNS.get(role) or rf"{re.escape(subject or process.name)}\b"

@@ -1,0 +1,276 @@
+"""Bounds the row requests in flight to one server, and refuses the heaviest tenants' excess.
+
+Routers and stand-in primaries each run one per server. See journal/overload.md.
+"""
+
+import asyncio
+import heapq
+import itertools
+import math
+from collections import deque
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from tenantshift.protocol.data import RowOperation, RowRequest, RowResult
+from tenantshift.protocol.errors import OverloadedError, UnavailableError
+from tenantshift.protocol.types import Redirect
+
+REQUEST_COST_BYTES = 8 << 10
+"""The cost of a request is this plus its value's size. Both parts then take similar CPU time."""
+MIN_WINDOW_BYTES = 32 * REQUEST_COST_BYTES
+MAX_QUEUED_BYTES = 64 << 20
+TARGET_DELAY_SECONDS = 0.25
+"""Bounds the heaviest tenant's expected wait in the queue, and the median time in flight."""
+BURST_SECONDS = 0.5
+"""Only a queue that has not been empty for this long is held to `TARGET_DELAY_SECONDS`."""
+LIGHTEST_TENANT_FACTOR = 4
+"""A tenant without recent requests may join a queue this many times as long as the heaviest may."""
+MAX_BYPASS_COUNT = 16
+"""Small requests of light tenants beyond the window, which one slow request can fill."""
+
+_MAX_WAIT_FRACTION = 0.5  # of a request's timeout; a later start would risk an unknown outcome
+_EXPIRY_INTERVAL_SECONDS = 0.05
+_REVIEW_INTERVAL_SECONDS = 0.25
+_MAX_OVERTAKING_SECONDS = 1.0  # With strict priority, heavier tenants' requests would expire.
+_USAGE_HORIZON_SECONDS = 3.0  # the time constant of the exponential decay
+_RATE_HORIZON_SECONDS = 1.0
+_WINDOW_DECREASE_FACTOR = 0.7
+_WINDOW_INCREASE_FACTOR = 1.25
+
+RowReply = RowResult | Redirect
+
+
+class _QueuedRequest(NamedTuple):
+    rank: float  # the time of arrival, plus a delay in proportion to its tenant's usage
+    cost_bytes: int
+    expires_at: float
+    admitted: asyncio.Future["RowPermit"]
+
+
+@dataclass(slots=True, eq=False)
+class _TenantAccount:
+    usage_bytes: float = 0.0  # the cost of accepted requests, with exponential decay
+    in_flight_bytes: int = 0
+    read_bytes: int = 0  # the expected size of a value that is read
+    queue: deque[_QueuedRequest] = field(default_factory=deque)
+    is_scheduled: bool = False
+
+
+class RowPermit(Struct, gc=False):
+    account: _TenantAccount
+    cost_bytes: int
+    started_at: float
+    is_bypass: bool
+
+
+def _get_value_bytes(account: _TenantAccount, request: RowRequest) -> int:
+    return account.read_bytes if request.operation is RowOperation.GET else len(request.value)
+
+
+class RowAdmission:
+    """A request starts if its tenant has less in flight than the window has free.
+
+    So tenants that are frozen or stalled always leave a part of the window to the others. Other
+    requests wait, and those of tenants with less recent usage start first. The window
+    shrinks while most replies are slow or `OverloadedError`. A refused request has not started.
+    """
+
+    def __init__(self, server: str, max_window_bytes: int) -> None:
+        self.window_bytes = self._max_window_bytes = max_window_bytes
+        self.in_flight_bytes = self.queued_bytes = 0
+        self._server = server
+        self._loop = asyncio.get_running_loop()
+        self._accounts: dict[str, _TenantAccount] = {}
+        self._schedule: list[tuple[float, int, _TenantAccount]] = []  # a heap
+        self._sequence = itertools.count()
+        self._max_usage_bytes = self._finished_bytes = 0.0  # with exponential decay
+        self._queued_since = self._reviewed_at = self._loop.time()
+        self._decreased_at = -math.inf
+        self._slow_count = self._fast_count = self._bypass_count = 0
+        self._is_expiry_scheduled = False
+
+    async def run_request(
+        self,
+        request: RowRequest,
+        timeout_seconds: float,
+        execute: Callable[[float], Awaitable[RowReply]],
+        permit: RowPermit | None = None,
+    ) -> RowReply:
+        """Call `execute` with the remainder of `timeout_seconds` while holding a permit."""
+        permit = permit or self.try_acquire(request)
+        if permit is None:
+            deadline = self._loop.time() + timeout_seconds
+            permit = await self._wait_for_permit(request, timeout_seconds * _MAX_WAIT_FRACTION)
+            timeout_seconds = deadline - self._loop.time()
+        try:
+            reply = await execute(timeout_seconds)
+        except BaseException as error:
+            self.release(permit, error)
+            raise
+        self.release(permit, reply)
+        return reply
+
+    def try_acquire(self, request: RowRequest) -> RowPermit | None:
+        """Return a permit if `request` need not wait. The caller must `release` it."""
+        if (now := self._loop.time()) > self._reviewed_at + _REVIEW_INTERVAL_SECONDS:
+            self._review_load(now)
+        account = self._get_account(request.tenant)
+        is_bypass = bool(account.queue) or not self._can_start(account)
+        if is_bypass and not self._can_bypass(account, _get_value_bytes(account, request)):
+            return None
+        return self._issue_permit(account, self._charge_request(account, request), is_bypass)
+
+    def release(self, permit: RowPermit, outcome: RowReply | BaseException) -> None:
+        account = permit.account
+        account.in_flight_bytes -= permit.cost_bytes
+        self.in_flight_bytes -= permit.cost_bytes
+        self._bypass_count -= permit.is_bypass
+        if isinstance(outcome, RowResult) and outcome.value:
+            account.read_bytes = (account.read_bytes + len(outcome.value)) // 2
+        if isinstance(outcome, OverloadedError):
+            self._record_sample(permit, is_slow=True)
+        elif not isinstance(outcome, UnavailableError):  # An outage says nothing about capacity.
+            self._finished_bytes += permit.cost_bytes
+            is_slow = self._loop.time() > permit.started_at + TARGET_DELAY_SECONDS
+            self._record_sample(permit, is_slow)
+        if self.queued_bytes:
+            self._schedule_account(account)
+            self._start_queued_requests()
+
+    def check_capacity(self, tenant: str, value_bytes: int) -> None:
+        """Raise `OverloadedError` if a request of `tenant` could neither start nor wait."""
+        if not self.queued_bytes:
+            return
+        account = self._accounts.get(tenant) or _TenantAccount()
+        if (not account.queue and self._can_start(account)) or self._can_bypass(
+            account, value_bytes
+        ):
+            return
+        limit_bytes = MAX_QUEUED_BYTES / 2
+        if self._loop.time() > self._queued_since + BURST_SECONDS:
+            bytes_per_second = self._finished_bytes / _RATE_HORIZON_SECONDS
+            limit_bytes = max(self.window_bytes, bytes_per_second * TARGET_DELAY_SECONDS)
+        usage_bytes = account.usage_bytes + REQUEST_COST_BYTES + value_bytes
+        usage_fraction = usage_bytes / max(self._max_usage_bytes, usage_bytes)
+        factor = LIGHTEST_TENANT_FACTOR - (LIGHTEST_TENANT_FACTOR - 1) * usage_fraction
+        if self.queued_bytes >= min(limit_bytes * factor, MAX_QUEUED_BYTES):
+            raise self._build_refusal()
+
+    async def _wait_for_permit(self, request: RowRequest, max_wait_seconds: float) -> RowPermit:
+        self.check_capacity(request.tenant, len(request.value))
+        account, now = self._get_account(request.tenant), self._loop.time()
+        cost_bytes = self._charge_request(account, request)
+        admitted: asyncio.Future[RowPermit] = self._loop.create_future()
+        rank = now + _MAX_OVERTAKING_SECONDS * account.usage_bytes / self._max_usage_bytes
+        account.queue.append(_QueuedRequest(rank, cost_bytes, now + max_wait_seconds, admitted))
+        if not self.queued_bytes:
+            self._queued_since = now
+        self.queued_bytes += cost_bytes
+        self._schedule_account(account)
+        self._schedule_expiry()
+        try:
+            return await admitted
+        except asyncio.CancelledError as error:
+            if not (admitted.cancelled() or admitted.exception()):
+                self.release(admitted.result(), error)
+            raise
+
+    def _get_account(self, tenant: str) -> _TenantAccount:
+        return self._accounts.get(tenant) or self._accounts.setdefault(tenant, _TenantAccount())
+
+    def _can_start(self, account: _TenantAccount) -> bool:
+        return account.in_flight_bytes < self.window_bytes - self.in_flight_bytes
+
+    def _can_bypass(self, account: _TenantAccount, value_bytes: int) -> bool:
+        is_light = account.usage_bytes + REQUEST_COST_BYTES < self._max_usage_bytes / 2
+        is_small = value_bytes <= REQUEST_COST_BYTES
+        return is_light and is_small and self._bypass_count < MAX_BYPASS_COUNT
+
+    def _charge_request(self, account: _TenantAccount, request: RowRequest) -> int:
+        cost_bytes = REQUEST_COST_BYTES + _get_value_bytes(account, request)
+        account.usage_bytes += cost_bytes
+        self._max_usage_bytes = max(self._max_usage_bytes, account.usage_bytes)
+        return cost_bytes
+
+    def _issue_permit(
+        self, account: _TenantAccount, cost_bytes: int, is_bypass: bool = False
+    ) -> RowPermit:
+        self._bypass_count += is_bypass
+        account.in_flight_bytes += cost_bytes
+        self.in_flight_bytes += cost_bytes
+        return RowPermit(account, cost_bytes, self._loop.time(), is_bypass)
+
+    def _schedule_account(self, account: _TenantAccount) -> None:
+        if account.queue and not account.is_scheduled:
+            account.is_scheduled = True
+            entry = (account.queue[0].rank, next(self._sequence), account)
+            heapq.heappush(self._schedule, entry)
+
+    def _start_queued_requests(self) -> None:
+        """An account at its limit is scheduled again by its next release, or by the timer."""
+        while self._schedule and self.in_flight_bytes < self.window_bytes:
+            *_, account = heapq.heappop(self._schedule)
+            account.is_scheduled = False
+            if account.queue and self._can_start(account):
+                queued = account.queue.popleft()
+                self.queued_bytes -= queued.cost_bytes
+                if not queued.admitted.cancelled():
+                    queued.admitted.set_result(self._issue_permit(account, queued.cost_bytes))
+                self._schedule_account(account)
+
+    def _schedule_expiry(self) -> None:
+        if self.queued_bytes and not self._is_expiry_scheduled:
+            self._is_expiry_scheduled = True
+            self._loop.call_later(_EXPIRY_INTERVAL_SECONDS, self._expire_requests)
+
+    def _expire_requests(self) -> None:
+        self._is_expiry_scheduled, now = False, self._loop.time()
+        for account in self._accounts.values():
+            for _ in range(len(account.queue)):
+                queued = account.queue.popleft()
+                if queued.expires_at > now:
+                    account.queue.append(queued)
+                    continue
+                self.queued_bytes -= queued.cost_bytes
+                if not queued.admitted.cancelled():
+                    queued.admitted.set_exception(self._build_refusal())
+            self._schedule_account(account)
+        self._start_queued_requests()
+        self._schedule_expiry()
+
+    def _record_sample(self, permit: RowPermit, is_slow: bool) -> None:
+        if permit.started_at >= self._decreased_at:  # One stall causes one decrease.
+            self._slow_count += is_slow
+            self._fast_count += not is_slow
+
+    def _review_load(self, now: float) -> None:
+        """Adapt the window, apply the decay, and remove the accounts of idle tenants."""
+        if self._slow_count > self._fast_count:
+            self._decreased_at = now
+            self._scale_window(_WINDOW_DECREASE_FACTOR)
+        elif self._fast_count:
+            self._scale_window(_WINDOW_INCREASE_FACTOR)
+        self._slow_count = self._fast_count = 0
+        decay = math.exp((self._reviewed_at - now) / _USAGE_HORIZON_SECONDS)
+        self._finished_bytes *= math.exp((self._reviewed_at - now) / _RATE_HORIZON_SECONDS)
+        self._reviewed_at = now
+        self._max_usage_bytes *= decay
+        for tenant, account in list(self._accounts.items()):
+            account.usage_bytes *= decay
+            is_idle = not (account.in_flight_bytes or account.queue)
+            if is_idle and account.usage_bytes < REQUEST_COST_BYTES * 0.75:
+                del self._accounts[tenant]
+        self._start_queued_requests()
+
+    def _scale_window(self, factor: float) -> None:
+        window_bytes = max(MIN_WINDOW_BYTES, round(self.window_bytes * factor))
+        self.window_bytes = min(self._max_window_bytes, window_bytes)
+
+    def _build_refusal(self) -> OverloadedError:
+        return OverloadedError(
+            f"server {self._server} is overloaded: in_flight_bytes={self.in_flight_bytes}, "
+            f"queued_bytes={self.queued_bytes}"
+        )

@@ -1,0 +1,96 @@
+"""The bounds on the HTTP bodies that a process holds."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from tenantshift.runtime import http_server
+from tenantshift.runtime.body_budget import BodyBudget
+from tenantshift.runtime.data_api import DataApi
+from tests.unit.runtime.test_data_api import CHUNKED, CREDENTIALS, Connection, encode_request
+
+BODY = bytes(100_000)
+NO_TOKEN = {"Authorization": None}
+
+
+@pytest.fixture
+def budget(monkeypatch):
+    budget = BodyBudget(4 * len(BODY))
+    monkeypatch.setattr(http_server, "BodyBudget", lambda _: budget)
+    return budget
+
+
+@contextlib.asynccontextmanager
+async def start_server():
+    backend, writers = Connection(), []
+    api = DataApi(lambda: CREDENTIALS, backend.execute, requires_epoch=True)
+
+    async def open_connection():
+        connection = Connection()
+        connection.requests = backend.requests
+        connection.reader, connection.writer = await asyncio.open_connection("127.0.0.1", port)
+        writers.append(connection.writer)
+        return connection
+
+    async with http_server.serve_http("127.0.0.1", 0, api.handle_request, api.check_head) as port:
+        yield open_connection
+        for writer in writers:
+            writer.close()
+
+
+async def wait_for_total(budget, expected_bytes):
+    async with asyncio.timeout(60):
+        for _ in iter(lambda: budget.total_bytes, expected_bytes):
+            await asyncio.sleep(0.01)
+
+
+async def test_missing_token_is_refused_before_the_body_arrives(budget):
+    async with start_server() as open_connection:
+        connection = await open_connection()
+        connection.writer.write(encode_request(body=BODY, headers=NO_TOKEN)[:-1])
+        assert (await connection.read_response()).error == (401, "unauthorized")
+        assert budget.total_bytes == 0
+        connection.writer.write(BODY[-1:])
+        assert (await connection.send_request(body=b"next")).status == 204
+        assert [request.value for request in connection.requests] == [b"next"]
+
+
+@pytest.mark.parametrize("headers", [{"Expect": "100-continue"}, {"Connection": "close"}])
+async def test_refusal_ends_a_connection_whose_body_may_not_follow(headers):
+    async with start_server() as open_connection:
+        connection = await open_connection()
+        response = await connection.send_request(headers=NO_TOKEN | headers | {"Content-Length": 9})
+        assert (response.status, response.headers["Connection"]) == (401, "close")
+
+
+@pytest.mark.parametrize(
+    "options", [{"body": BODY}, {"body": b"186a0\r\n%b\r\n0\r\n\r\n" % BODY, "headers": CHUNKED}]
+)
+async def test_tenant_past_its_share_of_memory_is_refused_and_others_are_not(budget, options):
+    async with start_server() as open_connection:
+        slow_connections = [await open_connection() for _ in range(2)]
+        for connection in slow_connections:
+            connection.writer.write(encode_request(body=BODY)[:-1])
+        await wait_for_total(budget, 2 * len(BODY))
+        response = await (await open_connection()).send_request(**options)
+        assert (response.error, response.headers["Retry-After"]) == ((503, "unavailable"), "1")
+        other_path = "/v1/tenants/other/tables/issues/rows/key"
+        assert (
+            await (await open_connection()).send_request(path=other_path, **options)
+        ).status == 204
+        for connection in slow_connections:
+            connection.writer.close()
+        await wait_for_total(budget, 0)
+        assert [request.tenant for request in connection.requests] == ["other"]
+
+
+async def test_stalled_upload_loses_its_connection_and_its_memory(budget, monkeypatch):
+    monkeypatch.setattr(http_server, "TICK_SECONDS", 0.05)
+    monkeypatch.setattr(http_server, "MAX_IDLE_TICKS", 1_000_000)
+    async with start_server() as open_connection:
+        connection = await open_connection()
+        connection.writer.write(encode_request(body=BODY)[:-1])
+        with contextlib.suppress(ConnectionResetError):
+            assert await connection.reader.read() == b""
+        await wait_for_total(budget, 0)
