@@ -88,7 +88,7 @@ groups:
 
       - alert: TenantshiftRequestsFailing
         expr: >
-          sum by (region) (rate(tenantshift_app_requests_total{code=~"unavailable|outcome_unknown|file_budget_exceeded"}[5m]))
+          sum by (region) (rate(tenantshift_app_requests_total{code=~"unavailable|overloaded|outcome_unknown|file_budget_exceeded"}[5m]))
           > 0.01 * sum by (region) (rate(tenantshift_app_requests_total[5m]))
         for: 5m
         labels: {severity: critical}

@@ -20,6 +20,7 @@ as it is now, read [docs/](../docs).
 - [Restarting etcd members safely](etcd-membership.md)
 - [Bottlenecks on the way to the whole fleet](fleet-scale.md)
 - [Connections in a large region](connections.md)
+- [Overload](overload.md)
 - [Campaigns on many machines](fleet-runs.md)
 
 ## Planning

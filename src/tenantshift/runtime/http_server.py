@@ -19,6 +19,7 @@ from tenantshift.protocol.errors import (
 from tenantshift.runtime.body_budget import BodyBudget
 from tenantshift.runtime.http_parser import HeadCheck, HttpRequest, RequestParser
 from tenantshift.runtime.rpc.listener import Listener
+from tenantshift.runtime.rpc.tls_transport import TlsTransport
 
 MAX_CONNECTIONS = 10_000
 MAX_BODY_BYTES = 256 << 20
@@ -26,6 +27,8 @@ MAX_BODY_BYTES = 256 << 20
 TICK_SECONDS = 30.0
 """A body that is being received or sent at two consecutive ticks ends its connection."""
 MAX_IDLE_TICKS = 10
+REFUSED_CONNECTION_SECONDS = 1.0
+"""A connection past the limit stays open this long, so that its TLS handshake can finish."""
 JSON_HEADER_LINE = b"Content-Type: application/json\r\n"
 _ERROR_HEADER_LINES = {401: b"WWW-Authenticate: Bearer\r\n", 503: b"Retry-After: 1\r\n"}
 _STATUS_LINES = {
@@ -79,11 +82,13 @@ class _HttpConnection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        self._connections.add(self)
-        if len(self._connections) > MAX_CONNECTIONS:
-            error = UnavailableError(f"connection limit={MAX_CONNECTIONS} reached")
-            self._write_response(_build_error_response(error), keep_alive=False, has_body=True)
-            self.transport.close()
+        if len(self._connections) < MAX_CONNECTIONS:
+            self._connections.add(self)
+            return
+        error = UnavailableError(f"connection limit={MAX_CONNECTIONS} reached")
+        self._rejection = _build_error_response(error)
+        self._resume_input()
+        asyncio.get_running_loop().call_later(REFUSED_CONNECTION_SECONDS, self.transport.abort)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._connections.discard(self)
@@ -211,11 +216,15 @@ async def serve_http(
     """Serve until the block exits, and yield the bound port."""
     connections: set[_HttpConnection] = set()
     budget = BodyBudget(MAX_BODY_BYTES)
+
+    def create_protocol() -> asyncio.Protocol:
+        connection = _HttpConnection(handler, check_head, budget, connections)
+        return TlsTransport(connection, ssl_context, None) if ssl_context else connection
+
     server = Listener(
         host,
         port,
-        lambda: _HttpConnection(handler, check_head, budget, connections),
-        ssl_context=ssl_context,
+        create_protocol,
         backlog=4096,
         has_capacity=lambda: True,  # RPC handshakes must not delay health checks and data requests.
     )

@@ -9,6 +9,7 @@ from tenantshift.runtime import http_server
 from tenantshift.runtime.body_budget import BodyBudget
 from tenantshift.runtime.data_api import DataApi
 from tests.unit.runtime.test_data_api import CHUNKED, CREDENTIALS, Connection, encode_request
+from tests.unit.runtime.test_rpc import create_tls_contexts
 
 BODY = bytes(100_000)
 NO_TOKEN = {"Authorization": None}
@@ -22,18 +23,22 @@ def budget(monkeypatch):
 
 
 @contextlib.asynccontextmanager
-async def start_server():
+async def start_server(server_tls=None, client_tls=None):
     backend, writers = Connection(), []
     api = DataApi(lambda: CREDENTIALS, backend.execute, requires_epoch=True)
 
     async def open_connection():
         connection = Connection()
         connection.requests = backend.requests
-        connection.reader, connection.writer = await asyncio.open_connection("127.0.0.1", port)
+        connection.reader, connection.writer = await asyncio.open_connection(
+            "127.0.0.1", port, ssl=client_tls
+        )
         writers.append(connection.writer)
         return connection
 
-    async with http_server.serve_http("127.0.0.1", 0, api.handle_request, api.check_head) as port:
+    async with http_server.serve_http(
+        "127.0.0.1", 0, api.handle_request, api.check_head, server_tls
+    ) as port:
         yield open_connection
         for writer in writers:
             writer.close()
@@ -94,3 +99,17 @@ async def test_stalled_upload_loses_its_connection_and_its_memory(budget, monkey
         with contextlib.suppress(ConnectionResetError):
             assert await connection.reader.read() == b""
         await wait_for_total(budget, 0)
+
+
+async def test_tls_connection_carries_bodies_refusals_and_a_shutdown(tmp_path, monkeypatch):
+    monkeypatch.setattr(http_server, "MAX_CONNECTIONS", 1)
+    monkeypatch.setattr(http_server, "REFUSED_CONNECTION_SECONDS", 60)
+    value = bytes(range(256)) * 4096
+    async with start_server(*create_tls_contexts(tmp_path / "tls")) as open_connection:
+        connection = await open_connection()
+        assert (await connection.send_request(body=value, headers=NO_TOKEN)).status == 401
+        assert (await connection.send_request(body=value)).status == 204
+        assert [request.value for request in connection.requests] == [value]
+        assert (await (await open_connection()).read_response()).error == (503, "unavailable")
+        connection.writer.close()
+        await connection.writer.wait_closed()

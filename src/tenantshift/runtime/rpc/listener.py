@@ -6,7 +6,6 @@ for the members of a large region. See journal/connections.md.
 
 import asyncio
 import socket
-import ssl
 from collections.abc import Callable
 from typing import Any
 
@@ -31,7 +30,6 @@ class Listener:
         port: int,
         create_protocol: Callable[[], asyncio.Protocol],
         *,
-        ssl_context: ssl.SSLContext | None = None,
         backlog: int = LISTEN_BACKLOG,
         has_capacity: Callable[[], bool] = has_handshake_capacity,
     ) -> None:
@@ -40,7 +38,6 @@ class Listener:
         self._socket.setblocking(False)
         self.port = int(self._socket.getsockname()[1])
         self._create_protocol = create_protocol
-        self._ssl_context = ssl_context
         self._has_capacity = has_capacity
         self._loop = asyncio.get_running_loop()
         self._setup_tasks: set[asyncio.Task[Any]] = set()
@@ -74,9 +71,7 @@ class Listener:
                 self._schedule_accepts(RETRY_DELAY_SECONDS)
                 return
             task = self._loop.create_task(
-                self._loop.connect_accepted_socket(
-                    self._create_protocol, connection, ssl=self._ssl_context
-                )
+                self._loop.connect_accepted_socket(self._create_protocol, connection)
             )
             self._setup_tasks.add(task)
             task.add_done_callback(self._setup_tasks.discard)

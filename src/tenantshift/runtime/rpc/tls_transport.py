@@ -1,4 +1,4 @@
-"""TLS for RPC connections, of which an orchestrator or an app server has thousands.
+"""TLS for RPC and data API connections, of which a process may have thousands.
 
 The event loop's own TLS transport allocates a 256 KiB buffer for each connection, and blocks the
 loop for milliseconds in each handshake. This one has no such buffer, and runs handshakes in
@@ -11,6 +11,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, cast
 
 MAX_RECORD_BYTES = 16 * 1024
+MAX_INPUT_BYTES = 2 * MAX_RECORD_BYTES  # at a time, because a `MemoryBIO` never shrinks
 MAX_HANDSHAKE_BYTES = 128 * 1024
 MAX_QUEUED_HANDSHAKE_STEPS = 128
 
@@ -57,23 +58,32 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
             self._handshake_input.put_nowait(data)
             self._handshake_bytes += len(data)
             if self._handshake_bytes > MAX_HANDSHAKE_BYTES:
-                self._error = ssl.SSLError(f"the handshake exceeds {MAX_HANDSHAKE_BYTES} bytes")
-                self.abort()
+                self._transport.pause_reading()  # A request may follow the last handshake message.
             return
-        self._incoming.write(data)
-        records = []
+        records: list[bytes] = []
         try:
-            while self._incoming.pending and (record := self._session.read(MAX_RECORD_BYTES)):
-                records.append(record)
-            if self._incoming.pending:
-                raise ssl.SSLError("the peer sent data after closing its TLS session")
-        except ssl.SSLWantReadError:
-            pass
+            is_open = self._decrypt_records(data, records)
         except ssl.SSLError as error:
             self._fail_session(error)
             return
         if records:
             self._protocol.data_received(b"".join(records))
+        if not is_open:
+            self.close()
+
+    def _decrypt_records(self, data: bytes, records: list[bytes]) -> bool:
+        """Append to `records`. Return False if the peer has closed its session."""
+        view = memoryview(data)
+        for offset in range(0, len(data) or 1, MAX_INPUT_BYTES):
+            self._incoming.write(view[offset : offset + MAX_INPUT_BYTES])
+            try:
+                while self._incoming.pending:
+                    if not (record := self._session.read(MAX_RECORD_BYTES)):
+                        return False
+                    records.append(record)
+            except ssl.SSLWantReadError:
+                continue
+        return True
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._handshake_task.cancel()
@@ -96,6 +106,9 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
             records.append(self._outgoing.read())
         if records and not self._transport.is_closing():
             self._transport.write(b"".join(records))
+
+    def can_write_eof(self) -> bool:
+        return False
 
     def pause_reading(self) -> None:
         self._transport.pause_reading()
@@ -123,6 +136,8 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
                 await asyncio.wrap_future(_CLIENT_HELLO_THREAD.submit(self._advance_handshake))
             is_complete = False
             while not is_complete:
+                if self._handshake_bytes > MAX_HANDSHAKE_BYTES and self._handshake_input.empty():
+                    raise ssl.SSLError(f"the handshake exceeds {MAX_HANDSHAKE_BYTES} bytes")
                 self._send_records()
                 self._incoming.write(await self._handshake_input.get())
                 is_complete = await self._start_handshake_step()
@@ -130,6 +145,8 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
             self._fail_session(error)
             return
         held_writes, self._held_writes = self._held_writes or [], None
+        if self._handshake_bytes > MAX_HANDSHAKE_BYTES and not self.is_closing():
+            self._transport.resume_reading()
         self.writelines(held_writes)
         self._send_records()
         while not self._handshake_input.empty():
