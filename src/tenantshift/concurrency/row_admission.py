@@ -19,7 +19,10 @@ from tenantshift.protocol.errors import OverloadedError, UnavailableError
 from tenantshift.protocol.types import Redirect
 
 REQUEST_COST_BYTES = 8 << 10
-"""The cost of a request is this plus its value's size. Both parts then take similar CPU time."""
+"""A request occupies this plus its value's size in the window and the queue."""
+REQUEST_USAGE_BYTES = 1 << 10
+"""A request adds this plus its value's size to its tenant's usage. With the larger cost, a few
+small writes would outweigh large values, although a server that is short of disk hardly notices."""
 MIN_WINDOW_BYTES = 32 * REQUEST_COST_BYTES
 MAX_QUEUED_BYTES = 64 << 20
 TARGET_DELAY_SECONDS = 0.25
@@ -52,7 +55,7 @@ class _QueuedRequest(NamedTuple):
 
 @dataclass(slots=True, eq=False)
 class _TenantAccount:
-    usage_bytes: float = 0.0  # the cost of accepted requests, with exponential decay
+    usage_bytes: float = 0.0  # of accepted requests, with exponential decay
     in_flight_bytes: int = 0
     read_bytes: int = 0  # the expected size of a value that is read
     queue: deque[_QueuedRequest] = field(default_factory=deque)
@@ -153,7 +156,7 @@ class RowAdmission:
         if self._loop.time() > self._queued_since + BURST_SECONDS:
             bytes_per_second = self._finished_bytes / _RATE_HORIZON_SECONDS
             limit_bytes = max(self.window_bytes, bytes_per_second * TARGET_DELAY_SECONDS)
-        usage_bytes = account.usage_bytes + REQUEST_COST_BYTES + value_bytes
+        usage_bytes = account.usage_bytes + REQUEST_USAGE_BYTES + value_bytes
         usage_fraction = usage_bytes / max(self._max_usage_bytes, usage_bytes)
         factor = LIGHTEST_TENANT_FACTOR - (LIGHTEST_TENANT_FACTOR - 1) * usage_fraction
         if self.queued_bytes >= min(limit_bytes * factor, MAX_QUEUED_BYTES):
@@ -185,15 +188,15 @@ class RowAdmission:
         return account.in_flight_bytes < self.window_bytes - self.in_flight_bytes
 
     def _can_bypass(self, account: _TenantAccount, value_bytes: int) -> bool:
-        is_light = account.usage_bytes + REQUEST_COST_BYTES < self._max_usage_bytes / 2
+        is_light = account.usage_bytes + REQUEST_USAGE_BYTES < self._max_usage_bytes / 2
         is_small = value_bytes <= REQUEST_COST_BYTES
         return is_light and is_small and self._bypass_count < MAX_BYPASS_COUNT
 
     def _charge_request(self, account: _TenantAccount, request: RowRequest) -> int:
-        cost_bytes = REQUEST_COST_BYTES + _get_value_bytes(account, request)
-        account.usage_bytes += cost_bytes
+        value_bytes = _get_value_bytes(account, request)
+        account.usage_bytes += REQUEST_USAGE_BYTES + value_bytes
         self._max_usage_bytes = max(self._max_usage_bytes, account.usage_bytes)
-        return cost_bytes
+        return REQUEST_COST_BYTES + value_bytes
 
     def _issue_permit(
         self, account: _TenantAccount, cost_bytes: int, is_bypass: bool = False
@@ -261,7 +264,7 @@ class RowAdmission:
         for tenant, account in list(self._accounts.items()):
             account.usage_bytes *= decay
             is_idle = not (account.in_flight_bytes or account.queue)
-            if is_idle and account.usage_bytes < REQUEST_COST_BYTES * 0.75:
+            if is_idle and account.usage_bytes < REQUEST_USAGE_BYTES * 0.75:
                 del self._accounts[tenant]
         self._start_queued_requests()
 
