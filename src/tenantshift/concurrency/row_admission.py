@@ -40,6 +40,7 @@ _REVIEW_INTERVAL_SECONDS = 0.25
 _MAX_OVERTAKING_SECONDS = 1.0  # With strict priority, heavier tenants' requests would expire.
 _USAGE_HORIZON_SECONDS = 3.0  # the time constant of the exponential decay
 _RATE_HORIZON_SECONDS = 1.0
+_MAX_TENANT_BACKLOG_SECONDS = 1.0
 _WINDOW_DECREASE_FACTOR = 0.7
 _WINDOW_INCREASE_FACTOR = 1.25
 
@@ -56,6 +57,7 @@ class _QueuedRequest(NamedTuple):
 @dataclass(slots=True, eq=False)
 class _TenantAccount:
     usage_bytes: float = 0.0  # of accepted requests, with exponential decay
+    finished_bytes: float = 0.0  # with exponential decay
     in_flight_bytes: int = 0
     read_bytes: int = 0  # the expected size of a value that is read
     queue: deque[_QueuedRequest] = field(default_factory=deque)
@@ -71,6 +73,15 @@ class RowPermit(Struct, gc=False):
 
 def _get_value_bytes(account: _TenantAccount, request: RowRequest) -> int:
     return account.read_bytes if request.operation is RowOperation.GET else len(request.value)
+
+
+def _has_backlog(account: _TenantAccount) -> bool:
+    """A tenant may be served slower than its server's queue, as it is on a few connections."""
+    if not account.queue:
+        return False
+    pending_bytes = account.in_flight_bytes + len(account.queue) * account.queue[0].cost_bytes
+    bytes_per_second = account.finished_bytes / _RATE_HORIZON_SECONDS
+    return pending_bytes > bytes_per_second * _MAX_TENANT_BACKLOG_SECONDS
 
 
 class RowAdmission:
@@ -137,6 +148,7 @@ class RowAdmission:
             self._record_sample(permit, is_slow=True)
         elif not isinstance(outcome, UnavailableError):  # An outage says nothing about capacity.
             self._finished_bytes += permit.cost_bytes
+            account.finished_bytes += permit.cost_bytes
             is_slow = self._loop.time() > permit.started_at + TARGET_DELAY_SECONDS
             self._record_sample(permit, is_slow)
         if self.queued_bytes:
@@ -148,18 +160,19 @@ class RowAdmission:
         if not self.queued_bytes:
             return
         account = self._accounts.get(tenant) or _TenantAccount()
-        if (not account.queue and self._can_start(account)) or self._can_bypass(
-            account, value_bytes
-        ):
+        if self._can_bypass(account, value_bytes):
             return
         limit_bytes = MAX_QUEUED_BYTES / 2
         if self._loop.time() > self._queued_since + BURST_SECONDS:
+            if _has_backlog(account):
+                raise self._build_refusal()
             bytes_per_second = self._finished_bytes / _RATE_HORIZON_SECONDS
             limit_bytes = max(self.window_bytes, bytes_per_second * TARGET_DELAY_SECONDS)
         usage_bytes = account.usage_bytes + REQUEST_USAGE_BYTES + value_bytes
         usage_fraction = usage_bytes / max(self._max_usage_bytes, usage_bytes)
         factor = LIGHTEST_TENANT_FACTOR - (LIGHTEST_TENANT_FACTOR - 1) * usage_fraction
-        if self.queued_bytes >= min(limit_bytes * factor, MAX_QUEUED_BYTES):
+        must_wait = account.queue or not self._can_start(account)
+        if must_wait and self.queued_bytes >= min(limit_bytes * factor, MAX_QUEUED_BYTES):
             raise self._build_refusal()
 
     async def _wait_for_permit(self, request: RowRequest, max_wait_seconds: float) -> RowPermit:
@@ -258,11 +271,13 @@ class RowAdmission:
             self._scale_window(_WINDOW_INCREASE_FACTOR)
         self._slow_count = self._fast_count = 0
         decay = math.exp((self._reviewed_at - now) / _USAGE_HORIZON_SECONDS)
-        self._finished_bytes *= math.exp((self._reviewed_at - now) / _RATE_HORIZON_SECONDS)
+        rate_decay = math.exp((self._reviewed_at - now) / _RATE_HORIZON_SECONDS)
+        self._finished_bytes *= rate_decay
         self._reviewed_at = now
         self._max_usage_bytes *= decay
         for tenant, account in list(self._accounts.items()):
             account.usage_bytes *= decay
+            account.finished_bytes *= rate_decay
             is_idle = not (account.in_flight_bytes or account.queue)
             if is_idle and account.usage_bytes < REQUEST_USAGE_BYTES * 0.75:
                 del self._accounts[tenant]

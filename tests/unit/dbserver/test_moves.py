@@ -398,3 +398,13 @@ async def test_deletion_of_an_unfinished_import_is_sized_by_its_reservation(
         commands.DiscardImport, MOVED_COPY, source_aborted=True, wait_seconds=TIMEOUT_SECONDS
     )
     assert footprints == [move.footprint]
+
+
+async def test_import_continues_while_writes_wait_for_memory(create_server, monkeypatch):
+    source, target = await create_server(), await create_server()
+    await source.create_tenant()
+    await source.put_row("a", b"1", b"value")
+    memory_available = target.primary.engine.store.memory_available
+    memory_available.clear()
+    monkeypatch.setattr(memory_available, "set", lambda: None)
+    assert (await move_tenant(source, target)).state is ExportState.HANDED_OFF

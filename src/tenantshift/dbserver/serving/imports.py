@@ -104,7 +104,7 @@ class Importer:
     async def import_changes(self, request: ImportChanges) -> int:
         self._service.check_request(request)
         copy = await self._get_import(request.copy)
-        if not self._store.memory_available.is_set():
+        if not self._store.has_memory_for_import():
             raise UnavailableError(
                 f"import {request.copy} waits for a flush: the target has "
                 f"change_bytes={self._store.change_bytes} in memory"

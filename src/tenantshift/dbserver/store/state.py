@@ -25,7 +25,7 @@ _SNAPSHOT_GENERATION_COUNT = 64
 class StorageLimits(Struct, frozen=True):
     """The bounds and intervals of a member. A simulation lowers them to reach every path."""
 
-    flush_threshold_bytes: int = 16 * 1024 * 1024  # Writes wait at twice this.
+    flush_threshold_bytes: int = 16 * 1024 * 1024  # Writes wait at twice this, imports at 3 times.
     flush_interval_seconds: float = 300.0
     cached_row_count: int = 250_000
     scrub_interval_seconds: float = DEFAULT_SCRUB_INTERVAL_SECONDS
@@ -114,6 +114,11 @@ class MemberStore:
         change into a corrupt file.
         """
         return self.applied.generation in self.committed_indexes
+
+    def has_memory_for_import(self) -> bool:
+        """An import has a higher limit, because the writes of an overload take all of theirs."""
+        limit_bytes = 3 * self.limits.flush_threshold_bytes
+        return self.memory_available.is_set() or self.change_bytes <= limit_bytes
 
     def apply_change(self, copy: TenantCopy, change: RowChange) -> None:
         """Apply `change` if it continues the copy. A transfer may repeat earlier changes."""
