@@ -36,6 +36,7 @@ as it is now, read [docs/](../docs).
 - [The write-ahead log](wal.md)
 - [The background scrub](scrub.md)
 - [Failover](failover.md)
+- [Failover without the control plane](autonomy.md)
 - [What an idle member costs](idle-cost.md)
 
 ## Routing and tools

@@ -57,3 +57,11 @@ a file without parsing its rows in Python.
 - The result of `sync_file_range` was ignored, which hid writeback errors from the later `fsync`. And
   compacting an import made each round of a move copy whole tables. See
   [assumption-review.md](assumption-review.md).
+
+## A large index that any read evicted
+
+One LRU cache of 250,000 rows held a larger index only until the next insertion. Alternating reads of a table
+of 300,000 rows and a small one took 500-630 ms each (one run, in process, tmpfs). Indexes above an eighth of the
+cache now have their own budget of 2 million rows, and the same reads take 0.04 ms. A larger single cache was not
+tried: a scan of many small tables would still evict the large index. The first read still scans the file, and
+large tables that together exceed the budget still evict each other. Only an index on disk would end both.

@@ -210,6 +210,7 @@ class FileManager:
         self, copy: CopyId, footprint: Footprint | None = None, successor: CopyId | None = None
     ) -> None:
         """Delete the directory of a copy that has left the store, or rename it to `successor`."""
+        self._cache.discard_large_indexes(copy)
         if not self.is_resumed or copy in self._releases:
             return
         task = asyncio.create_task(self._release_directory(copy, footprint, successor))

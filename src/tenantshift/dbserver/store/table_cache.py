@@ -30,6 +30,7 @@ from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.types import CopyId
 
 _ITEM_OVERHEAD_WEIGHT = 4
+_HEAVY_BUDGET_FACTOR = 8
 _LARGE_TABLE_BYTES = 128 * 1024  # Loading more can take several milliseconds.
 _LARGE_RECORD_COUNT = 512
 _RECENT_TABLE_COUNT = 2048
@@ -72,6 +73,28 @@ class _LruCache(Generic[KeyT, ValueT]):
         self._items[key] = (value, weight)
 
 
+class _SegmentedCache(Generic[KeyT, ValueT]):
+    """Gives heavy items, which take seconds to load again, a budget that light ones cannot use."""
+
+    def __init__(self, max_weight: int) -> None:
+        self.heavy = _LruCache[KeyT, ValueT](max_weight * _HEAVY_BUDGET_FACTOR)
+        self._light = _LruCache[KeyT, ValueT](max_weight)
+        self._max_light_weight = max_weight // _HEAVY_BUDGET_FACTOR
+
+    def get(self, key: KeyT) -> ValueT | None:
+        return self._light.get(key) or self.heavy.get(key)
+
+    def list_recent_items(self, count: int) -> list[tuple[KeyT, ValueT]]:
+        return self._light.list_recent_items(count) + self.heavy.list_recent_items(count)
+
+    def pop(self, key: KeyT) -> ValueT | None:
+        return self._light.pop(key) or self.heavy.pop(key)
+
+    def put(self, key: KeyT, value: ValueT, weight: int) -> None:
+        self.pop(key)
+        (self.heavy if weight > self._max_light_weight else self._light).put(key, value, weight)
+
+
 class LoadedTable(NamedTuple):
     path: str
     entry: TableEntry
@@ -90,7 +113,9 @@ class TableCache:
     def __init__(self, store: MemberStore, disk: Disk) -> None:
         self._store = store
         self._disk = disk
-        self._tables = _LruCache[tuple[CopyId, str], _CachedTable](store.limits.cached_row_count)
+        self._tables = _SegmentedCache[tuple[CopyId, str], _CachedTable](
+            store.limits.cached_row_count
+        )
         self._loads: dict[tuple[CopyId, str], asyncio.Event] = {}
 
     def list_hot_tables(self, copy: TenantCopy) -> list[str]:
@@ -110,6 +135,12 @@ class TableCache:
             for index, (table, size) in enumerate(sizes)
             if index < _NEWEST_TABLE_COUNT or size > _LARGE_TABLE_BYTES
         ]
+
+    def discard_large_indexes(self, copy: CopyId) -> None:
+        """Free the memory of a copy that has left the store. Small indexes age out."""
+        for key, _ in self._tables.heavy.list_recent_items(_RECENT_TABLE_COUNT):
+            if key[0] == copy:
+                self._tables.pop(key)
 
     def find_table(self, copy: TenantCopy, table: str) -> LoadedTable | None:
         """Return None if the table must be loaded, and `ABSENT_TABLE` if the files lack it.
