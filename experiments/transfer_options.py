@@ -26,6 +26,7 @@ from tenantshift.dbserver.jobs.messages import (
     ReadTables,
     SeedJob,
 )
+from tenantshift.dbserver.jobs.pacer import Pace
 from tenantshift.dbserver.jobs.runner import JobRunner
 from tenantshift.dbserver.os_disk import OsDisk
 from tenantshift.dbserver.tables.manifest import read_encoded_manifest
@@ -117,7 +118,7 @@ async def measure_transfers(directory, label, routes, file_count, size_bytes, **
     network, durations = TcpNetwork(lambda: "cluster"), []
 
     def run_job(name, job):
-        return network.call(addresses[name], RunJob(job, 0, False), TIMEOUT_SECONDS)
+        return network.call(addresses[name], RunJob(job, Pace()), TIMEOUT_SECONDS)
 
     async def transfer_tenant(copy):
         footprint = Footprint(file_count + 3)

@@ -19,57 +19,45 @@ def enable_continuous_deletion():
 
     async def remove_files(disk, pacer, paths):
         remaining = iter(paths)
-        while batch := list(itertools.islice(remaining, math.ceil(512 * min(2, pacer.share)))):
-            thread_count = min(32, math.ceil(16 * pacer.share**1.5))
+        while batch := list(itertools.islice(remaining, math.ceil(512 * min(2, pacer.pace.share)))):
+            thread_count = min(32, math.ceil(16 * pacer.pace.share**1.5))
             await disk.remove_files(batch, thread_count=thread_count, is_idle=thread_count > 3)
-            if pacer.share < MIN_CONTINUOUS_SHARE:
+            if pacer.pace.share < MIN_CONTINUOUS_SHARE:
                 await pacer.finish_batch()
             else:
-                pacer._resumed_at = pacer._get_time()
+                pacer.reset_busy_time()
 
     delete._remove_files = remove_files
 
 
-def enable_slow_start():
-    """A member's first job starts at the minimum window if a neighbour is busy."""
-    from tenantshift.dbserver.workers import pacing, pool
+def enable_commit_controller(has_slow_start=False, **constants):
+    import commit_controller
 
-    run_job = pool.ProcessPool.run_job
-
-    def reset_window_and_run_job(self, job):
-        if not self._jobs and self._activity_lock.has_other_holder():
-            self._controller.window = pacing.MIN_WINDOW
-        return run_job(self, job)
-
-    pool.ProcessPool.run_job = reset_window_and_run_job
-
-
-def enable_slow_growth():
-    from tenantshift.dbserver.workers import pacing
-
-    pacing._INCREASE_FACTOR, pacing.MIN_WINDOW = 0.007, 0.15
+    vars(commit_controller).update(constants)
+    commit_controller.install_controller(has_slow_start)
 
 
 def enable_short_history():
     """The base latency covers the last 1,024 commits, including those during neighbours' jobs."""
-    from tenantshift.dbserver.jobs import traffic
-    from tenantshift.dbserver.workers.activity_lock import ActivityLock
+    from activity_lock import ActivityLock
 
-    traffic._MIN_TAIL_INTERVAL_SECONDS = 0
     ActivityLock.has_other_holder = lambda self: False
+    enable_commit_controller(_MIN_TAIL_INTERVAL_SECONDS=0)
 
 
 def set_batch_limit(cost_kib, file_cost_kib):
     from tenantshift.dbserver.jobs import writer
 
-    writer._SMALL_BATCH = writer._BatchLimit(cost_kib * 1024, file_cost_kib * 1024)
+    writer._SMALL_BATCH_BYTES = cost_kib * 1024
+    writer._SMALL_BATCH_FILE_COST_BYTES = file_cost_kib * 1024
 
 
 VARIANTS = {
     "continuous_deletion": enable_continuous_deletion,
     "short_history": enable_short_history,
-    "slow_start": enable_slow_start,
-    "slow_growth": enable_slow_growth,
+    "commit_controller": enable_commit_controller,
+    "slow_start": lambda: enable_commit_controller(has_slow_start=True),
+    "slow_growth": lambda: enable_commit_controller(_INCREASE_FACTOR=0.007, MIN_WINDOW=0.15),
     "three_files": lambda: set_batch_limit(256, 100),
     "one_mebibyte": lambda: set_batch_limit(1024, 108),
 }

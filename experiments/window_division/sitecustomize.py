@@ -9,6 +9,8 @@ import os
 import sys
 
 if "tenantshift.dbserver" in sys.orig_argv:
+    from msgspec.structs import replace
+
     from tenantshift.dbserver.jobs.messages import DeleteJob
     from tenantshift.dbserver.workers import pacing, pool
 
@@ -22,16 +24,23 @@ def halve_window(window, job_count):
     return shares
 
 
-def double_deletion_shares(window, jobs):
-    shares = pacing.assign_shares(window, jobs)
-    deleted = [job.copy for job in jobs if isinstance(job, DeleteJob)]
-    window = min(pacing._MAX_DELETION_WINDOW, 2 * sum(shares[copy] for copy in deleted))
-    return shares | dict(zip(deleted, pacing.divide_window(window, len(deleted)), strict=True))
+def get_halved_share(window, job, jobs):
+    return halve_window(window, len(jobs))[[item.copy for item in jobs].index(job.copy)]
+
+
+def double_deletion_share(pacing_level, job, jobs):
+    pace = pacing.compute_job_pace(pacing_level, job, jobs)
+    if not isinstance(job, DeleteJob):
+        return pace
+    deletions = [item for item in jobs if isinstance(item, DeleteJob)]
+    shares = [pacing.compute_job_pace(pacing_level, item, jobs).share for item in deletions]
+    window = min(pacing._MAX_DELETION_WINDOW, 2 * sum(shares))
+    return replace(pace, share=pacing._divide_window(window, job, deletions))
 
 
 if "tenantshift.dbserver" in sys.orig_argv:
     module, name, function = {
-        "halving": (pacing, "divide_window", halve_window),
-        "deletions": (pool, "assign_shares", double_deletion_shares),
+        "halving": (pacing, "_divide_window", get_halved_share),
+        "deletions": (pool, "compute_job_pace", double_deletion_share),
     }[os.environ["DIVISION"]]
     setattr(module, name, function)

@@ -13,10 +13,10 @@ MIN_LEVEL = 0.01
 INITIAL_LEVEL = 0.5
 
 _SETTLING_SECONDS = 0.07  # for the work in flight, and for the difference between clocks
+_MAX_LEAD_SECONDS = 0.8
 _HISTORY_SAMPLE_COUNT = 100
 _MIN_SAMPLE_COUNT = 20
 _REACTION_SECONDS = 0.05  # until a lower level has an effect
-_DELAY_FACTOR = 1.5  # times the base latency
 
 # Growth and decrease balance when 2.5% of the requests are slow at level 1, and 6% at `MIN_LEVEL`.
 # A low level grows faster, so that the levels of servers that share a disk converge.
@@ -25,9 +25,11 @@ _INCREASE_FACTOR = 0.007
 _INCREASE_EXPONENT = 0.8
 
 
-def get_remaining_pause_seconds(unix_time: float) -> float:
-    """Return how long bulk work must wait at `unix_time`, or 0."""
-    return max(0.0, PAUSE_SECONDS - unix_time % PAUSE_PERIOD_SECONDS)
+def get_remaining_pause_seconds(unix_time: float, batch_seconds: float = 0.0) -> float:
+    """Return how long a batch of `batch_seconds` must wait so that it overlaps no pause, or 0."""
+    lead_seconds = min(batch_seconds, _MAX_LEAD_SECONDS)
+    offset_seconds = (unix_time + lead_seconds) % PAUSE_PERIOD_SECONDS
+    return max(0.0, lead_seconds + PAUSE_SECONDS - offset_seconds)
 
 
 class PacingController:
@@ -96,7 +98,7 @@ class PacingController:
         ordered = sorted(self._history if has_history else self._initial_samples, reverse=True)
         if len(ordered) >= _MIN_SAMPLE_COUNT:
             base_seconds = ordered[len(ordered) // 10]
-            self.allowed_delay_seconds = max(_DELAY_FACTOR * base_seconds, self._min_delay_seconds)
+            self.allowed_delay_seconds = max(base_seconds, self._min_delay_seconds)
             self._limit_seconds = max(
                 base_seconds + self.allowed_delay_seconds, ordered[1], self._pause_max_seconds
             )

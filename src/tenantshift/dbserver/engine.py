@@ -10,8 +10,9 @@ from tenantshift.dbserver.disk import Disk
 from tenantshift.dbserver.envelope import decode_envelope, encode_envelope
 from tenantshift.dbserver.jobs.delete import delete_directory
 from tenantshift.dbserver.jobs.messages import ListStandbys, ReadTables
-from tenantshift.dbserver.jobs.pacer import MAX_SHARE, Pacer
+from tenantshift.dbserver.jobs.pacer import Pacer
 from tenantshift.dbserver.jobs.runner import JobExecutor, JobRunner
+from tenantshift.dbserver.jobs.traffic import SetPacingLevel
 from tenantshift.dbserver.serving.driver import MemberParts, StandinDriver
 from tenantshift.dbserver.serving.imports import ImportChanges, Importer, ImportFiles, LoadTables
 from tenantshift.dbserver.serving.members import InSyncMembers
@@ -55,7 +56,7 @@ async def initialize_store(disk: Disk) -> None:
     if copies := list_copy_directories(disk):
         await disk.sync_paths(["."])
     for copy in copies:
-        await delete_directory(disk, Pacer(MAX_SHARE), get_copy_directory(copy))
+        await delete_directory(disk, Pacer(), get_copy_directory(copy))
 
 
 class StorageEngine:
@@ -80,6 +81,7 @@ class StorageEngine:
         self.store = store = MemberStore(limits)
         self._incarnation = incarnation
         self._disk = disk
+        self._network = network
         self._runner = JobRunner(disk, network, member.rpc_address)
         workers = workers or self._runner
         self._traffic = traffic = workers.traffic
@@ -87,7 +89,7 @@ class StorageEngine:
         self._files = FileManager(store, disk, cache, self._runner, workers)
         self._applier = RecordApplier(store, self._files, on_unseal)
         self.scrubber = Scrubber(store, disk, self._files, cache, log, traffic, random)
-        self._peer_service = PeerService(member.name, disk, store, self._files, cache, traffic)
+        self._peer_service = PeerService(member.name, disk, store, self._files, cache)
         members = InSyncMembers(log, network, self._peer_service, traffic)
         self._parts = MemberParts(
             server=server,
@@ -117,6 +119,7 @@ class StorageEngine:
         dispatcher.register(LoadTables, self._parts.importer.load_tables)
         dispatcher.register(ListStandbys, self._parts.members.list_standbys)
         dispatcher.register(ReadTables, self._runner.read_tables)
+        dispatcher.register(SetPacingLevel, self._traffic.receive_level)
         self._peer_service.register_handlers(dispatcher)
 
     async def run(self) -> None:
@@ -125,6 +128,9 @@ class StorageEngine:
                 tasks.create_task(Flusher(self.store, self._files).run())
                 tasks.create_task(Repairer(self.store, self._files, self._parts.log).run())
                 tasks.create_task(self.scrubber.run())
+                tasks.create_task(
+                    self._traffic.publish_levels(self._network, self._parts.log.get_required_peers)
+                )
                 tasks.create_task(self._write_requested_checkpoints())
         finally:
             self.stop_serving()
@@ -135,10 +141,7 @@ class StorageEngine:
             raise NotPrimaryError(f"this member is not the primary of server {self._parts.server}")
         self._parts.service.check_accepts_rows()
         self._traffic.observe_request()
-        reply = self._driver.data_path.execute(request)
-        if isinstance(reply, asyncio.Future):
-            self._traffic.time_write(reply)
-        return reply
+        return self._traffic.time_request(request, self._driver.data_path.execute(request))
 
     def get_checkpoint_position(self) -> LogPosition:
         return self._checkpoint.position

@@ -12,6 +12,7 @@ import resource
 from collections import deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from tenantshift.dbserver.io_priority import set_io_class
 
@@ -22,6 +23,16 @@ _SAMPLE_FILE_COUNT = 8
 _FILES_PER_YIELD = 32
 
 _libc = ctypes.CDLL(None)
+
+
+def discards_on_unlink(device: int) -> bool:
+    """Return whether the file system on `device` is ext4 with `discard` and without a journal."""
+    name = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}").resolve().name
+    try:
+        has_discard = "discard" in Path(f"/proc/fs/ext4/{name}/options").read_text().split()
+        return has_discard and "none" in Path(f"/sys/fs/ext4/{name}/journal_task").read_text()
+    except OSError:
+        return False
 
 
 class FileRemover:

@@ -9,13 +9,12 @@ import mmap
 import os
 import sys
 import threading
-import time
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any, NoReturn, cast
 
 from tenantshift.dbserver.disk import open_descriptor
-from tenantshift.dbserver.file_remover import FileRemover
+from tenantshift.dbserver.file_remover import FileRemover, discards_on_unlink
 
 # Above this number of paths, one syncfs is cheaper than one fsync each.
 _MAX_FSYNC_COUNT = 16
@@ -40,8 +39,8 @@ class OsDisk:
         self._root = os.open(data_directory, os.O_RDONLY | os.O_DIRECTORY)
         self._read_cached = _CacheReader().read_cached
         self._remover = FileRemover(self._root)
+        self._discards_on_unlink = discards_on_unlink(os.fstat(self._root).st_dev)
         self._syncfs_lock = threading.Lock()  # Of two concurrent calls, only one gets an error.
-        self.observe_commit: Callable[[float], None] = lambda latency_seconds: None
 
     def open_file(self, path: str, *, create: bool = False) -> int:
         flags = os.O_RDWR | os.O_NOATIME | (os.O_CREAT if create else 0)
@@ -87,7 +86,10 @@ class OsDisk:
             written_size += os.pwrite(descriptor, data[written_size:], offset + written_size)
 
     def allocate_blocks(self, descriptor: int, size: int) -> None:
-        _libc.fallocate(descriptor, _FALLOC_FL_KEEP_SIZE, ctypes.c_int64(0), ctypes.c_int64(size))
+        if self._discards_on_unlink:  # Elsewhere adjacent blocks are not worth the CPU time.
+            _libc.fallocate(
+                descriptor, _FALLOC_FL_KEEP_SIZE, ctypes.c_int64(0), ctypes.c_int64(size)
+            )
 
     def get_file_size(self, descriptor: int) -> int:
         return os.fstat(descriptor).st_size
@@ -120,13 +122,12 @@ class OsDisk:
 
     async def write_durably(self, descriptor: int, offset: int, data: bytes) -> None:
         """The kernel runs the sync. A thread would starve for the GIL while the loop is busy."""
-        sync_context, started_at = self._sync_context, time.perf_counter()
+        sync_context = self._sync_context
         self.write_at(descriptor, offset, data)
         try:
             await sync_context.fdsync(descriptor)
         except (OSError, SystemError, ValueError) as error:
             _exit_after_failed_sync(error)
-        self.observe_commit(time.perf_counter() - started_at)
 
     @functools.cached_property
     def _sync_context(self) -> Any:

@@ -9,7 +9,7 @@ import pytest
 
 from tenantshift.dbserver.file_remover import assign_io_classes
 from tenantshift.dbserver.jobs.delete import delete_directory
-from tenantshift.dbserver.jobs.pacer import MAX_SHARE, Pacer
+from tenantshift.dbserver.jobs.pacer import Pace, Pacer
 from tenantshift.dbserver.os_disk import BlockingDisk, OsDisk
 from tests.simulation.loop import VirtualLoop
 
@@ -24,7 +24,7 @@ async def test_deletion_removes_every_file_and_keeps_the_caller_priority(
     for index in range(file_count):
         (directory / str(index)).touch()
     expected = psutil.Process().ionice(), os.sched_getaffinity(0)
-    await delete_directory(disk_type(tmp_path), Pacer(MAX_SHARE), "tenants/acme.1")
+    await delete_directory(disk_type(tmp_path), Pacer(), "tenants/acme.1")
     assert not directory.exists()
     assert (psutil.Process().ionice(), os.sched_getaffinity(0)) == expected
 
@@ -62,7 +62,7 @@ def test_starved_deletion_leaves_the_idle_class():
 
     async def measure_deletion():
         started_at = loop.time()
-        await delete_directory(disk, Pacer(1), "tenants/acme.1")
+        await delete_directory(disk, Pacer(Pace(1)), "tenants/acme.1")
         return loop.time() - started_at
 
     disk, loop = Mock(remove_files=remove_files, sync_paths=AsyncMock()), VirtualLoop()
@@ -73,5 +73,5 @@ def test_starved_deletion_leaves_the_idle_class():
 async def test_waiting_deletion_uses_one_thread():
     disk = Mock(remove_files=AsyncMock(), sync_paths=AsyncMock())
     disk.list_directory.return_value = ["table"] * 100
-    await delete_directory(disk, Pacer(0.01), "tenants/acme.1")
+    await delete_directory(disk, Pacer(Pace(0.01)), "tenants/acme.1")
     assert {call.kwargs["thread_count"] for call in disk.remove_files.call_args_list} == {1}

@@ -1,157 +1,115 @@
 import asyncio
-from random import Random
+import time
+from unittest.mock import Mock
 
 import pytest
 
-from tenantshift.dbserver.jobs.messages import DeleteJob, FlushJob
-from tenantshift.dbserver.jobs.pacer import MAX_SHARE, Pacer
-from tenantshift.dbserver.jobs.traffic import TrafficMonitor
-from tenantshift.dbserver.workers.pacing import (
-    MIN_WINDOW,
-    PacingController,
-    assign_shares,
-    divide_window,
-    is_member_busy,
+from tenantshift.concurrency.pacing import (
+    INITIAL_LEVEL,
+    MIN_LEVEL,
+    PAUSE_PERIOD_SECONDS,
+    PAUSE_SECONDS,
 )
+from tenantshift.dbserver.jobs.messages import DeleteJob, FlushJob, SeedJob
+from tenantshift.dbserver.jobs.pacer import MAX_SHARE, Pace, Pacer
+from tenantshift.dbserver.jobs.traffic import PacingLevel, TrafficMonitor
+from tenantshift.dbserver.workers.pacing import MAX_WINDOW, compute_job_pace, compute_read_pace
+from tenantshift.protocol.data import RowOperation, RowRequest, RowResult
 from tenantshift.protocol.types import CopyId
 from tests.simulation.loop import VirtualLoop
 
-COMMITS_PER_SECOND = 500
+STATIONARY_RESULT = RowResult("db-0", 1, 1, 1)
+MOVING_RESULT = RowResult("db-0", 1, 1, 1, move_target=Mock())
 
 
-class SimulatedMember:
-    """A `PacingController` whose clock advances with its commits."""
-
-    def __init__(self):
-        self.commit_count = 0
-        self.controller = PacingController(0.002, lambda: self.commit_count / COMMITS_PER_SECOND)
-
-    def run_commits(
-        self,
-        get_latency_seconds,
-        commit_count,
-        job_count=8,
-        base_write_seconds=0,
-        has_busy_neighbour=False,
-    ):
-        latencies = []
-        for _ in range(commit_count):
-            self.commit_count += 1
-            latencies.append(get_latency_seconds(self.controller.window if job_count else 0))
-            self.controller.observe_commit(
-                latencies[-1], job_count, base_write_seconds, has_busy_neighbour
-            )
-        return latencies
+@pytest.fixture
+def loop(monkeypatch):
+    """A virtual event loop whose clock is also the Unix time, starting at 0."""
+    loop = VirtualLoop()
+    started_at = loop.time()
+    monkeypatch.setattr(time, "time", lambda: loop.time() - started_at)
+    return loop
 
 
-@pytest.mark.parametrize("base_seconds", [0.003, 0.03])
-def test_window_settles_where_most_commits_take_under_twice_the_base(base_seconds):
-    random, member = Random(0), SimulatedMember()
-
-    def get_latency_seconds(window):
-        return base_seconds * (1 + random.random() * window / 3)
-
-    member.run_commits(get_latency_seconds, 100, job_count=0)
-    latencies = sorted(member.run_commits(get_latency_seconds, 50_000))
-    assert latencies[len(latencies) * 94 // 100] <= 2 * base_seconds
-    assert 1.5 < member.controller.window < 5
-
-
-def test_window_recovers_after_a_lasting_slowdown_and_not_during_a_short_one():
-    member = SimulatedMember()
-    member.run_commits(lambda window: 0.001, 60 * COMMITS_PER_SECOND, job_count=0)
-    member.run_commits(lambda window: 0.02, 10 * COMMITS_PER_SECOND)
-    assert member.controller.window == MIN_WINDOW
-    member.run_commits(lambda window: 0.02, 20 * COMMITS_PER_SECOND)
-    assert member.controller.window > 4
+async def serve_requests(traffic, seconds, operation=RowOperation.GET, result=STATIONARY_RESULT):
+    """Bulk work runs, and makes requests ten times slower except during its pauses."""
+    end = time.time() + seconds
+    while time.time() < end:
+        traffic.observe_request()
+        traffic.observe_bulk_work()
+        is_paused = time.time() % PAUSE_PERIOD_SECONDS < PAUSE_SECONDS
+        reply = asyncio.sleep(0.005 if is_paused else 0.05, result)
+        if operation is RowOperation.PUT:
+            reply = asyncio.ensure_future(reply)
+        request = RowRequest(operation, "acme", "table", b"key")
+        assert await traffic.time_request(request, reply) is result
 
 
-def test_noise_that_exists_without_bulk_work_does_not_shrink_the_window():
-    def measure_window(random):
-        member = SimulatedMember()
-        member.run_commits(lambda window: 0.002 * random.lognormvariate(0, 1), 10_000, job_count=0)
-        member.run_commits(lambda window: 0.002 * random.lognormvariate(0, 1), 2000)
-        return member.controller.window
-
-    assert min(measure_window(Random(seed)) for seed in range(21)) > 4
-
-
-@pytest.mark.parametrize(("base_write_seconds", "expected_window"), [(0.001, 1), (0.013, 6)])
-def test_allowed_delay_follows_the_replicated_write_latency(base_write_seconds, expected_window):
-    member = SimulatedMember()
-    member.run_commits(lambda window: 0.001, 100, job_count=0)
-    member.run_commits(lambda window: 0.001 + window * 0.002, 1000, 8, base_write_seconds)
-    assert member.controller.window == pytest.approx(expected_window, rel=0.2)
-
-
-def test_latency_does_not_escalate_when_members_use_a_disk_in_turn():
-    members = [SimulatedMember(), SimulatedMember()]
-    for member in members:
-        member.run_commits(lambda window: 0.001, 1000, job_count=0)
-    for busy, idle in [members, members[::-1]] * 2:
-        for _ in range(30 * COMMITS_PER_SECOND):
-            (latency_seconds,) = busy.run_commits(lambda window: 0.001 + window * 0.002, 1)
-            is_busy = is_member_busy(busy.controller.window, job_count=8)
-            idle.run_commits(
-                lambda _, seconds=latency_seconds: seconds,
-                1,
-                job_count=0,
-                has_busy_neighbour=is_busy,
-            )
-        assert latency_seconds < 0.0035
-
-
-def measure_base_write_latency(phases):
-    """Each phase is (write count, latency in seconds, attributes of the `TrafficMonitor`)."""
-
-    async def time_writes():
+@pytest.mark.parametrize("operation", [RowOperation.GET, RowOperation.PUT])
+@pytest.mark.parametrize(
+    ("result", "expected_level"), [(STATIONARY_RESULT, MIN_LEVEL), (MOVING_RESULT, INITIAL_LEVEL)]
+)
+def test_level_follows_the_requests_of_stationary_tenants(loop, operation, result, expected_level):
+    async def measure_level():
         traffic = TrafficMonitor()
-        for write_count, latency_seconds, attributes in phases:
-            vars(traffic).update(attributes)
-            for _ in range(write_count):
-                reply = asyncio.ensure_future(asyncio.sleep(latency_seconds))
-                traffic.time_write(reply)
-                await reply
-        return traffic.base_write_seconds
+        await serve_requests(traffic, 10, operation, result)
+        return traffic.get_pacing().level
 
-    return VirtualLoop().run_until_complete(time_writes())
+    assert loop.run_until_complete(measure_level()) == expected_level
 
 
-@pytest.mark.parametrize("attribute", ["has_bulk_work", "has_busy_neighbour"])
-def test_base_write_latency_excludes_writes_during_bulk_work(attribute):
-    phases = [(50, 0.01, {}), (1000, 0.5, {attribute: True})]
-    assert measure_base_write_latency(phases) == pytest.approx(0.01, 0.05)
+def test_standby_follows_the_primary_level_until_the_bulk_work_ends(loop):
+    async def measure_levels():
+        primary, standby = TrafficMonitor(), TrafficMonitor()
+        network = Mock(call=lambda _, request, __: loop.create_task(standby.receive_level(request)))
+        publisher = asyncio.create_task(primary.publish_levels(network, lambda: [Mock()]))
+        await serve_requests(primary, 10)
+        levels = [standby.get_pacing().level]
+        assert standby.has_traffic() and not standby.needs_probe(0.01)
+        await asyncio.sleep(5)
+        publisher.cancel()
+        assert standby.needs_probe(0.01)
+        return [*levels, standby.get_pacing().level]
+
+    assert loop.run_until_complete(measure_levels()) == [
+        pytest.approx(MIN_LEVEL, rel=0.1),
+        INITIAL_LEVEL,
+    ]
 
 
-def test_member_that_starts_with_bulk_work_ignores_one_slow_write():
-    phases = [(1, 0.5, {"has_bulk_work": True}), (50, 0.01, {})]
-    assert measure_base_write_latency(phases) == pytest.approx(0.01, 0.05)
-
-
-def test_windows_of_members_that_share_a_disk_converge():
-    members = [SimulatedMember(), SimulatedMember()]
-    for member in members:
-        member.run_commits(lambda window: 0, 100, job_count=0)
-    small, large = (member.controller for member in members)
-    small.window, large.window = 0.5, 4
-    for _ in range(2000):
-        latency_seconds = (small.window + large.window) * 0.0004
-        for controller in (small, large):
-            controller.observe_commit(latency_seconds, 8, 0, has_busy_neighbour=True)
-    assert small.window == pytest.approx(large.window, rel=0.1)
+def list_shares(window, jobs):
+    pacing = window and PacingLevel(window / MAX_WINDOW, 0.001)
+    return [compute_job_pace(pacing, job, jobs).share for job in jobs]
 
 
 def test_oldest_jobs_get_the_window_and_no_job_stops():
-    assert divide_window(2.5, 5) == [1, 1, 0.5, 0.01, 0.01]
-    assert divide_window(3, 2) == [1.5, 1.5]
-    assert divide_window(float("inf"), 1) == [MAX_SHARE]
+    jobs = [SeedJob(CopyId("seeded", epoch), 1, 1) for epoch in range(5)]
+    assert list_shares(2.5, jobs) == [1, 1, 0.5, 0.01, 0.01]
+    assert list_shares(3, jobs[:2]) == [1.5, 1.5]
+    assert list_shares(None, jobs) == [MAX_SHARE] * 5
 
 
-def test_flush_goes_first_and_deletions_have_a_smaller_window():
+def test_flush_never_sleeps_and_deletions_have_a_smaller_window():
     flush = FlushJob(CopyId("flushed", 1), [], may_compact=False)
     deletions = [DeleteJob(CopyId("deleted", epoch)) for epoch in range(10)]
-    assert assign_shares(1, [*deletions, flush])[flush.copy] == 1
-    assert list(assign_shares(32, deletions).values()) == [1] * 4 + [0.01] * 6
+    assert list_shares(0.5, [flush, deletions[0]]) == [1, 0.5]
+    assert not compute_job_pace(PacingLevel(MIN_LEVEL, 0.001), flush, [flush]).has_pauses
+    assert list_shares(32, deletions) == [1] * 4 + [0.01] * 6
+
+
+def test_reads_slow_down_at_low_levels():
+    assert compute_read_pace(None) == Pace()
+    assert compute_read_pace(PacingLevel(1, 0.001)) == Pace(1, has_pauses=True)
+    assert compute_read_pace(PacingLevel(0.025, 0.001)).share == pytest.approx(0.1)
+
+
+@pytest.mark.parametrize(("has_pauses", "expected_seconds"), [(False, 0), (True, PAUSE_SECONDS)])
+def test_paced_job_waits_for_the_end_of_a_pause(loop, has_pauses, expected_seconds):
+    async def finish_batch():
+        await Pacer(Pace(has_pauses=has_pauses)).finish_batch()
+        return time.time()
+
+    assert loop.run_until_complete(finish_batch()) == pytest.approx(expected_seconds, abs=0.005)
 
 
 @pytest.mark.parametrize(("share", "expected_seconds"), [(0.1, 10), (0.5, 2), (1, 1), (4, 1)])
@@ -159,7 +117,7 @@ def test_share_below_one_is_the_fraction_of_time_worked(share, expected_seconds)
     loop = VirtualLoop()
 
     async def work_for_one_second():
-        pacer, started_at = Pacer(share), loop.time()
+        pacer, started_at = Pacer(Pace(share)), loop.time()
         for _ in range(1000):
             await asyncio.sleep(0.001)
             await pacer.finish_batch()
@@ -172,10 +130,10 @@ def test_larger_share_wakes_a_sleeping_job():
     loop = VirtualLoop()
 
     async def measure_sleep():
-        pacer = Pacer(0.01)
+        pacer = Pacer(Pace(0.01))
         await asyncio.sleep(0.05)
         started_at = loop.time()
-        loop.call_later(0.1, pacer.set_share, 1)
+        loop.call_later(0.1, pacer.set_pace, Pace(1))
         await pacer.finish_batch()
         return loop.time() - started_at
 

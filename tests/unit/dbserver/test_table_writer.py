@@ -7,14 +7,14 @@ import pytest
 
 from tenantshift.dbserver.disk import read_file
 from tenantshift.dbserver.jobs.context import JobContext
-from tenantshift.dbserver.jobs.pacer import Pacer
+from tenantshift.dbserver.jobs.pacer import Pace, Pacer
 from tenantshift.dbserver.jobs.writer import TableWriter
 from tenantshift.dbserver.os_disk import BlockingDisk
 from tenantshift.dbserver.tables.manifest import TENANTS_DIRECTORY, Manifest
 from tenantshift.protocol.types import CopyId
 from tests.simulation.disk import VirtualDisk, Volume
 
-TABLE_SIZES = [0, *[100] * 900, 3_000_000, *[100] * 70]
+TABLE_SIZES = [0, *[100] * 900, 20_000_000, *[100] * 70]
 TABLES = {f"table-{index}": Random(index).randbytes(size) for index, size in enumerate(TABLE_SIZES)}
 
 pytestmark = [
@@ -32,11 +32,11 @@ async def create_writer(disk, pacer):
 
 @pytest.mark.parametrize("switch_indexes", [(), (100, 500, 503, 902)])
 async def test_committed_tables_survive_a_power_loss(share, uses_large_batches, switch_indexes):
-    volume, pacer = Volume(), Pacer(share, uses_large_batches)
+    volume, pacer = Volume(), Pacer(Pace(share, uses_large_batches))
     disk = VirtualDisk(volume, Mock(), lambda: 0, lambda: None)
     with await create_writer(disk, pacer) as writer:
         for index, (table, data) in enumerate(TABLES.items()):
-            pacer.uses_large_batches ^= index in switch_indexes
+            pacer.set_pace(Pace(share, pacer.pace.uses_large_batches ^ (index in switch_indexes)))
             await writer.write_table(table, 0, data)
         await writer.commit_manifest(Manifest())
     volume.lose_power(Mock(choice=min, random=lambda: 1))  # drops every unsynced change
@@ -44,7 +44,7 @@ async def test_committed_tables_survive_a_power_loss(share, uses_large_batches, 
 
 
 async def test_cancelled_job_leaves_no_open_file(tmp_path, share, uses_large_batches):
-    writer = await create_writer(BlockingDisk(tmp_path), Pacer(share, uses_large_batches))
+    writer = await create_writer(BlockingDisk(tmp_path), Pacer(Pace(share, uses_large_batches)))
     with pytest.raises(asyncio.CancelledError), writer:
         for table, data in TABLES.items():
             await writer.write_table(table, 0, data)

@@ -9,9 +9,10 @@ import pytest
 
 from tenantshift.concurrency.tasks import cancel_tasks
 from tenantshift.dbserver.jobs.messages import DeleteJob, ReadTables, SeedJob, TableRange
+from tenantshift.dbserver.jobs.traffic import PacingLevel, SetPacingLevel
 from tenantshift.dbserver.os_disk import OsDisk
 from tenantshift.dbserver.settings import DbServerSettings
-from tenantshift.dbserver.workers.pacing import MIN_WINDOW
+from tenantshift.dbserver.workers.messages import SetReadPace
 from tenantshift.dbserver.workers.pool import ProcessPool
 from tenantshift.dbserver.workers.priority import AUTOGROUP_PATH, WORKER_NICENESS
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, InvalidRequestError, UnreachableError
@@ -39,8 +40,7 @@ async def network():
 
 
 @pytest.fixture
-async def create_pool(tmp_path, network, monkeypatch):
-    monkeypatch.setattr(f"{ProcessPool.__module__}.ACTIVITY_LOCK_DIRECTORY", str(tmp_path))
+async def pool(tmp_path, network):
     credentials = Credentials(
         cluster_tokens=("cluster",),
         admin_tokens=("admin",),
@@ -59,29 +59,13 @@ async def create_pool(tmp_path, network, monkeypatch):
         orchestrator_addresses=(),
     )
     lock_descriptor = os.open(tmp_path, os.O_RDONLY)
-    yield lambda disk: ProcessPool(settings, network, disk, lock_descriptor)
+    yield ProcessPool(settings, network, OsDisk(tmp_path), lock_descriptor)
     os.close(lock_descriptor)
     workers = list_workers(tmp_path)
     for worker in workers:
         worker.kill()
     await wait_until(lambda: not any(worker.is_running() for worker in workers))
     await asyncio.sleep(0.05)  # Lets the event loop close the workers' pipes.
-
-
-@pytest.fixture
-def disk(tmp_path):
-    return OsDisk(tmp_path)
-
-
-@pytest.fixture
-async def pool(create_pool, disk):
-    return create_pool(disk)
-
-
-def observe_commits(pool, disk, latency_seconds, commit_count):
-    pool.traffic.observe_request()
-    for _ in range(commit_count):
-        disk.observe_commit(latency_seconds)
 
 
 async def start_endless_job(pool, tmp_path):
@@ -124,21 +108,6 @@ async def test_killed_worker_fails_its_job_and_is_replaced(pool, tmp_path):
     assert os.listdir(tmp_path / "tenants") == []
 
 
-async def test_neighbours_job_does_not_raise_the_base_latency(pool, disk, create_pool, tmp_path):
-    observe_commits(pool, disk, 0.001, 20)
-    neighbour_job = await start_endless_job(create_pool(OsDisk(tmp_path)), tmp_path)
-    observe_commits(pool, disk, 0.005, 2000)
-    await cancel_tasks(neighbour_job)
-    assert await measure_window(pool, disk, 0.005) == MIN_WINDOW
-
-
-async def test_base_latency_is_sampled_after_a_neighbours_job(pool, disk, create_pool, tmp_path):
-    observe_commits(pool, disk, 0.001, 20)
-    await cancel_tasks(await start_endless_job(create_pool(OsDisk(tmp_path)), tmp_path))
-    observe_commits(pool, disk, 0.005, 2000)
-    assert await measure_window(pool, disk, 0.005) > 1
-
-
 async def test_running_job_stops_using_large_batches_when_traffic_starts(
     pool, network, tmp_path, monkeypatch
 ):
@@ -147,21 +116,37 @@ async def test_running_job_stops_using_large_batches_when_traffic_starts(
     monkeypatch.setattr(OsDisk, "write_durably", AsyncMock())  # A slow disk allows large batches.
     job = await start_endless_job(pool, tmp_path)
     try:
-        assert call.call_args.args[1].uses_large_batches
+        assert call.call_args.args[1].pace.uses_large_batches
         pool.traffic.observe_request()
-        await wait_until(lambda: not call.call_args.args[1].uses_large_batches)
+        await wait_until(lambda: not call.call_args.args[1].pace.uses_large_batches)
     finally:
         await cancel_tasks(job)
 
 
-async def measure_window(pool, disk, latency_seconds):
-    """Return the window after 10 commits of `latency_seconds` during a job."""
-    job = asyncio.create_task(pool.run_job(SeedJob(FIRST_COPY, 1, 0)))
-    await asyncio.sleep(0)
-    observe_commits(pool, disk, latency_seconds, 10)
-    window = pool.get_window()
-    await job
-    return window
+async def test_reads_are_paced_and_count_as_bulk_work(pool, network, monkeypatch):
+    call = Mock(wraps=network.call)
+    monkeypatch.setattr(network, "call", call)
+    assert not pool.traffic.has_bulk_work()
+    address = await pool.get_read_address()
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        while (
+            not any(
+                isinstance(item.args[1], SetReadPace) and item.args[1].pace.share == 0.5
+                for item in call.call_args_list
+            )
+            or not pool.traffic.has_bulk_work()
+        ):
+            await pool.traffic.receive_level(SetPacingLevel(PacingLevel(0.125, 0.001)))
+            await network.call(address, ReadTables(FIRST_COPY, []), TIMEOUT_SECONDS)
+
+
+async def test_disk_probes_raise_the_level_of_a_member_without_requests(pool, tmp_path):
+    pool.traffic.observe_request()
+    initial_window, job = pool.get_window(), await start_endless_job(pool, tmp_path)
+    try:
+        await wait_until(lambda: pool.get_window() > initial_window)
+    finally:
+        await cancel_tasks(job)
 
 
 @pytest.mark.parametrize(

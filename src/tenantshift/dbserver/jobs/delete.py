@@ -39,7 +39,7 @@ async def _remove_files(disk: Disk, pacer: Pacer, paths: list[str]) -> None:
     remaining, get_time = iter(paths), asyncio.get_running_loop().time
     best_effort_until = -math.inf
     while True:
-        share = min(_MAX_SHARE, pacer.share)
+        share = min(_MAX_SHARE, pacer.pace.share)
         if not (batch := list(itertools.islice(remaining, math.ceil(_FILES_PER_SHARE * share)))):
             return
         started_at = get_time()

@@ -1,7 +1,11 @@
 """Limits how much disk work one job has in flight."""
 
 import asyncio
+import time
 
+from msgspec import Struct
+
+from tenantshift.concurrency.pacing import get_remaining_pause_seconds
 from tenantshift.concurrency.wakeup import Wakeup
 
 MAX_SHARE = 4.0
@@ -9,34 +13,50 @@ _MIN_SLEEP_SECONDS = 0.002
 _MAX_CHARGED_SECONDS = 0.05  # A longer batch has waited for something other than the disk.
 
 
-class Pacer:
-    """A `share` of 1 is one small batch in flight at all times.
+class Pace(Struct, frozen=True):
+    """A `share` of 1 is one batch in flight at all times. The default is full speed.
 
     Above 1 a job's batches grow. Below 1 it works for that fraction of the time, so the limit
     scales with the speed of the disk. With `uses_large_batches`, a batch of writes delays commits
     for longer, and costs about half the CPU time per file.
     """
 
-    def __init__(self, share: float, uses_large_batches: bool = False) -> None:
-        self.share = share
-        self.uses_large_batches = uses_large_batches
-        self._share_changed = Wakeup()
+    share: float = MAX_SHARE
+    uses_large_batches: bool = False
+    has_pauses: bool = False  # in which `PacingController` measures the base latency
+
+
+class Pacer:
+    def __init__(self, pace: Pace | None = None) -> None:
+        self.pace = pace or Pace()
+        self._pace_changed = Wakeup()
         self._get_time = asyncio.get_running_loop().time
-        self._resumed_at = self._get_time()
+        self._resumed_at = self._batch_started_at = self._get_time()
 
-    def set_share(self, share: float) -> None:
-        if self.share >= 1:
+    def set_pace(self, pace: Pace) -> None:
+        if self.pace.share >= 1:
             self._resumed_at = self._get_time()
-        self.share = share
-        self._share_changed.notify()
+        self.pace = pace
+        self._pace_changed.notify()
 
-    async def finish_batch(self) -> None:
-        """Sleep in proportion to the time worked since the last sleep."""
+    def reset_busy_time(self) -> None:
+        self._resumed_at = self._batch_started_at = self._get_time()
+
+    async def finish_batch(self, background_seconds: float = 0.0) -> None:
+        """Sleep in proportion to the time worked since the last sleep, and during a pause.
+
+        The next batch is assumed to last as long as this one, plus `background_seconds`.
+        """
         paused_at = self._get_time()
         busy_seconds = min(paused_at - self._resumed_at, _MAX_CHARGED_SECONDS)
+        batch_seconds = paused_at - self._batch_started_at + background_seconds
         while True:
-            resume_at = paused_at + busy_seconds * (1 / self.share - 1)
-            if resume_at - self._get_time() < _MIN_SLEEP_SECONDS:
+            sleep_seconds = paused_at + busy_seconds * (1 / self.pace.share - 1) - self._get_time()
+            if self.pace.has_pauses:
+                pause_seconds = get_remaining_pause_seconds(time.time(), batch_seconds)
+                sleep_seconds = max(sleep_seconds, pause_seconds)
+            if sleep_seconds < _MIN_SLEEP_SECONDS:
+                self._batch_started_at = self._get_time()
                 return
-            await self._share_changed.wait(resume_at - self._get_time())
+            await self._pace_changed.wait(sleep_seconds)
             self._resumed_at = self._get_time()

@@ -43,7 +43,7 @@ from tenantshift.protocol.names import validate_name
 RESUME_POINT_INTERVAL_SECONDS = 10.0
 _CALL_TIMEOUT_SECONDS = 30.0
 _STANDBY_TIMEOUT_SECONDS = 3.0
-_READ_AHEAD_COUNT = 4
+_READ_AHEAD_COUNT = 16  # batches that are requested, in flight, or received but not written
 _READ_BATCH_BYTES = 256 * 1024  # Tenants' requests queue on the network behind each reply.
 _MIN_RANGE_COST_BYTES = 2048  # Bounds the number of files in one read.
 
@@ -190,7 +190,7 @@ class _Pull:
     async def _receive_tables(
         self, remote: Manifest, read_address: str, *, reuse_prefixes: bool
     ) -> None:
-        """Fetch the missing tables. The sender reads ahead while this process writes."""
+        """Stream the missing tables: the sender's reads, the network and the writes overlap."""
         batches = split_batches(
             self._plan_ranges(remote, reuse_prefixes),
             _READ_BATCH_BYTES,
@@ -199,11 +199,7 @@ class _Pull:
         reads: deque[tuple[_Batch, asyncio.Future[list[bytes]]]] = deque()
         try:
             for batch in batches:
-                request = ReadTables(self._job.sender_copy, [item[1] for item in batch])
-                read = self._context.read_limiter.read_tables(
-                    self._context.network, read_address, request, self._timeout_seconds
-                )
-                reads.append((batch, asyncio.create_task(read)))
+                reads.append((batch, asyncio.create_task(self._read_batch(read_address, batch))))
                 if len(reads) == _READ_AHEAD_COUNT:
                     await self._store_batch(*reads.popleft())
             while reads:
@@ -212,7 +208,18 @@ class _Pull:
             for _, reply in reads:
                 discard_future(reply)
 
+    async def _read_batch(self, read_address: str, batch: _Batch) -> list[bytes]:
+        context = self._context
+        return await context.read_limiter.read_tables(
+            context.network,
+            read_address,
+            ReadTables(self._job.sender_copy, [item[1] for item in batch]),
+            window_bytes=_READ_BATCH_BYTES * context.pacer.pace.share,
+            timeout_seconds=self._timeout_seconds,
+        )
+
     async def _store_batch(self, batch: _Batch, reply: asyncio.Future[list[bytes]]) -> None:
+        await asyncio.sleep(0)  # Even if `reply` is done, the next request must leave now.
         chunks = await reply
         for (transfer, table_range), data in zip(batch, chunks, strict=True):
             await self._writer.write_table(transfer.table, transfer.offset + transfer.size, data)

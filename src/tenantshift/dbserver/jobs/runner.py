@@ -16,7 +16,7 @@ from tenantshift.dbserver.jobs.messages import (
     ReadTables,
     SeedJob,
 )
-from tenantshift.dbserver.jobs.pacer import MAX_SHARE, Pacer
+from tenantshift.dbserver.jobs.pacer import Pace, Pacer
 from tenantshift.dbserver.jobs.pull import pull_tables
 from tenantshift.dbserver.jobs.read_limiter import ReadLimiter
 from tenantshift.dbserver.jobs.seed import seed_tables
@@ -57,10 +57,11 @@ class JobRunner:
         self._address = address
         self._contexts: dict[CopyId, JobContext] = {}
         self._limiter = ReadLimiter()
+        self.read_pacer = Pacer()
         self._read_lock = asyncio.Lock()  # Bounds the reads in flight with a cold page cache.
 
-    async def run_job(self, job: Job, pacer: Pacer | None = None) -> CopySummary:
-        context = JobContext(self._disk, self._network, pacer or Pacer(MAX_SHARE), self._limiter)
+    async def run_job(self, job: Job, pace: Pace | None = None) -> CopySummary:
+        context = JobContext(self._disk, self._network, Pacer(pace), self._limiter)
         self._contexts[job.copy] = context
         try:
             return await _dispatch_job(context, job)
@@ -69,14 +70,17 @@ class JobRunner:
         finally:
             del self._contexts[job.copy]
 
-    def set_share(self, copy: CopyId, share: float, uses_large_batches: bool) -> None:
+    def set_pace(self, copy: CopyId, pace: Pace) -> None:
         if context := self._contexts.get(copy):
-            context.pacer.uses_large_batches = uses_large_batches
-            context.pacer.set_share(share)
+            context.pacer.set_pace(pace)
 
     async def read_tables(self, request: ReadTables) -> list[bytes]:
+        if not self._read_lock.locked():
+            self.read_pacer.reset_busy_time()
         async with self._read_lock:
-            return await read_tables(self._disk, request)
+            chunks = await read_tables(self._disk, request)
+            await self.read_pacer.finish_batch()
+            return chunks
 
     def prepare_reads(self) -> None:
         """This process serves them."""

@@ -1,58 +1,53 @@
-"""What pacing knows about the tenants' requests."""
+"""Times the tenants' requests, and shares the resulting pacing level among a server's members."""
 
 import asyncio
+import functools
 import math
-from collections import deque
-from collections.abc import Callable
+import time
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
+from msgspec import Struct
+
+from tenantshift.concurrency.pacing import PacingController
+from tenantshift.concurrency.tasks import discard_future
+from tenantshift.concurrency.wakeup import Wakeup
+from tenantshift.dbserver.settings import DEFAULT_PACING_DELAY_MS
+from tenantshift.protocol.data import RowOperation, RowRequest, RowResult
+from tenantshift.protocol.network import Network, Request
+from tenantshift.protocol.types import Redirect
+from tenantshift.replication.interfaces import Peer
+
+UPDATE_INTERVAL_SECONDS = 0.05
+"""How often a changed level is passed on."""
+LEVEL_TOLERANCE = 0.1
 _TRAFFIC_TIMEOUT_SECONDS = 60.0
-_SAMPLES_PER_TAIL = 32
-_INITIAL_SAMPLE_COUNT = 15
-_RETAINED_TAIL_COUNT = 48  # A lasting rise becomes the base after half of these.
-_MIN_TAIL_INTERVAL_SECONDS = 1.0  # A short disturbance yields few tails, at any commit rate.
+_BULK_WORK_TIMEOUT_SECONDS = 1.5  # above the interval at which the primary polls its standbys' jobs
+_REFRESH_INTERVAL_SECONDS = 1.0
+_RECEIVED_LEVEL_TIMEOUT_SECONDS = 3.0
+_SAMPLE_INTERVAL_SECONDS = 0.004  # Bounds the cost at high request rates.
 
 
-class BaseLatency:
-    """Estimates the tail latency without bulk work, in `seconds`.
+class PacingLevel(Struct, frozen=True):
+    """See `PacingController`."""
 
-    It is the median of recent estimates of the 95th percentile, or of the samples until the
-    first of those exists.
-    """
+    level: float
+    allowed_delay_seconds: float
 
-    def __init__(self, get_time: Callable[[], float]) -> None:
-        self.seconds = 0.0
-        self._get_time = get_time
-        self._samples: list[float] = []
-        self._tails: deque[float] = deque(maxlen=_RETAINED_TAIL_COUNT)
-        self._resume_at = -math.inf
 
-    def needs_sample(self, has_bulk_work: bool) -> bool:
-        """Samples during bulk work would let that work raise its own limit."""
-        if has_bulk_work:
-            return not self._tails and len(self._samples) < _INITIAL_SAMPLE_COUNT
-        return self._get_time() >= self._resume_at
+class SetPacingLevel(Request[None], frozen=True):
+    """Primary to standby. Only the primary sees the requests, which wait for every member."""
 
-    def add_sample(self, latency_seconds: float) -> None:
-        self._samples.append(latency_seconds)
-        if len(self._samples) == _SAMPLES_PER_TAIL:
-            self._tails.append(sorted(self._samples)[-2])
-            self._samples.clear()
-            self._resume_at = self._get_time() + _MIN_TAIL_INTERVAL_SECONDS
-            self.seconds = sorted(self._tails)[len(self._tails) // 2]
-        elif not self._tails:
-            self.seconds = sorted(self._samples)[len(self._samples) // 2]
+    pacing: PacingLevel
 
 
 class TrafficMonitor:
-    def __init__(self) -> None:
-        self.base_write_seconds = 0.0  # The primary measures it, and sends it to the standbys.
-        self.has_bulk_work = False
-        self.has_busy_neighbour = False  # Another member on this machine does bulk work.
+    def __init__(self, min_delay_seconds: float = DEFAULT_PACING_DELAY_MS / 1000) -> None:
+        self.controller = PacingController(min_delay_seconds)
         self._get_time = asyncio.get_running_loop().time
-        self._write_latency = BaseLatency(self._get_time)
-        self._requested_at = -math.inf
-        self._is_timing_write = False
+        self._requested_at = self._sampled_at = self._worked_at = self._received_at = -math.inf
+        self._received: PacingLevel | None = None
+        self._work_observed = Wakeup()
 
     def observe_request(self) -> None:
         self._requested_at = self._get_time()
@@ -60,16 +55,71 @@ class TrafficMonitor:
     def has_traffic(self) -> bool:
         return self._get_time() - self._requested_at < _TRAFFIC_TIMEOUT_SECONDS
 
-    def time_write(self, reply: asyncio.Future[Any]) -> None:
-        """Sample the time to a replicated commit. One sample at a time bounds the cost."""
-        has_bulk_work = self.has_bulk_work or self.has_busy_neighbour
-        if self._is_timing_write or not self._write_latency.needs_sample(has_bulk_work):
+    def observe_bulk_work(self) -> None:
+        """Call this at least once a second while a member of this server does bulk work."""
+        self._worked_at = self._get_time()
+        self._work_observed.notify()
+
+    def has_bulk_work(self) -> bool:
+        return self._get_time() - self._worked_at < _BULK_WORK_TIMEOUT_SECONDS
+
+    def time_request(
+        self, request: RowRequest, reply: Awaitable[RowResult | Redirect]
+    ) -> Awaitable[RowResult | Redirect]:
+        """Return an awaitable for `reply`, whose latency may become a sample.
+
+        A write that is not in the log yet waits for a cutover, a throttle, a flush or a table.
+        """
+        if request.operation is not RowOperation.GET and not isinstance(reply, asyncio.Future):
+            return reply
+        if self._get_time() - self._sampled_at < _SAMPLE_INTERVAL_SECONDS:
+            return reply
+        self._sampled_at, future = self._get_time(), asyncio.ensure_future(reply)
+        future.add_done_callback(functools.partial(self._add_sample, time.time()))
+        return future
+
+    def _add_sample(self, started_at: float, reply: asyncio.Future[Any]) -> None:
+        """A moving tenant's request may have waited for its throttle or its cutover."""
+        if reply.cancelled() or reply.exception():
             return
-        self._is_timing_write, started_at = True, self._get_time()
+        if isinstance(result := reply.result(), RowResult) and not result.move_target:
+            self.controller.observe_request(
+                started_at, time.time() - started_at, has_bulk_work=self.has_bulk_work()
+            )
 
-        def record_latency(_: object) -> None:
-            self._is_timing_write = False
-            self._write_latency.add_sample(self._get_time() - started_at)
-            self.base_write_seconds = self._write_latency.seconds
+    def needs_probe(self, interval_seconds: float) -> bool:
+        """Return whether neither a request in `interval_seconds` nor a primary sets the level."""
+        return self._get_time() - self._sampled_at > interval_seconds and not self._get_received()
 
-        reply.add_done_callback(record_latency)
+    def get_pacing(self) -> PacingLevel:
+        controller = self.controller
+        return self._get_received() or PacingLevel(
+            controller.level, controller.allowed_delay_seconds
+        )
+
+    def _get_received(self) -> PacingLevel | None:
+        is_current = self._get_time() - self._received_at < _RECEIVED_LEVEL_TIMEOUT_SECONDS
+        return self._received if is_current else None
+
+    async def receive_level(self, request: SetPacingLevel) -> None:
+        self._received, self._received_at = request.pacing, self._get_time()
+        self.observe_request()
+
+    async def publish_levels(
+        self, network: Network, list_standbys: Callable[[], Sequence[Peer]]
+    ) -> None:
+        """Send the level to the standbys during bulk work. A lost message is soon repeated."""
+        sent_level, sent_at = 0.0, -math.inf
+        while True:
+            if not self.has_bulk_work():
+                await self._work_observed.wait()
+            pacing = self.get_pacing()
+            has_changed = not math.isclose(pacing.level, sent_level, rel_tol=LEVEL_TOLERANCE)
+            is_due = has_changed or self._get_time() - sent_at > _REFRESH_INTERVAL_SECONDS
+            if is_due and self.has_traffic():
+                sent_level, sent_at = pacing.level, self._get_time()
+                for peer in list_standbys():
+                    request = SetPacingLevel(pacing)
+                    reply = network.call(peer.rpc_address, request, _REFRESH_INTERVAL_SECONDS)
+                    reply.add_done_callback(discard_future)
+            await asyncio.sleep(UPDATE_INTERVAL_SECONDS)

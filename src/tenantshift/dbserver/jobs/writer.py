@@ -1,7 +1,9 @@
 """Writes table files with bounded writeback, and commits them with a manifest."""
 
-from typing import NamedTuple, Self
+import asyncio
+from typing import Self
 
+from tenantshift.concurrency.tasks import discard_future
 from tenantshift.dbserver.disk import replace_file
 from tenantshift.dbserver.jobs.context import JobContext
 from tenantshift.dbserver.tables.manifest import (
@@ -16,29 +18,32 @@ from tenantshift.protocol.types import CopyId
 
 _MAX_CHUNK_BYTES = 256 * 1024
 _MAX_PREALLOCATED_BYTES = 64 * 1024
-_MAX_OPEN_FILE_COUNT = 64
 
-
-class _BatchLimit(NamedTuple):
-    cost_bytes: int  # of a batch at a share of 1
-    file_cost_bytes: int  # Each file occupies the device as long as this many further bytes do.
-
-
-_SMALL_BATCH = _BatchLimit(256 * 1024, 24 * 1024)  # one request for each file
-_LARGE_BATCH = _BatchLimit(2048 * 1024, 3 * 1024)  # one `syncfs`, which merges adjacent files
+# Sizes are those at a share of 1. Each file occupies the device as long as its file cost does.
+_SMALL_BATCH_BYTES = 256 * 1024  # one device request for each file
+_SMALL_BATCH_FILE_COST_BYTES = 24 * 1024
+_LARGE_BATCH_BYTES = 2048 * 1024  # one `syncfs`, which merges adjacent files
+_LARGE_BATCH_FILE_COST_BYTES = 3 * 1024
+_STEP_BYTES = 512 * 1024  # of a large batch, between two calls of the pacer
 
 
 class TableWriter:
-    """A context manager for one job's writes to the directory of `copy`, which it creates."""
+    """A context manager for one job's writes to the directory of `copy`, which it creates.
+
+    The device writes one batch while the job prepares the next.
+    """
 
     def __init__(self, context: JobContext, copy: CopyId) -> None:
         self.disk = context.disk
         self._pacer = context.pacer
         self._directory = get_copy_directory(copy)
-        self._pending_writes: dict[int, tuple[int, bytes]] = {}  # offset and data, by descriptor
-        self._batch_cost = 0
-        self._descriptors_in_flight: list[int] = []  # of the previous small batch
         self._unsynced_paths: dict[str, None] = {}
+        self._step_cost = 0  # since the last call of the pacer
+        self._pending_writes: dict[int, tuple[int, bytes]] = {}  # offset and data, by descriptor
+        self._descriptors_in_flight: list[int] = []  # of the previous small batch
+        self._large_batch_cost = 0
+        self._sync: asyncio.Task[None] | None = None  # of the previous large batch
+        self._sync_seconds = 0.0
 
     def __enter__(self) -> Self:
         self.disk.create_directory(self._directory)
@@ -46,6 +51,8 @@ class TableWriter:
 
     def __exit__(self, *_: object) -> None:
         self._close_files()
+        if self._sync:
+            discard_future(self._sync)
 
     def get_path(self, name: str) -> str:
         return f"{self._directory}/{name}"
@@ -54,31 +61,51 @@ class TableWriter:
         """Write to a range that the durable manifest does not cover. Creates a missing file."""
         path = self.get_path(table)
         for start in range(0, len(data) or 1, _MAX_CHUNK_BYTES):
-            chunk = data[start : start + _MAX_CHUNK_BYTES]
+            chunk, pace = data[start : start + _MAX_CHUNK_BYTES], self._pacer.pace
             self._unsynced_paths[path] = None
             self._pending_writes[self.disk.open_file(path, create=True)] = (offset + start, chunk)
-            limit = _LARGE_BATCH if self._pacer.uses_large_batches else _SMALL_BATCH
-            self._batch_cost += limit.file_cost_bytes + len(chunk)
-            if self._batch_cost >= limit.cost_bytes * max(1.0, self._pacer.share):
-                await self._finish_batch()
-            elif len(self._pending_writes) == _MAX_OPEN_FILE_COUNT:
-                self._write_pending_data()
-                self._close_files()
+            if pace.uses_large_batches:
+                self._step_cost += _LARGE_BATCH_FILE_COST_BYTES + len(chunk)
+                if self._step_cost >= _STEP_BYTES:
+                    await self._finish_step_of_large_batch()
+            else:
+                self._step_cost += _SMALL_BATCH_FILE_COST_BYTES + len(chunk)
+                if self._step_cost >= _SMALL_BATCH_BYTES * max(1.0, pace.share):
+                    await self._finish_small_batch()
 
-    async def _finish_batch(self) -> None:
-        """The device writes a small batch while the job prepares the next, unless it must sleep."""
+    async def _finish_step_of_large_batch(self) -> None:
         self._write_pending_data()
-        self._batch_cost = 0
-        if self._pacer.uses_large_batches:
-            self._close_files()
-            await self.disk.sync_paths(list(self._unsynced_paths))
-            self._unsynced_paths.clear()
-        else:
+        self._close_files()
+        self._large_batch_cost += self._step_cost
+        self._step_cost = 0
+        if self._large_batch_cost < _LARGE_BATCH_BYTES * max(0.5, self._pacer.pace.share):
+            await self._pacer.finish_batch()
+            return
+        await self._wait_for_sync()
+        await self._pacer.finish_batch(self._sync_seconds)
+        self._sync = asyncio.create_task(self._sync_large_batch(list(self._unsynced_paths)))
+        self._unsynced_paths.clear()
+        self._large_batch_cost = 0
+
+    async def _sync_large_batch(self, paths: list[str]) -> None:
+        get_time = asyncio.get_running_loop().time
+        started_at = get_time()
+        await self.disk.sync_paths(paths)
+        self._sync_seconds = get_time() - started_at
+
+    async def _wait_for_sync(self) -> None:
+        """A failed sync stays in `_sync`, so that no later manifest can cover its files."""
+        if self._sync:
+            await self._sync
+
+    async def _finish_small_batch(self) -> None:
+        self._write_pending_data()
+        self._step_cost = 0
+        await self._wait_for_writeback()
+        self._descriptors_in_flight, self._pending_writes = list(self._pending_writes), {}
+        self.disk.start_writeback(self._descriptors_in_flight)
+        if self._pacer.pace.share < 1:  # The pacer's sleep follows the time that the device took.
             await self._wait_for_writeback()
-            self._descriptors_in_flight, self._pending_writes = list(self._pending_writes), {}
-            self.disk.start_writeback(self._descriptors_in_flight)
-            if self._pacer.share < 1:
-                await self._wait_for_writeback()
         await self._pacer.finish_batch()
 
     async def _wait_for_writeback(self) -> None:
@@ -91,11 +118,13 @@ class TableWriter:
         """Make the writes so far durable, and then `manifest`."""
         self._write_pending_data()
         self._close_files()
+        data = encode_manifest(manifest)
+        await self._wait_for_sync()
         reach_failpoint("storage.before_manifest")
         await replace_file(
             self.disk,
             self.get_path(MANIFEST_NAME),
-            encode_manifest(manifest),
+            data,
             prerequisite_paths=[*self._unsynced_paths, self._directory, TENANTS_DIRECTORY],
         )
         reach_failpoint("storage.after_manifest")

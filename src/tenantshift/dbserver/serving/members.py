@@ -44,19 +44,19 @@ class InSyncMembers:
 
         Once all have finished, the copy's committed summary advances to the files.
         """
-        request = StoreFiles(job, self._traffic.base_write_seconds)
-        replies = await self._call_members(request, self._local.store_files)
+        replies = await self._call_members(StoreFiles(job), self._local.store_files)
         summaries = [reply.summary for reply in replies if reply.summary]
         if len(summaries) == len(replies):
             oldest = min(summaries, key=lambda summary: summary.lsn)
             await self._log.append_record(encode_log_record(FilesInstalled(job.copy, oldest)))
+        else:
+            self._traffic.observe_bulk_work()  # A standby's job can outlast the primary's.
         return min(reply.copied_bytes for reply in replies)
 
     async def wait_for_deletion(self, copy: CopyId) -> None:
-        request = WaitForDeletion(copy, self._traffic.base_write_seconds)
-        replies = [False]
-        while not all(replies):
-            replies = await self._call_members(request, self._local.wait_for_deletion)
+        request = WaitForDeletion(copy)
+        while not all(await self._call_members(request, self._local.wait_for_deletion)):
+            self._traffic.observe_bulk_work()
 
     async def stop_import(self, copy: CopyId) -> int:
         """Return the highest LSN in any member's files of `copy`."""

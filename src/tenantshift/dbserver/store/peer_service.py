@@ -8,7 +8,6 @@ from tenantshift.dbserver.disk import Disk
 from tenantshift.dbserver.envelope import CorruptDataError
 from tenantshift.dbserver.jobs.messages import GetManifest, Job, ManifestOffer, PullJob, SeedJob
 from tenantshift.dbserver.jobs.seed import SEED_LSN
-from tenantshift.dbserver.jobs.traffic import TrafficMonitor
 from tenantshift.dbserver.store.copy import TenantCopy
 from tenantshift.dbserver.store.files import FileManager
 from tenantshift.dbserver.store.state import MemberStore
@@ -38,14 +37,12 @@ class StoreFiles(Request[FileProgress], frozen=True):
     """Primary to member: start or continue `job`."""
 
     job: PullJob | SeedJob
-    base_write_seconds: float = 0.0  # see `TrafficMonitor`
 
 
 class WaitForDeletion(Request[bool], frozen=True):
     """Primary to member. The reply says whether the copy's directory is durably gone."""
 
     copy: CopyId
-    base_write_seconds: float = 0.0
 
 
 class StopImport(Request[int], frozen=True):
@@ -72,14 +69,12 @@ class PeerService:
         store: MemberStore,
         files: FileManager,
         cache: TableCache,
-        traffic: TrafficMonitor,
     ) -> None:
         self._member = member
         self._disk = disk
         self._store = store
         self._files = files
         self._cache = cache
-        self._traffic = traffic
 
     def register_handlers(self, dispatcher: Dispatcher) -> None:
         dispatcher.register(GetManifest, self.offer_manifest)
@@ -106,7 +101,6 @@ class PeerService:
             raise
 
     async def store_files(self, request: StoreFiles) -> FileProgress:
-        self._traffic.base_write_seconds = request.base_write_seconds
         job = request.job
         min_lsn = job.min_lsn if isinstance(job, PullJob) else SEED_LSN
         if self._store.get_copy(job.copy).file_summary.lsn < min_lsn:
@@ -119,7 +113,6 @@ class PeerService:
         return FileProgress(None, self._files.get_copied_bytes(job.copy))
 
     async def wait_for_deletion(self, request: WaitForDeletion) -> bool:
-        self._traffic.base_write_seconds = request.base_write_seconds
         return await self._files.wait_for_deletion(request.copy, POLL_SECONDS)
 
     async def stop_import(self, request: StopImport) -> int:

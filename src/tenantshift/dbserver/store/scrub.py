@@ -91,7 +91,8 @@ class Scrubber:
 
     async def _pace_read(self, copy: TenantCopy) -> None:
         """Delay the next read, and refuse it if the files of `copy` may rightly be missing."""
-        store, slowdown = self.store, _BULK_WORK_SLOWDOWN if self.traffic.has_bulk_work else 1
+        store = self.store
+        slowdown = _BULK_WORK_SLOWDOWN if self.traffic.has_bulk_work() else 1
         await asyncio.sleep(slowdown / store.limits.scrub_reads_per_second)
         is_active = store.ledger.state.get_role(copy.id) is CopyRole.ACTIVE
         is_current = self.files.is_resumed and store.copies.get(copy.id) is copy

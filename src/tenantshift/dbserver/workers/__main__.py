@@ -7,7 +7,6 @@ from pathlib import Path
 
 from tenantshift.concurrency.tasks import cancel_tasks
 from tenantshift.dbserver.jobs.messages import ReadTables
-from tenantshift.dbserver.jobs.pacer import Pacer
 from tenantshift.dbserver.jobs.runner import JobRunner
 from tenantshift.dbserver.os_disk import BlockingDisk
 from tenantshift.dbserver.tables.manifest import CopySummary
@@ -15,7 +14,8 @@ from tenantshift.dbserver.workers.messages import (
     IDLE_TIMEOUT_SECONDS,
     CancelJob,
     RunJob,
-    SetShare,
+    SetJobPace,
+    SetReadPace,
     WorkerSettings,
 )
 from tenantshift.dbserver.workers.priority import lower_cpu_priority
@@ -29,12 +29,13 @@ class Worker:
         self._runner = runner
         self._jobs: dict[CopyId, asyncio.Task[CopySummary]] = {}
         self._get_time = asyncio.get_running_loop().time
-        self._active_at = self._get_time()
+        self._active_at = self._read_at = self._get_time()
 
     def register_handlers(self, dispatcher: Dispatcher) -> None:
         dispatcher.register(RunJob, self._start_job)
         dispatcher.register(CancelJob, self._cancel_job)
-        dispatcher.register(SetShare, self._set_share)
+        dispatcher.register(SetJobPace, self._set_job_pace)
+        dispatcher.register(SetReadPace, self._set_read_pace)
         dispatcher.register(ReadTables, self._read_tables)
 
     async def wait_until_idle(self) -> None:
@@ -44,7 +45,7 @@ class Worker:
     def _start_job(self, request: RunJob) -> asyncio.Task[CopySummary]:
         copy = request.job.copy
         task = self._jobs[copy] = asyncio.create_task(
-            self._runner.run_job(request.job, Pacer(request.share, request.uses_large_batches))
+            self._runner.run_job(request.job, request.pace)
         )
         task.add_done_callback(lambda _: self._finish_job(copy))
         return task
@@ -57,12 +58,16 @@ class Worker:
         if task := self._jobs.get(request.copy):
             await cancel_tasks(task)
 
-    async def _set_share(self, request: SetShare) -> int:
-        self._runner.set_share(request.copy, request.share, request.uses_large_batches)
+    async def _set_job_pace(self, request: SetJobPace) -> int:
+        self._runner.set_pace(request.copy, request.pace)
         return self._runner.get_copied_bytes(request.copy)
 
+    async def _set_read_pace(self, request: SetReadPace) -> float:
+        self._runner.read_pacer.set_pace(request.pace)
+        return self._get_time() - self._read_at
+
     async def _read_tables(self, request: ReadTables) -> list[bytes]:
-        self._active_at = self._get_time()
+        self._active_at = self._read_at = self._get_time()
         return await self._runner.read_tables(request)
 
 

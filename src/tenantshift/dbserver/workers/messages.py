@@ -1,6 +1,7 @@
 """What a member tells its worker processes."""
 
 from tenantshift.dbserver.jobs.messages import Job
+from tenantshift.dbserver.jobs.pacer import Pace
 from tenantshift.dbserver.tables.manifest import CopySummary
 from tenantshift.protocol.network import Request
 from tenantshift.protocol.types import CopyId
@@ -18,8 +19,7 @@ class WorkerSettings(ProcessSettings, frozen=True, kw_only=True):
 
 class RunJob(Request[CopySummary], frozen=True):
     job: Job
-    share: float
-    uses_large_batches: bool
+    pace: Pace
 
 
 class CancelJob(Request[None], frozen=True):
@@ -28,9 +28,14 @@ class CancelJob(Request[None], frozen=True):
     copy: CopyId
 
 
-class SetShare(Request[int], frozen=True):
+class SetJobPace(Request[int], frozen=True):
     """Pace the job that runs on `copy`. The reply is the number of bytes that it has pulled."""
 
     copy: CopyId
-    share: float
-    uses_large_batches: bool
+    pace: Pace
+
+
+class SetReadPace(Request[float], frozen=True):
+    """Pace the replies to `ReadTables`. The reply is the number of seconds since the last one."""
+
+    pace: Pace

@@ -14,41 +14,44 @@ import msgspec
 from tenantshift.concurrency.tasks import discard_future
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.dbserver.jobs.messages import FlushJob, Job
-from tenantshift.dbserver.jobs.traffic import TrafficMonitor
+from tenantshift.dbserver.jobs.pacer import Pace
+from tenantshift.dbserver.jobs.traffic import (
+    LEVEL_TOLERANCE,
+    UPDATE_INTERVAL_SECONDS,
+    PacingLevel,
+    TrafficMonitor,
+)
 from tenantshift.dbserver.os_disk import OsDisk
 from tenantshift.dbserver.settings import MAX_WORKER_COUNT, DbServerSettings
 from tenantshift.dbserver.tables.manifest import CopySummary
-from tenantshift.dbserver.workers.activity_lock import ActivityLock
-from tenantshift.dbserver.workers.messages import CancelJob, RunJob, SetShare, WorkerSettings
-from tenantshift.dbserver.workers.pacing import (
-    MAX_WINDOW,
-    PacingController,
-    assign_shares,
-    is_member_busy,
+from tenantshift.dbserver.workers.messages import (
+    CancelJob,
+    RunJob,
+    SetJobPace,
+    SetReadPace,
+    WorkerSettings,
 )
+from tenantshift.dbserver.workers.pacing import MAX_WINDOW, compute_job_pace, compute_read_pace
 from tenantshift.dbserver.workers.process import WorkerProcess
 from tenantshift.protocol.errors import OutcomeUnknownError, TenantshiftError, UnreachableError
 from tenantshift.protocol.network import Network
 from tenantshift.protocol.types import CopyId
 
-ACTIVITY_LOCK_DIRECTORY = "/"  # All members on a machine can open it, without configuration.
 _FULL_LOAD = 16  # of a job that keeps a worker's interpreter busy
 _READ_LOAD = 4
 _FLUSH_LOAD = 4
-_ASSUMED_READ_SECONDS = 1.0  # A member does not learn when another has finished reading.
+_ASSUMED_READ_SECONDS = 1.0  # for which one transfer counts in its worker's load
+_READ_IDLE_SECONDS = 10.0  # without a read, after which a worker's reads are no longer paced
 _POLL_INTERVAL_SECONDS = 0.5
-_SHARE_TOLERANCE = 0.1
-_WINDOW_TOLERANCE = 0.05
 _RESPONSE_TIMEOUT_SECONDS = 30.0
 _JOB_TIMEOUT_SECONDS = 86_400.0  # Polling detects a worker that hangs.
 _PROBE_INTERVAL_FACTOR = 6  # times the allowed delay, so that probes cost little on a slow machine
-_LARGE_BATCH_DELAY_SECONDS = 0.004  # about what a large batch adds to a commit
 
 
 @dataclass
 class _RunningJob:
     job: Job
-    share: float = 0.0
+    pace: Pace
     copied_bytes: int = 0
     wakeup: Wakeup = field(default_factory=Wakeup)
 
@@ -60,26 +63,25 @@ class ProcessPool:
         self, settings: DbServerSettings, network: Network, disk: OsDisk, lock_descriptor: int
     ) -> None:
         """Workers inherit `lock_descriptor`, so the data directory is locked until all are gone."""
-        self.traffic = TrafficMonitor()
+        self.traffic = TrafficMonitor(settings.pacing_delay_ms / 1000)
         self._network = network
         self._disk = disk
         self._lock_descriptor = lock_descriptor
         self._settings = settings
-        worker_count = min(MAX_WORKER_COUNT, max(2, len(os.sched_getaffinity(0)) // 2))
+        worker_count = min(MAX_WORKER_COUNT, max(2, len(os.sched_getaffinity(0))))
         self._ports = settings.worker_ports[:worker_count] or (0,) * worker_count
         self._workers: dict[int, WorkerProcess] = {}  # by index in `_ports`
         self._jobs: dict[CopyId, _RunningJob] = {}
-        self._controller = PacingController(settings.pacing_delay_ms / 1000, time.monotonic)
-        self._activity_lock = ActivityLock(ACTIVITY_LOCK_DIRECTORY)
-        self._assigned_window = 0.0
+        self._read_pacers: dict[WorkerProcess, asyncio.Task[None]] = {}
+        self._pacing_task: asyncio.Task[None] | None = None
         self._probe: asyncio.Task[None] | None = None
-        self._committed_at = -math.inf
-        disk.observe_commit = self._observe_commit
 
     async def run_job(self, job: Job) -> CopySummary:
         load = _FLUSH_LOAD if isinstance(job, FlushJob) else _FULL_LOAD
-        self._jobs[job.copy] = _RunningJob(job)
-        self._assign_shares()
+        self._jobs[job.copy] = _RunningJob(job, Pace())
+        self._assign_paces()
+        if self._pacing_task is None or self._pacing_task.done():
+            self._pacing_task = asyncio.create_task(self._pace_jobs())
         if self._probe is None or self._probe.done():
             self._probe = asyncio.create_task(self._probe_disk())
         try:
@@ -87,7 +89,7 @@ class ProcessPool:
                 return await self._supervise_job(worker, self._jobs[job.copy])
         finally:
             del self._jobs[job.copy]
-            self._assign_shares()
+            self._assign_paces()
 
     def prepare_reads(self) -> None:
         with self._occupy_worker(0):
@@ -97,6 +99,12 @@ class ProcessPool:
         occupation = contextlib.ExitStack()
         worker = occupation.enter_context(self._occupy_worker(_READ_LOAD))
         asyncio.get_running_loop().call_later(_ASSUMED_READ_SECONDS, occupation.close)
+        if pacer := self._read_pacers.get(worker):
+            pacer.cancel()
+        self._read_pacers = {
+            key: task for key, task in self._read_pacers.items() if not task.done()
+        }
+        self._read_pacers[worker] = asyncio.create_task(self._pace_reads(worker))
         return await worker.get_address()
 
     def get_copied_bytes(self, copy: CopyId) -> int:
@@ -105,39 +113,56 @@ class ProcessPool:
     def get_window(self) -> float:
         if not self._settings.pacing:
             return math.inf
-        return self._controller.window if self.traffic.has_traffic() else MAX_WINDOW
+        return MAX_WINDOW * (pacing.level if (pacing := self._get_pacing()) else 1)
 
-    def _compute_allowed_delay(self) -> float:
-        return self._controller.compute_allowed_delay(self.traffic.base_write_seconds)
+    def _get_pacing(self) -> PacingLevel | None:
+        is_paced = self._settings.pacing and self.traffic.has_traffic()
+        return self.traffic.get_pacing() if is_paced else None
 
-    def _is_paced(self) -> bool:
-        return self._settings.pacing and self.traffic.has_traffic()
-
-    def _allows_large_batches(self) -> bool:
-        return not self._is_paced() or self._compute_allowed_delay() >= _LARGE_BATCH_DELAY_SECONDS
-
-    def _assign_shares(self) -> None:
-        self._assigned_window = self.get_window()
-        self.traffic.has_bulk_work = bool(self._jobs)
-        self._activity_lock.set_held(is_member_busy(self._assigned_window, len(self._jobs)))
-        jobs = [running.job for running in self._jobs.values()]
-        for copy, share in assign_shares(self._assigned_window, jobs).items():
-            running = self._jobs[copy]
-            if not math.isclose(share, running.share, rel_tol=_SHARE_TOLERANCE):
-                running.share = share
+    def _assign_paces(self) -> None:
+        pacing, jobs = self._get_pacing(), [running.job for running in self._jobs.values()]
+        for running in self._jobs.values():
+            pace = compute_job_pace(pacing, running.job, jobs)
+            if not _are_paces_close(pace, running.pace):
+                running.pace = pace
                 running.wakeup.notify()
+
+    async def _pace_jobs(self) -> None:
+        while self._jobs:
+            self.traffic.observe_bulk_work()
+            self._assign_paces()
+            await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
+
+    async def _pace_reads(self, worker: WorkerProcess) -> None:
+        """Pass on the pace for as long as `worker` serves reads, which also count as bulk work."""
+        get_time = asyncio.get_running_loop().time
+        read_at, sent_at, sent_pace = get_time(), -math.inf, Pace()
+        with contextlib.suppress(TenantshiftError):
+            address = await worker.get_address()
+            while get_time() - read_at < _READ_IDLE_SECONDS:
+                pace = compute_read_pace(self._get_pacing())
+                is_due = get_time() - sent_at > _POLL_INTERVAL_SECONDS
+                if is_due or not _are_paces_close(pace, sent_pace):
+                    sent_at, sent_pace = get_time(), pace
+                    idle_seconds = await self._network.call(
+                        address, SetReadPace(pace), _RESPONSE_TIMEOUT_SECONDS
+                    )
+                    read_at = max(read_at, sent_at - idle_seconds)
+                    if sent_at - read_at < _POLL_INTERVAL_SECONDS:
+                        self.traffic.observe_bulk_work()
+                await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
+            await self._network.call(address, SetReadPace(Pace()), _RESPONSE_TIMEOUT_SECONDS)
 
     async def _supervise_job(self, worker: WorkerProcess, running: _RunningJob) -> CopySummary:
         address, call, job = await worker.get_address(), self._network.call, running.job
-        run_request = RunJob(job, running.share, self._allows_large_batches())
-        result = call(address, run_request, _JOB_TIMEOUT_SECONDS)
+        result = call(address, RunJob(job, running.pace), _JOB_TIMEOUT_SECONDS)
         result.add_done_callback(lambda _: running.wakeup.notify())
         try:
             while True:
                 await running.wakeup.wait(_POLL_INTERVAL_SECONDS)
                 if result.done():
                     return result.result()
-                request = SetShare(job.copy, running.share, self._allows_large_batches())
+                request = SetJobPace(job.copy, running.pace)
                 running.copied_bytes = await call(address, request, _RESPONSE_TIMEOUT_SECONDS)
         except (asyncio.CancelledError, OutcomeUnknownError, UnreachableError):
             discard_future(result)
@@ -169,25 +194,19 @@ class ProcessPool:
         fields = msgspec.to_builtins(settings) | overrides | {"max_log_bytes": None}
         return WorkerProcess(msgspec.convert(fields, WorkerSettings), self._lock_descriptor)
 
-    def _observe_commit(self, latency_seconds: float) -> None:
-        self._committed_at = time.monotonic()
-        traffic = self.traffic
-        if not traffic.has_traffic():
-            return
-        traffic.has_busy_neighbour = self._activity_lock.has_other_holder()
-        self._controller.observe_commit(
-            latency_seconds, len(self._jobs), traffic.base_write_seconds, traffic.has_busy_neighbour
-        )
-        if not math.isclose(self.get_window(), self._assigned_window, rel_tol=_WINDOW_TOLERANCE):
-            self._assign_shares()
-
     async def _probe_disk(self) -> None:
-        """While jobs run, imitate commits whenever the WAL has too few to measure."""
-        directory = self._settings.data_directory
+        """Imitate commits while there are no requests to time: others may share the disk."""
+        directory, traffic = self._settings.data_directory, self.traffic
         with contextlib.suppress(OSError), tempfile.TemporaryFile(dir=directory) as file:
             while self._jobs:
-                interval_seconds = _PROBE_INTERVAL_FACTOR * self._compute_allowed_delay()
+                interval_seconds = _PROBE_INTERVAL_FACTOR * traffic.controller.allowed_delay_seconds
                 await asyncio.sleep(interval_seconds)
-                is_quiet = time.monotonic() - self._committed_at > interval_seconds / 2
-                if is_quiet and self._is_paced():
+                if self._get_pacing() and traffic.needs_probe(interval_seconds):
+                    started_at = time.time()
                     await self._disk.write_durably(file.fileno(), 0, b"\0")
+                    traffic.controller.observe_probe(started_at, time.time() - started_at)
+
+
+def _are_paces_close(first: Pace, second: Pace) -> bool:
+    is_share_close = math.isclose(first.share, second.share, rel_tol=LEVEL_TOLERANCE)
+    return is_share_close and msgspec.structs.replace(first, share=second.share) == second
