@@ -21,16 +21,16 @@ the acknowledged writes after it without notice.
 ## One entry in flight
 
 The unit of the log is a group commit, not a record, and the next entry is formed only when the
-previous one has committed. A pipelined log was not built. The simple form has three consequences
-that the rest relies on:
+previous one has committed. Only the records of a cutover start earlier, up to four entries deep; see
+[write-pause.md](write-pause.md). The simple form has three consequences that the rest relies on:
 
 - Per record, the log does two list appends and creates one future. In a profile of the primary at
   256 concurrent writes, its own functions had about 4% of the samples, and the CPU time per write
   was 93 us with one member and 97-101 us with three (shared, busy machine; tmpfs).
-- The uncommitted tail is at most one entry, so entries that a failover truncates cannot fill the
-  ring.
-- An entry with records proves that all earlier entries committed. A restarted member applies them
-  before it talks to anyone, and the WAL needs no commit index.
+- The uncommitted tail is at most as large as one full entry, so entries that a failover truncates
+  cannot fill the ring.
+- An entry with records proves that the earlier entries committed, except its `uncommitted_count`. A
+  restarted member applies them before it talks to anyone, and the WAL needs no commit index.
 
 ## How to sync from an event loop
 

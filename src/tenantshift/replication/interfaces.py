@@ -37,6 +37,9 @@ class ReplicatedLog(Protocol):
         On a full disk, only records with `may_use_reserve` are accepted.
         """
 
+    def expedite_commit(self) -> None:
+        """Replicate the records just appended without waiting for the commit in progress."""
+
     async def confirm_read(self) -> None:
         """Return once this member's applied state is known to be no older than the call.
 

@@ -11,6 +11,7 @@ from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.membership import ConfigurationOrder
 from tenantshift.protocol.types import LogPosition
+from tenantshift.replication import rules
 from tenantshift.replication.interfaces import StateMachine
 from tenantshift.replication.wal import WriteAheadLog
 from tenantshift.replication.wal_format import Frame, LogEntry
@@ -49,8 +50,7 @@ class LocalLog:
         for entry in recovered:
             self.append_entry(entry)
         self.durable = self.end
-        # A primary creates an entry with records only after all earlier entries have committed.
-        self.commit_through(max((e.position.index - 1 for e in recovered if e.records), default=0))
+        self.commit_through(max(map(rules.get_implied_commit_index, recovered), default=0))
 
     async def run(self) -> None:
         """Write entries and checkpoints until cancelled. A failed write or apply propagates."""

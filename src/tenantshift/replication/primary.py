@@ -23,9 +23,10 @@ from tenantshift.replication.interfaces import StateMachine
 from tenantshift.replication.local_log import LocalLog
 from tenantshift.replication.messages import IDLE_DELAY_SECONDS, AutonomyNotice, StandbyState
 from tenantshift.replication.standby_link import TICK_SECONDS, StandbyLink
-from tenantshift.replication.wal_format import RECORD_OVERHEAD_BYTES, LogEntry
+from tenantshift.replication.wal_format import ENTRY_OVERHEAD_BYTES, RECORD_OVERHEAD_BYTES, LogEntry
 
 MAX_QUEUED_BATCHES = 32
+MAX_ENTRIES_IN_FLIGHT = 4
 RETAINED_BATCHES = 4
 """Bounds the memory that lets a standby return from a short absence without a snapshot."""
 
@@ -49,6 +50,7 @@ class _Batch:
     records: list[bytes] = field(default_factory=list)
     futures: list[asyncio.Future[None]] = field(default_factory=list)
     size_bytes: int = 0
+    is_urgent: bool = False
 
 
 def _fail_futures(futures: Iterable[asyncio.Future[None]], error: TenantshiftError) -> None:
@@ -60,7 +62,8 @@ def _fail_futures(futures: Iterable[asyncio.Future[None]], error: TenantshiftErr
 class LogPrimary:
     """Commits one entry at a time. Records that arrive meanwhile form the next entry.
 
-    So a log never ends with more than one uncommitted entry that has records.
+    Only an urgent entry starts earlier. The uncommitted entries with records are together no
+    larger than one full entry, so they always fit in the WAL.
     """
 
     def __init__(
@@ -89,7 +92,7 @@ class LogPrimary:
         ]
         self.in_sync = InSyncTracker(group, log, self._links, self.observe_progress, step_down)
         self._queued: deque[_Batch] = deque()
-        self._in_flight: _Batch | None = _Batch()  # first the generation record
+        self._in_flight = deque([_Batch()])  # the log's last entries; first the generation record
         self._reads: deque[asyncio.Future[None]] = deque()  # the last of `read_count` reads
         self._blocked_ticks = 0
         self._slow_disk_ticks = 0
@@ -117,7 +120,7 @@ class LogPrimary:
             self.is_serving = False
             self._state_machine.stop_serving()
         error = OutcomeUnknownError(f"{self._name} stopped being the primary during the commit")
-        for batch in filter(None, (self._in_flight, *self._queued)):
+        for batch in (*self._in_flight, *self._queued):
             _fail_futures(batch.futures, error)
         self._queued.clear()
         self._fail_reads()
@@ -138,6 +141,11 @@ class LogPrimary:
         batch.futures.append(future)
         batch.size_bytes += size_bytes
         return future
+
+    def expedite_commit(self) -> None:
+        if self._queued and not self._queued[-1].is_urgent:
+            self._queued[-1].is_urgent = True
+            self._loop.call_soon(self._start_entry)
 
     async def confirm_read(self) -> None:
         self.require_serving()
@@ -175,11 +183,11 @@ class LogPrimary:
             self.in_sync.review_autonomy()
         if self._blocked_ticks and not self.in_sync.is_blocked():
             self._blocked_ticks = 0
-        if self._in_flight is not None:
+        if self._in_flight:
             indexes = [log.durable.index, *(link.get_committable_index() for link in links)]
             log.commit_through(rules.get_commit_index(indexes, self.generation_record.index))
-            if log.applied == log.end:
-                self._finish_entry(self._in_flight)
+            while len(self._in_flight) > log.end.index - log.applied.index:
+                self._finish_entry(self._in_flight.popleft())
         if self._reads:
             counts = [link.confirmed_read_count for link in links]
             confirmed_count = rules.get_confirmed_read_count(self.read_count, counts)
@@ -196,19 +204,29 @@ class LogPrimary:
         if len(self._queued) >= MAX_QUEUED_BATCHES:
             raise UnavailableError(f"the commit queue of {self._name} is full")
         self._queued.append(_Batch())
-        if self._in_flight is None:
+        if not self._in_flight:
             self._loop.call_soon(self._start_entry)
 
     def _start_entry(self) -> None:
-        if self._in_flight is None and self._queued:
-            self._in_flight = self._queued.popleft()
+        if self._queued and self._can_start(self._queued[0]):
+            batch, uncommitted_count = self._queued.popleft(), len(self._in_flight)
+            self._in_flight.append(batch)
             position = LogPosition(self.generation_record.generation, self._log.end.index + 1)
             for link in self._links:
                 link.entries_wakeup.notify()
-            self._log.append_entry(LogEntry(position, self._in_flight.records))
+            self._log.append_entry(LogEntry(position, batch.records, uncommitted_count))
+            if uncommitted_count:
+                for link in self._links:
+                    link.send_last_entry()
+
+    def _can_start(self, batch: _Batch) -> bool:
+        if not self._in_flight:
+            return True
+        size_bytes = sum(other.size_bytes + ENTRY_OVERHEAD_BYTES for other in self._in_flight)
+        fits = size_bytes + batch.size_bytes <= self._log.max_batch_bytes
+        return batch.is_urgent and fits and len(self._in_flight) < MAX_ENTRIES_IN_FLIGHT
 
     def _finish_entry(self, batch: _Batch) -> None:
-        self._in_flight = None
         for future in batch.futures:
             if not future.done():
                 future.set_result(None)

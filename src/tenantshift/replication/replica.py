@@ -97,6 +97,10 @@ class Replica:
             self._log.require_space()
         return primary.append_record(record)
 
+    def expedite_commit(self) -> None:
+        if self._primary is not None:
+            self._primary.expedite_commit()
+
     async def confirm_read(self) -> None:
         await self._require_primary().confirm_read()
 

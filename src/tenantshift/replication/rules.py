@@ -14,6 +14,7 @@ from tenantshift.protocol.membership import (
 )
 from tenantshift.protocol.types import LogPosition
 from tenantshift.replication.messages import LogSummary
+from tenantshift.replication.wal_format import LogEntry
 
 
 def count_majority(member_count: int) -> int:
@@ -87,6 +88,11 @@ def get_commit_index(durable_indexes: Iterable[int], generation_record_index: in
     """
     index = min(durable_indexes)
     return index if index >= generation_record_index else 0
+
+
+def get_implied_commit_index(entry: LogEntry) -> int:
+    """Return an index that was committed when `entry` was created. A generation record has none."""
+    return entry.position.index - 1 - entry.uncommitted_count if entry.records else 0
 
 
 def counts_towards_commit(confirmed_change_count: int, change_count: int) -> bool:

@@ -1,6 +1,7 @@
 """The primary's connection to one standby: sends it the log, and monitors its health."""
 
 import asyncio
+import contextlib
 from collections import Counter
 from enum import Enum, auto
 from typing import Protocol
@@ -25,6 +26,7 @@ from tenantshift.replication.messages import (
     StandbyState,
 )
 from tenantshift.replication.states import SyncState
+from tenantshift.replication.wal_format import Frame
 
 TICK_SECONDS = 0.25
 """Failures are timed in ticks of the observer, so that its own pauses do not count."""
@@ -72,7 +74,7 @@ class LinkOwner(Protocol):
 
 
 class StandbyLink:
-    """Keeps at most one `AppendEntries` and one `ConfirmGeneration` in flight."""
+    """Keeps one `AppendEntries` and one `ConfirmGeneration` in flight, besides urgent entries."""
 
     def __init__(
         self,
@@ -102,6 +104,8 @@ class StandbyLink:
         self._has_replied = False
         self._is_unreachable = False
         self._due_index = 0
+        self._sent_index: int | None = None  # the last index in the unanswered `AppendEntries`
+        self._urgent_sends: list[asyncio.Task[None]] = []
 
     def get_peer(self) -> Peer:
         return Peer(self.name, self._group.addresses.get(self.name, ""), self._get_boot_id())
@@ -168,6 +172,18 @@ class StandbyLink:
             tasks.create_task(self._send_confirmations())
             tasks.create_task(self._send_entries())
 
+    def send_last_entry(self) -> None:
+        """Send the entry just appended behind the unanswered ones, if it directly follows them."""
+        previous_index = self._log.end.index - 1
+        if self._sent_index == previous_index:
+            self._sent_index += 1
+            frame = self._log.read_frame(self._log.get_position(previous_index))
+            self._urgent_sends.append(asyncio.create_task(self._send_urgent_frame(frame)))
+
+    async def _send_urgent_frame(self, frame: Frame) -> None:
+        with contextlib.suppress(TenantshiftError):  # `_send_entries` repeats it.
+            await self._send_frame(frame)
+
     async def _send_confirmations(self) -> None:
         """Confirm the generation at every tick, and whenever a read waits."""
         while True:
@@ -203,10 +219,19 @@ class StandbyLink:
         # The standby's entries after `applied` may be from a primary that never committed them.
         common = state.durable if log.contains(state.durable) else state.applied
         previous_index = min(max(common.index, log.base.index), log.end.index)
-        frame, primary = (
-            log.read_frame(log.get_position(previous_index)),
-            self._build_primary_state(),
-        )
+        frame = log.read_frame(log.get_position(previous_index))
+        self._sent_index = previous_index + len(frame.entries)
+        try:
+            await self._send_frame(frame)
+            while self._urgent_sends:
+                await self._urgent_sends.pop(0)
+        finally:
+            self._sent_index = None
+            while self._urgent_sends:
+                self._urgent_sends.pop().cancel()
+
+    async def _send_frame(self, frame: Frame) -> None:
+        primary = self._build_primary_state()
         transfer_seconds = sum(entry.get_size() for entry in frame.entries) / MIN_BYTES_PER_SECOND
         request = AppendEntries(primary, frame)
         await self._call(request, primary, REQUEST_TIMEOUT_SECONDS + transfer_seconds)

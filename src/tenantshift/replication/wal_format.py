@@ -43,6 +43,7 @@ class LogEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     position: LogPosition
     records: list[bytes]
+    uncommitted_count: int = 0  # earlier entries that had not committed when this one was created
 
     def get_size(self) -> int:
         """Return a bound on the bytes that the entry occupies, in memory or in the WAL."""

@@ -112,6 +112,9 @@ class Member:
         asyncio.get_running_loop().call_soon(self.server.commit_records)
         return future
 
+    def expedite_commit(self):
+        pass
+
     async def confirm_read(self):
         pass
 

@@ -257,13 +257,16 @@ class Server:
     def isolate(self, member):
         self.disconnect(member.name, [*self.names, CATALOG])
 
-    async def write_record(self, member, timeout_seconds=0.1, padding_bytes=0):
+    async def write_record(self, member, timeout_seconds=0.1, padding_bytes=0, is_urgent=False):
         """Return whether `member` acknowledged a new record."""
         self.write_count += 1
         record = b"%d" % self.write_count + bytes(padding_bytes)
 
         async def write():
-            await member.replica.append_record(record)
+            committed = member.replica.append_record(record)
+            if is_urgent:
+                member.replica.expedite_commit()
+            await committed
             index = self.applied_records.index(record)
             self.acknowledged_count = max(self.acknowledged_count, index + 1)
 

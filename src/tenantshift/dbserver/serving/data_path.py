@@ -257,6 +257,8 @@ class DataPath:
         change = RowChange(lsn, table, key, value, creates_table, hash_delta, size_delta, lsn_step)
         growth = self._check_growth(change) if size_delta > 0 else None
         committed = self._log.append_record(encode_log_record(RowWritten(copy.id, change)))
+        if request.token:  # It may have been held through a cutover.
+            self._log.expedite_commit()
         move_target = self._find_move_target(request.tenant)
         result = RowResult(
             self._server, request.epoch, lsn, lsn if size else None, b"", move_target

@@ -34,6 +34,7 @@ from tenantshift.protocol.types import (
 from tenantshift.replication.interfaces import ReplicatedLog
 
 _APPEND_RETRY_SECONDS = 0.05
+_CUTOVER_RECORDS = (records.ImportPrepared, records.HandoffCommitted, records.ImportActivated)
 
 
 @dataclass(frozen=True)
@@ -93,6 +94,8 @@ class StandinDriver:
             self.data_path.require_open()
             try:
                 committed = self._parts.log.append_record(record, may_use_reserve=True)
+                if isinstance(decision.record, _CUTOVER_RECORDS):
+                    self._parts.log.expedite_commit()
                 if isinstance(decision.record, records.ImportActivated):
                     self._observe_activation(decision.record)
                 return await committed
