@@ -111,6 +111,9 @@ def plan_balance(
     for assignment, weight in zip(assignments, weights, strict=True):
         yield from assignment.add_inventories(inventories)
         goal = Bands(fleet, members, policy.goal, largest_demand, weight)
+        if campaign and campaign.returning:
+            # The donors' excess load is for the returning servers, and must not go to these.
+            goal.upper[~is_selected, LOAD] = inf
         search = BalanceSearch(assignment, goal, sources, targets, _MAX_STEP_COUNT)
         yield from search.correct_servers(is_selected & is_triggered)
         yield from search.remove_unnecessary_moves()

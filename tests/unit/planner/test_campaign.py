@@ -1,7 +1,9 @@
 import pytest
 
+from tenantshift.planner.balance import REFILL_POLICY, CampaignServers, plan_balance
 from tenantshift.planner.campaign import Stage, order_servers, select_drains
-from tenantshift.planner.fleet import FILES, FleetArrays, Server
+from tenantshift.planner.fleet import FILES, Constraints, FleetArrays, Server
+from tenantshift.planner.steps import run_planning
 from tenantshift.planner.synthetic import generate_region
 from tests.unit.planner.fleets import create_fleet, create_server, simulate_operation
 
@@ -44,3 +46,16 @@ def test_consecutive_servers_of_a_campaign_are_on_different_hosts():
     )
     expected = [f"db-{index}" for index in (0, 3, 6, 1, 4, 7, 2, 5, 8)]
     assert order_servers(fleet, fleet.names) == expected
+
+
+def test_early_refill_takes_its_share_of_files_but_no_excess_load():
+    donors = [create_server(name, [(50, 10)] * 4 + [(1, 10)] * 56) for name in "ab"]
+    fleet, inventories = create_fleet(
+        *donors, create_server("converted"), create_server("returning", is_active=False)
+    )
+    campaign = CampaignServers(fleet.names, returning=["returning"])
+    planning = plan_balance(fleet, REFILL_POLICY, Constraints(), ["converted"], campaign)
+    plan = run_planning(planning, inventories)
+    assert {move.target for move in plan.moves} == {"converted"}
+    assert sum(move.file_count for move in plan.moves) == pytest.approx(300, rel=0.1)
+    assert sum(move.request_rate for move in plan.moves) == pytest.approx(128, rel=0.1)
