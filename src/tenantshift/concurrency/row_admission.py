@@ -31,8 +31,10 @@ BURST_SECONDS = 0.5
 """Only a queue that has not been empty for this long is held to `TARGET_DELAY_SECONDS`."""
 LIGHTEST_TENANT_FACTOR = 4
 """A tenant without recent requests may join a queue this many times as long as the heaviest may."""
-MAX_BYPASS_COUNT = 16
-"""Small requests of light tenants beyond the window, which one slow request can fill."""
+QUIET_USAGE_FRACTION = 0.25
+"""Of the heaviest tenant's usage. Below it, only a full queue refuses a tenant's small requests."""
+MAX_BYPASS_COUNT = 64
+"""Such requests may also start beyond the window, which one large request can fill."""
 
 _MAX_WAIT_FRACTION = 0.5  # of a request's timeout; a later start would risk an unknown outcome
 _EXPIRY_INTERVAL_SECONDS = 0.05
@@ -160,16 +162,16 @@ class RowAdmission:
         if not self.queued_bytes:
             return
         account = self._accounts.get(tenant) or _TenantAccount()
-        if self._can_bypass(account, value_bytes):
+        if self._is_quiet(account, value_bytes) and self.queued_bytes < MAX_QUEUED_BYTES:
             return
+        usage_bytes = account.usage_bytes + REQUEST_USAGE_BYTES + value_bytes
+        usage_fraction = usage_bytes / max(self._max_usage_bytes, usage_bytes)
         limit_bytes = MAX_QUEUED_BYTES / 2
         if self._loop.time() > self._queued_since + BURST_SECONDS:
-            if _has_backlog(account):
+            if _has_backlog(account) and usage_fraction > QUIET_USAGE_FRACTION:
                 raise self._build_refusal()
             bytes_per_second = self._finished_bytes / _RATE_HORIZON_SECONDS
             limit_bytes = max(self.window_bytes, bytes_per_second * TARGET_DELAY_SECONDS)
-        usage_bytes = account.usage_bytes + REQUEST_USAGE_BYTES + value_bytes
-        usage_fraction = usage_bytes / max(self._max_usage_bytes, usage_bytes)
         factor = LIGHTEST_TENANT_FACTOR - (LIGHTEST_TENANT_FACTOR - 1) * usage_fraction
         must_wait = account.queue or not self._can_start(account)
         if must_wait and self.queued_bytes >= min(limit_bytes * factor, MAX_QUEUED_BYTES):
@@ -200,10 +202,13 @@ class RowAdmission:
     def _can_start(self, account: _TenantAccount) -> bool:
         return account.in_flight_bytes < self.window_bytes - self.in_flight_bytes
 
-    def _can_bypass(self, account: _TenantAccount, value_bytes: int) -> bool:
-        is_light = account.usage_bytes + REQUEST_USAGE_BYTES < self._max_usage_bytes / 2
+    def _is_quiet(self, account: _TenantAccount, value_bytes: int) -> bool:
+        usage_bytes = account.usage_bytes + REQUEST_USAGE_BYTES
         is_small = value_bytes <= REQUEST_COST_BYTES
-        return is_light and is_small and self._bypass_count < MAX_BYPASS_COUNT
+        return is_small and usage_bytes < self._max_usage_bytes * QUIET_USAGE_FRACTION
+
+    def _can_bypass(self, account: _TenantAccount, value_bytes: int) -> bool:
+        return self._bypass_count < MAX_BYPASS_COUNT and self._is_quiet(account, value_bytes)
 
     def _charge_request(self, account: _TenantAccount, request: RowRequest) -> int:
         value_bytes = _get_value_bytes(account, request)

@@ -83,6 +83,25 @@ async def test_overloaded_server_serves_its_capacity_and_all_of_a_quiet_tenant(
 
 
 @run_in_virtual_time
+async def test_quiet_tenant_with_more_requests_than_any_other_is_not_refused():
+    value = bytes(256 << 10)
+    server = SerialServer(30 * len(value), router_count=2)
+    _, (served, refused) = await asyncio.gather(
+        server.offer_load([f"heavy-{index}" for index in range(100)], value, 150),
+        server.offer_load(["quiet"], b"value", 60),
+    )
+    assert served and not refused
+
+
+@run_in_virtual_time
+async def test_small_writes_of_many_equal_tenants_are_refused_at_once():
+    server = SerialServer(500 * REQUEST_COST_BYTES, router_count=2)
+    served, refused = await server.offer_load([str(index) for index in range(1000)], b"", 1500)
+    assert len(served) >= 0.9 * 500 * (LOAD_SECONDS - WARMUP_SECONDS)
+    assert refused[len(refused) * 3 // 4] == 0
+
+
+@run_in_virtual_time
 async def test_load_below_capacity_is_never_refused():
     server = SerialServer(1000 * REQUEST_COST_BYTES, router_count=2)
     served, refused = await server.offer_load(["first", "second"], b"", 900)
