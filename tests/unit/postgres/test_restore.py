@@ -1,7 +1,9 @@
 from hypothesis import given, strategies
 
 from tenantshift.postgres.schema.restore import (
+    BATCH_STATEMENT_COUNT,
     MIN_PARALLEL_TABLE_COUNT,
+    join_batches,
     plan_parallel_stages,
     split_script,
 )
@@ -40,3 +42,13 @@ def test_script_with_tablespace_runs_in_order():
 @given(strategies.text(alphabet="a;'\"$-\\\n"))
 def test_splitting_loses_no_byte(script):
     assert b"".join(split_script(script.encode())) == script.encode()
+
+
+def test_adjacent_alterations_are_sent_in_batches():
+    alteration, function = b"\nALTER TABLE a OWNER TO b;", STATEMENTS[1]
+    pieces = [*[alteration] * (BATCH_STATEMENT_COUNT + 2), b"", function, alteration]
+    continued = alteration[:-1] + rb"\;"
+    assert list(join_batches(pieces)) == [
+        *[continued] * (BATCH_STATEMENT_COUNT - 1),
+        *(alteration, continued, alteration, function, alteration),
+    ]

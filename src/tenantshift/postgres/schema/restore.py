@@ -6,6 +6,7 @@ So several sessions create the indexes and the tables, most of which have a TOAS
 
 import asyncio
 import contextlib
+import itertools
 import math
 import re
 from collections import defaultdict, deque
@@ -27,6 +28,8 @@ PACED_SERVER_SESSION_COUNT = 4
 MIN_PARALLEL_TABLE_COUNT = 16
 TABLES_PER_SESSION = 48
 """Opening a session costs as much CPU time as creating more than ten tables."""
+BATCH_STATEMENT_COUNT = 32
+"""Each statement locks a few relations until its batch commits."""
 UNDUMPED_CHANGE_FIX = "undo the change to that object, or create the object again"
 
 _SETTING = re.compile(STATEMENT_PREFIX + rb"(?:SET \w+ = |SELECT pg_catalog\.set_config)")
@@ -43,6 +46,7 @@ _TABLE_ADDITION = re.compile(
     + rb"(?:(?:CREATE|ALTER) SEQUENCE |COMMENT ON "
     + rb"|ALTER TABLE %s (?:OWNER TO|ALTER COLUMN %s ADD GENERATED) )" % (_NAME, _NAME)
 )
+_BATCHED = re.compile(STATEMENT_PREFIX + rb"(?:ALTER (?:TABLE|SEQUENCE)|COMMENT|GRANT|REVOKE) ")
 _PATH_SETTING = re.compile(STATEMENT_PREFIX + rb"SET search_path = ('';)?")
 
 Stage = list[list[int]]
@@ -92,6 +96,17 @@ def _group_index_statements(pieces: list[bytes]) -> Stage:
     return list(positions.values())
 
 
+def join_batches(pieces: list[bytes]) -> Iterator[bytes]:
+    """Have psql send adjacent `_BATCHED` statements in one round trip, and so one transaction."""
+    for is_batched, group in itertools.groupby(
+        filter(None, pieces), lambda p: bool(_BATCHED.match(p))
+    ):
+        adjacent = list(group)
+        for index, piece in enumerate(adjacent, start=1):
+            continues = is_batched and index % BATCH_STATEMENT_COUNT and index < len(adjacent)
+            yield piece[:-1] + rb"\;" if continues else piece
+
+
 async def verify_schema(
     session: Session, schema: SchemaDefinition, roles: list[SchemaRole]
 ) -> None:
@@ -113,7 +128,7 @@ class SchemaRestorer:
         for stage in [*await asyncio.to_thread(plan_parallel_stages, pieces), []]:
             end = stage[0][0] if stage else len(pieces)
             settings = filter(_SETTING.match, pieces[:start])
-            await self.run_script(database, b"".join([*settings, *pieces[start:end]]))
+            await self.run_script(database, b"".join([*settings, *join_batches(pieces[start:end])]))
             await self._run_stage(database, pieces, stage)
             start = end
 
@@ -139,7 +154,7 @@ class SchemaRestorer:
         await gather_all(run_session() for _ in range(session_count))
 
     async def run_script(self, database: str, script: bytes) -> None:
-        """Each statement commits separately: one transaction could fill the server's lock table."""
+        """Use many transactions, because a single one could fill the server's lock table."""
         await self._server.run_client_program(
             "psql",
             database,
