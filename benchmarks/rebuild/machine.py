@@ -110,6 +110,8 @@ class MachineMonitor:
         ):
             started_at, cpu_seconds = time.monotonic(), self._read_cpu_seconds()
             pool.starmap(_create_files, [(self.directory, core, share) for core in self.cores])
+            pool.close()  # A worker inherits the SIGTERM handler, and can hang in `terminate`.
+            pool.join()
             file_count = share * len(self.cores)
             self._roofline = Roofline(
                 file_count / (time.monotonic() - started_at),

@@ -31,6 +31,7 @@ from tenantshift.postgres.primary import REQUEST_ROUTES, AgentPrimary
 from tenantshift.postgres.promotion_notice import PromotionNotice
 from tenantshift.postgres.resources import ResourceMonitor
 from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import Session
 from tenantshift.postgres.settings import AgentSettings
 from tenantshift.postgres.stale_primary import check_primary_is_current, monitor_absent_standbys
 from tenantshift.postgres.standbys import StandbyMonitor
@@ -54,6 +55,7 @@ from tenantshift.replication.control_plane import ControlPlaneClient, merge_assi
 
 PROBE_INTERVAL_SECONDS = 0.25
 TAKEOVER_TIMEOUT_SECONDS = 15.0
+LOCAL_AGENT_WAIT_SECONDS = 1.5
 
 logger = structlog.get_logger()
 
@@ -90,6 +92,7 @@ class Agent:
         self._resources: ResourceMonitor | None = None
         self._is_leading = self._is_peer_serving = self._is_peer_reachable = False
         self._problem: str | None = None
+        self._yielded_incarnation: int | None = None
 
         self.dispatcher = Dispatcher()
         self._service.register_handlers(self.dispatcher)
@@ -254,6 +257,8 @@ class Agent:
             log_end = await takeover.find_log_end(session, stored, assignment)
             if await takeover.is_generation_active(session, stored_generation):
                 return None
+            if log_end == EMPTY_LOG_POSITION and await self._yield_to_local_agent(session):
+                return None
             self._is_leading = True
             timeline_start = takeover.compute_timeline_start(assignment, host.timeline)
             last_position = await self._request_approval(assignment, log_end, timeline_start)
@@ -268,6 +273,19 @@ class Agent:
             await takeover.wait_for_lease_expiry(host, stored, notify_clients)
             await start_generation(session, stored, assignment, generation)
             return PostgresServer(host.parameters, session.major_version, generation), host
+
+    async def _yield_to_local_agent(self, session: Session) -> bool:
+        """Wait once for each empty server if `session` crosses the network, and return True then.
+
+        A move sends thousands of statements, so an agent on the primary's machine is much faster.
+        """
+        incarnation = self._assignment.incarnation if self._assignment else 0
+        query = "SELECT inet_client_addr() <> inet_server_addr()"
+        if self._yielded_incarnation == incarnation or not await session.fetch_value(query):
+            return False
+        self._yielded_incarnation = incarnation
+        await asyncio.sleep(LOCAL_AGENT_WAIT_SECONDS)
+        return True
 
     async def _request_approval(
         self, assignment: ServerAssignment, log_end: LogPosition, timeline_start: LogPosition
