@@ -52,6 +52,14 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def find_database(servers: PostgresServers, server: str, tenant: str) -> str:
+    """Returns the superuser's URL. An older `--executable` appends the epoch to the name."""
+    query = "SELECT datname FROM pg_database WHERE starts_with(datname, %s) AND datallowconn"
+    with psycopg.connect(servers.get_conninfo(server)) as connection:
+        ((name,),) = connection.execute(query, [tenant])
+    return servers.get_conninfo(server, name)
+
+
 def create_table(conninfo: str, index: int, row_count: int) -> None:
     name = f"table_{index}"
     execute_statements(
@@ -104,7 +112,7 @@ def run_pgbench(conninfo: str, script: str, rate: int) -> Iterator[list[tuple[fl
 
 def copy_with_peer(servers: PostgresServers, peer: str, job_count: int) -> None:
     execute_statements(servers.get_conninfo("target"), "CREATE DATABASE large OWNER tenant_owner")
-    urls = [servers.get_conninfo(server, "large") for server in ("source", "target")]
+    urls = [find_database(servers, server, "large") for server in ("source", "target")]
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
         command = ["bash", "-o", "pipefail", "-c", PEER_SCRIPTS[peer], peer, *urls, directory]
         subprocess.run([*command, str(job_count)], capture_output=True, check=True)
@@ -125,8 +133,10 @@ def measure_move(servers: PostgresServers, method: str, arguments: argparse.Name
     set_fsync(servers, False)
     for tenant, server in (("large", "source"), ("stationary", "target")):
         cluster.run_json("tenant", "create", tenant, "--server", server)
-    source = make_conninfo(servers.get_conninfo("source", "large"), **servers.owner_login)
-    stationary = make_conninfo(servers.get_conninfo("target", "stationary"), **servers.owner_login)
+    source = make_conninfo(find_database(servers, "source", "large"), **servers.owner_login)
+    stationary = make_conninfo(
+        find_database(servers, "target", "stationary"), **servers.owner_login
+    )
     create_table(stationary, 0, 20_000)
     with ThreadPoolExecutor() as executor:
         list(executor.map(lambda t: create_table(source, t[0], int(t[1])), enumerate(row_counts)))
@@ -151,7 +161,7 @@ def measure_move(servers: PostgresServers, method: str, arguments: argparse.Name
         finished_at = time.time()
         cpu_seconds = measure_cpu_seconds(servers) - initial_cpu_seconds
 
-    checksums, update_count = read_contents(servers.get_conninfo("target", "large"))
+    checksums, update_count = read_contents(find_database(servers, "target", "large"))
     assert checksums == expected_checksums, "the rows differ on the target"
     result = {"seconds": round(finished_at - started_at, 1), "cpu_seconds": round(cpu_seconds)}
     if method not in PEER_SCRIPTS and writes:

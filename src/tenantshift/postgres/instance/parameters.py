@@ -17,6 +17,8 @@ _PARAMETERS = {
     "max_locks_per_transaction": "256",
     "max_slot_wal_keep_size": "16GB",
     "max_wal_size": "4GB",
+    # Otherwise all commits stall for 20 ms at each new segment. See journal/postgres-copy-speed.md.
+    "wal_init_zero": "off",
     "wal_keep_size": "1GB",
     "wal_sender_timeout": "5s",  # A cutover waits for a silent standby this long.
     "wal_receiver_timeout": "5s",
