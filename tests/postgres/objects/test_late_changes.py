@@ -85,6 +85,8 @@ ANALYZE account;
 """
 ENUM_HASH_CASE = """
 -- setup
+-- This keeps two new servers from choosing the same OIDs.
+CREATE TABLE unused (id serial PRIMARY KEY, name text); DROP TABLE unused;
 CREATE TYPE channel AS ENUM ('a', 'b', 'c', 'd', 'e', 'f', 'g', 'h', 'i', 'j', 'k', 'l');
 CREATE TABLE message (id int, channel channel, PRIMARY KEY (id, channel))
     PARTITION BY HASH (channel);
