@@ -94,7 +94,7 @@ _STAMP_QUERIES = [
 def build_write_queries(oldest_xid: str) -> list[str]:
     """Return queries whose values change with any write to the catalogs, also an ignored one.
 
-    They take a quarter of a stamp's time. `oldest_xid` precedes every transaction that can still
+    They take half of a stamp's time. `oldest_xid` precedes every transaction that can still
     write, so a row that is older can only be deleted.
     """
     is_recent = f"age(xmin) <= (SELECT age(xid '{oldest_xid}'))"

@@ -35,7 +35,8 @@ MAX_SESSION_COUNT = 8
 """Storing and indexing rows costs about eight times as much as reading them."""
 SHARED_SESSION_COUNT = 24
 MIN_SESSION_SHARE = 3
-BYTES_PER_SESSION = 10 << 20
+BYTES_PER_SESSION = 50 << 20
+"""Each session must fill its own catalog caches, and they compete for the same index pages."""
 _CAUSES_BY_SQLSTATE_CLASS = {
     "22": FailureCause.TENANT,  # data exception
     "23": FailureCause.TENANT,  # integrity constraint violation
