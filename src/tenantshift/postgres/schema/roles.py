@@ -127,15 +127,18 @@ WHERE rolname !~ '^pg_' GROUP BY oid, rolname, rolsuper
 """
 
 # A group that another database already uses is shared, and has other tenants' members too.
+# OFFSET, BETWEEN and ORDER BY force index probes: pg_shdepend has a row for each large object.
 _ADDITIONAL_MEMBERS_QUERY = f"""
 SELECT format('REVOKE %%I FROM %%I', g.rolname, m.rolname)
 FROM pg_auth_members JOIN pg_authid g ON g.oid = roleid JOIN pg_authid m ON m.oid = member
 WHERE g.rolname = ANY(%s::name[]) AND m.rolname <> ALL(%s::name[])
     AND NOT (m.rolsuper OR m.rolcreaterole OR starts_with(m.rolname, '{INTERNAL_ROLE_PREFIX}'))
     AND NOT EXISTS (
-        SELECT FROM pg_shdepend
-        JOIN pg_database d ON d.oid = dbid OR (classid, objid) = (d.tableoid, d.oid)
-        WHERE refclassid = g.tableoid AND refobjid IN (g.oid, m.oid) AND datallowconn)
+        SELECT FROM (VALUES (g.oid), (m.oid)) roles(oid), LATERAL (
+            SELECT CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END
+            FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass
+                AND refobjid BETWEEN roles.oid AND roles.oid ORDER BY refobjid OFFSET 0) uses(oid)
+        WHERE (uses.oid IN (SELECT oid FROM pg_database WHERE datallowconn)) IS TRUE OFFSET 0)
 """
 _DISABLED_ROLES_QUERY = """
 SELECT rolname FROM tenantshift.roles JOIN pg_authid ON oid = role_oid
