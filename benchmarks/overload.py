@@ -1,4 +1,4 @@
-"""Offers one server multiples of its capacity, and drains it under the last of them.
+"""Offers one server multiples of its capacity, and then drains it under such a load.
 
 Run `python -m benchmarks.overload` with at least 8 CPUs. The server, the app servers and the load
 generator each get their own. The last tenant is quiet: its small writes should all succeed.
@@ -141,7 +141,8 @@ def main() -> None:
     parser.add_argument("--file-count", type=int, default=200, help="of each tenant")
     parser.add_argument("--server-cpu-count", type=int, default=2)
     parser.add_argument("--connection-count", type=int, default=48, help="to measure capacity")
-    parser.add_argument("--multiples", type=float, nargs="+", default=[1.5, 5, 3])
+    parser.add_argument("--multiples", type=float, nargs="+", default=[1.5, 5])
+    parser.add_argument("--drain-multiple", type=float, default=3, help="0 skips the drain")
     parser.add_argument("--seconds", type=float, default=12, help="of each phase")
     arguments = parser.parse_args()
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -160,7 +161,8 @@ def main() -> None:
         capacity = benchmark.run_phase("capacity", connection_count=arguments.connection_count)
         for multiple in arguments.multiples:
             benchmark.run_phase(f"{multiple:g}x", rate=multiple * capacity)
-        benchmark.run_phase(f"drain at {multiple:g}x", rate=multiple * capacity)
+        if multiple := arguments.drain_multiple:
+            benchmark.run_phase(f"drain at {multiple:g}x", rate=multiple * capacity)
         if violations := check_final_values(cluster.get_endpoints(), benchmark.writes):
             raise AssertionError(f"the run has no result: {violations}")
         print(json.dumps({"phase": "check", "write_count": len(benchmark.writes)}))

@@ -2,16 +2,16 @@
 
 import re
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
 from tenantshift.appserver.metrics import AppServerMetrics
-from tenantshift.protocol.data import RowOperation, RowRequest, RowResult
+from tenantshift.protocol.data import RowRequest, RowResult
 from tenantshift.protocol.errors import NotFoundError, OverloadedError, TenantshiftError
 from tenantshift.router import Router, RowClient
 from tenantshift.runtime.credentials import Credentials
-from tenantshift.runtime.data_api import DataApi
+from tenantshift.runtime.data_api import OPERATIONS_BY_METHOD, DataApi
 from tenantshift.runtime.http_parser import HttpRequest
 from tenantshift.runtime.http_server import JSON_HEADER_LINE, HttpResponse
 
@@ -30,20 +30,22 @@ class AppServer:
     def check_head(self, request: HttpRequest) -> bytes:
         """Refuse the excess load of a tenant before its body is read."""
         tenant = self._data_api.check_head(request)
+        if not self._rows.has_queued_requests:
+            return tenant
         try:
             self._rows.check_capacity(tenant.decode(errors="replace"), request.content_length)
         except OverloadedError as error:
-            method = request.method.decode()
-            if method in RowOperation.__members__ and not _ROUTE_PATH.fullmatch(request.path):
-                self.metrics.record_request(method, error.code, 0.0)
+            operation = OPERATIONS_BY_METHOD.get(request.method)
+            if operation is not None and not _ROUTE_PATH.fullmatch(request.path):
+                self.metrics.record_request(operation, error.code, 0.0)
                 raise
         return tenant
 
-    async def handle_request(self, request: HttpRequest) -> HttpResponse:
+    def handle_request(self, request: HttpRequest) -> Awaitable[HttpResponse]:
         if request.method == b"GET" and (match := _ROUTE_PATH.fullmatch(request.path)):
             self._data_api.authenticate_request(request)
             return self._describe_cached_route(match[1].decode())
-        return await self._data_api.handle_request(request)
+        return self._data_api.handle_request(request)
 
     async def _execute_request(self, request: RowRequest) -> RowResult:
         start_time, code = time.perf_counter(), "ok"
@@ -54,9 +56,9 @@ class AppServer:
             raise
         finally:
             duration_seconds = time.perf_counter() - start_time
-            self.metrics.record_request(request.operation.name, code, duration_seconds)
+            self.metrics.record_request(request.operation, code, duration_seconds)
 
-    def _describe_cached_route(self, tenant: str) -> HttpResponse:
+    async def _describe_cached_route(self, tenant: str) -> HttpResponse:
         destination = self._router.cache.get_destination(tenant)
         if destination is None:
             raise NotFoundError(f"this app server has no cached route for tenant {tenant}")

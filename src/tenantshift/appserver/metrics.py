@@ -13,6 +13,7 @@ from prometheus_client.core import (
 )
 from prometheus_client.registry import Collector
 
+from tenantshift.protocol.data import RowOperation
 from tenantshift.router import Router
 
 _DURATION_BOUNDS_SECONDS = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1.0, 2.5)
@@ -23,12 +24,12 @@ class AppServerMetrics(Collector):
 
     def __init__(self, router: Router) -> None:
         self._router = router
-        self._request_counts: Counter[tuple[str, str]] = Counter()
+        self._request_counts: Counter[tuple[RowOperation, str]] = Counter()
         self._duration_counts = [0] * (len(_DURATION_BOUNDS_SECONDS) + 1)
         self._total_seconds = 0.0
 
-    def record_request(self, method: str, code: str, duration_seconds: float) -> None:
-        self._request_counts[method, code] += 1
+    def record_request(self, operation: RowOperation, code: str, duration_seconds: float) -> None:
+        self._request_counts[operation, code] += 1
         self._duration_counts[bisect.bisect_left(_DURATION_BOUNDS_SECONDS, duration_seconds)] += 1
         self._total_seconds += duration_seconds
 
@@ -36,8 +37,8 @@ class AppServerMetrics(Collector):
         requests = CounterMetricFamily(
             "tenantshift_app_requests", "Row requests by outcome", labels=["method", "code"]
         )
-        for labels, count in self._request_counts.items():
-            requests.add_metric(labels, count)
+        for (operation, code), count in self._request_counts.items():
+            requests.add_metric((operation.name, code), count)
         yield requests
         bounds = [*map(str, _DURATION_BOUNDS_SECONDS), "+Inf"]
         yield HistogramMetricFamily(

@@ -7,26 +7,28 @@ import asyncio
 import heapq
 import itertools
 import math
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec.structs import replace
 
-from tenantshift.protocol.data import RowOperation, RowRequest, RowResult
+from tenantshift.protocol.data import RowRequest, RowResult
 from tenantshift.protocol.errors import OverloadedError, UnavailableError
 from tenantshift.protocol.types import Redirect
 
 REQUEST_COST_BYTES = 8 << 10
 """A request occupies this plus its value's size in the window and the queue."""
-REQUEST_USAGE_BYTES = 1 << 10
+REQUEST_USAGE_BYTES = 512
 """A request adds this plus its value's size to its tenant's usage. With the larger cost, a few
 small writes would outweigh large values, although a server that is short of disk hardly notices."""
 MIN_WINDOW_BYTES = 32 * REQUEST_COST_BYTES
 MAX_QUEUED_BYTES = 64 << 20
 TARGET_DELAY_SECONDS = 0.25
-"""Bounds the heaviest tenant's expected wait in the queue, and the median time in flight."""
+"""Bounds the heaviest tenant's expected wait in the queue."""
+SLOW_REPLY_SECONDS = 0.5
+"""With 0.25 s, a disk whose syncs take 0.1 s would get batches too small for its bandwidth."""
 BURST_SECONDS = 0.5
 """Only a queue that has not been empty for this long is held to `TARGET_DELAY_SECONDS`."""
 LIGHTEST_TENANT_FACTOR = 4
@@ -43,6 +45,7 @@ _MAX_OVERTAKING_SECONDS = 1.0  # With strict priority, heavier tenants' requests
 _USAGE_HORIZON_SECONDS = 3.0  # the time constant of the exponential decay
 _RATE_HORIZON_SECONDS = 1.0
 _MAX_TENANT_BACKLOG_SECONDS = 1.0
+_REFUSAL_WEIGHT = 64  # in slow replies; the server has paid for receiving what it refused
 _WINDOW_DECREASE_FACTOR = 0.7
 _WINDOW_INCREASE_FACTOR = 1.25
 
@@ -61,20 +64,13 @@ class _TenantAccount:
     usage_bytes: float = 0.0  # of accepted requests, with exponential decay
     finished_bytes: float = 0.0  # with exponential decay
     in_flight_bytes: int = 0
-    read_bytes: int = 0  # the expected size of a value that is read
+    read_bytes: int = 0  # the expected size of the reply to a request without a value
     queue: deque[_QueuedRequest] = field(default_factory=deque)
     is_scheduled: bool = False
 
 
-class RowPermit(Struct, gc=False):
-    account: _TenantAccount
-    cost_bytes: int
-    started_at: float
-    is_bypass: bool
-
-
-def _get_value_bytes(account: _TenantAccount, request: RowRequest) -> int:
-    return account.read_bytes if request.operation is RowOperation.GET else len(request.value)
+RowPermit = tuple[_TenantAccount, int, float, bool]
+"""The account, the cost, the time of the start, and whether the request bypassed the window."""
 
 
 def _has_backlog(account: _TenantAccount) -> bool:
@@ -90,39 +86,42 @@ class RowAdmission:
     """A request starts if its tenant has less in flight than the window has free.
 
     So tenants that are frozen or stalled always leave a part of the window to the others. Other
-    requests wait, and those of tenants with less recent usage start first. The window
-    shrinks while most replies are slow or `OverloadedError`. A refused request has not started.
+    requests wait, and those of tenants with less recent usage start first. The window shrinks
+    while most replies are slow, or some are `OverloadedError`. A refused request has not started.
     """
 
-    def __init__(self, server: str, max_window_bytes: int) -> None:
+    def __init__(
+        self, server: str, max_window_bytes: int, target_delay_seconds: float = TARGET_DELAY_SECONDS
+    ) -> None:
+        self._target_delay_seconds = target_delay_seconds
         self.window_bytes = self._max_window_bytes = max_window_bytes
         self.in_flight_bytes = self.queued_bytes = 0
         self._server = server
         self._loop = asyncio.get_running_loop()
-        self._accounts: dict[str, _TenantAccount] = {}
+        self._get_time = self._loop.time
+        self._accounts: defaultdict[str, _TenantAccount] = defaultdict(_TenantAccount)
         self._schedule: list[tuple[float, int, _TenantAccount]] = []  # a heap
         self._sequence = itertools.count()
         self._max_usage_bytes = self._finished_bytes = 0.0  # with exponential decay
-        self._queued_since = self._reviewed_at = self._loop.time()
+        self._queued_since = self._reviewed_at = self._get_time()
         self._decreased_at = -math.inf
-        self._slow_count = self._fast_count = self._bypass_count = 0
+        self._slow_reply_balance = self._bypass_count = 0  # slow minus fast replies
         self._is_expiry_scheduled = False
 
     async def run_request(
         self,
         request: RowRequest,
-        timeout_seconds: float,
-        execute: Callable[[float], Awaitable[RowReply]],
+        execute: Callable[[RowRequest], Awaitable[RowReply]],
         permit: RowPermit | None = None,
     ) -> RowReply:
-        """Call `execute` with the remainder of `timeout_seconds` while holding a permit."""
+        """Call `execute` while holding a permit. A wait is deducted from the timeout."""
         permit = permit or self.try_acquire(request)
         if permit is None:
-            deadline = self._loop.time() + timeout_seconds
-            permit = await self._wait_for_permit(request, timeout_seconds * _MAX_WAIT_FRACTION)
-            timeout_seconds = deadline - self._loop.time()
+            deadline = self._get_time() + request.timeout_seconds
+            permit = await self._wait_for_permit(request)
+            request = replace(request, timeout_seconds=deadline - self._get_time())
         try:
-            reply = await execute(timeout_seconds)
+            reply = await execute(request)
         except BaseException as error:
             self.release(permit, error)
             raise
@@ -131,28 +130,34 @@ class RowAdmission:
 
     def try_acquire(self, request: RowRequest) -> RowPermit | None:
         """Return a permit if `request` need not wait. The caller must `release` it."""
-        if (now := self._loop.time()) > self._reviewed_at + _REVIEW_INTERVAL_SECONDS:
+        if (now := self._get_time()) > self._reviewed_at + _REVIEW_INTERVAL_SECONDS:
             self._review_load(now)
-        account = self._get_account(request.tenant)
-        is_bypass = bool(account.queue) or not self._can_start(account)
-        if is_bypass and not self._can_bypass(account, _get_value_bytes(account, request)):
-            return None
-        return self._issue_permit(account, self._charge_request(account, request), is_bypass)
+        account = self._accounts[request.tenant]
+        value_bytes = len(request.value) or account.read_bytes
+        is_bypass = False
+        if account.queue or not self._can_start(account):
+            if self._bypass_count >= MAX_BYPASS_COUNT or not self._is_quiet(account, value_bytes):
+                return None
+            is_bypass = True
+            self._bypass_count += 1
+        return self._issue_permit(account, self._add_usage(account, value_bytes), now, is_bypass)
 
     def release(self, permit: RowPermit, outcome: RowReply | BaseException) -> None:
-        account = permit.account
-        account.in_flight_bytes -= permit.cost_bytes
-        self.in_flight_bytes -= permit.cost_bytes
-        self._bypass_count -= permit.is_bypass
-        if isinstance(outcome, RowResult) and outcome.value:
+        account, cost_bytes, started_at, is_bypass = permit
+        account.in_flight_bytes -= cost_bytes
+        self.in_flight_bytes -= cost_bytes
+        if is_bypass:
+            self._bypass_count -= 1
+        if type(outcome) is RowResult and outcome.value:
             account.read_bytes = (account.read_bytes + len(outcome.value)) // 2
-        if isinstance(outcome, OverloadedError):
-            self._record_sample(permit, is_slow=True)
-        elif not isinstance(outcome, UnavailableError):  # An outage says nothing about capacity.
-            self._finished_bytes += permit.cost_bytes
-            account.finished_bytes += permit.cost_bytes
-            is_slow = self._loop.time() > permit.started_at + TARGET_DELAY_SECONDS
-            self._record_sample(permit, is_slow)
+        is_sample = started_at >= self._decreased_at  # One stall causes one decrease.
+        if not isinstance(outcome, UnavailableError):  # An outage says nothing about capacity.
+            account.finished_bytes += cost_bytes
+            self._finished_bytes += cost_bytes
+            is_slow = self._get_time() > started_at + SLOW_REPLY_SECONDS
+            self._slow_reply_balance += is_sample if is_slow else -is_sample
+        elif isinstance(outcome, OverloadedError):
+            self._slow_reply_balance += is_sample * _REFUSAL_WEIGHT
         if self.queued_bytes:
             self._schedule_account(account)
             self._start_queued_requests()
@@ -167,23 +172,24 @@ class RowAdmission:
         usage_bytes = account.usage_bytes + REQUEST_USAGE_BYTES + value_bytes
         usage_fraction = usage_bytes / max(self._max_usage_bytes, usage_bytes)
         limit_bytes = MAX_QUEUED_BYTES / 2
-        if self._loop.time() > self._queued_since + BURST_SECONDS:
+        if self._get_time() > self._queued_since + BURST_SECONDS:
             if _has_backlog(account) and usage_fraction > QUIET_USAGE_FRACTION:
                 raise self._build_refusal()
             bytes_per_second = self._finished_bytes / _RATE_HORIZON_SECONDS
-            limit_bytes = max(self.window_bytes, bytes_per_second * TARGET_DELAY_SECONDS)
+            limit_bytes = max(self.window_bytes, bytes_per_second * self._target_delay_seconds)
         factor = LIGHTEST_TENANT_FACTOR - (LIGHTEST_TENANT_FACTOR - 1) * usage_fraction
         must_wait = account.queue or not self._can_start(account)
         if must_wait and self.queued_bytes >= min(limit_bytes * factor, MAX_QUEUED_BYTES):
             raise self._build_refusal()
 
-    async def _wait_for_permit(self, request: RowRequest, max_wait_seconds: float) -> RowPermit:
+    async def _wait_for_permit(self, request: RowRequest) -> RowPermit:
         self.check_capacity(request.tenant, len(request.value))
-        account, now = self._get_account(request.tenant), self._loop.time()
-        cost_bytes = self._charge_request(account, request)
+        account, now = self._accounts[request.tenant], self._get_time()
+        cost_bytes = self._add_usage(account, len(request.value) or account.read_bytes)
         admitted: asyncio.Future[RowPermit] = self._loop.create_future()
         rank = now + _MAX_OVERTAKING_SECONDS * account.usage_bytes / self._max_usage_bytes
-        account.queue.append(_QueuedRequest(rank, cost_bytes, now + max_wait_seconds, admitted))
+        expires_at = now + request.timeout_seconds * _MAX_WAIT_FRACTION
+        account.queue.append(_QueuedRequest(rank, cost_bytes, expires_at, admitted))
         if not self.queued_bytes:
             self._queued_since = now
         self.queued_bytes += cost_bytes
@@ -196,9 +202,6 @@ class RowAdmission:
                 self.release(admitted.result(), error)
             raise
 
-    def _get_account(self, tenant: str) -> _TenantAccount:
-        return self._accounts.get(tenant) or self._accounts.setdefault(tenant, _TenantAccount())
-
     def _can_start(self, account: _TenantAccount) -> bool:
         return account.in_flight_bytes < self.window_bytes - self.in_flight_bytes
 
@@ -207,22 +210,19 @@ class RowAdmission:
         is_small = value_bytes <= REQUEST_COST_BYTES
         return is_small and usage_bytes < self._max_usage_bytes * QUIET_USAGE_FRACTION
 
-    def _can_bypass(self, account: _TenantAccount, value_bytes: int) -> bool:
-        return self._bypass_count < MAX_BYPASS_COUNT and self._is_quiet(account, value_bytes)
-
-    def _charge_request(self, account: _TenantAccount, request: RowRequest) -> int:
-        value_bytes = _get_value_bytes(account, request)
-        account.usage_bytes += REQUEST_USAGE_BYTES + value_bytes
-        self._max_usage_bytes = max(self._max_usage_bytes, account.usage_bytes)
+    def _add_usage(self, account: _TenantAccount, value_bytes: int) -> int:
+        """Return the request's cost."""
+        account.usage_bytes = usage_bytes = account.usage_bytes + REQUEST_USAGE_BYTES + value_bytes
+        if usage_bytes > self._max_usage_bytes:
+            self._max_usage_bytes = usage_bytes
         return REQUEST_COST_BYTES + value_bytes
 
     def _issue_permit(
-        self, account: _TenantAccount, cost_bytes: int, is_bypass: bool = False
+        self, account: _TenantAccount, cost_bytes: int, now: float, is_bypass: bool
     ) -> RowPermit:
-        self._bypass_count += is_bypass
         account.in_flight_bytes += cost_bytes
         self.in_flight_bytes += cost_bytes
-        return RowPermit(account, cost_bytes, self._loop.time(), is_bypass)
+        return account, cost_bytes, now, is_bypass
 
     def _schedule_account(self, account: _TenantAccount) -> None:
         if account.queue and not account.is_scheduled:
@@ -239,7 +239,8 @@ class RowAdmission:
                 queued = account.queue.popleft()
                 self.queued_bytes -= queued.cost_bytes
                 if not queued.admitted.cancelled():
-                    queued.admitted.set_result(self._issue_permit(account, queued.cost_bytes))
+                    permit = self._issue_permit(account, queued.cost_bytes, self._get_time(), False)
+                    queued.admitted.set_result(permit)
                 self._schedule_account(account)
 
     def _schedule_expiry(self) -> None:
@@ -248,7 +249,7 @@ class RowAdmission:
             self._loop.call_later(_EXPIRY_INTERVAL_SECONDS, self._expire_requests)
 
     def _expire_requests(self) -> None:
-        self._is_expiry_scheduled, now = False, self._loop.time()
+        self._is_expiry_scheduled, now = False, self._get_time()
         for account in self._accounts.values():
             for _ in range(len(account.queue)):
                 queued = account.queue.popleft()
@@ -262,19 +263,14 @@ class RowAdmission:
         self._start_queued_requests()
         self._schedule_expiry()
 
-    def _record_sample(self, permit: RowPermit, is_slow: bool) -> None:
-        if permit.started_at >= self._decreased_at:  # One stall causes one decrease.
-            self._slow_count += is_slow
-            self._fast_count += not is_slow
-
     def _review_load(self, now: float) -> None:
         """Adapt the window, apply the decay, and remove the accounts of idle tenants."""
-        if self._slow_count > self._fast_count:
+        if self._slow_reply_balance > 0:
             self._decreased_at = now
             self._scale_window(_WINDOW_DECREASE_FACTOR)
-        elif self._fast_count:
+        elif self._slow_reply_balance < 0:
             self._scale_window(_WINDOW_INCREASE_FACTOR)
-        self._slow_count = self._fast_count = 0
+        self._slow_reply_balance = 0
         decay = math.exp((self._reviewed_at - now) / _USAGE_HORIZON_SECONDS)
         rate_decay = math.exp((self._reviewed_at - now) / _RATE_HORIZON_SECONDS)
         self._finished_bytes *= rate_decay

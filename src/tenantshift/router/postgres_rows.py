@@ -41,12 +41,10 @@ class PostgresRowBackend:
             },
         )
 
-    async def __call__(
-        self, request: RowRequest, destination: Destination, timeout_seconds: float
-    ) -> RowResult | Redirect:
+    async def __call__(self, destination: Destination, request: RowRequest) -> RowResult | Redirect:
         get_time = asyncio.get_running_loop().time
-        deadline = get_time() + timeout_seconds
-        wait_seconds = timeout_seconds * RETRY_WINDOW_FRACTION
+        deadline = get_time() + request.timeout_seconds
+        wait_seconds = request.timeout_seconds * RETRY_WINDOW_FRACTION
         lease = await self._pool.lease_connection(request.tenant, destination, wait_seconds)
         if isinstance(lease, Redirect):
             return lease

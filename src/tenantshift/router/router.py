@@ -94,7 +94,9 @@ class Router:
         delay_seconds = FIRST_RETRY_DELAY_SECONDS
         while True:
             try:
-                return await self._follow_redirects(tenant, attempt, start_time, timeout_seconds)
+                return await self._follow_redirects(
+                    tenant, attempt, get_time, start_time, timeout_seconds
+                )
             except OverloadedError:
                 raise
             except (*TRANSIENT_ERRORS, *_STALE_ROUTE_ERRORS) as error:
@@ -115,10 +117,15 @@ class Router:
             delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
 
     async def _follow_redirects(
-        self, tenant: str, attempt: Attempt[ResultT], start_time: float, timeout_seconds: float
+        self,
+        tenant: str,
+        attempt: Attempt[ResultT],
+        get_time: Callable[[], float],
+        start_time: float,
+        timeout_seconds: float,
     ) -> ResultT:
         while True:
-            elapsed_seconds = asyncio.get_running_loop().time() - start_time
+            elapsed_seconds = get_time() - start_time
             window_seconds = timeout_seconds * RETRY_WINDOW_FRACTION - elapsed_seconds
             if window_seconds < 0:
                 raise UnavailableError(f"no copy accepted the request in {elapsed_seconds:.1f} s")

@@ -16,8 +16,8 @@ from tenantshift.router.server_link import ServerLink, StandbyProbePermit
 MAX_WINDOW_BYTES = 4 << 20
 """For each server. This is 512 small requests, of which one tenant gets at most half."""
 
-RowBackend = Callable[[RowRequest, Destination, float], Awaitable[RowResult | Redirect]]
-"""Tries a row request once on one kind of server, within the given number of seconds."""
+RowBackend = Callable[[Destination, RowRequest], Awaitable[RowResult | Redirect]]
+"""Tries a row request once on one kind of server, within its `timeout_seconds`."""
 
 
 class RowClient:
@@ -33,6 +33,7 @@ class RowClient:
         self._router = router
         self._links: dict[str, ServerLink] = {}
         self._admissions: dict[str, RowAdmission] = {}
+        self.has_queued_requests = False  # at any time so far; until then, nothing is refused
         self._permit = StandbyProbePermit()
         self._backends = {DriverName.STANDIN: self._call_standin_server, **(backends or {})}
 
@@ -61,7 +62,7 @@ class RowClient:
     async def execute(self, request: RowRequest) -> RowResult:
         """Run `request`, whose epoch and token are replaced by those of the current route."""
         request.validate()
-        attempt = functools.partial(self._admit_attempt, request)
+        attempt = functools.partial(self._call_backend, request)
         is_read = request.operation is RowOperation.GET
         result = await self._router.call(request.tenant, attempt, is_idempotent=is_read)
         if result.move_target:
@@ -74,35 +75,32 @@ class RowClient:
         if destination and (admission := self._admissions.get(destination.endpoint.name)):
             admission.check_capacity(tenant, value_bytes)
 
-    def _admit_attempt(
-        self, request: RowRequest, destination: Destination, timeout_seconds: float
-    ) -> Awaitable[RowResult | Redirect]:
-        server = destination.endpoint.name
-        admission = self._admissions.get(server)
-        if admission is None:
-            admission = self._admissions[server] = RowAdmission(server, MAX_WINDOW_BYTES)
-        execute = functools.partial(self._call_backend, request, destination)
-        return admission.run_request(request, timeout_seconds, execute)
-
     def _call_backend(
         self, request: RowRequest, destination: Destination, timeout_seconds: float
     ) -> Awaitable[RowResult | Redirect]:
-        driver = destination.endpoint.driver
-        backend = self._backends.get(driver)
+        endpoint = destination.endpoint
+        backend = self._backends.get(endpoint.driver)
         if backend is None:
-            raise InvalidRequestError(f"this client has no backend for driver={driver}")
+            raise InvalidRequestError(f"this client has no backend for driver={endpoint.driver}")
+        admission = self._admissions.get(endpoint.name)
+        if admission is None:
+            admission = RowAdmission(endpoint.name, MAX_WINDOW_BYTES)
+            self._admissions[endpoint.name] = admission
         request = replace(
             request,
             epoch=destination.epoch,
             token=destination.token,
             timeout_seconds=timeout_seconds,
         )
-        return backend(request, destination, timeout_seconds)
+        permit = admission.try_acquire(request)
+        if permit is None:
+            self.has_queued_requests = True
+        return admission.run_request(request, functools.partial(backend, destination), permit)
 
     def _call_standin_server(
-        self, request: RowRequest, destination: Destination, timeout_seconds: float
+        self, destination: Destination, request: RowRequest
     ) -> Awaitable[RowResult | Redirect]:
-        return self._get_link(destination.endpoint).call(request, timeout_seconds)
+        return self._get_link(destination.endpoint).call(request, request.timeout_seconds)
 
     def _get_link(self, endpoint: ServerEndpoint) -> ServerLink:
         link = self._links.get(endpoint.name)

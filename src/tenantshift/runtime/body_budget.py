@@ -12,6 +12,7 @@ class BodyBudget:
     def __init__(self, limit_bytes: int) -> None:
         self._limit_bytes = limit_bytes
         self.total_bytes = 0
+        self.is_half_full = False  # Until then, an empty body is always accepted.
         self._owned_bytes: dict[Hashable, int] = {}
 
     def check_capacity(self, owner: Hashable, size_bytes: int) -> None:
@@ -24,6 +25,7 @@ class BodyBudget:
     def add_bytes(self, owner: Hashable, size_bytes: int) -> None:
         """A negative `size_bytes` releases them."""
         self.total_bytes += size_bytes
+        self.is_half_full = 2 * self.total_bytes > self._limit_bytes
         if owned_bytes := self._owned_bytes.pop(owner, 0) + size_bytes:
             self._owned_bytes[owner] = owned_bytes
 

@@ -1,5 +1,6 @@
 """The HTTP form of row requests, shared by app servers and stand-in database servers."""
 
+import hmac
 import re
 from collections.abc import Awaitable, Callable
 from urllib.parse import unquote_to_bytes
@@ -16,7 +17,7 @@ _TENANT_PATH = re.compile(rb"/v1/tenants/([^/]+)/")
 _MALFORMED_ESCAPE = re.compile(rb"%(?![0-9a-fA-F]{2})")
 _ENTITY_TAG = re.compile(rb'(W/)?"[^"]*"|\d+')
 _INTEGER = re.compile(rb"0|[1-9]\d{0,17}")
-_OPERATIONS = {operation.name.encode(): operation for operation in RowOperation}
+OPERATIONS_BY_METHOD = {operation.name.encode(): operation for operation in RowOperation}
 _VALUE_HEADER_LINES = b"Content-Type: application/octet-stream\r\nCache-Control: no-store\r\n"
 
 
@@ -36,6 +37,8 @@ class DataApi:
         self._get_credentials = get_credentials
         self._execute = execute
         self._requires_epoch = requires_epoch
+        self._accepted_header = b""
+        self._accepting_credentials: Credentials | None = None
 
     def check_head(self, request: HttpRequest) -> bytes:
         """A `HeadCheck`. The owner is the tenant, or the path if that names none."""
@@ -44,7 +47,8 @@ class DataApi:
         return match[1] if match else request.path
 
     async def handle_request(self, request: HttpRequest) -> HttpResponse:
-        self.authenticate_request(request)
+        if not request.owner:  # Otherwise `check_head` has accepted its token.
+            self.authenticate_request(request)
         row_request = _parse_row_request(request, self._requires_epoch)
         reply = await self._execute(row_request)
         if isinstance(reply, Redirect):
@@ -55,15 +59,21 @@ class DataApi:
         return _build_response(row_request.operation, reply)
 
     def authenticate_request(self, request: HttpRequest) -> None:
-        scheme, _, token = request.headers.get(b"authorization", b"").partition(b" ")
-        accepted_tokens = self._get_credentials().data_tokens
+        """The last accepted header is not parsed again until the credentials are reloaded."""
+        header, credentials = request.headers.get(b"authorization", b""), self._get_credentials()
+        is_current = credentials is self._accepting_credentials
+        if is_current and hmac.compare_digest(header, self._accepted_header):
+            return
+        scheme, _, token = header.partition(b" ")
+        accepted_tokens = credentials.data_tokens
         if scheme.lower() != b"bearer" or not contains_token(accepted_tokens, _decode_text(token)):
             raise UnauthorizedError("send the header 'Authorization: Bearer DATA_TOKEN'")
+        self._accepted_header, self._accepting_credentials = header, credentials
 
 
 def _parse_row_request(request: HttpRequest, requires_epoch: bool) -> RowRequest:
     match = _ROW_PATH.fullmatch(request.path)
-    operation = _OPERATIONS.get(request.method)
+    operation = OPERATIONS_BY_METHOD.get(request.method)
     if match is None or operation is None:
         raise InvalidRequestError(
             "expected GET, PUT or DELETE on /v1/tenants/{tenant}/tables/{table}/rows/{key}"
@@ -75,8 +85,8 @@ def _parse_row_request(request: HttpRequest, requires_epoch: bool) -> RowRequest
         tenant, table, key = map(unquote_to_bytes, match.groups())
     return RowRequest(
         operation,
-        _decode_text(tenant),
-        _decode_text(table),
+        tenant.decode(errors="replace"),
+        table.decode(errors="replace"),
         key,
         _get_row_value(request) if operation is RowOperation.PUT else b"",
         None if operation is RowOperation.GET else _parse_precondition(request.headers),

@@ -1,6 +1,6 @@
 """`/healthz` and `/metrics`, for the processes that do not need a web framework."""
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager
 from typing import Protocol
 
@@ -11,13 +11,14 @@ from tenantshift.runtime.http_parser import HttpRequest
 from tenantshift.runtime.http_server import JSON_HEADER_LINE, HttpResponse, serve_http
 from tenantshift.runtime.process import ProcessContext
 
+_PUBLIC_PATHS = (b"/healthz", b"/metrics")
 _METRICS_HEADER_LINES = b"Content-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
 
 
 class HttpApi(Protocol):
     def check_head(self, request: HttpRequest) -> bytes: ...
 
-    async def handle_request(self, request: HttpRequest) -> HttpResponse: ...
+    def handle_request(self, request: HttpRequest) -> Awaitable[HttpResponse]: ...
 
 
 def serve_process_http(
@@ -37,16 +38,18 @@ def serve_process_http(
         return api
 
     def check_head(request: HttpRequest) -> bytes:
-        is_public = request.path in (b"/healthz", b"/metrics")
-        return b"" if is_public else require_api().check_head(request)
+        return b"" if request.path in _PUBLIC_PATHS else (api or require_api()).check_head(request)
 
-    async def route_request(request: HttpRequest) -> HttpResponse:
+    async def serve_public_path(request: HttpRequest) -> HttpResponse:
         if request.path == b"/healthz":
             check_health()
             return HttpResponse(200, JSON_HEADER_LINE, b'{"status":"ok"}')
-        if request.path == b"/metrics":
-            return HttpResponse(200, _METRICS_HEADER_LINES, generate_latest(REGISTRY))
-        return await require_api().handle_request(request)
+        return HttpResponse(200, _METRICS_HEADER_LINES, generate_latest(REGISTRY))
+
+    def route_request(request: HttpRequest) -> Awaitable[HttpResponse]:
+        if request.path in _PUBLIC_PATHS:
+            return serve_public_path(request)
+        return (api or require_api()).handle_request(request)
 
     host, port = context.get_listen_address(context.settings.http_address)
     return serve_http(host, port, route_request, check_head, context.server_tls)

@@ -81,7 +81,9 @@ class RequestParser:
         self._count_header_bytes(len(fragment))
 
     def on_header(self, name: bytes, value: bytes) -> None:
-        self._count_header_bytes(len(name) + len(value))
+        self._header_bytes += len(name) + len(value)
+        if self._header_bytes > MAX_HEADER_BYTES:
+            raise _build_header_error()
         if self._has_all_headers:
             return  # A trailer must not act as a header (RFC 9110, section 6.5.1).
         name, value = name.lower(), value.strip()
@@ -106,7 +108,8 @@ class RequestParser:
         expects_continue = self._headers.get(b"expect", b"").lower() == b"100-continue"
         try:
             request.owner = self._check_head(request)
-            self._reserve_bytes(request, size_bytes)
+            if size_bytes or self._budget.is_half_full:  # Its response may be large.
+                self._reserve_bytes(request, size_bytes)
         except TenantshiftError as error:
             has_body = size_bytes or b"transfer-encoding" in self._headers
             if has_body and (expects_continue or not request.keep_alive):
@@ -146,9 +149,8 @@ class RequestParser:
             self._budget.check_capacity(request.owner, size_bytes)
         elif size_bytes:
             raise InvalidRequestError("this path accepts no request body")
-        if size_bytes:
-            self._budget.add_bytes(request.owner, size_bytes)
-            request.reserved_bytes += size_bytes
+        self._budget.add_bytes(request.owner, size_bytes)
+        request.reserved_bytes += size_bytes
 
     def _reset_message(self) -> None:
         self._url = b""
@@ -164,7 +166,7 @@ class RequestParser:
     def _count_header_bytes(self, size_bytes: int) -> None:
         self._header_bytes += size_bytes
         if self._header_bytes > MAX_HEADER_BYTES:
-            raise InvalidRequestError(f"the URL and headers exceed {MAX_HEADER_BYTES} bytes")
+            raise _build_header_error()
 
     def _ignore_upgrade(self, remaining_data: bytes) -> None:
         """Parse the last request again without its Upgrade header, because its body was skipped.
@@ -178,6 +180,10 @@ class RequestParser:
         self._parser = httptools.HttpRequestParser(self)
         head = b"%b %b HTTP/1.1\r\n%b\r\n" % (request.method, request.path, header_lines)
         self.feed_data(head + remaining_data)
+
+
+def _build_header_error() -> InvalidRequestError:
+    return InvalidRequestError(f"the URL and headers exceed {MAX_HEADER_BYTES} bytes")
 
 
 def _check_body_size(size_bytes: int) -> None:

@@ -67,6 +67,7 @@ class _HttpConnection(asyncio.Protocol):
         budget: BodyBudget,
         connections: set["_HttpConnection"],
     ) -> None:
+        self._loop = asyncio.get_running_loop()
         self._budget = budget
         self._handler = handler
         self._connections = connections
@@ -88,7 +89,7 @@ class _HttpConnection(asyncio.Protocol):
         error = UnavailableError(f"connection limit={MAX_CONNECTIONS} reached")
         self._rejection = _build_error_response(error)
         self._resume_input()
-        asyncio.get_running_loop().call_later(REFUSED_CONNECTION_SECONDS, self.transport.abort)
+        self._loop.call_later(REFUSED_CONNECTION_SECONDS, self.transport.abort)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._connections.discard(self)
@@ -131,7 +132,7 @@ class _HttpConnection(asyncio.Protocol):
         while requests and (refusal := requests[0].refusal) and self._is_writable.is_set():
             self._send_response(requests.popleft(), _build_error_response(refusal))
         if requests:
-            self._task = asyncio.create_task(self._serve_requests())
+            self._task = self._loop.create_task(self._serve_requests())
         elif not self.transport.is_closing():
             self._resume_input()
 

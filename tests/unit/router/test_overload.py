@@ -46,9 +46,7 @@ class SerialServer:
         async def write_row(request):
             due_at, router = get_time(), self.random.choice(self.routers)
             try:
-                await router.run_request(
-                    request, 4.5, lambda _: self.primary.execute_request(request)
-                )
+                await router.run_request(request, self.primary.execute_request)
                 latencies = served
             except OverloadedError:
                 latencies = refused
@@ -142,7 +140,7 @@ async def test_burst_larger_than_the_window_succeeds():
 async def test_cancelled_requests_return_their_part_of_the_window():
     admission, request = RowAdmission("db-0", MAX_WINDOW_BYTES), build_write("acme", bytes(1 << 20))
     writes = [
-        asyncio.create_task(admission.run_request(request, 4.5, lambda _: asyncio.sleep(9)))
+        asyncio.create_task(admission.run_request(request, lambda _: asyncio.sleep(9)))
         for _ in range(10)
     ]
     await asyncio.sleep(0.1)

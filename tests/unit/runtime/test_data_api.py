@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import pytest
 import uvloop
+from msgspec.structs import replace
 
 from tenantshift.protocol import errors
 from tenantshift.protocol.data import (
@@ -23,7 +24,7 @@ from tenantshift.protocol.data import (
 from tenantshift.protocol.types import Redirect, ServerEndpoint
 from tenantshift.runtime.credentials import Credentials
 from tenantshift.runtime.data_api import DataApi
-from tenantshift.runtime.http_parser import MAX_HEADER_BYTES
+from tenantshift.runtime.http_parser import MAX_HEADER_BYTES, HttpRequest
 from tenantshift.runtime.http_server import serve_http
 
 ROWS_PATH = "/v1/tenants/acme/tables/issues/rows/"
@@ -163,6 +164,18 @@ async def test_data_token_is_required(connection, authorization):
     response = await connection.send_request(headers={"Authorization": authorization})
     assert response.error == (401, "unauthorized")
     assert connection.requests == []
+
+
+def test_accepted_token_admits_no_other_and_can_be_revoked():
+    credentials = CREDENTIALS
+    api = DataApi(lambda: credentials, None, requires_epoch=False)
+    request = HttpRequest(b"GET", ROWS_PATH.encode(), {b"authorization": b"Bearer data"})
+    assert api.check_head(request) == b"acme"
+    with pytest.raises(errors.UnauthorizedError):
+        api.check_head(replace(request, headers={}))
+    credentials = replace(CREDENTIALS, data_tokens=("rotated",))
+    with pytest.raises(errors.UnauthorizedError):
+        api.check_head(request)
 
 
 @pytest.mark.parametrize(
