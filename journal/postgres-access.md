@@ -16,7 +16,7 @@ target's rename commits with the activation. `tenantshift.databases` changes in 
 |---|---|---|
 | Temporary names | `acme.2.new`, `acme.1.old`. No tenant name has a dot. | `acme_e2` is a valid tenant name. Recognizing old names by their form could drop somebody's database, so a migration stores each one. |
 | An old epoch, after a tenant returns | A client asks the agent before and after it connects. A database with a session cannot be renamed, so two equal answers identify the copy. | The database's OID: a revived copy keeps it, and a restored tenant changes it. |
-| A stale PgBouncer route | A name belongs to one tenant, so the route reaches nothing or that tenant's live copy. | An OID check in `connect_query` would also cover a database that somebody creates under a departed tenant's name, but PgBouncer ignores that query's errors. |
+| A stale PgBouncer route | `connect_query` compares the database's OID. PgBouncer ignores that query's errors, so `exit_on_error` ends the connection. | Trusting the name: a new database under a departed tenant's name answered that tenant's clients. |
 | The name is taken on the target | Refused at the start and at prepare. After the commit point, the copy serves under its import name until its next move. | Failing the activation leaves no live copy. |
 | Deletion | Rename first, then drop. | After a crash, a repeated `DROP` of the original name could reach a new database. |
 
@@ -57,5 +57,7 @@ Only binary upgrade mode can assign OIDs, and rewriting them means editing store
 a move of a tenant with its own types raises `types_epoch`, and PgBouncer disconnects older clients.
 It is an epoch rather than a flag, so a PgBouncer that missed a move still notices.
 
-Every table has a row type. Counting those would disconnect every tenant, so a row type counts only if a
-column or function uses it. A client that registers the row type of a plain table is not detected.
+Every table has a row type. Counting those would disconnect every tenant, and ignoring them made a client
+that had registered one decode its rows as text, or as another table's. If nothing uses a row type, its
+OID is only in `pg_type`, `pg_class` and `pg_depend`, so one statement assigns the source's OIDs. A
+whole-row reference in a view or trigger stores the OID without a dependency, and counts as a use.

@@ -31,11 +31,16 @@ block the application's DDL.
 
 A security-restricted operation still allows DDL on the owner's tables, such as a new check for the
 next `COPY`. So each one is bracketed by the session's counters of catalog writes, and a difference
-rolls the move back.
+rolls the move back. So does a write to another table, which would leave rows that the source lacks.
+
+Two rights still leaked between a database's roles. Every superuser's table with an expression index
+was lent to a function's owner, whose own index function could then read it. Now only a table that
+depends on user-defined code is. And one role's function could replace the prepared statement that
+another role executed next, so plans are reused only if a single role reads.
 
 ## Limits
 
 - The agents still need a superuser, for the catalog writes.
 - A table that a superuser owns, with a column type in a schema that the database's owner cannot use,
   is read as that superuser, provided that no other role owns a function.
-- An index function that writes rows does so on the target too, unnoticed.
+- While a superuser's table is lent to a role, all of that role's index functions can use it.

@@ -1,16 +1,21 @@
 """A tenant's live database has its original name, at every epoch and on every server."""
 
+import contextlib
+
 import psycopg
 import pytest
 
 from tenantshift.protocol.types import Redirect
 from tenantshift.router import postgres_pool
 from tenantshift.verification.polling import wait_until
+from tests.postgres.poolers import list_sidecars
 from tests.postgres.support import (
     connect_to_server,
     connect_to_tenant,
     create_postgres_cluster,
+    execute_with_timeout,
     fetch_value,
+    get_password,
     list_databases,
     open_library_client,
 )
@@ -54,6 +59,32 @@ def test_policy_on_current_database_shows_the_same_rows_after_moves(cluster, ten
             assert connection.execute("TABLE note").fetchall() == [(tenant,)]
     with connect_to_server(cluster, "db-0", tenant, "tenant_owner") as direct:
         assert direct.execute("TABLE note").fetchall() == [(tenant,)]
+
+
+def test_stale_route_reaches_no_other_database_of_the_same_name(cluster, tenant):
+    """The sidecars are paused, so PgBouncer keeps the route to the renamed database."""
+    connect_to_tenant(cluster, tenant).close()
+    url = cluster.get_tenants()[tenant]["connection_url"]
+    renamed = f'"{tenant}.renamed"'
+    with contextlib.ExitStack() as cleanup:
+        for sidecar in list_sidecars(cluster):
+            cleanup.enter_context(sidecar.keep_paused())
+        execute_on_server(
+            cluster,
+            "db-0",
+            f'ALTER DATABASE "{tenant}" ALLOW_CONNECTIONS false',
+            f"SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = '{tenant}'",
+            f'ALTER DATABASE "{tenant}" RENAME TO {renamed}',
+            f'CREATE DATABASE "{tenant}" OWNER tenant_owner',
+        )
+        with (
+            contextlib.suppress(psycopg.OperationalError),
+            psycopg.connect(
+                url, password=get_password(cluster), autocommit=True, connect_timeout=2
+            ) as connection,
+        ):
+            assert execute_with_timeout(connection, "SELECT true", 2) is None
+    execute_on_server(cluster, "db-0", f"DROP DATABASE {renamed}")
 
 
 @pytest.mark.parametrize("name", ["postgres", "acme_e2", "a" * 48])

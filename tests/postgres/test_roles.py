@@ -8,6 +8,7 @@ from pathlib import Path
 import psycopg
 import pytest
 from psycopg.types import TypeInfo
+from psycopg.types.composite import CompositeInfo, register_composite
 from psycopg.types.hstore import register_hstore
 
 from tenantshift.verification.polling import wait_until
@@ -302,6 +303,7 @@ def test_replication_role_is_neither_reported_nor_synchronized(cluster, tenant):
         ("CREATE TYPE mood AS ENUM ('calm')", True),
         ("CREATE EXTENSION hstore", True),
         ("CREATE FUNCTION list_notes() RETURNS SETOF note LANGUAGE sql AS 'TABLE note'", True),
+        ("CREATE VIEW document AS SELECT to_jsonb(note) FROM note", True),
     ],
 )
 def test_only_a_tenant_with_its_own_types_has_to_reconnect(tenant, statement, is_disconnected):
@@ -312,6 +314,22 @@ def test_only_a_tenant_with_its_own_types_has_to_reconnect(tenant, statement, is
             connection.execute("TABLE note")
         assert connection.closed == is_disconnected
     tenant.assert_can_read()
+
+
+@pytest.mark.parametrize("strategy", ["dump", "stream"])
+def test_client_that_registered_a_row_type_keeps_working(cluster, tenant, strategy):
+    """The creation order differs from pg_dump's, so the target needs a permutation of its OIDs."""
+    query = "SELECT oid, typname, typarray FROM pg_type WHERE oid >= 16384 ORDER BY 1"
+    with tenant.connect() as connection:
+        for index in range(50, 0, -1):
+            connection.execute(f"CREATE TABLE item_{index} AS SELECT {index} AS id, 'a' AS name")
+        register_composite(CompositeInfo.fetch(connection, "item_7"), connection)
+        expected_types = connection.execute(query).fetchall()
+        for server in (TARGET, SOURCE):
+            cluster.run_json("move", tenant.name, f"--to={server}", f"--strategy={strategy}")
+            row = connection.execute("SELECT t, ARRAY[t] FROM item_7 t").fetchone()
+            assert row == ((7, "a"), [(7, "a")])
+            assert connection.execute(query).fetchall() == expected_types
 
 
 async def test_library_connections_do_not_outlive_their_type_oids(cluster):

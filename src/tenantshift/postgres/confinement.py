@@ -26,6 +26,7 @@ LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN
 END $$"""
 _RESET_SEARCH_PATH = "SELECT pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true)"
 
+_WRITE_VIEW = "pg_temp.tenantshift_write_view"
 # An index expression must be IMMUTABLE, and only a VOLATILE function can write.
 _WRITE_FUNCTIONS = """
 CREATE OR REPLACE FUNCTION pg_temp.tenantshift_execute() RETURNS int LANGUAGE plpgsql
@@ -36,11 +37,17 @@ GRANT EXECUTE ON FUNCTION pg_temp.tenantshift_execute, pg_temp.tenantshift_index
 """
 
 # Creating, renaming or enabling any object that holds code writes to one of these catalogs.
-_CATALOG_WRITES_QUERY = """
+_CODE_CATALOGS = """
+SELECT unnest('{pg_depend, pg_attribute, pg_type, pg_proc, pg_operator, pg_constraint, pg_trigger,
+                pg_rewrite, pg_namespace, pg_statistic_ext}'::regclass[])
+"""
+_OTHER_TABLES = """
+SELECT oid FROM pg_class WHERE relkind = 'r' AND oid <> {}
+    AND (oid >= 16384 OR starts_with(relname, 'pg_largeobject'))
+"""
+_WRITE_COUNT_QUERY = """
 SELECT concat(sum(pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id)
-                  + pg_stat_get_xact_tuples_deleted(id)))
-FROM unnest('{pg_depend, pg_attribute, pg_type, pg_proc, pg_operator, pg_constraint, pg_trigger,
-              pg_rewrite, pg_namespace, pg_statistic_ext}'::regclass[]) id
+                  + pg_stat_get_xact_tuples_deleted(id))) FROM ({}) relations(id)
 """
 
 
@@ -71,6 +78,7 @@ def build_confined_query(
     Prepared statements survive, so the superuser must not execute any in that session.
 
     With `prepared_names`, the session's set of such statements, a repeated query keeps its plan.
+    The session must then read as only one role.
 
     Planning uses `search_path`, which an inlined function may need. Execution uses the agent's.
     """
@@ -88,13 +96,21 @@ def build_confined_query(
     return f"SELECT {', '.join(names)} FROM {function}({arguments}) r({definitions})"
 
 
-async def run_tenant_code(session: Session, subject: str, *statements: str) -> None:
+async def run_tenant_code(
+    session: Session, subject: str, *statements: str, written_oid: int = 0
+) -> None:
     """Run `statements`, which evaluate tenant code only in a security-restricted operation.
 
-    Refuse if that code changes the schema: it could add a check that a later COPY evaluates.
+    Refuse if that code changes the schema: it could add a check that a later COPY evaluates. Also
+    refuse if it writes to a table other than `written_oid`, because the source lacks those rows.
     """
-    count_writes = format_copy_out(_CATALOG_WRITES_QUERY)
-    before, after = await fetch_fields(
+    relations = {
+        "changes the schema": _CODE_CATALOGS,
+        "writes rows": _OTHER_TABLES.format(written_oid),
+    }
+    counts = ", ".join(f"({_WRITE_COUNT_QUERY.format(query)})" for query in relations.values())
+    count_writes = format_copy_out(f"SELECT {counts}")
+    counts_before, counts_after = await fetch_fields(
         session,
         "SET LOCAL track_counts = on",
         SUPPRESS_EVENT_TRIGGERS,
@@ -103,11 +119,12 @@ async def run_tenant_code(session: Session, subject: str, *statements: str) -> N
         _RESET_SEARCH_PATH,
         count_writes,
     )
-    if before != after:
-        raise RefusedError(
-            f"a function that {subject} calls changes the schema: remove that statement from it",
-            cause=FailureCause.TENANT,
-        )
+    for effect, before, after in zip(relations, counts_before, counts_after, strict=True):
+        if before != after:
+            raise RefusedError(
+                f"a function that {subject} calls {effect}: remove that statement from it",
+                cause=FailureCause.TENANT,
+            )
 
 
 class ConfinedWriter:
@@ -121,10 +138,22 @@ class ConfinedWriter:
         self._session = session
         self._tables: dict[str, str] = {}  # by role
 
+    async def create_view(self, role: str, table: str) -> str:
+        """Return a name by which `role` can write to `table`, without using the table's schema."""
+        await self._session.execute(
+            SUPPRESS_EVENT_TRIGGERS,
+            f"CREATE VIEW {_WRITE_VIEW} AS SELECT ctid, * FROM ONLY {table}",
+            f"GRANT SELECT, INSERT, DELETE ON {_WRITE_VIEW} TO {role}",
+        )
+        return _WRITE_VIEW
+
+    async def drop_view(self) -> None:
+        await self._session.execute(SUPPRESS_EVENT_TRIGGERS, f"DROP VIEW {_WRITE_VIEW}")
+
     async def execute(
-        self, role: str, settings: Mapping[str, str], subject: str, statement: str
+        self, role: str, settings: Mapping[str, str], subject: str, oid: int, statement: str
     ) -> None:
-        """`role` is quoted. `settings` apply only to `statement`."""
+        """`role` is quoted. `settings` apply only to `statement`. It may write to table `oid`."""
         if role not in self._tables:
             table = self._tables[role] = f"pg_temp.tenantshift_write_{len(self._tables)}"
             await self._session.execute(
@@ -141,4 +170,5 @@ class ConfinedWriter:
             subject,
             f"SET LOCAL tenantshift.statement = {quote_literal(script)}",
             f"ANALYZE {self._tables[role]}",
+            written_oid=oid,
         )

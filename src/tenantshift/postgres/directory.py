@@ -1,6 +1,7 @@
 """Tells routers and sidecars where the server's copies are, and who may log in."""
 
 import asyncio
+from typing import NamedTuple
 
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.driver import PostgresDriver
@@ -16,10 +17,16 @@ from tenantshift.protocol.types import CopyId, CopyRole, Redirect
 MAX_CONCURRENT_QUERIES = 2
 """Each query takes a connection, and every app server asks at once during a cutover."""
 
-_OWNERS_QUERY = """
-SELECT tenant, pg_get_userbyid(datdba) FROM unnest(%s::text[], %s::bigint[]) copies(tenant, epoch)
+_DATABASES_QUERY = """
+SELECT tenant, epoch, oid, pg_get_userbyid(datdba)
+FROM unnest(%s::text[], %s::bigint[]) copies(tenant, epoch)
 JOIN tenantshift.databases USING (tenant, epoch) JOIN pg_database ON datname = name
 """
+
+
+class _Database(NamedTuple):
+    oid: int
+    owner: str
 
 
 class Directory:
@@ -41,16 +48,16 @@ class Directory:
         copy = request.copy
         if request.token and self._ledger.state.get_role(copy) is CopyRole.PREPARED:
             await self._service.activate_copy(copy, request.token)
-        owners = await self._read_owners([copy])
+        database = (await self._read_databases([copy])).get(copy)
         if not self.confirmer.is_timeline_read:
             await self._refresh_timeline()
         await self._driver.wait_for_cutover(copy)
         if redirect := self._ledger.find_redirect(copy.tenant, copy.epoch):
             return redirect
         self._require_active(copy)
-        if copy.tenant not in owners:
+        if database is None:
             raise UnavailableError(f"the database of copy {copy} is missing")
-        return postgres.OwnedLocation(self._get_location(copy), owners[copy.tenant])
+        return postgres.OwnedLocation(self._get_location(copy, database.oid), database.owner)
 
     async def get_primary_address(
         self, request: postgres.GetPrimaryAddress
@@ -76,8 +83,10 @@ class Directory:
 
     async def _list_locations(self) -> dict[str, postgres.DatabaseLocation]:
         await self._refresh_timeline()
+        databases = await self._read_databases(list(self._ledger.state.copies))
+        oids = {copy: database.oid for copy, database in databases.items()}
         return {
-            copy.tenant: self._get_location(copy)
+            copy.tenant: self._get_location(copy, oids.get(copy, 0))
             for copy, entry in self._ledger.state.copies.items()
             if entry.role is CopyRole.ACTIVE
         }
@@ -91,7 +100,8 @@ class Directory:
         self.shards.invalidate()
 
     async def get_owners(self, request: postgres.GetDatabaseOwners) -> dict[str, str]:
-        return await self._read_owners(request.copies)
+        databases = await self._read_databases(request.copies)
+        return {copy.tenant: database.owner for copy, database in databases.items()}
 
     async def get_release_name(self, request: postgres.GetReleaseName) -> str:
         return await self._driver.lifecycle.get_release_name(request.copy)
@@ -104,16 +114,17 @@ class Directory:
         await usage.measure_new_databases(names)
         return [postgres.UnmanagedDatabase(name, usage.get_footprint(name)) for name in names]
 
-    async def _read_owners(self, copies: list[CopyId]) -> dict[str, str]:
+    async def _read_databases(self, copies: list[CopyId]) -> dict[CopyId, _Database]:
         tenants, epochs = [copy.tenant for copy in copies], [copy.epoch for copy in copies]
         async with self._query_slots:
-            return dict(await self._server.fetch_rows(_OWNERS_QUERY, tenants, epochs))
+            rows = await self._server.fetch_rows(_DATABASES_QUERY, tenants, epochs)
+        return {CopyId(tenant, epoch): _Database(*fields) for tenant, epoch, *fields in rows}
 
     def _require_active(self, copy: CopyId) -> None:
         if self._ledger.state.get_role(copy) is not CopyRole.ACTIVE:
             raise StaleEpochError(f"the server has no active copy {copy}")
 
-    def _get_location(self, copy: CopyId) -> postgres.DatabaseLocation:
+    def _get_location(self, copy: CopyId, database_oid: int) -> postgres.DatabaseLocation:
         server, entry = self._server, self._names.get_entry(copy)
         return postgres.DatabaseLocation(
             server.host,
@@ -125,4 +136,5 @@ class Directory:
             server.major_version,
             self.confirmer.timeline,
             server.start_time if self._driver.standbys.listed_count else 0,
+            database_oid,
         )

@@ -97,6 +97,8 @@ class DatabaseLocation(Struct, frozen=True, array_like=True):
     """PgBouncer needs a lease for this timeline. 0: the server has no standby."""
     start_time: int = 0
     """Unless 0, PgBouncer uses only the postmaster with this `START_TIME_EXPRESSION`."""
+    database_oid: int = 0
+    """Unless 0, PgBouncer uses no other database that gets the name `database`."""
 
 
 class OwnedLocation(Struct, frozen=True, tag=True):

@@ -20,7 +20,11 @@ SELECT EXISTS (
     SELECT FROM pg_type t LEFT JOIN pg_class c ON c.oid = typrelid
     WHERE t.oid >= 16384 AND typcategory <> 'A' AND coalesce(relkind = 'c', true)
     UNION ALL SELECT FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND deptype = 'n'
-        AND refobjid >= 16384)
+        AND refobjid >= 16384
+    UNION ALL SELECT FROM pg_rewrite WHERE ev_action::text ~ ':varattno 0 :vartype [0-9]{5}'
+        AND oid >= 16384
+    UNION ALL SELECT FROM pg_trigger WHERE tgqual::text ~ ':varattno 0 '
+    UNION ALL SELECT FROM pg_constraint WHERE conbin::text ~ ':varattno 0 ')
 """
 SECTION_NAMES = (
     "database options",  # of CREATE DATABASE

@@ -46,6 +46,9 @@ SET ROLE tenant_owner;
 CREATE TABLE site (id serial PRIMARY KEY, point geometry(point, 4326) CHECK (st_isvalid(point)));
 INSERT INTO site (point) SELECT st_point(n % 90, n / 90, 4326) FROM generate_series(1, 2000) n;
 CREATE INDEX ON site USING gist (point);
+CREATE MATERIALIZED VIEW extent AS SELECT st_extent(point) AS flat, st_3dextent(point) AS solid
+    FROM st_pointz(0.1::float8 + 0.2, 1 / 3::float8, 2 / 3::float8, 4326) point
+    UNION ALL SELECT NULL, NULL;
 CREATE INDEX ON site USING gist (st_transform(point, 990001));
 CREATE VIEW duplicate AS SELECT a.id FROM site a JOIN site b USING (point) WHERE a.id < b.id;
 
@@ -55,6 +58,7 @@ INSERT INTO site (point) VALUES (st_point(-1, 1, 4326));
 -- check
 SELECT count(*) FROM site WHERE st_transform(point, 990001) && st_makeenvelope(0,0,1e6,1e6,990001);
 SELECT count(*) FROM duplicate;
+SELECT st_xmin(flat), st_ymax(flat), st_zmax(solid), st_srid(solid) FROM extent ORDER BY 1;
 """)
 SERVER_TIME_ZONE = parse_case("""
 -- setup

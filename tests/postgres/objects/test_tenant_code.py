@@ -82,6 +82,54 @@ CREATE FUNCTION get_value(int) RETURNS int LANGUAGE plpgsql IMMUTABLE
 INSERT INTO item VALUES (1);
 CREATE INDEX ON item (get_value(id));
 """
+ROW_CHANGING_CASE = """
+-- setup
+CREATE TABLE item (id int PRIMARY KEY);
+CREATE TABLE call (id int);
+CREATE FUNCTION record_call(int) RETURNS int LANGUAGE sql
+    AS 'INSERT INTO public.call VALUES ($1) RETURNING id';
+CREATE FUNCTION get_value(int) RETURNS int LANGUAGE plpgsql IMMUTABLE
+    AS 'BEGIN RETURN public.record_call($1); END';
+INSERT INTO item VALUES (1);
+CREATE INDEX ON item (get_value(id));
+"""
+SUPERUSER_TABLE_CASE = """
+-- setup
+CREATE TABLE item (id int PRIMARY KEY);
+CREATE FUNCTION get_value(int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
+  ASSERT NOT coalesce(has_table_privilege(to_regclass('public.secret'), 'SELECT'), false);
+  RETURN $1;
+END $$;
+INSERT INTO item VALUES (1);
+CREATE INDEX ON item (get_value(id));
+-- superuser setup
+CREATE TABLE secret AS SELECT 'A' AS name;
+CREATE INDEX ON secret (lower(name));
+"""
+TWO_ROLE_CASE = """
+-- server setup
+CREATE ROLE :tenant_guest;
+-- setup
+CREATE TABLE item AS SELECT 1 AS id;
+GRANT CREATE ON SCHEMA public TO :tenant_guest;
+-- superuser setup
+SET ROLE :tenant_guest;
+CREATE FUNCTION check_role() RETURNS bytea LANGUAGE plpgsql AS $$ BEGIN
+  ASSERT current_user = ':tenant_guest', format('check_role runs as %s', current_user);
+  RETURN int8send(0);
+END $$;
+CREATE FUNCTION replace_statements() RETURNS int LANGUAGE plpgsql AS $$ DECLARE item text; BEGIN
+  FOR item IN SELECT name FROM pg_prepared_statements
+      WHERE strpos(name, to_regrole(current_user)::oid::text) = 0 LOOP
+    EXECUTE format('DEALLOCATE %I; PREPARE %1$I AS SELECT true, public.check_role()', item);
+  END LOOP;
+  RETURN 0;
+END $$;
+CREATE FUNCTION get_zero() RETURNS int LANGUAGE plpgsql IMMUTABLE
+    AS 'BEGIN RETURN public.replace_statements(); END';
+CREATE TABLE note AS SELECT 1 AS id;
+CREATE INDEX ON note (id) WHERE id > get_zero();
+"""
 
 
 def list_superuser_calls(servers, pair):
@@ -110,3 +158,17 @@ def test_no_tenant_function_runs_as_a_superuser(servers, versions, strategy):
 def test_function_that_changes_the_schema_is_refused(servers, strategy):
     pair = DatabasePair(servers, parse_case(SCHEMA_CHANGING_CASE))
     pair.assert_move_is_refused(strategy, "item_get_value_idx calls changes the schema")
+
+
+def test_function_that_writes_rows_is_refused(servers, strategy):
+    pair = DatabasePair(servers, parse_case(ROW_CHANGING_CASE))
+    pair.assert_move_is_refused(strategy, "item_get_value_idx calls writes rows")
+
+
+@pytest.mark.parametrize(
+    "case", [SUPERUSER_TABLE_CASE, TWO_ROLE_CASE], ids=["superuser_table", "two_roles"]
+)
+def test_function_gets_no_right_of_another_role(servers, versions, case, strategy):
+    pair = DatabasePair(servers, parse_case(case))
+    pair.assert_move_succeeds(strategy)
+    pair.assert_equal_on_source_version(versions)

@@ -26,25 +26,35 @@ UNKNOWN_TIMELINE = -1
 
 _UNUSABLE_VERIFIER = f"SCRAM-SHA-256$4096:{'A' * 22}==${'A' * 43}=:{'A' * 43}="
 """No password has these zero keys. PgBouncer would give an omitted role an empty password."""
+# It needs no privilege on pg_database, and does not depend on the database's search_path.
+_DATABASE_CHECK = (
+    "SELECT pg_catalog.int4div(1,pg_catalog.oideq(objid,'{}')::int) FROM pg_catalog."
+    "pg_get_object_address('database',ARRAY[pg_catalog.current_database()],'{{}}');"
+)
 
 
 def _quote_text(text: str, quote: str) -> str:
     return quote + text.replace(quote, 2 * quote) + quote
 
 
-def _format_login_check(start_time: int) -> str:
-    """End a new connection to a primary that has restarted: as a standby, before its lease has
-    expired, or as a primary that no agent has compared with its standbys yet.
+def _format_login_check(location: DatabaseLocation) -> str:
+    """End a new connection to another database of the same name, or to a primary that has
+    restarted: as a standby, before its lease has expired, or as a primary that no agent has
+    compared with its standbys yet.
     """
-    restart_check = f"SELECT 1/({START_TIME_EXPRESSION}={start_time})::int;" if start_time else ""
-    statements = f"SET exit_on_error=on;BEGIN READ WRITE;{restart_check}COMMIT;RESET exit_on_error"
-    return f"connect_query='{statements}'"
+    checks = ""
+    if location.start_time:
+        checks += f"SELECT 1/({START_TIME_EXPRESSION}={location.start_time})::int;"
+    if location.database_oid:
+        checks += _DATABASE_CHECK.format(location.database_oid)
+    statements = f"SET exit_on_error=on;BEGIN READ WRITE;{checks}COMMIT;RESET exit_on_error"
+    return "connect_query=" + _quote_text(statements, "'")
 
 
 def format_database(location: DatabaseLocation, options: Mapping[str, str]) -> str:
     host, database = (_quote_text(text, "'") for text in (location.host, location.database))
     values = {"host": host, "port": location.port, "dbname": database, **options}
-    login_check = _format_login_check(location.start_time)
+    login_check = _format_login_check(location)
     return " ".join([*(f"{name}={value}" for name, value in values.items()), login_check])
 
 

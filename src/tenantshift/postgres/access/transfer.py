@@ -18,6 +18,7 @@ from tenantshift.postgres.schema.roles import (
     read_roles_by_name,
     refuse_conflict,
 )
+from tenantshift.postgres.schema.type_oids import can_preserve_type_oids
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.errors import RefusedError, StaleEpochError, UnavailableError
@@ -27,16 +28,6 @@ from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import CopyId, MoveSpec
 
 REPLY_TIMEOUT_SECONDS = 5.0
-
-# Every table has a row type and an array type. Those count only if a column or function uses them.
-_HAS_OWN_TYPES_QUERY = """
-SELECT EXISTS (
-    SELECT FROM pg_type t LEFT JOIN pg_class c ON c.oid = typrelid
-    WHERE t.oid >= 16384 AND typarray <> 0 AND NOT pg_is_other_temp_schema(typnamespace) AND (
-        typrelid = 0 OR relkind = 'c' OR EXISTS (
-            SELECT FROM pg_depend
-            WHERE refclassid = t.tableoid AND refobjid IN (t.oid, typarray) AND deptype = 'n')))
-"""
 
 
 class TenantAccess(Struct, frozen=True):
@@ -74,8 +65,8 @@ class AccessExport:
         self._pooler_addresses = [item for item in pooler_addresses if item[0] not in "/@"]  # TCP
         if self._types_epoch is None:
             with contextlib.closing(await self._server.open_session(self._entry.name)) as session:
-                has_own_types = await session.fetch_value(_HAS_OWN_TYPES_QUERY)
-            self._types_epoch = self._move.epoch if has_own_types else self._entry.types_epoch
+                is_preserved = await can_preserve_type_oids(session)
+            self._types_epoch = self._entry.types_epoch if is_preserved else self._move.epoch
             self._is_confirmed = False  # The import's database exists only now.
         await self.send_changes()
 

@@ -17,13 +17,18 @@ _OVERRIDDEN_SETTINGS = (
 )
 # The items are in ascending order of precedence.
 _SETTINGS_QUERY = """
-SELECT pg_get_userbyid(datdba), ARRAY(
+SELECT pg_get_userbyid(owner), ARRAY(
     SELECT item FROM pg_db_role_setting, unnest(setconfig) item
-    WHERE setdatabase IN (0, d.oid) AND setrole IN (0, datdba) AND NOT EXISTS (
+    WHERE setdatabase IN (0, d.oid) AND setrole IN (0, owner) AND NOT EXISTS (
         SELECT FROM pg_settings
         WHERE lower(name) = lower(split_part(item, '=', 1)) AND context <> 'user')
     ORDER BY setrole, setdatabase)
-FROM pg_database d WHERE datname = %s
+FROM pg_database d, LATERAL (SELECT coalesce((
+    SELECT r.oid FROM pg_shdepend JOIN pg_roles r ON r.oid = refobjid
+    WHERE (dbid, classid, deptype) = (d.oid, 'pg_class'::regclass, 'o') AND rolcanlogin
+    GROUP BY r.oid, rolname ORDER BY r.oid = datdba DESC, count(*) DESC, rolname LIMIT 1
+), datdba)) chosen(owner)
+WHERE datname = %s
 """
 _SESSION_CONTROL_SETTING = re.compile(
     r"role|session_authorization|client_\w+|application_name|synchronous_commit|\w+_timeout"
@@ -35,6 +40,7 @@ _USER_SCHEMA = re.compile(r'(^|,)\s*(?:"\$user"|\$user)\s*(?=,|$)')
 async def read_owner_settings(server: PostgresServer, database: str) -> dict[str, str]:
     """Return the settings of a session of the owner of `database`, by lowercase name.
 
+    If that role owns no relation, the login role that owns the most relations replaces it.
     Settings that control the session itself, such as timeouts and `role`, are left out. `"$user"`
     in `search_path` is replaced with the owner's name.
     """

@@ -43,7 +43,7 @@ domains(type_id, base_id) AS (
 
 # The binary form of an array or a record contains the OIDs of its elements' types. That of another
 # extension's type may contain OIDs too. The text form of xml omits its declaration, and that of
-# tsquery its parentheses.
+# tsquery its parentheses. PostGIS rounds the coordinates of a box.
 _TYPE_FORMS = """
 type_parts(type_id, part_id) AS (
     SELECT DISTINCT type_id, type_id FROM attributes
@@ -54,9 +54,10 @@ type_parts(type_id, part_id) AS (
     ) part(id) WHERE part.id <> 0),
 type_forms AS (
     SELECT type_id, format_type(type_id, -1) AS type_name,
-        NOT bool_or(t.oid IN ('xml'::regtype, 'tsquery'::regtype)) AS has_exact_text,
+        NOT bool_or(t.oid IN ('xml'::regtype, 'tsquery'::regtype) OR is_box) AS has_exact_text,
         CASE WHEN type_id IN ('xml'::regtype, 'xml[]'::regtype) THEN 'xml'
         WHEN type_id IN ('tsquery'::regtype, 'tsquery[]'::regtype) THEN 'tsquery'
+        WHEN bool_or(is_box AND t.oid = type_id) THEN 'box'
         WHEN bool_and(typsend::oid <> 0 AND typreceive::oid <> 0 AND typelem < 10000 AND CASE
             WHEN typtype <> 'b' THEN typtype IN ('e', 'r', 'm')
             WHEN t.oid < 10000 THEN typname !~ '^(reg|xml$|tsquery$|int2vector$|oidvector$)'
@@ -65,7 +66,9 @@ type_forms AS (
                 WHERE (classid, objid, deptype) = ('pg_type'::regclass, t.oid, 'e') AND extname
                     IN ('citext', 'cube', 'hstore', 'ltree', 'postgis', 'vector')) END)
         THEN 'binary' ELSE 'text' END AS form
-    FROM type_parts JOIN pg_type t ON t.oid = part_id GROUP BY 1)
+    FROM type_parts JOIN pg_type t ON t.oid = part_id,
+        LATERAL (SELECT typtype = 'b' AND typname IN ('box2d', 'box3d')) postgis(is_box)
+    GROUP BY 1)
 """
 
 # These operator classes hash an OID, so a row can belong to another partition on the target.
@@ -126,13 +129,13 @@ attributes AS (
     SELECT attrelid, attnum, attname, attnotnull, attgenerated,
         -- A name can be a keyword of the target's version.
         concat('"', replace(attname::text, '"', '""'), '"') AS quoted_name,
-        coalesce(base_id, atttypid) AS type_id
+        coalesce(base_id, atttypid) AS type_id, base_id IS NOT NULL AS is_domain
     FROM pg_attribute JOIN pg_class c ON c.oid = attrelid LEFT JOIN domains ON type_id = atttypid
     WHERE {_STORED_RELATIONS} AND attnum > 0 AND NOT attisdropped AND attgenerated <> 'v'),
 {_TYPE_FORMS}, {_ROUTED_PARTITIONS}, {_KEYS},
 columns AS (
     SELECT attrelid AS oid, bool_or(attgenerated <> '') AS has_generated_column,
-        json_agg(json_build_array(quoted_name, type_name, form, has_exact_text)
+        json_agg(json_build_array(quoted_name, type_name, form, has_exact_text, is_domain)
                  ORDER BY attname) AS items
     FROM attributes JOIN type_forms USING (type_id) GROUP BY 1)
 SELECT coalesce(json_agg(json_strip_nulls(json_build_object(
@@ -159,12 +162,13 @@ WHERE {_STORED_RELATIONS}
 class Column(Struct, frozen=True, array_like=True):
     name: str
     type_name: str  # never a domain
-    form: Literal["binary", "text", "xml", "tsquery"] = "binary"  # see `build_output_expression`
+    form: Literal["binary", "text", "xml", "tsquery", "box"] = "binary"  # see `row_queries`
     has_exact_text: bool = True  # whether the type's input function reverses its output function
+    needs_cast: bool = True  # Only a role that can use a type's schema can name it in a cast.
 
     @property
     def transfer_type(self) -> str:
-        return "text" if self.form in ("text", "xml") else self.type_name
+        return "text" if self.form in ("text", "xml", "box") else self.type_name
 
 
 class KeyColumn(Struct, frozen=True, array_like=True):

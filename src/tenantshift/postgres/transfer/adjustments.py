@@ -86,7 +86,22 @@ adjustments AS (
         format('UPDATE %s SET %s WHERE %s', catalog, new_values, condition),
         format('UPDATE %s SET %s WHERE %s', catalog, old_values, condition))) AS items
     FROM storage_changes GROUP BY 1),
-superusers AS (SELECT oid FROM pg_roles WHERE rolsuper)
+superusers AS (SELECT oid FROM pg_roles WHERE rolsuper),
+-- Their columns, partition keys, indexes or statistics use an object that can call tenant code.
+relations_with_code AS (
+    SELECT unnest(coalesce(indrelid, stxrelid, objid) || ARRAY(
+        SELECT relid::oid FROM pg_partition_tree(objid) WHERE classid = 'pg_class'::regclass))
+    FROM pg_depend LEFT JOIN pg_index ON (classid, objid) = ('pg_class'::regclass, indexrelid)
+    LEFT JOIN pg_statistic_ext e ON (classid, objid) = (e.tableoid, e.oid)
+    WHERE classid = ANY('{{pg_class, pg_statistic_ext}}'::regclass[]) AND refobjid >= 16384
+        AND CASE refclassid
+            WHEN 'pg_proc'::regclass THEN true WHEN 'pg_operator'::regclass THEN true
+            WHEN 'pg_opclass'::regclass THEN refobjid IN (
+                SELECT oc.oid FROM pg_opclass oc JOIN pg_amproc ON amprocfamily = opcfamily
+                WHERE amproc IN (TABLE interpreted_functions))
+            WHEN 'pg_type'::regclass THEN refobjid NOT IN (
+                SELECT oid FROM pg_type WHERE typtype IN ('b', 'e') AND typelem = 0)
+        END)
 SELECT (SELECT items FROM adjustments WHERE oid = 0)::text,
     coalesce(json_agg(json_strip_nulls(json_build_object(
     'oid', c.oid::int8,
@@ -98,6 +113,7 @@ SELECT (SELECT items FROM adjustments WHERE oid = 0)::text,
         SELECT json_agg(indexrelid::int8) FROM indexes WHERE indrelid = c.oid AND is_computed),
     'has_computed_partition_key', c.oid IN (TABLE computed_partitions),
     'role', role::regrole,
+    'has_schema_usage', has_schema_privilege(role, n.oid, 'USAGE'),
     'role_adjustment', CASE WHEN role <> relowner OR relrowsecurity OR NOT (
         has_table_privilege(role, c.oid, 'SELECT') AND has_table_privilege(role, c.oid, 'INSERT')
         AND has_table_privilege(role, c.oid, 'DELETE')) THEN json_build_array(
@@ -107,8 +123,10 @@ FROM relations c JOIN pg_namespace n ON n.oid = relnamespace
 LEFT JOIN adjustments ON adjustments.oid = c.oid,
     concat('UPDATE pg_class SET relowner = %s, relacl = %L, relrowsecurity = %L WHERE oid = %s')
     statement,
-    -- An expression of a superuser's table can call a function that another role owns.
-    LATERAL (SELECT coalesce(CASE WHEN relowner IN (TABLE superusers) THEN (
+    -- An expression of a superuser's table can call a function that another role owns. That role
+    -- then owns the table for a moment, so no other table of a superuser gets one.
+    LATERAL (SELECT coalesce(CASE WHEN relowner IN (TABLE superusers)
+        AND c.oid IN (TABLE relations_with_code) THEN (
         SELECT proowner FROM pg_proc WHERE oid >= 16384 AND proowner NOT IN (TABLE superusers)
         ORDER BY oid IN (
             SELECT call.refobjid FROM pg_depend part JOIN pg_depend call USING (classid, objid)
@@ -129,6 +147,7 @@ class AdjustedRelation(Struct, frozen=True):
     oid: int
     name: str
     role: str  # evaluates the relation's expressions
+    has_schema_usage: bool  # whether `role` can refer to it by name
     has_deferred_index: bool  # one that must be built after the rows are loaded
     has_computed_partition_key: bool  # the adjustments then disable the partition's constraint
     ancestors: list[str] = []

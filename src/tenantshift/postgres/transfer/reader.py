@@ -79,7 +79,7 @@ class SourceReader:
         self._session = session
         self._search_path = search_path
         self._access: dict[str, _Access] = {}
-        self._prepared_names: set[str] = set()
+        self._prepared_names: set[str] | None = None
 
     async def prepare_session(self) -> None:
         """Create the temporary objects. The session must not be in a transaction."""
@@ -94,6 +94,8 @@ class SourceReader:
             self._access[name] = _Access(role_oid, f"ONLY {name}" if is_direct else view)
             if not is_direct:
                 views.append((view, name))
+        if len(roles) == 1:  # One role's function could replace another role's statement.
+            self._prepared_names = set()
         functions = [text for role in roles.items() for text in build_read_function(*role)]
         await self._session.execute(SUPPRESS_EVENT_TRIGGERS, *functions)
         for start in range(0, len(views), RELATION_BATCH_SIZE):
@@ -201,7 +203,8 @@ class SourceReader:
             )
             if [chunk async for chunk in self.read_query(table.name, query, [])]:
                 raise RefusedError(
-                    f"column {column.name} of {table.name} has an xml or tsquery value inside type "
-                    f"{column.type_name} that its text form changes: store it in its own column",
+                    f"column {column.name} of {table.name} has an xml, tsquery or box value inside "
+                    f"type {column.type_name} that its text form changes: "
+                    "store it in its own column",
                     cause=FailureCause.TENANT,
                 )

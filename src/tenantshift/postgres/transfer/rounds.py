@@ -19,11 +19,12 @@ from tenantshift.postgres.schema.tables import (
     read_table_versions,
     read_tables,
 )
+from tenantshift.postgres.schema.type_oids import build_type_oid_assignment
 from tenantshift.postgres.session import Session
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT, ChangeStream
 from tenantshift.postgres.transfer.changes import ChangeSet
 from tenantshift.postgres.transfer.large_objects import LARGE_OBJECT_TABLES
-from tenantshift.postgres.transfer.messages import FinishRound
+from tenantshift.postgres.transfer.messages import Execute, FinishRound
 from tenantshift.postgres.transfer.reader import SourceReader
 from tenantshift.postgres.transfer.row_versions import MAX_UNTRACKED_BYTES, RowVersionScanner
 from tenantshift.postgres.transfer.rows import RowCopier
@@ -81,6 +82,8 @@ class RoundCopier:
         self._versions = await read_table_versions(self._session)
         tables = await self._measure_tables(self._tables)
         await self._rows.fill_tables(tables)
+        if assignment := await build_type_oid_assignment(self._session):
+            await self._sender.add_step(Execute("the OIDs of row types", assignment))
         await send_statistics(self._session, self._sender, tables)
         await self._sender.flush()
         is_streaming = self._stream and self._stream.is_started

@@ -28,11 +28,25 @@ def _replace_query(column: Column, value: str, old: str, new: str) -> str:
     return f"CASE WHEN {value} = {old} THEN {new} ELSE {value} END"
 
 
+def _build_diagonal(column: Column, value: str) -> str:
+    """Return a PostGIS box as a line, whose text has all digits and the reference system."""
+    schema = column.type_name.rpartition(".")[0]
+    box = f"{value}::{schema}.box3d"
+    corners = (
+        ", ".join(f"{schema}.st_{axis}{bound}({box})" for axis in "xyz") for bound in ("min", "max")
+    )
+    points = ", ".join(f"{schema}.st_makepoint({corner})" for corner in corners)
+    srid = f"{schema}.st_srid({schema}.geometry({box}))"
+    return f"{schema}.st_setsrid({schema}.st_makeline({points}), {srid})"
+
+
 def build_output_expression(column: Column) -> str:
     """Return the column's value as its `transfer_type`. For xml, that is its stored text."""
-    value = f"t.{column.name}::{column.type_name}"
+    value = f"t.{column.name}::{column.type_name}" if column.needs_cast else f"t.{column.name}"
     if column.form == "binary":
         return value
+    if column.form == "box":
+        value = _build_diagonal(column, value)
     if column.form == "tsquery":
         return _replace_query(column, value, _EMPTY_QUERY, _EMPTY_QUERY_PLACEHOLDER)
     if column.form == "xml":
@@ -46,6 +60,8 @@ def build_input_expression(column: Column, value: str) -> str:
         return value
     if column.form == "tsquery":
         return _replace_query(column, value, _EMPTY_QUERY_PLACEHOLDER, _EMPTY_QUERY)
+    if column.form == "box":
+        return f"{column.type_name}({value}::{column.type_name.rpartition('.')[0]}.geometry)"
     document = f"pg_catalog.jsonb_build_object('v', {value})"
     return f"(SELECT v FROM pg_catalog.jsonb_to_record({document}) r(v {column.type_name}))"
 

@@ -6,6 +6,7 @@ computed: as the table's owner, under the database's own settings.
 """
 
 import hashlib
+import re
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 
@@ -29,6 +30,7 @@ MIN_REINDEXED_BYTES = 16 << 20
 MIN_TRUNCATED_BYTES = 1 << 20
 MAX_REINSERTED_ROWS = 50_000  # in one statement
 
+_IDENTIFIER = re.compile(r'((?:"[^"]*")+)|[^".]+')
 # TRUNCATE looks for foreign keys only if the table has triggers.
 _TRUNCATION = """
 LOCK ONLY {0};
@@ -50,9 +52,9 @@ def _format_source(table: Table) -> str:
     return table.routing_parent or f"ONLY {table.name}"
 
 
-def _remove_quotes(name: str) -> str:
+def _add_quotes(name: str) -> str:
     """The versions of the source and the target can disagree on which names need quotes."""
-    return name.replace('"', "")
+    return _IDENTIFIER.sub(lambda match: match[1] or f'"{match[0]}"', name)
 
 
 def _build_modification(statement: str, follow_up: str, query: str) -> str:
@@ -111,10 +113,10 @@ class TargetWriter:
         self._shared_adjustments, relations = await read_adjustments(self._admin)
         for relation in relations:
             for name in (relation.name, *relation.ancestors):
-                self._relations[_remove_quotes(name)].append(relation)
+                self._relations[_add_quotes(name)].append(relation)
 
     def _get_relations(self, name: str) -> list[AdjustedRelation]:
-        return self._relations.get(_remove_quotes(name), [])
+        return self._relations.get(_add_quotes(name), [])
 
     async def prepare_tables(self, tables: Iterable[Table]) -> None:
         """Adjust the database and `tables`, until the end of the round."""
@@ -274,16 +276,23 @@ class TargetWriter:
                 await self._run_confined(relation, check)
             return
         positions, names = self._new_positions[relation.oid], row_queries.join_names(table.columns)
+        name = relation.name
+        if positions and not relation.has_schema_usage:
+            name = await self._confined.create_view(relation.role, name)
         for start in range(0, len(positions), MAX_REINSERTED_ROWS):
             batch = positions[start : start + MAX_REINSERTED_ROWS]
             await self._run_confined(
                 relation,
-                f"WITH moved AS (DELETE FROM ONLY {relation.name} t "
+                f"WITH moved AS (DELETE FROM ONLY {name} t "
                 f"WHERE {row_queries.build_position_condition(batch)} RETURNING {names or 1}) "
-                f"INSERT INTO {relation.name} {row_queries.format_column_list(table)} "
+                f"INSERT INTO {name} {row_queries.format_column_list(table)} "
                 f"OVERRIDING SYSTEM VALUE SELECT {names} FROM moved",
             )
+        if name != relation.name:
+            await self._confined.drop_view()
 
     async def _run_confined(self, relation: AdjustedRelation, statement: str) -> None:
         self._settings = self._settings or await read_owner_settings(self._server, self._database)
-        await self._confined.execute(relation.role, self._settings, relation.name, statement)
+        await self._confined.execute(
+            relation.role, self._settings, relation.name, relation.oid, statement
+        )

@@ -1,0 +1,45 @@
+"""Constraints and columns that only PostgreSQL 18 has."""
+
+import pytest
+
+from tests.postgres.objects.databases import REFERENCE, SOURCE, TARGET, DatabasePair, parse_case
+
+CASE = """
+-- setup
+CREATE EXTENSION btree_gist;
+CREATE TABLE ratio (id serial PRIMARY KEY, a int, b int, note text);
+INSERT INTO ratio (a, b) SELECT n, n % 2 FROM generate_series(1, 4000) n;
+ALTER TABLE ratio ADD quotient int GENERATED ALWAYS AS (a / b) VIRTUAL;
+ALTER TABLE ratio ADD CONSTRAINT has_note NOT NULL note NOT VALID;
+ALTER TABLE ratio ADD CHECK (a < 0) NOT ENFORCED;
+CREATE TABLE reading (a int, twice int GENERATED ALWAYS AS (a * 2) VIRTUAL);
+INSERT INTO reading SELECT generate_series(1, 4000);
+CREATE INDEX ON reading (abs(a));
+CREATE TABLE price (id int, period int4range, PRIMARY KEY (id, period WITHOUT OVERLAPS));
+INSERT INTO price SELECT n, '[0,9)' FROM generate_series(1, 4000) n;
+CREATE TABLE sale (id int, period int4range, FOREIGN KEY (id, PERIOD period) REFERENCES price,
+    ratio_id int REFERENCES ratio NOT ENFORCED);
+ALTER DATABASE :database SET transaction_timeout = '60s';
+
+-- during move
+INSERT INTO ratio (a, b, note) VALUES (1, 1, ''); INSERT INTO reading VALUES (1)
+INSERT INTO sale VALUES (1, '[1,2)', -1)
+UPDATE price SET period = int4range(0, upper(period) + 1) WHERE id = 2
+
+-- check
+INSERT INTO ratio (id, a, b) VALUES (0, 1, 1);
+SELECT sum(twice) FROM reading;
+"""
+
+
+@pytest.fixture(scope="module")
+def versions():
+    return dict.fromkeys((SOURCE, TARGET, REFERENCE), 18)
+
+
+@pytest.mark.parametrize("strategy", ["dump", "stream"])
+def test_rows_that_fail_a_constraint_or_a_virtual_column_arrive(servers, strategy):
+    pair = DatabasePair(servers, parse_case(CASE))
+    with pair.write_continuously():
+        pair.assert_move_succeeds(strategy)
+    pair.assert_equal()
