@@ -23,6 +23,7 @@ from tenantshift.verification.process import ClusterProcess
 SERVER = "db-0"
 WRITE_INTERVAL_SECONDS = 0.01
 REQUEST_TIMEOUT_SECONDS = 60
+STEADY_SECONDS = 11  # Members shorten their timeouts after 10 s without jitter.
 FAULT_SECONDS = 3
 FAULTS = {
     "kill": (ClusterProcess.kill, ClusterProcess.start),
@@ -72,7 +73,7 @@ def inject_fault(cluster: LocalCluster, fault: str, role: str) -> float:
     standbys = [member for member in cluster.get_processes("db_server") if member is not primary]
     member = primary if role == "primary" else random.choice(standbys)
     begin_fault, end_fault = FAULTS[fault]
-    time.sleep(random.uniform(0.5, 1))
+    time.sleep(STEADY_SECONDS + random.uniform(0.5, 1))
     begin_fault(member)
     time.sleep(FAULT_SECONDS)
     start_time = time.monotonic()

@@ -73,6 +73,9 @@ events found it in a minute. The first fix required the greatest log of all memb
 disk losses in a row. The candidate now checks afterwards that no member has restarted. The simulation found a stall instead, in 1 of 2,500 schedules: after one failed request, a
 member that could not promote itself never asked the catalog again.
 
+The final rules pass all 813 schedules of three events, the 768 of four events that have a lost disk and a revocation
+(from `in_sync` AB and ABC), 12,000 fault schedules of the log, and 4,000 of the whole fleet.
+
 Announcing by a new generation would have needed no new stored field. It was not built, because every server of
 the region would drop its writes in flight and its cutovers whenever the control plane is slow.
 

@@ -162,7 +162,27 @@ Members detect failures, not orchestrators: they already exchange messages, and 
 that a commit needs. The primary confirms its generation every 0.25 s. After 0.5 s of silence a
 standby probes it with a timeout of 1 s, so a refused connection is acted on at once, and a slow
 process gets 1.5 s. A second member must agree. The primary counts its own ticks instead of reading
-a clock, so its own pause accuses nobody. `docs/replication.md` has the measured outages.
+a clock, so its own pause accuses nobody.
+
+### Shorter outages
+
+Those timeouts cost 0.5 to 2.5 s for each failure. Lowering them for all would fail over on a busy machine.
+Majority commit would hide a standby's failure entirely, but has the stalls in [autonomy.md](autonomy.md).
+Each change below affects one row. The figures are medians and ranges of three runs of `benchmarks.failover`,
+old after new on one idle 8-core VM, with two tenants on tmpfs and 100 writes a second.
+
+| Fault | Change | Before, s | After, s |
+|---|---|---|---|
+| Standby killed | A refused connection is acted on at once, not at the next tick | 0.54 (0.43-0.56) | 0.08 (0.07-0.08) |
+| Primary killed | Each standby keeps one request open at the primary, which fails when the process exits | 0.54 (0.53-0.54) | 0.12 (0.09-0.14) |
+| Standby paused | It leaves after lacking, for four checks 40 ms apart, what a majority has | 1.34 (1.34-1.44) | 0.20 (0.19-0.20) |
+| Primary paused | The probe waits 0.3 s instead of 1 s | 1.54 (1.53-1.54) | 0.84 (0.83-0.84) |
+
+The third change also covers a standby's slow disk, which was measured only in virtual time. The last two apply
+only after 10 s without jitter: no standby about 0.1 s behind the others, no late timer, and no late request from
+the primary. A busy machine never qualifies, so the test with repeated pauses of up to 0.8 s passes unchanged.
+The price is that the first pause of more than 0.8 s on a quiet primary causes a failover, and that a server under
+heavy load may keep the long timeouts. The open request adds a connection from each standby to its primary.
 
 ## What the tests found
 

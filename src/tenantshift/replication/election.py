@@ -1,6 +1,7 @@
 """Decides when a member asks to become the primary. No safety rule depends on this module."""
 
 import asyncio
+import math
 from collections.abc import Callable, Sequence
 
 import structlog
@@ -12,13 +13,17 @@ from tenantshift.protocol.membership import QuarantinedError, ReplicaConfigurati
 from tenantshift.protocol.types import LogPosition
 from tenantshift.replication import rules
 from tenantshift.replication.group import ReplicaGroup
-from tenantshift.replication.messages import ProbeMember, ProbeReply
+from tenantshift.replication.messages import WATCH_SECONDS, ProbeMember, ProbeReply, WatchPrimary
 from tenantshift.replication.standby import Standby
 
 HEARTBEAT_TIMEOUT_SECONDS = 0.5
 """A standby that has heard nothing for this long probes the primary."""
 
 PROBE_TIMEOUT_SECONDS = 1.0
+STABLE_PROBE_TIMEOUT_SECONDS = 0.3
+"""Of a primary whose requests have been regular for a while."""
+
+FIRST_RETRY_SECONDS = 0.02  # The other standby notices an exit at about the same time.
 RETRY_SECONDS = 0.1
 MAX_RETRY_SECONDS = 1.0
 CANDIDATE_BACKOFF_SECONDS = 1.5
@@ -28,14 +33,18 @@ logger = structlog.get_logger()
 
 
 async def probe_members(
-    group: ReplicaGroup, names: Sequence[str], *, is_restarting: bool = False
+    group: ReplicaGroup,
+    names: Sequence[str],
+    timeout_seconds: float = PROBE_TIMEOUT_SECONDS,
+    *,
+    is_restarting: bool = False,
 ) -> dict[str, ProbeReply]:
     """Return the replies of those members that answer, and adopt any newer configuration."""
 
     async def probe_member(name: str) -> ProbeReply | None:
         request = ProbeMember(group.build_envelope(name), is_restarting)
         try:
-            reply = await group.call_member(name, request, PROBE_TIMEOUT_SECONDS)
+            reply = await group.call_member(name, request, timeout_seconds)
         except TenantshiftError:
             return None
         if reply.configuration.order > group.configuration.order:
@@ -66,6 +75,26 @@ class Election:
         self._describe_member = describe_member
         self._backoff_started_at: float | None = None
         self._retry_seconds = RETRY_SECONDS
+
+    async def wait_for_primary_exit(self) -> None:
+        """Return once a connection to the primary has closed, and make the next check probe it."""
+        group, standby = self._group, self._standby
+        while True:
+            if (primary := standby.primary) is None:
+                await standby.primary_wakeup.wait()
+                continue
+            request = WatchPrimary(group.build_envelope(primary.name))
+            call = group.call_member(primary.name, request, 2 * WATCH_SECONDS)
+            call.add_done_callback(lambda _: standby.primary_wakeup.notify())
+            try:
+                while not call.done() and standby.primary == primary:
+                    await standby.primary_wakeup.wait()
+            finally:
+                call.cancel()
+            if not call.cancelled() and call.exception() and standby.primary == primary:
+                standby.last_contact_time = -math.inf
+                self._retry_seconds = FIRST_RETRY_SECONDS
+                return
 
     async def check_primary(self) -> float:
         """Request a promotion if one is due. Return the seconds until the next check."""
@@ -99,7 +128,9 @@ class Election:
     async def _probe_peers(self) -> dict[str, ProbeReply]:
         """Probe the primary first, so that the others' replies are fresh if it times out."""
         names, primary = self._group.get_peer_names(), self._group.configuration.primary
-        replies = await probe_members(self._group, [name for name in names if name == primary])
+        history = self._standby.contact_history
+        timeout = STABLE_PROBE_TIMEOUT_SECONDS if history.is_stable() else PROBE_TIMEOUT_SECONDS
+        replies = await probe_members(self._group, [n for n in names if n == primary], timeout)
         if not any(reply.has_primary for reply in replies.values()):
             replies |= await probe_members(self._group, [name for name in names if name != primary])
             self.suspects = [n for n in names if n not in replies or replies[n].is_stalled]

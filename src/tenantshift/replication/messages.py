@@ -13,6 +13,8 @@ from tenantshift.replication.wal_format import Frame
 IDLE_DELAY_SECONDS = 0.75
 """An idle primary waits this much longer between confirmations, which saves CPU and packets."""
 
+WATCH_SECONDS = 60.0  # until the reply to `WatchPrimary`
+
 
 class LogMismatchError(RefusedError):
     """The standby's log lacks the entry that precedes the ones sent."""
@@ -112,6 +114,12 @@ class ProbeReply(Struct, frozen=True):
     log: LogSummary
     fenced_generation: int
     addresses: dict[str, str]  # of the members, for one that cannot reach an orchestrator
+
+
+class WatchPrimary(Request[None], frozen=True):
+    """From a standby. The reply is late, so that a closed connection shows an exit at once."""
+
+    envelope: Envelope
 
 
 class ProbeMember(Request[ProbeReply], frozen=True):

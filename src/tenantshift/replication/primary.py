@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 import structlog
 
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.errors import (
     InvalidRequestError,
     NotPrimaryError,
@@ -20,6 +21,7 @@ from tenantshift.replication.autonomy import AutonomyStage
 from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.in_sync import InSyncTracker
 from tenantshift.replication.interfaces import StateMachine
+from tenantshift.replication.latency_monitor import StandbyLatencyMonitor
 from tenantshift.replication.local_log import LocalLog
 from tenantshift.replication.messages import IDLE_DELAY_SECONDS, AutonomyNotice, StandbyState
 from tenantshift.replication.standby_link import TICK_SECONDS, StandbyLink
@@ -98,6 +100,7 @@ class LogPrimary:
         self._slow_disk_ticks = 0
         self._repair_ticks = 0
         self._inactive_ticks = 0
+        self._request_wakeup = Wakeup()
         self._tasks: list[asyncio.Task[None]] = []
 
     async def run(self, suspects: Collection[str]) -> None:
@@ -107,6 +110,8 @@ class LogPrimary:
             self._tasks.append(tasks.create_task(self.in_sync.run()))
             if self._links:
                 self._tasks.append(tasks.create_task(self._monitor_links()))
+            if len(self._links) >= 2:
+                self._tasks.append(tasks.create_task(self._remove_late_standbys()))
             for link in self._links:
                 if link.name in suspects:
                     link.presume_failed()
@@ -153,6 +158,7 @@ class LogPrimary:
             self.read_count += 1
             future = self._loop.create_future()
             self._reads.append(future)
+            self._request_wakeup.notify()
             for link in self.in_sync.required_links:
                 link.confirmation_wakeup.notify()
             await future
@@ -204,6 +210,7 @@ class LogPrimary:
         if len(self._queued) >= MAX_QUEUED_BATCHES:
             raise UnavailableError(f"the commit queue of {self._name} is full")
         self._queued.append(_Batch())
+        self._request_wakeup.notify()
         if not self._in_flight:
             self._loop.call_soon(self._start_entry)
 
@@ -244,7 +251,7 @@ class LogPrimary:
     async def _monitor_links(self) -> None:
         log, due_index = self._log, 0
         while True:
-            self.in_sync.review_links(log.end.index + len(self._queued))
+            self.review_links()
             await self._wait_for_tick()
             self._blocked_ticks = self._blocked_ticks + 1 if self.in_sync.is_blocked() else 0
             is_repairing = self.is_serving and not self._is_ready()
@@ -257,6 +264,22 @@ class LogPrimary:
             is_catching_up = any(link.is_catching_up() for link in self._links)
             batch_count = CATCH_UP_RETAINED_BATCHES if is_catching_up else RETAINED_BATCHES
             log.discard_through(log.end.index, batch_count * log.max_batch_bytes)
+
+    def review_links(self) -> None:
+        self.in_sync.review_links(self._log.end.index + len(self._queued))
+
+    async def _remove_late_standbys(self) -> None:
+        monitor = StandbyLatencyMonitor(
+            rules.count_majority(len(self._links) + 1),
+            lambda: self.in_sync.required_links,
+            lambda: (self._log.durable.index, self.read_count),
+        )
+        while True:
+            if self._log.applied == self._log.end and not self._reads:
+                await self._request_wakeup.wait()
+            for link in await monitor.find_late_links():
+                link.presume_failed()
+                self.review_links()
 
     async def _wait_for_tick(self) -> None:
         applied, read_count = self._log.applied, self.read_count

@@ -78,6 +78,7 @@ class Replica:
         dispatcher.register(messages.InstallSnapshot, self._standby.install_snapshot)
         dispatcher.register(messages.FenceMember, self._standby.fence_member)
         dispatcher.register(messages.ProbeMember, self._answer_probe)
+        dispatcher.register(messages.WatchPrimary, self._answer_watch)
         dispatcher.register(ForceStart, self._force_start)
         dispatcher.register(ProbePrimary, self._identify_primary)
 
@@ -86,6 +87,7 @@ class Replica:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._log.run())
                 tasks.create_task(self._run_roles())
+                tasks.create_task(self._watch_primary())
         finally:
             self._standby.stop()
 
@@ -142,6 +144,16 @@ class Replica:
                 await self._restart.read_bounds()
             else:
                 await self._wakeup.wait(await self._election.check_primary())
+
+    async def _watch_primary(self) -> None:
+        while True:
+            await self._election.wait_for_primary_exit()
+            self._wakeup.notify()
+            await asyncio.sleep(HEARTBEAT_TIMEOUT_SECONDS)
+
+    async def _answer_watch(self, request: messages.WatchPrimary) -> None:
+        self.group.accept_envelope(request.envelope)
+        await asyncio.sleep(messages.WATCH_SECONDS)
 
     def _is_promoted(self, configuration: ReplicaConfiguration) -> bool:
         return (

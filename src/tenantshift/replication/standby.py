@@ -6,12 +6,14 @@ from collections.abc import Callable
 
 import structlog
 
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.membership import ConfigurationOrder
 from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition
 from tenantshift.replication import rules
 from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.interfaces import Peer, StateMachine
+from tenantshift.replication.latency_monitor import JitterHistory
 from tenantshift.replication.local_log import LocalLog
 from tenantshift.replication.messages import (
     IDLE_DELAY_SECONDS,
@@ -25,10 +27,12 @@ from tenantshift.replication.messages import (
     PrimaryState,
     StandbyState,
 )
+from tenantshift.replication.standby_link import TICK_SECONDS
 from tenantshift.replication.states import FileState, SyncEvent, SyncState, get_next_state
 
 FENCE_SYNC_WAIT_SECONDS = 0.4
 """Shorter than the timeout of `FenceMember`, so that a slow disk does not look like a failure."""
+MAX_REGULAR_CONTACT_GAP_SECONDS = TICK_SECONDS + 0.1
 
 logger = structlog.get_logger()
 
@@ -60,6 +64,8 @@ class Standby:
         self._on_fenced = on_fenced
         self._on_ready = on_ready
         self._catch_up_target: PrimaryState | None = None  # from the generation's first request
+        self.contact_history = JitterHistory()
+        self.primary_wakeup = Wakeup()  # notified when `primary` is set
         self._notice_key = (0, 0)  # the generation and sequence of the latest `AutonomyNotice`
         self._progress = asyncio.Event()
         self._snapshot_key = (0, 0)
@@ -235,10 +241,15 @@ class Standby:
             raise UnavailableError(f"{self._group.own.name} has not heard from all other members")
         self.raise_generation(primary.generation)
         self._observe_autonomy(primary)
+        if self.primary is None:
+            self.primary_wakeup.notify()
         self.primary = primary.envelope.sender
         if not (primary.is_stalled and self.is_complete()):
             delay_seconds = IDLE_DELAY_SECONDS if primary.is_idle else 0.0
-            self.last_contact_time = asyncio.get_running_loop().time() + delay_seconds
+            now = asyncio.get_running_loop().time()
+            if now - self.last_contact_time > MAX_REGULAR_CONTACT_GAP_SECONDS:
+                self.contact_history.record_jitter()
+            self.last_contact_time = now + delay_seconds
         if primary.recipient_boot_id != self._boot_id:
             return False
         if self.state is not SyncState.INSTALLING_SNAPSHOT:

@@ -72,6 +72,8 @@ class LinkOwner(Protocol):
 
     def observe_standby(self, state: StandbyState) -> None: ...
 
+    def review_links(self) -> None: ...
+
 
 class StandbyLink:
     """Keeps one `AppendEntries` and one `ConfirmGeneration` in flight, besides urgent entries."""
@@ -191,11 +193,18 @@ class StandbyLink:
             try:
                 await self._call(ConfirmGeneration(primary), primary, REQUEST_TIMEOUT_SECONDS)
             except TenantshiftError as error:
-                self._is_unreachable = isinstance(error, UnreachableError)
+                self._observe_error(error)
             if self.confirmed_read_count < read_count:
                 await asyncio.sleep(RETRY_SECONDS)
             timeout_seconds = RETRY_SECONDS if self._is_storing_revocation(primary) else None
             await self.confirmation_wakeup.wait(timeout_seconds)
+
+    def _observe_error(self, error: TenantshiftError) -> None:
+        """A refused connection needs no timeout, because a busy process still accepts one."""
+        self._is_unreachable = isinstance(error, UnreachableError)
+        if self._is_unreachable and HealthCheckFailure.UNREACHABLE not in self._failure_ticks:
+            self._failure_ticks[HealthCheckFailure.UNREACHABLE] = 1
+            self._owner.review_links()
 
     def _is_storing_revocation(self, primary: PrimaryState) -> bool:
         order = primary.autonomy.revoked_order
@@ -212,6 +221,7 @@ class StandbyLink:
             except LogMismatchError:
                 await self._try_snapshot()
             except TenantshiftError:
+                self.confirmation_wakeup.notify()  # It finds out whether the process has exited.
                 await asyncio.sleep(RETRY_SECONDS)
 
     async def _send_next_entries(self, state: StandbyState) -> None:

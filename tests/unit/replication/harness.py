@@ -105,9 +105,13 @@ class Member:
         task.add_done_callback(lambda _: self.server.loop.failures.append(task.exception()))
 
     def kill(self):
+        self.cut_power()
+        self.server.network.reset_connections(self.process)
+
+    def cut_power(self):
+        """No connection closes, so the standbys of a primary wait for their timeout."""
         self.process.kill()
         self.replica = None
-        self.server.network.reset_connections(self.process)
         self.volume.lose_power(self.server.random)
 
     def restart(self, volume=None):

@@ -172,7 +172,7 @@ async def lose_fence_during_self_promotion(server):
     server.disconnect(primary.name, [standby.name])
     candidate.process.context.run(election._promote_itself)
     await run_at_reply(server, FenceMember, candidate.process.pause)
-    standby.process.kill()  # Unlike a reset, this leaves its reply in the candidate's socket.
+    standby.cut_power()  # Unlike a reset, this leaves its reply in the candidate's socket.
     standby.volume = old_volume
     standby.start()
     server.connect(standby.name, [primary.name, CATALOG])

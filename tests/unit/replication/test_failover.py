@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tenantshift.protocol.errors import InvalidRequestError, NotPrimaryError, UnavailableError
+from tenantshift.replication.latency_monitor import STABLE_SECONDS
 from tenantshift.replication.messages import ConfirmGeneration, ProbeMember
 from tests.simulation.disk import Volume
 from tests.unit.replication.harness import CATALOG, WAL_BYTES, run_scenario
@@ -273,7 +274,7 @@ def test_member_replaces_a_dead_in_sync_member_only_with_its_files():
         primary, _, lagging = server.get_roles()
         lagging.kill()
         await server.measure_write_outage()
-        primary.kill()
+        primary.cut_power()
         lagging.start()
         await asyncio.sleep(0.1)
         lagging.state_machine.has_files = False
@@ -316,3 +317,61 @@ def test_restarted_primary_without_files_commits_nothing_and_is_replaced():
         assert server.configuration.primary != emptied.name
 
     run_scenario(scenario)
+
+
+async def write_steadily(server, seconds):
+    deadline = server.loop.time() + seconds
+    while server.loop.time() < deadline:
+        await write_records(server, 1)
+        await asyncio.sleep(0.02)
+
+
+@pytest.mark.parametrize(
+    ("fault", "role_index", "expected_seconds"),
+    [
+        ("kill", 0, 0.25),
+        ("kill", 1, 0.25),
+        ("pause", 0, 1.0),
+        ("pause", 1, 0.25),
+        ("isolate", 0, 1.0),
+        ("isolate", 1, 0.25),
+        ("slow_disk", 1, 0.25),
+    ],
+)
+def test_server_without_jitter_resumes_quickly(fault, role_index, expected_seconds):
+    async def scenario(server):
+        await write_steadily(server, STABLE_SECONDS + 1 + server.random.random())
+        member = server.get_roles()[role_index]
+        if fault == "slow_disk":
+            member.sync_seconds = 2.0
+        else:
+            FAULTS[fault](server, member)
+        return await server.measure_write_outage()
+
+    assert max(run_scenario(scenario, seed) for seed in range(5)) < expected_seconds
+
+
+def test_paused_standby_delays_reads_only_briefly():
+    async def scenario(server):
+        await asyncio.sleep(STABLE_SECONDS + 1)
+        primary, standby, _ = server.get_roles()
+        standby.process.pause()
+        assert await server.read_records(primary, timeout_seconds=0.25)
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize("role_index", range(2))
+def test_jitter_restores_the_long_timeouts(role_index):
+    async def scenario(server):
+        expected, member = server.configuration, server.get_roles()[role_index]
+        await write_steadily(server, STABLE_SECONDS + 1)
+        for pause_seconds in (0.14, 0.8, 0.8) if role_index else (0.4, 1.2, 1.2):
+            member.process.pause()
+            server.loop.call_later(pause_seconds, member.process.resume)
+            assert await server.write_record(server.get_roles()[0], timeout_seconds=2.0)
+            await write_steadily(server, 5)
+        assert server.configuration == expected
+
+    for seed in range(5):
+        run_scenario(scenario, seed)

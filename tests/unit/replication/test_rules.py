@@ -131,7 +131,7 @@ async def promote_member_with_old_disk(server):
     primary, first, second = server.get_roles()
     old_volume = first.volume.take_snapshot(server.random)
     await server.write_record(primary)
-    primary.kill()
+    primary.cut_power()
     first.restart(old_volume)
     await asyncio.sleep(0.1)
     await promote_member(server, first)
