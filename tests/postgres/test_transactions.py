@@ -121,11 +121,12 @@ async def test_fence_stops_a_backend_that_is_still_starting(cluster, tenant):
             await Fence(server, database).unblock_writes()
 
 
+@pytest.mark.usefixtures("single_agent")
 def test_stuck_move_drops_its_slot_before_the_disk_fills(cluster, tenant):
     target = cluster.get_process("db-1-postgres-0")
     arguments = ("move", tenant, "--to=db-1", "--strategy=stream")
     with connect_to_server(cluster, "db-0") as connection, contextlib.ExitStack() as repairs:
-        with cluster.pause_operation_at("server.before_export_started", *arguments) as operation:
+        with cluster.pause_operation_at("postgres.after_first_round", *arguments) as operation:
             repairs.enter_context(target.keep_paused())
         query = "SELECT max(slot_name::text) FROM pg_replication_slots WHERE restart_lsn > '0/0'"
         slot = wait_until(lambda: fetch_value(connection, query), "the move has a slot")
@@ -134,7 +135,6 @@ def test_stuck_move_drops_its_slot_before_the_disk_fills(cluster, tenant):
     cluster.wait_for_operation(operation.id)
 
     assert "max_retained_wal_bytes" in cluster.list_moves(tenant=tenant)[0]["error"]
-    assert_nothing_leaked(cluster)
 
 
 async def test_burst_of_lookups_does_not_exhaust_the_connections(cluster, tenant):

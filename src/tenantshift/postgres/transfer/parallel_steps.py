@@ -16,7 +16,10 @@ Work = Callable[[Session], Awaitable[object]]
 
 
 class ParallelSteps:
-    """Loads are short, and their queue is bounded. Tasks are long, and follow earlier loads."""
+    """Loads are short and paced, and their queue is bounded.
+
+    Tasks follow earlier loads. They are not paced, because a long one would block other imports.
+    """
 
     def __init__(self, sessions: Sequence[Session], pacer: ImportPacer | None) -> None:
         self._pacer = pacer
@@ -30,7 +33,7 @@ class ParallelSteps:
 
     async def add_loads(self, loads: Sequence[Work]) -> None:
         """Start `loads`, and return once the previous ones have finished."""
-        self._loads.append(asyncio.create_task(gather_all(map(self._run_work, loads))))
+        self._loads.append(asyncio.create_task(gather_all(self._run_work(load, self._pacer) for load in loads)))
         if len(self._loads) > 1:
             await asyncio.wait([self._loads[0]])
             self._loads.popleft().result()
@@ -42,7 +45,7 @@ class ParallelSteps:
             for loads in earlier_loads:
                 await asyncio.shield(loads)
             async with self._task_slots:
-                await self._run_work(work)
+                await self._run_work(work, None)
 
         self._tasks.append(asyncio.create_task(run_task()))
 
@@ -68,10 +71,10 @@ class ParallelSteps:
         for task in tasks:
             discard_future(task)
 
-    async def _run_work(self, work: Work) -> None:
+    async def _run_work(self, work: Work, pacer: ImportPacer | None) -> None:
         session = await self._idle_sessions.get()
         try:
-            async with self._pacer.admit_statement() if self._pacer else contextlib.nullcontext():
+            async with pacer.admit_statement() if pacer else contextlib.nullcontext():
                 await work(session)
         finally:
             self._idle_sessions.put_nowait(session)
