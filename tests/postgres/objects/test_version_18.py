@@ -1,8 +1,20 @@
 """Constraints and columns that only PostgreSQL 18 has."""
 
-import pytest
+import contextlib
 
-from tests.postgres.objects.databases import REFERENCE, SOURCE, TARGET, DatabasePair, parse_case
+import pytest
+from psycopg.conninfo import conninfo_to_dict
+
+from tenantshift.postgres.server import PostgresServer
+from tests.postgres.objects.databases import (
+    REFERENCE,
+    SOURCE,
+    TARGET,
+    DatabasePair,
+    open_connection,
+    parse_case,
+)
+from tests.postgres.support import fetch_value
 
 CASE = """
 -- setup
@@ -43,3 +55,16 @@ def test_rows_that_fail_a_constraint_or_a_virtual_column_arrive(servers, strateg
     with pair.write_continuously():
         pair.assert_move_succeeds(strategy)
     pair.assert_equal()
+
+
+async def test_pooled_agent_session_ignores_transaction_timeout(servers):
+    conninfo = servers.get_conninfo(REFERENCE)
+    with open_connection(conninfo) as connection:
+        generation = fetch_value(connection, "SELECT generation FROM tenantshift.server")
+        connection.execute("ALTER ROLE ALL SET transaction_timeout = '1h'")
+        try:
+            server = PostgresServer(conninfo_to_dict(conninfo), 18, generation)
+            with contextlib.closing(server):
+                assert await server.fetch_column("SHOW transaction_timeout") == ["0"]
+        finally:
+            connection.execute("ALTER ROLE ALL RESET transaction_timeout")

@@ -33,7 +33,9 @@ class ParallelSteps:
 
     async def add_loads(self, loads: Sequence[Work]) -> None:
         """Start `loads`, and return once the previous ones have finished."""
-        self._loads.append(asyncio.create_task(gather_all(self._run_work(load, self._pacer) for load in loads)))
+        self._loads.append(
+            asyncio.create_task(gather_all(self._run_work(load, self._pacer) for load in loads))
+        )
         if len(self._loads) > 1:
             await asyncio.wait([self._loads[0]])
             self._loads.popleft().result()
