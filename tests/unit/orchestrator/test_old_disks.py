@@ -132,6 +132,29 @@ async def test_source_is_fenced_once_its_unreachable_target_answers(region, find
     await region.wait_for_server("db-0", state="quarantined")
 
 
+@pytest.mark.parametrize("is_cancelled", [False, True])
+@simulate
+async def test_tenant_that_left_an_emptied_source_is_never_reported_missing(region, is_cancelled):
+    """Rollback seed 4898. With a cancellation, the catalog first learns of the source's abort."""
+    move, _ = await cut_over_unobserved(region, "db-0", "server.before_freeze")
+    replace_disk(region, "db-0", None)
+    region.kill("db-1")
+    region.start("orchestrator")
+    await accept_rollback(region, "db-0")
+    if is_cancelled:
+        await region.call("moves.control_move", move.id, "cancel")
+        await region.wait_for_move(move, "aborted")
+    await wait_for_problems(region, ("missing_copy", "t3"))
+    region.start("db-1")
+    for _ in range(200):
+        problems = (await region.call("region_admin.get_region")).problems
+        assert ("missing_copy", "t0") not in [(p.kind, p.subject) for p in problems]
+        await asyncio.sleep(0.05)
+    await region.wait_for_move(move, "rolled_back" if is_cancelled else "succeeded")
+    await region.wait_for_tenant("t0", server="db-1", epoch=2)
+    await region.check_value()
+
+
 @pytest.mark.parametrize("step", ["before_import_started", "before_import_prepared"])
 @simulate
 async def test_tenant_returns_to_its_source_if_the_target_lost_the_import(region, step):

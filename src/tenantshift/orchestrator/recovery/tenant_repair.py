@@ -45,7 +45,7 @@ async def repair_copy(core: Core, server: str, entry: CopyEntry, placement: Plac
     """
     copy, role = entry.copy, entry.role
     if role is CopyRole.ACTIVE:
-        await _repair_active_copy(core, server, copy, placement)
+        await repair_active_copy(core, server, copy, placement)
         return True
     is_retired_here = role is CopyRole.RETIRED and placement.server == server
     if is_retired_here and not await _has_later_copy(core, copy, placement):
@@ -78,7 +78,7 @@ async def _has_later_copy(core: Core, copy: CopyId, placement: Placement) -> boo
     return placement.epoch > copy.epoch and await confirm_live_copy(core, copy.tenant, placement)
 
 
-async def _repair_active_copy(core: Core, server: str, copy: CopyId, placement: Placement) -> None:
+async def repair_active_copy(core: Core, server: str, copy: CopyId, placement: Placement) -> None:
     """Of two active copies, the one with the lower epoch is fenced."""
     is_successor = placement.server is not None and copy.epoch > placement.epoch
     if not is_successor and copy.epoch != placement.revival_epoch:
@@ -108,7 +108,7 @@ async def _revive_retired_copy(
         discard = build_deletion(move.target_copy, CopyRole.PREPARED, header)
         role = (await core.commands.send(discard)).role
         if role is CopyRole.ACTIVE and move.epoch > placement.epoch:
-            await _repair_active_copy(core, target.name, move.target_copy, placement)
+            await repair_active_copy(core, target.name, move.target_copy, placement)
             return True
         if role in ACTIVATED_ROLES:
             raise UnavailableError(f"copy {move.target_copy} on server {target.name} is {role}")

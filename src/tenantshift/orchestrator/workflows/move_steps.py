@@ -14,6 +14,8 @@ from tenantshift.orchestrator.command_sender import (
 )
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.moves import advance_move
+from tenantshift.orchestrator.recovery.live_copy import fetch_placement
+from tenantshift.orchestrator.recovery.tenant_repair import repair_active_copy
 from tenantshift.protocol.commands import (
     AbortExport,
     ActivateImport,
@@ -70,7 +72,7 @@ class MoveSteps:
             export = RunExport(spec, LONG_POLL_SECONDS, **header)
             with attribute_errors(FailureCause.SOURCE):
                 status = await self._send(export)
-        except TRANSIENT_ERRORS:
+        except TenantshiftError:  # A source with an old disk may refuse a move that it has made.
             if target_status.role is not CopyRole.ACTIVE:
                 raise
             status = _HANDED_OFF_WITHOUT_TOKEN
@@ -139,11 +141,20 @@ class MoveSteps:
             change.release_target(status.report)
 
         if self._move.phase is MovePhase.ABORTED and status.role not in (CopyRole.DELETING, None):
+            if status.role is CopyRole.ACTIVE:
+                await self._repair_activated_import()
             await self._advance("discard", record_lost_abort)
         elif status.role is CopyRole.ACTIVE:
             await self._record_export_status(_HANDED_OFF_WITHOUT_TOKEN)
         elif status.role in (CopyRole.DELETING, None):
             await self._advance("discard", record_discard)
+
+    async def _repair_activated_import(self) -> None:
+        """Publish or fence the target's copy while the move is open, so it is never unreported."""
+        move = self._move
+        placement = await fetch_placement(self._core, move.tenant)
+        if (placement.server, placement.epoch) != (move.target, move.epoch):
+            await repair_active_copy(self._core, move.target, move.target_copy, placement)
 
     async def _record_export_status(self, status: ExportStatus) -> None:
         def record_handoff(change: MoveTransitions) -> None:
