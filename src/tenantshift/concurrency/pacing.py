@@ -4,25 +4,28 @@ All bulk work pauses briefly at the same Unix times, on every machine. Requests 
 the latency without that work, so delays that have another cause do not slow it down.
 """
 
+import bisect
 import math
+import statistics
 from collections import deque
 
 PAUSE_PERIOD_SECONDS = 4.0
 PAUSE_SECONDS = 0.2
-MIN_LEVEL = 0.01
-INITIAL_LEVEL = 0.5
+MIN_LEVEL = 0.02
+INITIAL_LEVEL = 0.0625
 
 _SETTLING_SECONDS = 0.07  # for the work in flight, and for the difference between clocks
 _MAX_LEAD_SECONDS = 0.8
-_HISTORY_SAMPLE_COUNT = 100
-_MIN_SAMPLE_COUNT = 20
-_REACTION_SECONDS = 0.05  # until a lower level has an effect
+_RETAINED_PAUSE_COUNT = 8
+_INITIAL_SAMPLE_COUNT = 20
+_REACTION_SECONDS = 0.2  # until a lower level has reached every worker, and queues have emptied
 
-# Growth and decrease balance when 2.5% of the requests are slow at level 1, and 6% at `MIN_LEVEL`.
+# Growth and decrease balance when 2.5% of the requests are slow at level 1, and 5% at `MIN_LEVEL`.
 # A low level grows faster, so that the levels of servers that share a disk converge.
 _DECREASE_FACTOR = 0.75
 _INCREASE_FACTOR = 0.007
 _INCREASE_EXPONENT = 0.8
+_SLOW_START_WEIGHT = 4  # on the growth until the first decrease
 
 
 def get_remaining_pause_seconds(unix_time: float, batch_seconds: float = 0.0) -> float:
@@ -35,19 +38,19 @@ def get_remaining_pause_seconds(unix_time: float, batch_seconds: float = 0.0) ->
 class PacingController:
     """Keeps `level`, the allowed fraction of the full amount of bulk work. It does no I/O.
 
-    A request is slow if it exceeds the base latency, the 90th percentile during recent pauses, by
-    `allowed_delay_seconds`, and also exceeds what other causes explain: every request of the last
-    pause, and all but one of the recent pauses. Times are Unix times.
+    The base latency is the 90th percentile of a typical recent pause. A request is slow if it
+    exceeds the base by `allowed_delay_seconds`, which is the base or `min_delay_seconds`, and also
+    exceeds what other causes explain: every request of the last pause, and of all but one of the
+    recent pauses. Times are Unix times.
     """
 
     def __init__(self, min_delay_seconds: float) -> None:
         self.level = INITIAL_LEVEL
         self.allowed_delay_seconds = self._min_delay_seconds = min_delay_seconds
         self._limit_seconds = math.inf
-        self._history: deque[float] = deque(maxlen=_HISTORY_SAMPLE_COUNT)
+        self._pauses: deque[list[float]] = deque(maxlen=_RETAINED_PAUSE_COUNT)  # sorted latencies
         self._initial_samples: list[float] = []
-        self._pause_index = 0
-        self._pause_max_seconds = 0.0
+        self._pause_index: float | None = None
         self._level_at_pause = self._level_at_previous_pause = self.level
         self._decreased_at = -math.inf
 
@@ -57,14 +60,14 @@ class PacingController:
         """Take a sample of a stationary tenant's request, also while there is no bulk work."""
         pause_index, offset_seconds = divmod(started_at, PAUSE_PERIOD_SECONDS)
         if _SETTLING_SECONDS <= offset_seconds < PAUSE_SECONDS:
-            self._add_pause_sample(int(pause_index), latency_seconds)
-        elif len(self._history) < _MIN_SAMPLE_COUNT:
+            self._add_pause_sample(pause_index, latency_seconds)
+        elif not self._pauses:
             self._add_initial_sample(latency_seconds)
         if has_bulk_work:
             self.observe_probe(started_at, latency_seconds)
 
-    def observe_probe(self, started_at: float, latency_seconds: float) -> None:
-        """Adapt the level only. A probe during bulk work can stand in for missing requests."""
+    def observe_probe(self, started_at: float, latency_seconds: float, weight: float = 1) -> None:
+        """Adapt the level only. A fast probe stands in for `weight` missing requests."""
         finished_at = started_at + latency_seconds
         has_reacted = started_at - _REACTION_SECONDS < self._decreased_at <= finished_at
         if has_reacted or get_remaining_pause_seconds(started_at):
@@ -73,32 +76,36 @@ class PacingController:
             self.level = max(MIN_LEVEL, self.level * _DECREASE_FACTOR)
             self._decreased_at = finished_at
         else:
-            self.level = min(1.0, self.level + _INCREASE_FACTOR * self.level**_INCREASE_EXPONENT)
+            if self._decreased_at == -math.inf:
+                weight *= _SLOW_START_WEIGHT
+            increase = weight * _INCREASE_FACTOR * self.level**_INCREASE_EXPONENT
+            self.level = min(1.0, self.level + increase)
 
     def _add_initial_sample(self, latency_seconds: float) -> None:
-        """Until the pauses have enough samples, the first requests give the base."""
-        if len(self._initial_samples) < _MIN_SAMPLE_COUNT:
-            self._initial_samples.append(latency_seconds)
-            if len(self._initial_samples) == _MIN_SAMPLE_COUNT:
-                self._update_limit()
+        """Until the first pause, the first requests give the base."""
+        if len(self._initial_samples) < _INITIAL_SAMPLE_COUNT:
+            bisect.insort(self._initial_samples, latency_seconds)
+            if len(self._initial_samples) == _INITIAL_SAMPLE_COUNT:
+                self._set_limit(_get_p90(self._initial_samples), noise_seconds=0)
 
-    def _add_pause_sample(self, pause_index: int, latency_seconds: float) -> None:
+    def _add_pause_sample(self, pause_index: float, latency_seconds: float) -> None:
+        pauses = self._pauses
         if pause_index != self._pause_index:
-            self._pause_index, self._pause_max_seconds = pause_index, 0.0
+            self._pause_index = pause_index
             self._level_at_previous_pause, self._level_at_pause = self._level_at_pause, self.level
+            pauses.append([])
         if latency_seconds > self._limit_seconds:
             # A request is slow without bulk work too, so the last decreases were needless.
             self.level = self._level_at_pause = max(self.level, self._level_at_previous_pause)
-        self._pause_max_seconds = max(self._pause_max_seconds, latency_seconds)
-        self._history.append(latency_seconds)
-        self._update_limit()
+        bisect.insort(pauses[-1], latency_seconds)
+        maxima = sorted(latencies[-1] for latencies in pauses)
+        base_seconds = statistics.median(map(_get_p90, pauses))
+        self._set_limit(base_seconds, noise_seconds=max([pauses[-1][-1], *maxima[:-1]]))
 
-    def _update_limit(self) -> None:
-        has_history = len(self._history) >= _MIN_SAMPLE_COUNT
-        ordered = sorted(self._history if has_history else self._initial_samples, reverse=True)
-        if len(ordered) >= _MIN_SAMPLE_COUNT:
-            base_seconds = ordered[len(ordered) // 10]
-            self.allowed_delay_seconds = max(base_seconds, self._min_delay_seconds)
-            self._limit_seconds = max(
-                base_seconds + self.allowed_delay_seconds, ordered[1], self._pause_max_seconds
-            )
+    def _set_limit(self, base_seconds: float, noise_seconds: float) -> None:
+        self.allowed_delay_seconds = max(base_seconds, self._min_delay_seconds)
+        self._limit_seconds = max(base_seconds + self.allowed_delay_seconds, noise_seconds)
+
+
+def _get_p90(sorted_latencies: list[float]) -> float:
+    return sorted_latencies[-1 - len(sorted_latencies) // 10]

@@ -90,7 +90,7 @@ class StorageEngine:
         self._applier = RecordApplier(store, self._files, on_unseal)
         self.scrubber = Scrubber(store, disk, self._files, cache, log, traffic, random)
         self._peer_service = PeerService(member.name, disk, store, self._files, cache)
-        members = InSyncMembers(log, network, self._peer_service, traffic)
+        members = InSyncMembers(log, network, self._peer_service)
         self._parts = MemberParts(
             server=server,
             rpc_address=member.rpc_address,

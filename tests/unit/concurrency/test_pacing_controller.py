@@ -104,8 +104,17 @@ def test_neighbour_that_delays_only_some_requests_does_not_collapse_the_level(sl
 def test_limit_falls_again_when_the_neighbour_has_gone():
     machine = SimulatedMachine()
     machine.run_requests(lambda level: 0.05, 60)
+    machine.run_requests(lambda level: 0.002 + level * 0.01, 35)
     machine.run_requests(lambda level: 0.002 + level * 0.01, 20)
-    machine.run_requests(lambda level: 0.002 + level * 0.01, 20)
+    assert machine.get_percentile(96) <= 0.004
+
+
+def test_stall_during_one_pause_raises_the_limit_only_until_the_next():
+    machine = SimulatedMachine()
+    machine.run_requests(lambda level: 0.002 + level * 0.01, 60)
+    machine.run_requests(lambda level: 0.5, PAUSE_SECONDS)
+    machine.run_requests(lambda level: 0.002 + level * 0.01, PAUSE_PERIOD_SECONDS + 2)
+    machine.run_requests(lambda level: 0.002 + level * 0.01, 10)
     assert machine.get_percentile(96) <= 0.004
 
 
@@ -131,7 +140,7 @@ def test_levels_of_servers_that_share_a_disk_converge():
     machine = SimulatedMachine(server_count=2)
     machine.run_requests(lambda level: 0, 20, busy_indexes=())
     small, large = machine.controllers
-    small.level, large.level = 0.02, 0.16
+    small.level, large.level = 0.03, 0.24
     machine.run_requests(lambda level: level * 0.01, 20, busy_indexes=(0, 1))
     assert small.level == pytest.approx(large.level, rel=0.1)
 

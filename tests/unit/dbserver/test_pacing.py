@@ -10,8 +10,9 @@ from tenantshift.concurrency.pacing import (
     PAUSE_PERIOD_SECONDS,
     PAUSE_SECONDS,
 )
-from tenantshift.dbserver.jobs.messages import DeleteJob, FlushJob, SeedJob
+from tenantshift.dbserver.jobs.messages import DeleteJob, FlushJob, ReadTables, SeedJob, TableRange
 from tenantshift.dbserver.jobs.pacer import MAX_SHARE, Pace, Pacer
+from tenantshift.dbserver.jobs.read_limiter import WINDOW_BYTES_PER_SHARE, ReadLimiter
 from tenantshift.dbserver.jobs.traffic import PacingLevel, TrafficMonitor
 from tenantshift.dbserver.workers.pacing import MAX_WINDOW, compute_job_pace, compute_read_pace
 from tenantshift.protocol.data import RowOperation, RowRequest, RowResult
@@ -31,12 +32,14 @@ def loop(monkeypatch):
     return loop
 
 
-async def serve_requests(traffic, seconds, operation=RowOperation.GET, result=STATIONARY_RESULT):
-    """Bulk work runs, and makes requests ten times slower except during its pauses."""
+async def serve_requests(
+    traffic, seconds, operation=RowOperation.GET, result=STATIONARY_RESULT, busy_member=None
+):
+    """Bulk work runs on `busy_member` or the primary, and slows requests outside its pauses."""
     end = time.time() + seconds
     while time.time() < end:
         traffic.observe_request()
-        traffic.observe_bulk_work()
+        (busy_member or traffic).observe_bulk_work()
         is_paused = time.time() % PAUSE_PERIOD_SECONDS < PAUSE_SECONDS
         reply = asyncio.sleep(0.005 if is_paused else 0.05, result)
         if operation is RowOperation.PUT:
@@ -52,23 +55,24 @@ async def serve_requests(traffic, seconds, operation=RowOperation.GET, result=ST
 def test_level_follows_the_requests_of_stationary_tenants(loop, operation, result, expected_level):
     async def measure_level():
         traffic = TrafficMonitor()
-        await serve_requests(traffic, 10, operation, result)
+        await serve_requests(traffic, 20, operation, result)
         return traffic.get_pacing().level
 
     assert loop.run_until_complete(measure_level()) == expected_level
 
 
-def test_standby_follows_the_primary_level_until_the_bulk_work_ends(loop):
+def test_standby_follows_the_primary_level_while_its_jobs_outlast_the_primarys(loop):
     async def measure_levels():
         primary, standby = TrafficMonitor(), TrafficMonitor()
         network = Mock(call=lambda _, request, __: loop.create_task(standby.receive_level(request)))
         publisher = asyncio.create_task(primary.publish_levels(network, lambda: [Mock()]))
-        await serve_requests(primary, 10)
+        primary.observe_bulk_work()
+        await serve_requests(primary, 20, busy_member=standby)
         levels = [standby.get_pacing().level]
-        assert standby.has_traffic() and not standby.needs_probe(0.01)
-        await asyncio.sleep(5)
+        assert standby.has_traffic() and not standby.needs_probe()
+        await asyncio.sleep(6)
         publisher.cancel()
-        assert standby.needs_probe(0.01)
+        assert standby.needs_probe()
         return [*levels, standby.get_pacing().level]
 
     assert loop.run_until_complete(measure_levels()) == [
@@ -100,7 +104,7 @@ def test_flush_never_sleeps_and_deletions_have_a_smaller_window():
 def test_reads_slow_down_at_low_levels():
     assert compute_read_pace(None) == Pace()
     assert compute_read_pace(PacingLevel(1, 0.001)) == Pace(1, has_pauses=True)
-    assert compute_read_pace(PacingLevel(0.025, 0.001)).share == pytest.approx(0.1)
+    assert compute_read_pace(PacingLevel(0.05, 0.001)).share == pytest.approx(0.1)
 
 
 @pytest.mark.parametrize(("has_pauses", "expected_seconds"), [(False, 0), (True, PAUSE_SECONDS)])
@@ -138,3 +142,22 @@ def test_larger_share_wakes_a_sleeping_job():
         return loop.time() - started_at
 
     assert loop.run_until_complete(measure_sleep()) == pytest.approx(0.1, 0.05)
+
+
+def test_no_reply_is_in_flight_during_a_pause(loop):
+    send_times, limiter, pace = [], ReadLimiter(), Pace(1, has_pauses=True)
+    request = ReadTables(CopyId("acme", 1), [TableRange("table", 0, WINDOW_BYTES_PER_SHARE)])
+
+    async def call_sender(*_):
+        send_times.append(time.time())
+        await asyncio.sleep(0.3)
+
+    async def read_all():
+        network = Mock(call=call_sender)
+        await asyncio.gather(
+            *(limiter.read_tables(network, "", request, pace, 1) for _ in range(50))
+        )
+
+    loop.run_until_complete(read_all())
+    offsets = [(sent_at + 0.01) % PAUSE_PERIOD_SECONDS for sent_at in send_times]
+    assert min(offsets) >= PAUSE_SECONDS and max(offsets) + 0.3 <= PAUSE_PERIOD_SECONDS + 0.02

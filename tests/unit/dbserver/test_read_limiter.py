@@ -4,7 +4,8 @@ from unittest.mock import Mock
 import pytest
 
 from tenantshift.dbserver.jobs.messages import ReadTables, TableRange
-from tenantshift.dbserver.jobs.read_limiter import ReadLimiter
+from tenantshift.dbserver.jobs.pacer import Pace
+from tenantshift.dbserver.jobs.read_limiter import WINDOW_BYTES_PER_SHARE, ReadLimiter
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, OutcomeUnknownError
 from tenantshift.protocol.types import CopyId
 from tests.simulation.loop import VirtualLoop
@@ -24,16 +25,12 @@ def measure_reads(addresses, read_bytes=WINDOW_BYTES // 2):
     """Return the whole seconds until each of the concurrent reads ended, and if it succeeded."""
     loop, limiter = VirtualLoop(), ReadLimiter()
     request = ReadTables(CopyId("acme", 1), [TableRange("table", 0, read_bytes)])
-    started_at = loop.time()
+    pace, started_at = Pace(WINDOW_BYTES / WINDOW_BYTES_PER_SHARE), loop.time()
 
     async def measure_read(address):
         try:
             await limiter.read_tables(
-                Mock(call=call_sender),
-                address,
-                request,
-                window_bytes=WINDOW_BYTES,
-                timeout_seconds=TIMEOUT_SECONDS,
+                Mock(call=call_sender), address, request, pace, TIMEOUT_SECONDS
             )
         except TRANSIENT_ERRORS:
             return round(loop.time() - started_at), False

@@ -136,7 +136,7 @@ async def test_reads_are_paced_and_count_as_bulk_work(pool, network, monkeypatch
             )
             or not pool.traffic.has_bulk_work()
         ):
-            await pool.traffic.receive_level(SetPacingLevel(PacingLevel(0.125, 0.001)))
+            await pool.traffic.receive_level(SetPacingLevel(PacingLevel(0.25, 0.001)))
             await network.call(address, ReadTables(FIRST_COPY, []), TIMEOUT_SECONDS)
 
 

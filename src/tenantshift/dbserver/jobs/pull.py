@@ -209,13 +209,12 @@ class _Pull:
                 discard_future(reply)
 
     async def _read_batch(self, read_address: str, batch: _Batch) -> list[bytes]:
-        context = self._context
-        return await context.read_limiter.read_tables(
-            context.network,
-            read_address,
+        context, request = (
+            self._context,
             ReadTables(self._job.sender_copy, [item[1] for item in batch]),
-            window_bytes=_READ_BATCH_BYTES * context.pacer.pace.share,
-            timeout_seconds=self._timeout_seconds,
+        )
+        return await context.read_limiter.read_tables(
+            context.network, read_address, request, context.pacer.pace, self._timeout_seconds
         )
 
     async def _store_batch(self, batch: _Batch, reply: asyncio.Future[list[bytes]]) -> None:

@@ -10,7 +10,6 @@ from typing import Any
 from msgspec import Struct
 
 from tenantshift.concurrency.pacing import PacingController
-from tenantshift.concurrency.tasks import discard_future
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.dbserver.settings import DEFAULT_PACING_DELAY_MS
 from tenantshift.protocol.data import RowOperation, RowRequest, RowResult
@@ -22,10 +21,11 @@ UPDATE_INTERVAL_SECONDS = 0.05
 """How often a changed level is passed on."""
 LEVEL_TOLERANCE = 0.1
 _TRAFFIC_TIMEOUT_SECONDS = 60.0
-_BULK_WORK_TIMEOUT_SECONDS = 1.5  # above the interval at which the primary polls its standbys' jobs
-_REFRESH_INTERVAL_SECONDS = 1.0
+_BULK_WORK_TIMEOUT_SECONDS = 1.0
+_REFRESH_INTERVAL_SECONDS = 0.5
 _RECEIVED_LEVEL_TIMEOUT_SECONDS = 3.0
-_SAMPLE_INTERVAL_SECONDS = 0.004  # Bounds the cost at high request rates.
+_SAMPLE_INTERVAL_SECONDS = 0.002  # Bounds the cost at high request rates.
+_PROBE_GAP_SECONDS = 0.15
 
 
 class PacingLevel(Struct, frozen=True):
@@ -35,8 +35,8 @@ class PacingLevel(Struct, frozen=True):
     allowed_delay_seconds: float
 
 
-class SetPacingLevel(Request[None], frozen=True):
-    """Primary to standby. Only the primary sees the requests, which wait for every member."""
+class SetPacingLevel(Request[bool], frozen=True):
+    """Primary to standby, which sees no requests. The reply is whether it has bulk work."""
 
     pacing: PacingLevel
 
@@ -46,6 +46,7 @@ class TrafficMonitor:
         self.controller = PacingController(min_delay_seconds)
         self._get_time = asyncio.get_running_loop().time
         self._requested_at = self._sampled_at = self._worked_at = self._received_at = -math.inf
+        self._timed_at = -math.inf
         self._received: PacingLevel | None = None
         self._work_observed = Wakeup()
 
@@ -56,7 +57,7 @@ class TrafficMonitor:
         return self._get_time() - self._requested_at < _TRAFFIC_TIMEOUT_SECONDS
 
     def observe_bulk_work(self) -> None:
-        """Call this at least once a second while a member of this server does bulk work."""
+        """Call this at least twice a second while this member does bulk work."""
         self._worked_at = self._get_time()
         self._work_observed.notify()
 
@@ -72,9 +73,9 @@ class TrafficMonitor:
         """
         if request.operation is not RowOperation.GET and not isinstance(reply, asyncio.Future):
             return reply
-        if self._get_time() - self._sampled_at < _SAMPLE_INTERVAL_SECONDS:
+        if self._get_time() - self._timed_at < _SAMPLE_INTERVAL_SECONDS:
             return reply
-        self._sampled_at, future = self._get_time(), asyncio.ensure_future(reply)
+        self._timed_at, future = self._get_time(), asyncio.ensure_future(reply)
         future.add_done_callback(functools.partial(self._add_sample, time.time()))
         return future
 
@@ -83,13 +84,14 @@ class TrafficMonitor:
         if reply.cancelled() or reply.exception():
             return
         if isinstance(result := reply.result(), RowResult) and not result.move_target:
+            self._sampled_at = self._get_time()
             self.controller.observe_request(
                 started_at, time.time() - started_at, has_bulk_work=self.has_bulk_work()
             )
 
-    def needs_probe(self, interval_seconds: float) -> bool:
-        """Return whether neither a request in `interval_seconds` nor a primary sets the level."""
-        return self._get_time() - self._sampled_at > interval_seconds and not self._get_received()
+    def needs_probe(self) -> bool:
+        """Return whether neither recent requests nor a primary set the level."""
+        return self._get_time() - self._sampled_at > _PROBE_GAP_SECONDS and not self._get_received()
 
     def get_pacing(self) -> PacingLevel:
         controller = self.controller
@@ -101,9 +103,10 @@ class TrafficMonitor:
         is_current = self._get_time() - self._received_at < _RECEIVED_LEVEL_TIMEOUT_SECONDS
         return self._received if is_current else None
 
-    async def receive_level(self, request: SetPacingLevel) -> None:
+    async def receive_level(self, request: SetPacingLevel) -> bool:
         self._received, self._received_at = request.pacing, self._get_time()
         self.observe_request()
+        return self.has_bulk_work()
 
     async def publish_levels(
         self, network: Network, list_standbys: Callable[[], Sequence[Peer]]
@@ -121,5 +124,10 @@ class TrafficMonitor:
                 for peer in list_standbys():
                     request = SetPacingLevel(pacing)
                     reply = network.call(peer.rpc_address, request, _REFRESH_INTERVAL_SECONDS)
-                    reply.add_done_callback(discard_future)
+                    reply.add_done_callback(self._observe_standby)
             await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
+
+    def _observe_standby(self, reply: asyncio.Future[bool]) -> None:
+        """A standby's jobs can outlast the primary's."""
+        if not reply.cancelled() and not reply.exception() and reply.result():
+            self.observe_bulk_work()

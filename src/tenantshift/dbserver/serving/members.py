@@ -7,7 +7,6 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from tenantshift.dbserver.jobs.messages import ListStandbys, PullJob, SeedJob
-from tenantshift.dbserver.jobs.traffic import TrafficMonitor
 from tenantshift.dbserver.store.log_records import FilesInstalled, encode_log_record
 from tenantshift.dbserver.store.peer_service import (
     POLL_SECONDS,
@@ -31,13 +30,10 @@ ReplyT = TypeVar("ReplyT")
 
 
 class InSyncMembers:
-    def __init__(
-        self, log: ReplicatedLog, network: Network, local: PeerService, traffic: TrafficMonitor
-    ) -> None:
+    def __init__(self, log: ReplicatedLog, network: Network, local: PeerService) -> None:
         self._log = log
         self._network = network
         self._local = local
-        self._traffic = traffic
 
     async def store_files(self, job: PullJob | SeedJob) -> int:
         """Run `job` on every member for a while, and return the bytes that the slowest has.
@@ -49,14 +45,12 @@ class InSyncMembers:
         if len(summaries) == len(replies):
             oldest = min(summaries, key=lambda summary: summary.lsn)
             await self._log.append_record(encode_log_record(FilesInstalled(job.copy, oldest)))
-        else:
-            self._traffic.observe_bulk_work()  # A standby's job can outlast the primary's.
         return min(reply.copied_bytes for reply in replies)
 
     async def wait_for_deletion(self, copy: CopyId) -> None:
-        request = WaitForDeletion(copy)
-        while not all(await self._call_members(request, self._local.wait_for_deletion)):
-            self._traffic.observe_bulk_work()
+        replies = [False]
+        while not all(replies):
+            replies = await self._call_members(WaitForDeletion(copy), self._local.wait_for_deletion)
 
     async def stop_import(self, copy: CopyId) -> int:
         """Return the highest LSN in any member's files of `copy`."""

@@ -7,7 +7,7 @@ from tenantshift.dbserver.jobs.messages import DeleteJob, FlushJob, Job
 from tenantshift.dbserver.jobs.pacer import MAX_SHARE, Pace
 from tenantshift.dbserver.jobs.traffic import PacingLevel
 
-MAX_WINDOW = 32.0
+MAX_WINDOW = 16.0
 """The total of the jobs' shares at level 1."""
 _MAX_DELETION_WINDOW = 4.0  # Above it the kernel throttles discards, which then do not merge.
 _MIN_SHARE = 0.01  # A waiting transfer still advances, so that its move does not time out.

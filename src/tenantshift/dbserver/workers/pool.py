@@ -45,7 +45,8 @@ _READ_IDLE_SECONDS = 10.0  # without a read, after which a worker's reads are no
 _POLL_INTERVAL_SECONDS = 0.5
 _RESPONSE_TIMEOUT_SECONDS = 30.0
 _JOB_TIMEOUT_SECONDS = 86_400.0  # Polling detects a worker that hangs.
-_PROBE_INTERVAL_FACTOR = 6  # times the allowed delay, so that probes cost little on a slow machine
+_PROBE_INTERVAL_SECONDS = 0.02
+_PROBE_WEIGHT = 2
 
 
 @dataclass
@@ -82,8 +83,6 @@ class ProcessPool:
         self._assign_paces()
         if self._pacing_task is None or self._pacing_task.done():
             self._pacing_task = asyncio.create_task(self._pace_jobs())
-        if self._probe is None or self._probe.done():
-            self._probe = asyncio.create_task(self._probe_disk())
         try:
             with self._occupy_worker(load) as worker:
                 return await self._supervise_job(worker, self._jobs[job.copy])
@@ -129,7 +128,7 @@ class ProcessPool:
 
     async def _pace_jobs(self) -> None:
         while self._jobs:
-            self.traffic.observe_bulk_work()
+            self._observe_bulk_work()
             self._assign_paces()
             await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
 
@@ -149,7 +148,7 @@ class ProcessPool:
                     )
                     read_at = max(read_at, sent_at - idle_seconds)
                     if sent_at - read_at < _POLL_INTERVAL_SECONDS:
-                        self.traffic.observe_bulk_work()
+                        self._observe_bulk_work()
                 await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
             await self._network.call(address, SetReadPace(Pace()), _RESPONSE_TIMEOUT_SECONDS)
 
@@ -194,17 +193,22 @@ class ProcessPool:
         fields = msgspec.to_builtins(settings) | overrides | {"max_log_bytes": None}
         return WorkerProcess(msgspec.convert(fields, WorkerSettings), self._lock_descriptor)
 
+    def _observe_bulk_work(self) -> None:
+        self.traffic.observe_bulk_work()
+        if self._probe is None or self._probe.done():
+            self._probe = asyncio.create_task(self._probe_disk())
+
     async def _probe_disk(self) -> None:
         """Imitate commits while there are no requests to time: others may share the disk."""
         directory, traffic = self._settings.data_directory, self.traffic
         with contextlib.suppress(OSError), tempfile.TemporaryFile(dir=directory) as file:
-            while self._jobs:
-                interval_seconds = _PROBE_INTERVAL_FACTOR * traffic.controller.allowed_delay_seconds
-                await asyncio.sleep(interval_seconds)
-                if self._get_pacing() and traffic.needs_probe(interval_seconds):
+            while traffic.has_bulk_work():
+                await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
+                if self._get_pacing() and traffic.needs_probe():
                     started_at = time.time()
                     await self._disk.write_durably(file.fileno(), 0, b"\0")
-                    traffic.controller.observe_probe(started_at, time.time() - started_at)
+                    latency_seconds = time.time() - started_at
+                    traffic.controller.observe_probe(started_at, latency_seconds, _PROBE_WEIGHT)
 
 
 def _are_paces_close(first: Pace, second: Pace) -> bool:
