@@ -96,17 +96,16 @@ class OverloadBenchmark:
         )
         generation = cluster.get_servers()[SERVER]["generation"]
         result: dict[str, object] = {"phase": name, "offered_per_second": round(rate)}
-        with (
-            run_write_load(cluster.get_endpoints(), QUIET_LOAD) as quiet_writes,
-            run_write_load(cluster.get_endpoints(), load) as writes,
-        ):
-            time.sleep(WARMUP_SECONDS)
-            start = time.monotonic()
-            if name.startswith("drain"):
-                result |= self._drain_server()
-            else:
-                time.sleep(arguments.seconds)
-            end = time.monotonic()
+        with run_write_load(cluster.get_endpoints(), QUIET_LOAD) as quiet_writes:
+            time.sleep(arguments.idle_seconds)
+            with run_write_load(cluster.get_endpoints(), load) as writes:
+                time.sleep(WARMUP_SECONDS)
+                start = time.monotonic()
+                if name.startswith("drain"):
+                    result |= self._drain_server()
+                else:
+                    time.sleep(arguments.seconds)
+                end = time.monotonic()
         self.writes += writes + quiet_writes
         summary = summarize_writes(writes, start, end)
         result |= summary | {
@@ -144,6 +143,9 @@ def main() -> None:
     parser.add_argument("--multiples", type=float, nargs="+", default=[1.5, 5])
     parser.add_argument("--drain-multiple", type=float, default=3, help="0 skips the drain")
     parser.add_argument("--seconds", type=float, default=12, help="of each phase")
+    parser.add_argument(
+        "--idle-seconds", type=float, default=0, help="before each phase; 12 tests a sudden onset"
+    )
     arguments = parser.parse_args()
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))

@@ -6,6 +6,12 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tenantshift.verification.polling import wait_until
+from tenantshift.verification.write_load import (
+    WriteLoad,
+    check_final_values,
+    check_load_responses,
+    run_write_load,
+)
 from tests.postgres.support import (
     assert_nothing_leaked,
     connect_to_server,
@@ -96,3 +102,20 @@ def test_templates_leave_the_file_budget_to_imports(create_cluster):
     wait_until(is_drained, "db-0 is drained")
     output = drain.communicate()
     assert drain.returncode == 0, output
+
+
+def test_overload_is_refused_and_a_quiet_tenant_is_served(cluster):
+    quiet_tenant, *tenants = cluster.create_tenants("db-1", count=3, file_count=0)
+    api, endpoints = cluster.get_data_api(), cluster.get_endpoints()
+    assert api.put_row(quiet_tenant, "quiet", "key", b"value").status == 204
+    load = WriteLoad(tenants=tenants, value_bytes=256 << 10, connection_count=800)
+
+    def is_shedding():
+        return b'code="overloaded"' in api.send_request("GET", "/metrics").body
+
+    with run_write_load(endpoints, load) as writes:
+        wait_until(is_shedding, "the app server refuses writes")
+        responses = [api.put_row(quiet_tenant, "quiet", "key", b"value") for _ in range(10)]
+    assert [response.status for response in responses] == [204] * 10
+    assert list(check_load_responses(writes)) == []
+    assert check_final_values(endpoints, writes) == []

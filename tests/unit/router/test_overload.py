@@ -1,8 +1,6 @@
 """Admission in front of a modelled server, in virtual time."""
 
 import asyncio
-import gc
-import weakref
 from random import Random
 
 import pytest
@@ -10,7 +8,7 @@ import pytest
 from tenantshift.concurrency.row_admission import MAX_QUEUED_BYTES, REQUEST_COST_BYTES, RowAdmission
 from tenantshift.dbserver.serving.admission import PrimaryAdmission
 from tenantshift.protocol.data import RowOperation, RowRequest, RowResult
-from tenantshift.protocol.errors import OverloadedError, PreconditionFailedError, clear_tracebacks
+from tenantshift.protocol.errors import OverloadedError
 from tenantshift.router.rows import MAX_WINDOW_BYTES
 from tests.unit.router.harness import get_time, run_in_virtual_time
 from tests.unit.router.test_router import create_warm_region
@@ -158,22 +156,3 @@ async def test_large_reads_count_toward_the_window():
     request = RowRequest(RowOperation.GET, "acme", "table", b"key")
     admission.release(admission.try_acquire(request), RowResult("db-0", 1, 1, 1, bytes(1 << 20)))
     assert 0 < sum(admission.try_acquire(request) is not None for _ in range(100)) <= 4
-
-
-async def test_cleared_error_frees_its_frames_without_a_collection():
-    async def await_refusal(value):
-        future = asyncio.get_running_loop().create_future()
-        future.set_exception(PreconditionFailedError())
-        await future
-
-    value = set()
-    reference = weakref.ref(value)
-    gc.disable()
-    try:
-        await await_refusal(value)
-    except PreconditionFailedError as error:
-        clear_tracebacks(error)
-        del value
-        assert reference() is None
-    finally:
-        gc.enable()

@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+import gc
+import tracemalloc
 
 import pytest
 
+from tenantshift.protocol.errors import PreconditionFailedError
 from tenantshift.runtime import http_server
 from tenantshift.runtime.body_budget import BodyBudget
 from tenantshift.runtime.data_api import DataApi
@@ -23,9 +26,9 @@ def budget(monkeypatch):
 
 
 @contextlib.asynccontextmanager
-async def start_server(server_tls=None, client_tls=None):
+async def start_server(server_tls=None, client_tls=None, execute=None):
     backend, writers = Connection(), []
-    api = DataApi(lambda: CREDENTIALS, backend.execute, requires_epoch=True)
+    api = DataApi(lambda: CREDENTIALS, execute or backend.execute, requires_epoch=True)
 
     async def open_connection():
         connection = Connection()
@@ -113,3 +116,26 @@ async def test_tls_connection_carries_bodies_refusals_and_a_shutdown(tmp_path, m
         assert (await (await open_connection()).read_response()).error == (503, "unavailable")
         connection.writer.close()
         await connection.writer.wait_closed()
+
+
+async def test_body_of_a_failed_request_is_freed_without_a_collection():
+    """The frame that awaits a failed future is in a reference cycle with its traceback."""
+
+    async def execute_request(request):
+        future = asyncio.get_running_loop().create_future()
+        future.set_exception(PreconditionFailedError())
+        await future
+
+    async with start_server(execute=execute_request) as open_connection:
+        connection = await open_connection()
+        gc.collect()
+        gc.disable()
+        tracemalloc.start()
+        try:
+            for _ in range(100):
+                assert (await connection.send_request(body=BODY)).status == 412
+            retained_bytes, _ = tracemalloc.get_traced_memory()
+        finally:
+            tracemalloc.stop()
+            gc.enable()
+    assert retained_bytes < 10 * len(BODY)
