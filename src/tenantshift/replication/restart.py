@@ -84,7 +84,8 @@ class Restart:
             standby.raise_generation(
                 rules.get_restart_generation(configuration.generation, self._disk_generation)
             )
-            return
+            if not self.needs_bounds():  # A newer configuration of a lost boot may remain.
+                return
         replies = await probe_members(group, group.get_peer_names(), is_restarting=True)
         absent_names = [name for name in group.get_peer_names() if name not in replies]
         can_force = self._can_skip_absent_members(replies)

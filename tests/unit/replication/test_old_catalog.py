@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.membership import ForceStart, ReadAssignment
+from tenantshift.protocol.types import EMPTY_LOG_POSITION
 from tenantshift.replication import rules
 from tests.simulation.disk import Volume
 from tests.unit.replication.harness import CATALOG, SafetyViolationError, run_scenario
@@ -351,3 +352,17 @@ def test_log_that_no_member_has_any_longer_is_not_required():
         assert server.configuration.primary == standby.name
 
     run_scenario(scenario, member_count=2)
+
+
+def test_restarted_members_elect_a_primary_after_a_promotion_of_a_lost_boot():
+    async def scenario(server):
+        candidate = server.get_roles()[1]
+        lost = rules.apply_promotion(
+            server.configuration, server.names, candidate.name, EMPTY_LOG_POSITION, "lost"
+        )
+        for member in server.members:
+            member.assignment = replace(member.assignment, configuration=lost)
+            member.restart()
+        assert await server.measure_write_outage() < 5.0
+
+    run_scenario(scenario)
