@@ -29,7 +29,7 @@ from tenantshift.dbserver.store.maintenance import Flusher, Repairer
 from tenantshift.dbserver.store.peer_service import PeerService
 from tenantshift.dbserver.store.scrub import Scrubber
 from tenantshift.dbserver.store.snapshot_merge import flush_before_snapshot, merge_snapshot
-from tenantshift.dbserver.store.state import MemberStore, StorageLimits, StoreSnapshot
+from tenantshift.dbserver.store.state import MemberSnapshot, MemberStore, StorageLimits
 from tenantshift.dbserver.store.table_cache import TableCache
 from tenantshift.dbserver.tables.manifest import (
     TENANTS_DIRECTORY,
@@ -193,7 +193,7 @@ class StorageEngine:
     async def install_snapshot(
         self, position: LogPosition, snapshot: bytes, unapplied: Sequence[LogEntry]
     ) -> None:
-        remote = decode_envelope(snapshot, StoreSnapshot, f"the snapshot at position {position}")
+        remote = decode_envelope(snapshot, MemberSnapshot, f"the snapshot at position {position}")
         await self._files.suspend()
         local, flush_jobs = merge_snapshot(remote, self.store, unapplied)
         await flush_before_snapshot(flush_jobs, local, self._disk, self._runner)

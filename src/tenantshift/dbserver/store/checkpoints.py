@@ -19,7 +19,7 @@ from tenantshift.dbserver.disk import (
 )
 from tenantshift.dbserver.envelope import decode_envelope, write_envelope
 from tenantshift.dbserver.store.copy import estimate_change_bytes
-from tenantshift.dbserver.store.state import StoreSnapshot
+from tenantshift.dbserver.store.state import MemberSnapshot
 from tenantshift.dbserver.tables.records import RowChange
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition
@@ -34,12 +34,12 @@ class _Checkpoint(Struct, frozen=True, array_like=True):
     """The changes of all copies come last, so that they can be encoded in chunks."""
 
     position: LogPosition
-    snapshot: StoreSnapshot  # without changes
+    snapshot: MemberSnapshot  # without changes
     change_counts: list[int]  # of each copy
     changes: list[RowChange]
 
 
-def _encode_checkpoint(position: LogPosition, snapshot: StoreSnapshot) -> Iterator[bytes]:
+def _encode_checkpoint(position: LogPosition, snapshot: MemberSnapshot) -> Iterator[bytes]:
     """Return the chunks of a `_Checkpoint`. Later changes to `snapshot` do not affect them."""
     changes = [copy.changes.copy() for copy in snapshot.copies]
     counts = list(map(len, changes))
@@ -56,7 +56,7 @@ class CheckpointFile:
         self._disk = disk
         self.lock = asyncio.Lock()
 
-    def load_snapshot(self) -> StoreSnapshot | None:
+    def load_snapshot(self) -> MemberSnapshot | None:
         """Return None if no checkpoint was written. Raises `CorruptDataError` if it is damaged."""
         try:
             data = read_file(self._disk, CHECKPOINT_PATH)
@@ -69,7 +69,7 @@ class CheckpointFile:
             copy.changes.extend(itertools.islice(changes, count))
         return checkpoint.snapshot
 
-    async def write_snapshot(self, position: LogPosition, snapshot: StoreSnapshot) -> None:
+    async def write_snapshot(self, position: LogPosition, snapshot: MemberSnapshot) -> None:
         """Copies `snapshot` before it suspends. The caller holds `lock`."""
         chunks = _encode_checkpoint(position, snapshot)
         reach_failpoint("storage.before_checkpoint")

@@ -17,7 +17,7 @@ from tenantshift.dbserver.jobs.messages import DeleteJob, FlushJob, Job
 from tenantshift.dbserver.jobs.runner import JobExecutor
 from tenantshift.dbserver.store.copy import StoredCopy, TenantCopy
 from tenantshift.dbserver.store.log_records import ChangesImported, RowWritten, decode_log_record
-from tenantshift.dbserver.store.state import MemberStore, StoreSnapshot
+from tenantshift.dbserver.store.state import MemberSnapshot, MemberStore
 from tenantshift.dbserver.tables.manifest import list_copy_directories
 from tenantshift.dbserver.tables.records import RowChange
 from tenantshift.protocol.types import CopyId
@@ -27,8 +27,8 @@ _CONCURRENT_JOB_COUNT = 4
 
 
 def merge_snapshot(
-    remote: StoreSnapshot, store: MemberStore, unapplied: Sequence[LogEntry]
-) -> tuple[StoreSnapshot, list[FlushJob]]:
+    remote: MemberSnapshot, store: MemberStore, unapplied: Sequence[LogEntry]
+) -> tuple[MemberSnapshot, list[FlushJob]]:
     """Return the state of `remote` in terms of this member's files, and the jobs to run first.
 
     Local changes stay in memory. If a gap separates them from those of `remote`, a job stores them.
@@ -48,7 +48,7 @@ def merge_snapshot(
 
 
 async def flush_before_snapshot(
-    jobs: Sequence[FlushJob], snapshot: StoreSnapshot, disk: Disk, executor: JobExecutor
+    jobs: Sequence[FlushJob], snapshot: MemberSnapshot, disk: Disk, executor: JobExecutor
 ) -> None:
     """A flush can create files, so the obsolete copies are deleted first. No other job may run."""
     if not jobs:
@@ -74,7 +74,7 @@ def _chain_changes(base_lsn: int, changes: Sequence[RowChange]) -> list[RowChang
 
 
 def _collect_committed_changes(
-    remote: StoreSnapshot, entries: Sequence[LogEntry]
+    remote: MemberSnapshot, entries: Sequence[LogEntry]
 ) -> defaultdict[CopyId, list[RowChange]]:
     changes: defaultdict[CopyId, list[RowChange]] = defaultdict(list)
     for entry in entries:

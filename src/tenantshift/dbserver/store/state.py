@@ -32,7 +32,7 @@ class StorageLimits(Struct, frozen=True):
     scrub_reads_per_second: float = DEFAULT_SCRUB_READS_PER_SECOND
 
 
-class StoreSnapshot(Struct, frozen=True):
+class MemberSnapshot(Struct, frozen=True):
     """Everything except the table files."""
 
     ledger: LedgerState
@@ -59,13 +59,13 @@ class MemberStore:
         self.memory_available.set()
         self._usage: dict[CopyId, Footprint] = {}  # from activation until the files are gone
 
-    def build_snapshot(self) -> StoreSnapshot:
+    def build_snapshot(self) -> MemberSnapshot:
         """The snapshot shares mutable state with the store, so encode it at once."""
         copies = [copy.build_stored_copy() for copy in self.copies.values()]
         indexes = dict(sorted(self.committed_indexes.items())[-_SNAPSHOT_GENERATION_COUNT:])
-        return StoreSnapshot(self.ledger.state, copies, self._usage, indexes)
+        return MemberSnapshot(self.ledger.state, copies, self._usage, indexes)
 
-    def restore_snapshot(self, position: LogPosition, snapshot: StoreSnapshot) -> None:
+    def restore_snapshot(self, position: LogPosition, snapshot: MemberSnapshot) -> None:
         self.applied = position
         for copy_id in list(self.copies):
             self.remove_copy(copy_id)
