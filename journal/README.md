@@ -8,6 +8,7 @@ as it is now, read [docs/](../docs).
 
 - [The cutover protocol](cutover-protocol.md)
 - [Write pause and the data path](write-pause.md)
+- [The commits in a cutover's pause](cutover-commits.md)
 - [Rebuild time: copying and deleting under live traffic](bulk-io.md)
 
 ## Control plane

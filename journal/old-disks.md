@@ -25,6 +25,7 @@ its outbound slot then, and its files count as usage until they are gone. If a r
 server, the deletion is deferred and the seal accepts the copy. An unseal, a catalog recovery or a
 hook that does not erase starts it after all. Leaving the copy `retired` would have needed a second
 confirmation of every tenant at the seal. The rule costs one request for each move, outside the pause.
+The gain was not isolated: with three servers, the inbound limit binds and no drain waits for a slot.
 
 **The token names the prepared LSN.** A freeze can time out after the target has prepared. The
 source then takes more writes and prepares again. With one token for each copy, a target rolled back
@@ -72,6 +73,13 @@ on a clock, and a server cannot prune alone: it does not know when the catalog h
 | Quarantine on the evidence in the `CheckLedger` request | A delayed duplicate lists copies that have since moved, and would blame an intact disk. The server reports what it has fenced instead |
 | Let a restarted source revoke the target's prepare | A delayed revocation invalidates a later, legitimate token |
 | Revive a fenced copy automatically when the live one is missing | It can be a day old, while a later backup of the other server exists |
+
+## Wrong guess
+
+A source that refuses a move, or confirms its abort, seemed to prove that the move had not happened.
+In 1 of about 4,500 rollback schedules, a source with an emptied disk did both after its handoff.
+The repair found the target's copy, but `status` first advised deleting the tenant. An active target
+now outranks the source, and the move stays open until that copy is published or fenced.
 
 ## Limits
 

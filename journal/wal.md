@@ -22,7 +22,7 @@ the acknowledged writes after it without notice.
 
 The unit of the log is a group commit, not a record, and the next entry is formed only when the
 previous one has committed. Only the records of a cutover start earlier, up to four entries deep; see
-[write-pause.md](write-pause.md). The simple form has three consequences that the rest relies on:
+[cutover-commits.md](cutover-commits.md). The simple form has three consequences that the rest relies on:
 
 - Per record, the log does two list appends and creates one future. In a profile of the primary at
   256 concurrent writes, its own functions had about 4% of the samples, and the CPU time per write

@@ -184,9 +184,7 @@ The traces of nine real machines at `e3b6772`, one run of 120 s each; p50 and p9
 | Write pause: p50 and longest, of 19 and 37 moves | 68, 138 | 51, 384 |
 
 So the pause is now three replicated commits, two round trips and the write itself, and p99 ≤ 50 ms is
-missed on this network. Two further changes were estimated at about 5 ms each, and not built. Appending
-a write behind an uncommitted activation would move the epoch check. A second log entry in flight would
-break the invariants in [wal.md](wal.md), and add syncs on machines that are short of CPU.
+missed on this network. [cutover-commits.md](cutover-commits.md) has the changes that followed.
 
 The traces also explain the slowest requests:
 

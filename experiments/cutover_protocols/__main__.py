@@ -1,6 +1,6 @@
 """Explores every state of four cutover protocols, and prints the properties that each one keeps.
 
-Run `python -m experiments.cutover_protocols`. The results are in journal/write-pause.md, and
+Run `python -m experiments.cutover_protocols`. The results are in journal/cutover-commits.md, and
 sitecustomize.py beside this file measures what the two faster protocols could gain.
 
 Each server is one log. A failover of the source keeps any prefix of its uncommitted records, and
