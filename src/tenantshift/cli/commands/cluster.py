@@ -1,5 +1,6 @@
 """Commands that start and stop this host's processes."""
 
+import asyncio
 import signal
 import time
 from pathlib import Path
@@ -15,6 +16,7 @@ from tenantshift.launcher.deployment import check_host, install_fleet, read_depl
 from tenantshift.launcher.fleet_file import read_fleet_file
 from tenantshift.launcher.processes import find_processes, stop_processes
 from tenantshift.launcher.supervisor_restart import replace_supervisor
+from tenantshift.launcher.version_check import check_running_version
 from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, TenantshiftError
 
 START_TIMEOUT_SECONDS = 300
@@ -138,6 +140,7 @@ def restart_fleet(
     Stopped processes go first. No healthy member is stopped while another of its group is down.
     """
     names = _select_processes(session, selection or None)
+    asyncio.run(check_running_version(session.state))
     running_names = find_processes(session.state).keys()
     # Together, because one stopped process may need another to become healthy.
     if stopped_names := [name for name in names if name not in running_names]:
