@@ -76,7 +76,7 @@ class ConnectionPool:
             pool.close()
 
     async def lease_connection(
-        self, tenant: str, destination: Destination, timeout_seconds: float
+        self, tenant: str, destination: Destination, timeout_seconds: float, value_bytes: int = 0
     ) -> Lease | Redirect:
         copy, pool = CopyId(tenant, destination.epoch), self._pools[destination.endpoint.name]
         await self._trackers[destination.endpoint.name].check_primary(destination.endpoint)
@@ -85,7 +85,7 @@ class ConnectionPool:
         try:
             async with asyncio.timeout(timeout_seconds):
                 result = await pool.wait_for_connection(
-                    copy, lambda: self._open_connection(tenant, destination)
+                    copy, lambda: self._open_connection(tenant, destination), value_bytes
                 )
         except TimeoutError:
             raise UnavailableError(f"no connection to copy {copy} was available in time") from None

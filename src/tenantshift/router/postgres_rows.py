@@ -45,7 +45,9 @@ class PostgresRowBackend:
         get_time = asyncio.get_running_loop().time
         deadline = get_time() + request.timeout_seconds
         wait_seconds = request.timeout_seconds * RETRY_WINDOW_FRACTION
-        lease = await self._pool.lease_connection(request.tenant, destination, wait_seconds)
+        lease = await self._pool.lease_connection(
+            request.tenant, destination, wait_seconds, len(request.value)
+        )
         if isinstance(lease, Redirect):
             return lease
         try:

@@ -1,7 +1,7 @@
 """Divides a client's connections to one PostgreSQL server among that server's copies.
 
-Opening a connection costs as much CPU time as dozens of requests. So a copy with a backlog must not
-take the connections of the other copies. See journal/postgres-interference.md.
+Opening a connection costs as much CPU time as dozens of requests. So a copy with a backlog takes a
+connection only from one that keeps more. See journal/postgres-interference.md and overload.md.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from psycopg import pq
 
+from tenantshift.concurrency.row_admission import REQUEST_USAGE_BYTES
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.types import CopyId, Redirect
 from tenantshift.runtime.libpq import Connection
@@ -28,6 +29,8 @@ GROWTH_INTERVAL_SECONDS = 0.05
 MIN_IDLE_SECONDS = 5.0
 """An additional connection that was idle this long may be replaced by that of another copy."""
 
+_WEIGHT_SMOOTHING = 0.1
+
 OpenConnection = Callable[[], Awaitable[Connection | Redirect]]
 
 
@@ -41,6 +44,8 @@ class _Waiter(NamedTuple):
 class _CopySlots:
     copy: CopyId
     connection_count: int = 0  # idle, leased or being opened
+    revoked_count: int = 0  # of those, how many must be closed instead of being leased again
+    weight: float = REQUEST_USAGE_BYTES  # of a connection: the mean usage of requests that waited
     idle: list[Connection] = field(default_factory=list)  # the least recently used first
     waiters: deque[_Waiter] = field(default_factory=deque)
     opener: asyncio.Task[None] | None = None
@@ -83,10 +88,11 @@ class ConnectionSlots:
         return slots.idle.pop()
 
     async def wait_for_connection(
-        self, copy: CopyId, open_connection: OpenConnection
+        self, copy: CopyId, open_connection: OpenConnection, value_bytes: int
     ) -> Connection | Redirect:
         """Return the next connection that is released or opened. Use it only if none is idle."""
         slots = self._copies.get(copy) or self._copies.setdefault(copy, _CopySlots(copy))
+        slots.weight += (REQUEST_USAGE_BYTES + value_bytes - slots.weight) * _WEIGHT_SMOOTHING
         result: asyncio.Future[Connection | Redirect] = asyncio.Future()
         slots.waiters.append(_Waiter(result, self._get_time(), open_connection))
         slots.opener = slots.opener or asyncio.create_task(self._open_connections(slots))
@@ -105,7 +111,7 @@ class ConnectionSlots:
             while slots.idle:  # A cutover or a crash has ended them too.
                 self._close_idle_connection(slots.idle[-1])
             self._close_connection(slots, connection)
-        elif self._blocked_copy_count:
+        elif self._blocked_copy_count or slots.revoked_count:
             self._close_connection(slots, connection)
         else:
             self._assign_connection(slots, connection)
@@ -149,7 +155,21 @@ class ConnectionSlots:
             if other.connection_count > 1 and self._get_time() - released_at > MIN_IDLE_SECONDS:
                 self._close_idle_connection(connection)
                 return True
-        return False
+        return self._revoke_connection(slots)
+
+    def _revoke_connection(self, recipient: _CopySlots) -> bool:
+        """Take one from a copy that keeps at least the weight that `recipient` then has."""
+
+        def get_remaining_weight(slots: _CopySlots) -> float:
+            return (slots.connection_count - slots.revoked_count - 1) * slots.weight
+
+        donor = max(self._copies.values(), key=get_remaining_weight)
+        if get_remaining_weight(donor) < (recipient.connection_count + 1) * recipient.weight:
+            return False
+        donor.revoked_count += 1
+        if donor.idle:
+            self._close_idle_connection(donor.idle[0])
+        return True
 
     async def _add_connection(self, slots: _CopySlots, open_connection: OpenConnection) -> None:
         """A redirect or an error answers every waiter."""
@@ -189,6 +209,7 @@ class ConnectionSlots:
     def _release_slot(self, slots: _CopySlots) -> None:
         self._free_slots.release()
         slots.connection_count -= 1
+        slots.revoked_count = max(0, slots.revoked_count - 1)
         slots.wakeup.notify()
         self._remove_unused_copy(slots)
 
