@@ -88,7 +88,7 @@ def run_local_transfers(
                     futures[item.id] = executor.submit(run_pipeline, options, get_servers(), item)
 
     with (
-        publish_status(options, get_status, options.status_port + 1),
+        publish_status(options, get_status, options.status_port - 1),
         ThreadPoolExecutor(MAX_TRANSFER_COUNT) as executor,
     ):
         executor.submit(follow_client)
@@ -100,7 +100,7 @@ def run_local_transfers(
 
 def _fetch_peer_status(options: argparse.Namespace, address: str) -> PeerStatus:
     with contextlib.suppress(OSError):
-        return fetch_status(address, options.status_port + 1, PeerStatus) or PeerStatus()
+        return fetch_status(address, options.status_port - 1, PeerStatus) or PeerStatus()
     return PeerStatus()
 
 
@@ -132,7 +132,7 @@ class PeerRebuild:
                     publish_status(
                         self._options,
                         lambda: PeerStatus(list(self._transfers.copy().values())),
-                        self._options.status_port + 1,
+                        self._options.status_port - 1,
                     )
                 )
             conversions = stack.enter_context(ThreadPoolExecutor(1))
