@@ -8,6 +8,7 @@ from tenantshift.dbserver.serving.driver import StandinDriver
 from tenantshift.orchestrator.operations import conversion
 from tenantshift.protocol import admin
 from tests.unit.orchestrator.region import simulate
+from tests.unit.orchestrator.test_old_disks import accept_rollback, replace_disk
 
 
 @pytest.fixture
@@ -95,3 +96,35 @@ async def test_deferred_deletions_run_if_nothing_erases_the_copies(
         await asyncio.sleep(5)
     assert "t0.1" in deletions.copies
     await region.wait_until_consistent()
+
+
+@simulate
+async def test_move_with_a_deferred_deletion_ends_if_its_target_has_lost_the_tenant(region):
+    """Rollback seed 550367. The catalog misses the deferral, and then the target is restored."""
+    await region.call("servers.cordon_servers", ["db-2"])
+    await region.call("tenants.update_tenant", "t3", admin.TenantUpdate(pinned=True))
+    backup = region.get_nodes("db-1")[0].snapshot_disk()
+    failpoint = "server.after_retired_copy_dropped"
+    reached = region.arm_failpoint(failpoint, lambda _: region.kill("orchestrator"))
+    await submit_rebuild(region)
+    await reached
+    replace_disk(region, "db-1", backup)
+    region.start("orchestrator")
+    await accept_rollback(region, "db-1")
+    await region.wait_for("moves.list_moves", admin.MoveQuery(), items=[])
+
+
+@simulate
+async def test_repair_ends_on_a_server_with_deferred_deletions(region):
+    """Rollback seed 520449."""
+
+    async def check_repair_ended(core):
+        assert core.fleet.get_server("db-0").repair_requested_at is None
+
+    await region.call("tenants.update_tenant", "t3", admin.TenantUpdate(pinned=True))
+    await submit_rebuild(region)
+    await region.wait_for_server("db-0", tenant_count=1, outbound_move_count=0)
+    region.kill("db-0")
+    region.start("db-0")
+    await asyncio.sleep(10)
+    await region.call_with_core(check_repair_ended)

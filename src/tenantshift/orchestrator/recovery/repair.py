@@ -75,7 +75,7 @@ class _RepairPass:
         catalog = self._core.catalog
         index = await catalog.read_table(TENANT_INDEX, f"{self._name}/")
         placed = {CopyId(tenant, entry.epoch) for tenant, entry in index.items()}
-        entries = {entry.copy: entry for entry in inventory.copies}
+        entries = {entry.copy: entry for entry in inventory.copies if not entry.is_deferred}
         active = {copy for copy, entry in entries.items() if entry.role is CopyRole.ACTIVE}
         copies = sorted((placed | entries.keys()) - (placed & active))
         placements = await catalog.read_records(PLACEMENTS, [copy.tenant for copy in copies])

@@ -37,14 +37,16 @@ async def release_retired_copy(core: Core, move: MoveRecord) -> None:
     except TenantshiftError:
         # A deletion that has already begun does not need the target.
         status = await fetch_copy_status(core, move.source, move.source_copy)
-        if status.role in (CopyRole.RETIRED, CopyRole.DELETING):
+        if status.role in (CopyRole.RETIRED, CopyRole.DELETING) and not status.is_deferred:
             raise
     else:
         if is_confirmed:
             status = await _drop_retired_copy(core, move)
-        elif (status := await fetch_copy_status(core, move.source, move.source_copy)).role:
-            await begin_source_revival(core, move)
-            return
+        else:
+            status = await fetch_copy_status(core, move.source, move.source_copy)
+            if status.role and not status.is_deferred:
+                await begin_source_revival(core, move)
+                return
     await _record_source_status(core, move, status)
 
 
