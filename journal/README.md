@@ -53,6 +53,7 @@ as it is now, read [docs/](../docs).
 - [Why the old verification missed wrong rows](postgres-row-verification.md)
 - [Running a tenant's code without superuser rights](postgres-tenant-code.md)
 - [Restoring a PostgreSQL schema exactly](postgres-schema-restore.md)
+- [Templates for schemas that differ](postgres-templates.md)
 - [Names, roles and type OIDs across a move](postgres-access.md)
 - [The speed of a PostgreSQL drain](postgres-drain-speed.md)
 - [PostgreSQL moves and the other tenants](postgres-interference.md)
