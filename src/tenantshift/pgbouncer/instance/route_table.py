@@ -31,6 +31,7 @@ class RouteTable(Struct):
     role_sets: list[RoleSet] = []
     verifiers: dict[str, str] = {}  # by role; empty for one that may no longer log in
     conflicts: dict[str, list[str]] = {}  # by role: the servers whose hash is not in `verifiers`
+    earlier_verifiers: dict[str, str] = {}  # by role in `conflicts`: its hash before the conflict
     format_version: int = FORMAT_VERSION
 
     def add_location(self, tenant: str, new: DatabaseLocation, endpoint: ServerEndpoint) -> bool:
@@ -82,7 +83,8 @@ class RouteTable(Struct):
     def choose_verifiers(self) -> None:
         """Take each role's hash from a server where a tenant uses it, or else from any other.
 
-        PgBouncer has one hash per role name. Among different ones, the current hash stays.
+        PgBouncer has one hash per role name. Among different ones, the hash from before the
+        conflict stays, also if a server's directory shows it only later.
         """
         self.role_sets = [role_set for role_set in self.role_sets if role_set.tenants]
         used: defaultdict[str, dict[str, str]] = defaultdict(dict)  # by role, then by server
@@ -93,10 +95,14 @@ class RouteTable(Struct):
         previous, self.verifiers = self.verifiers, dict.fromkeys(self.verifiers, "")
         for role, by_server in (unused | used).items():
             candidates = list(by_server.values())
-            is_unchanged = previous.get(role) in candidates
-            self.verifiers[role] = previous[role] if is_unchanged else min(candidates)
+            preferred = (self.earlier_verifiers.get(role, ""), previous.get(role, ""))
+            self.verifiers[role] = next(filter(candidates.__contains__, preferred), min(candidates))
         self.conflicts = {
             role: servers
             for role, by_server in used.items()
             if (servers := [s for s, value in by_server.items() if value != self.verifiers[role]])
+        }
+        self.earlier_verifiers = {
+            role: self.earlier_verifiers.get(role) or previous.get(role, "")
+            for role in self.conflicts
         }
