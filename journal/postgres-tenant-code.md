@@ -34,13 +34,19 @@ next `COPY`. So each one is bracketed by the session's counters of catalog write
 rolls the move back. So does a write to another table, which would leave rows that the source lacks.
 
 Two rights still leaked between a database's roles. Every superuser's table with an expression index
-was lent to a function's owner, whose own index function could then read it. Now only a table that
-depends on user-defined code is. And one role's function could replace the prepared statement that
+was lent to a function's owner, whose own index function could then read it. And one role's function could replace the prepared statement that
 another role executed next, so plans are reused only if a single role reads.
+
+Lending fewer tables only narrowed that leak, and the source's views were granted to `PUBLIC`, which
+had the same effect. Now a view has one reader, and a superuser's table is lent only to a role without
+rights or members, one table at a time. Meanwhile the tenant's functions are `SECURITY DEFINER`, so
+they keep their owner's rights and get none on the table.
 
 ## Limits
 
 - The agents still need a superuser, for the catalog writes.
-- A table that a superuser owns, with a column type in a schema that the database's owner cannot use,
+- A table that a superuser owns, with a column type in a schema that `PUBLIC` cannot use,
   is read as that superuser, provided that no other role owns a function.
-- While a superuser's table is lent to a role, all of that role's index functions can use it.
+- An index is built under one role's settings. If a wrongly `IMMUTABLE` function saw other settings,
+  they are recorded nowhere, so no copy could reproduce its entries. A move refuses the case that the
+  catalogs show: writers with different time zones.

@@ -6,7 +6,8 @@ inside a SECURITY DEFINER function and inside a security-restricted operation, s
 first and writes the second. See journal/postgres-tenant-code.md.
 """
 
-from collections.abc import Mapping, Sequence
+import contextlib
+from collections.abc import AsyncIterator, Collection, Mapping, Sequence
 
 from xxhash import xxh3_128_hexdigest
 
@@ -17,6 +18,28 @@ from tenantshift.postgres.session import Session
 from tenantshift.protocol.errors import FailureCause, RefusedError
 
 SUPPRESS_EVENT_TRIGGERS = "SET LOCAL session_replication_role = replica"
+
+SUBSTITUTE_ROLE = "tenantshift_substitute"
+"""Replaces a superuser as a table's owner or reader. It has no rights, no members and no login."""
+_CREATE_SUBSTITUTE_ROLE = f"""
+DO $$ BEGIN
+    IF to_regrole('{SUBSTITUTE_ROLE}') IS NULL THEN CREATE ROLE {SUBSTITUTE_ROLE}; END IF;
+EXCEPTION WHEN duplicate_object OR unique_violation THEN END $$
+"""
+# Each row has a catalog change and its reverse. As SECURITY DEFINER, a tenant's function has its
+# owner's rights, and none on the table.
+_LOAN_QUERY = f"""
+SELECT format(statement, '{SUBSTITUTE_ROLE}'::regrole::oid, NULL, false, oid),
+    format(statement, relowner, relacl, relrowsecurity, oid)
+FROM pg_class,
+    concat('UPDATE pg_class SET relowner = %%s, relacl = %%L, relrowsecurity = %%L WHERE oid = %%s')
+    statement
+WHERE oid = ANY(%s::oid[])
+UNION ALL SELECT format(statement, true, array_agg(oid)), format(statement, false, array_agg(oid))
+FROM pg_proc, concat('UPDATE pg_proc SET prosecdef = %%L WHERE oid = ANY(%%L)') statement
+WHERE oid >= 16384 AND NOT prosecdef AND proowner NOT IN (SELECT oid FROM pg_roles WHERE rolsuper)
+GROUP BY statement
+"""
 
 _READ_FUNCTION = """(path text, preparation text, query text) RETURNS SETOF record
 LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN
@@ -49,6 +72,26 @@ _WRITE_COUNT_QUERY = """
 SELECT concat(sum(pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id)
                   + pg_stat_get_xact_tuples_deleted(id))) FROM ({}) relations(id)
 """
+
+
+async def create_substitute_role(session: Session) -> None:
+    await session.execute(_CREATE_SUBSTITUTE_ROLE)
+
+
+@contextlib.asynccontextmanager
+async def lend_tables(admin_session: Session, table_oids: Collection[int]) -> AsyncIterator[None]:
+    """Make `SUBSTITUTE_ROLE` the owner of a superuser's tables on the target, within the block.
+
+    No other table's code may run meanwhile. After an error, the database must be dropped.
+    """
+    if not table_oids:
+        yield
+        return
+    await create_substitute_role(admin_session)
+    changes = await admin_session.fetch_rows(_LOAN_QUERY, list(table_oids))
+    await admin_session.execute(*(statement for statement, _ in changes))
+    yield
+    await admin_session.execute(*(reverse for _, reverse in changes))
 
 
 def _format_read_function(role_oid: int) -> str:

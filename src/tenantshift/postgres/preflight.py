@@ -130,7 +130,7 @@ class Preflight:
         async with self._acceptance_lock:
             with contextlib.closing(await self._server.open_session(database)) as session:
                 accepted = await unsupported.read_accepted_differences(session)
-                known = accepted | await unsupported.find_unavoidable_differences(session)
+                known = accepted.union(await unsupported.find_unavoidable_differences(session))
                 if name not in known:
                     raise InvalidRequestError(
                         f"object={name!r} is not a difference that can be accepted; "

@@ -196,3 +196,14 @@ def test_large_table_is_replaced_although_a_foreign_key_references_it(servers, v
     pair = DatabasePair(servers, parse_case(f"{LARGE_TABLES_CASE}{setup}\n{check}"))
     move_with_late_changes(pair, strategy, "DELETE FROM item WHERE id = 2\nVACUUM FULL item")
     pair.assert_equal_on_source_version(versions)
+
+
+@pytest.mark.extended
+def test_million_large_objects_move(servers, strategy):
+    pair = DatabasePair(servers, parse_case("-- setup\nSELECT lo_from_bytea(1, 'x');"))
+    with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as connection:
+        for _ in range(100):
+            connection.execute("SELECT count(lo_from_bytea(0, 'x')) FROM generate_series(1, 10000)")
+    move_with_late_changes(pair, strategy, "SELECT lo_put(1, 0, 'y')")
+    expected = {"SELECT count(*) FROM pg_largeobject": 1_000_001, "SELECT lo_get(1)": b"y"}
+    assert fetch_target_values(servers, pair, expected) == expected

@@ -106,6 +106,29 @@ CREATE INDEX ON item (get_value(id));
 CREATE TABLE secret AS SELECT 'A' AS name;
 CREATE INDEX ON secret (lower(name));
 """
+# The superuser's index calls the tenant's function, which needs the tenant's own rights.
+LENT_TABLE_CASE = """
+-- setup
+CREATE TABLE offsets (value int);
+CREATE TABLE item (id int PRIMARY KEY);
+CREATE FUNCTION get_value(int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
+  ASSERT session_user = current_user OR NOT EXISTS (
+    SELECT FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
+    WHERE attname = 'secret' AND relkind IN ('r', 'v') AND has_table_privilege(c.oid, 'SELECT'));
+  RETURN $1 + (SELECT count(*) FROM public.offsets);
+END $$;
+INSERT INTO item SELECT generate_series(1, 3000);
+CREATE INDEX ON item (get_value(id)) WHERE id < get_value(3);
+-- superuser setup
+CREATE TABLE account (id int PRIMARY KEY, secret text) WITH (autovacuum_enabled = false);
+INSERT INTO account SELECT generate_series(1, 3000), 'password';
+CREATE INDEX ON account (get_value(id));
+GRANT INSERT ON account TO tenant_owner;
+CREATE SEQUENCE account_id START 4000;
+GRANT USAGE ON account_id TO tenant_owner;
+-- during move
+INSERT INTO account VALUES (nextval('account_id'));
+"""
 TWO_ROLE_CASE = """
 -- server setup
 CREATE ROLE :tenant_guest;
@@ -153,6 +176,13 @@ def test_no_tenant_function_runs_as_a_superuser(servers, versions, strategy):
     with psycopg.connect(servers.get_conninfo(REFERENCE, f"{pair.tenant}_reference")) as connection:
         connection.execute("SELECT get_zero()")
     wait_until(lambda: list_superuser_calls(servers, pair), "the log shows a superuser's call")
+
+
+def test_function_in_a_superusers_index_cannot_read_that_table(servers, versions, strategy):
+    pair = DatabasePair(servers, parse_case(LENT_TABLE_CASE))
+    with pair.write_continuously():
+        pair.assert_move_succeeds(strategy)
+    pair.assert_equal_on_source_version(versions)
 
 
 def test_function_that_changes_the_schema_is_refused(servers, strategy):

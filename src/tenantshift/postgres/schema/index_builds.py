@@ -12,7 +12,7 @@ from collections.abc import AsyncIterator, Collection, Mapping, Sequence
 from typing import NamedTuple
 
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.postgres.confinement import run_tenant_code
+from tenantshift.postgres.confinement import lend_tables, run_tenant_code
 from tenantshift.postgres.schema.settings import build_setting_statement, read_owner_settings
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import Session, SqlError
@@ -50,7 +50,7 @@ SELECT p.oid FROM pg_proc p JOIN pg_language l ON l.oid = prolang
 WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal')
 """
 _SUSPENDED_INDEXES_QUERY = f"""
-SELECT indexrelid::regclass::text, EXISTS (
+SELECT indexrelid::regclass::text, indrelid::int8, EXISTS (
     SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid AND (
         refclassid = 'pg_proc'::regclass AND refobjid IN ({_INTERPRETED_FUNCTIONS})
         OR refclassid IN ('pg_operator'::regclass, 'pg_type'::regclass)))
@@ -58,19 +58,8 @@ FROM pg_index WHERE NOT indisready ORDER BY pg_relation_size(indrelid) DESC, ind
 """
 # Each row has a catalog change for the duration of the builds, and its reverse.
 _ADJUSTMENTS_QUERY = f"""
--- An index of a superuser's table can call a function that another role owns.
-SELECT format(statement, min(owner.refobjid), c.oid), format(statement, relowner, c.oid)
-FROM pg_index JOIN pg_class c ON c.oid = indrelid
-JOIN pg_depend d ON d.classid = 'pg_class'::regclass AND d.objid = indexrelid
-JOIN pg_shdepend owner ON (owner.classid, owner.objid) = (d.refclassid, d.refobjid),
-    concat('UPDATE pg_class SET relowner = %%s WHERE oid = %%s') statement
-WHERE NOT indisready AND owner.deptype = 'o'
-    AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
-    AND relowner IN (SELECT oid FROM pg_roles WHERE rolsuper)
-    AND owner.refobjid NOT IN (SELECT oid FROM pg_roles WHERE rolsuper)
-GROUP BY c.oid, relowner, statement
 -- Since version 17, REINDEX replaces search_path, but a function's own setting still applies.
-UNION ALL SELECT
+SELECT
     format(statement, format('array_append(proconfig, %%L)', %s::text), array_agg(oid)),
     format(statement, 'nullif(trim_array(proconfig, 1), ARRAY[]::text[])', array_agg(oid))
 FROM pg_proc, concat('UPDATE pg_proc SET proconfig = %%s WHERE oid = ANY(%%L)') statement
@@ -83,6 +72,7 @@ _REQUIRED_MEMORY = re.compile(r"memory required is (\d+) MB, maintenance_work_me
 
 class _SuspendedIndex(NamedTuple):
     name: str
+    table_oid: int
     may_read_tables: bool
 
 
@@ -117,18 +107,24 @@ class IndexBuilder:
         self,
         admin_session: Session,
         build_sessions: Sequence[Session],
-        analyzed_tables: Collection[str] = (),
+        analyzed_tables: Collection[str],
+        lent_oids: Mapping[str, Collection[int]],
     ) -> None:
         """Build every suspended index, and then analyze `analyzed_tables`.
 
-        All rows must be committed, and all sessions idle.
+        All rows must be committed, and all sessions idle. `lent_oids` has, by the name of a table,
+        those of it and its partitions that need `lend_tables`.
         """
         if not self.has_suspended_indexes and not analyzed_tables:
             return
         settings = await read_owner_settings(self._server, self._database)
         rows = await admin_session.fetch_rows(_SUSPENDED_INDEXES_QUERY)
         indexes = [_SuspendedIndex(*row) for row in rows]
-        remaining_names = deque(index.name for index in indexes if not index.may_read_tables)
+        all_lent_oids = set().union(*lent_oids.values())
+        remaining_names = deque(
+            i.name for i in indexes if not i.may_read_tables and i.table_oid not in all_lent_oids
+        )
+        parallel_names = set(remaining_names)
 
         async def build_remaining_indexes(session: Session) -> None:
             while remaining_names:
@@ -141,9 +137,16 @@ class IndexBuilder:
         async with _adjust_catalogs(admin_session, settings["search_path"]):
             await gather_all(map(build_remaining_indexes, build_sessions))
             # A query locks every index of its tables, so concurrent builds could deadlock.
-            remaining_names.extend(index.name for index in indexes if index.may_read_tables)
-            await build_remaining_indexes(build_sessions[0])
-            remaining_names.extend(sorted(analyzed_tables))
+            for index in indexes:
+                if index.name not in parallel_names:
+                    async with lend_tables(admin_session, all_lent_oids & {index.table_oid}):
+                        await _build_index(build_sessions[0], index.name, settings)
+            for name in sorted(analyzed_tables):
+                if lent_oids.get(name):
+                    async with lend_tables(admin_session, lent_oids[name]):
+                        await _analyze_table(build_sessions[0], name, settings)
+                else:
+                    remaining_names.append(name)
             await gather_all(map(analyze_remaining_tables, build_sessions))
         self.has_suspended_indexes = False
 

@@ -110,6 +110,23 @@ WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'm') AND relpersistence <> 't'
                 AND proname <> 'pg_current_logfile')))
 ORDER BY 1
 """
+# An index is built in one time zone. Its entries may have been computed in each writer's own.
+_TIME_ZONE_INDEXES_QUERY = f"""
+SELECT DISTINCT indexrelid::regclass::text
+FROM pg_depend JOIN pg_proc p ON p.oid = refobjid JOIN pg_index ON indexrelid = objid
+WHERE (classid, refclassid) = ('pg_class'::regclass, 'pg_proc'::regclass)
+    AND 'timestamptz'::regtype = ANY(proargtypes)
+    AND NOT EXISTS (SELECT FROM unnest(proconfig) item WHERE item ILIKE 'timezone=%')
+    AND 1 < (
+        SELECT count(DISTINCT coalesce((
+            SELECT lower(item) FROM pg_db_role_setting, unnest(setconfig) item
+            WHERE setdatabase IN (0, {_DATABASE_OID}) AND setrole IN (0, r.oid)
+                AND item ILIKE 'timezone=%'
+            ORDER BY setrole DESC, setdatabase DESC LIMIT 1), ''))
+        FROM pg_roles r WHERE r.oid = (SELECT relowner FROM pg_class WHERE oid = indrelid)
+            OR rolcanlogin AND NOT rolsuper
+                AND has_any_column_privilege(r.oid, indrelid, 'INSERT, UPDATE'))
+"""
 _ACCEPTANCE_QUERY = f"""
 SELECT substr(item, strpos(item, '=') + 1) FROM pg_db_role_setting, unnest(setconfig) item
 WHERE (setdatabase, setrole) = ({_DATABASE_OID}, 0) AND starts_with(item, '{ACCEPTANCE_SETTING}=')
@@ -124,15 +141,10 @@ class Blocker(NamedTuple):
 async def find_blockers(session: Session) -> list[Blocker]:
     blockers = [Blocker(*row) for row in await session.fetch_rows(_ALL_OBJECTS_QUERY)]
     if differences := await find_unavoidable_differences(session):
-        blockers += [
-            Blocker(
-                f"column {name} stores transaction IDs or WAL positions, "
-                "which are not comparable with those of another server",
-                "if nothing compares them with new ones, run "
-                f"`tenantshift tenant accept-difference TENANT {shlex.quote(name)}`",
-            )
-            for name in sorted(differences - await read_accepted_differences(session))
-        ]
+        for name in sorted(differences.keys() - await read_accepted_differences(session)):
+            problem, condition = differences[name]
+            command = f"tenantshift tenant accept-difference TENANT {shlex.quote(name)}"
+            blockers.append(Blocker(problem, f"if {condition}, run `{command}`"))
     return blockers
 
 
@@ -148,9 +160,25 @@ async def refuse_unsupported_objects(session: Session, is_schema_checked: bool =
         )
 
 
-async def find_unavoidable_differences(session: Session) -> set[str]:
-    """Return the objects whose meaning no move can preserve, and which an operator can accept."""
-    return {name for (name,) in await session.fetch_rows(_SERVER_POSITION_COLUMNS_QUERY)}
+async def find_unavoidable_differences(session: Session) -> dict[str, tuple[str, str]]:
+    """Return the objects whose meaning no move can preserve, and which an operator can accept.
+
+    Each has its problem, and the condition under which that is harmless.
+    """
+    differences = {}
+    for (name,) in await session.fetch_rows(_SERVER_POSITION_COLUMNS_QUERY):
+        differences[name] = (
+            f"column {name} stores transaction IDs or WAL positions, "
+            "which are not comparable with those of another server",
+            "nothing compares them with new ones",
+        )
+    for (name,) in await session.fetch_rows(_TIME_ZONE_INDEXES_QUERY):
+        differences[name] = (
+            f"index {name} calls a function of a timestamptz, "
+            "and the roles that can write its table have different time zones",
+            "the function does not depend on the session's time zone",
+        )
+    return differences
 
 
 async def read_accepted_differences(session: Session) -> set[str]:

@@ -8,6 +8,7 @@ or reads the clock. No application can connect to the database while the changes
 import msgspec
 from msgspec import Struct
 
+from tenantshift.postgres.confinement import SUBSTITUTE_ROLE
 from tenantshift.postgres.schema.index_builds import IS_INDEPENDENT_OF_BUILD_TIME
 from tenantshift.postgres.schema.tables import COMPILED_LANGUAGES
 from tenantshift.postgres.session import Session
@@ -112,26 +113,22 @@ SELECT (SELECT items FROM adjustments WHERE oid = 0)::text,
     'computed_index_oids', (
         SELECT json_agg(indexrelid::int8) FROM indexes WHERE indrelid = c.oid AND is_computed),
     'has_computed_partition_key', c.oid IN (TABLE computed_partitions),
-    'role', role::regrole,
-    'has_schema_usage', has_schema_privilege(role, n.oid, 'USAGE'),
-    'role_adjustment', CASE WHEN role <> relowner OR relrowsecurity OR NOT (
-        has_table_privilege(role, c.oid, 'SELECT') AND has_table_privilege(role, c.oid, 'INSERT')
-        AND has_table_privilege(role, c.oid, 'DELETE')) THEN json_build_array(
-            format(statement, role, NULL, false, c.oid),
-            format(statement, relowner, relacl, relrowsecurity, c.oid)) END))), '[]')::text
+    'role', CASE WHEN is_lent THEN '{SUBSTITUTE_ROLE}' ELSE relowner::regrole::text END,
+    'has_schema_usage', CASE WHEN is_lent THEN has_schema_privilege('public', n.oid, 'USAGE')
+        ELSE has_schema_privilege(relowner, n.oid, 'USAGE') END,
+    'role_adjustment', CASE WHEN NOT is_lent AND (relrowsecurity OR NOT (
+        has_table_privilege(relowner, c.oid, 'SELECT')
+        AND has_table_privilege(relowner, c.oid, 'INSERT')
+        AND has_table_privilege(relowner, c.oid, 'DELETE'))) THEN json_build_array(
+            format(statement, NULL, false, c.oid),
+            format(statement, relacl, relrowsecurity, c.oid)) END))), '[]')::text
 FROM relations c JOIN pg_namespace n ON n.oid = relnamespace
 LEFT JOIN adjustments ON adjustments.oid = c.oid,
-    concat('UPDATE pg_class SET relowner = %s, relacl = %L, relrowsecurity = %L WHERE oid = %s')
-    statement,
-    -- An expression of a superuser's table can call a function that another role owns. That role
-    -- then owns the table for a moment, so no other table of a superuser gets one.
-    LATERAL (SELECT coalesce(CASE WHEN relowner IN (TABLE superusers)
-        AND c.oid IN (TABLE relations_with_code) THEN (
-        SELECT proowner FROM pg_proc WHERE oid >= 16384 AND proowner NOT IN (TABLE superusers)
-        ORDER BY oid IN (
-            SELECT call.refobjid FROM pg_depend part JOIN pg_depend call USING (classid, objid)
-            WHERE (part.refclassid, part.refobjid) = ('pg_class'::regclass, c.oid)) DESC, oid
-        LIMIT 1) END, relowner)) chosen(role)
+    concat('UPDATE pg_class SET relacl = %L, relrowsecurity = %L WHERE oid = %s') statement,
+    -- An expression of a superuser's table can call a function that another role owns.
+    LATERAL (SELECT relowner IN (TABLE superusers) AND c.oid IN (TABLE relations_with_code)
+        AND EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND proowner NOT IN (TABLE superusers))
+    ) loan(is_lent)
 WHERE items IS NOT NULL OR c.oid IN (SELECT indrelid FROM indexes)
 """
 
@@ -154,6 +151,11 @@ class AdjustedRelation(Struct, frozen=True):
     storage_adjustments: list[Adjustment] = []
     role_adjustment: Adjustment | None = None  # gives `role` all rights on the relation
     computed_index_oids: list[int] = []  # the indexes whose entries can depend on tenant code
+
+    @property
+    def lent_oids(self) -> list[int]:
+        """The argument of `lend_tables` for evaluating its expressions."""
+        return [self.oid] if self.role == SUBSTITUTE_ROLE else []
 
     def build_cache_invalidation(self) -> str:
         """Sessions reread a relation's triggers and indexes only when its own row changes."""

@@ -7,9 +7,11 @@ from typing import NamedTuple
 
 from tenantshift.postgres.binary_copy import RowChunk, format_copy_out, read_chunks
 from tenantshift.postgres.confinement import (
+    SUBSTITUTE_ROLE,
     SUPPRESS_EVENT_TRIGGERS,
     build_confined_query,
     build_read_function,
+    create_substitute_role,
 )
 from tenantshift.postgres.schema.tables import BASE_TYPES, Table
 from tenantshift.postgres.session import Session, SqlError
@@ -24,8 +26,8 @@ MAX_QUERY_BYTES = 64 << 20
 _CATALOG_PREFIX = "pg_catalog.pg_"
 _EVENT_TRIGGER_QUERY = "SELECT evtname FROM pg_event_trigger WHERE evtenabled IN ('A', 'R')"
 
-# The reading role is the first of these that can name the columns' types. It is a superuser only if
-# the relation is a superuser's, and no other role has a function.
+# The reading role is the owner, or a superuser's substitute. It is that superuser only if the
+# substitute cannot name the columns' types, and no other role has a function.
 _ACCESS_QUERY = f"""
 WITH RECURSIVE {BASE_TYPES},
 type_schemas AS (
@@ -41,17 +43,25 @@ SELECT format('%I.%I', nspname, relname), c.oid, reader, reader::regrole::text,
     AND has_schema_privilege(reader, n.oid, 'USAGE')
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 LEFT JOIN type_schemas ON attrelid = c.oid, LATERAL (
-    SELECT reader FROM unnest(ARRAY[
-        relowner, (SELECT datdba FROM pg_database WHERE datname = current_database()),
-        'pg_database_owner'::regrole]::oid[]) WITH ORDINALITY candidates(reader, rank)
-    WHERE reader NOT IN (TABLE superusers)
-        OR NOT EXISTS (
-            SELECT FROM pg_proc WHERE oid >= 16384 AND proowner NOT IN (TABLE superusers))
+    SELECT reader FROM unnest(ARRAY[relowner, '{SUBSTITUTE_ROLE}'::regrole]::oid[]) reader
+    WHERE CASE WHEN relowner NOT IN (TABLE superusers) THEN reader = relowner
+        ELSE reader <> relowner OR NOT EXISTS (
+            SELECT FROM pg_proc WHERE oid >= 16384 AND proowner NOT IN (TABLE superusers)) END
     ORDER BY EXISTS (
         SELECT FROM unnest(schemas) id WHERE NOT has_schema_privilege(reader, id, 'USAGE')),
-        reader IN (TABLE superusers), rank
+        reader IN (TABLE superusers)
     LIMIT 1) chosen
 WHERE relkind IN ('r', 'm', 'S') AND relpersistence <> 't' AND c.oid >= 16384
+"""
+# Only its reader may use a view, whatever the default privileges are.
+_GRANT_VIEW = """
+UPDATE pg_class SET relacl = ARRAY[makeaclitem({}, relowner, 'SELECT', false)]
+WHERE oid = '{}'::regclass
+"""
+# Otherwise the substitute would count as one of the tenant's roles.
+_DELETE_ROLE_DEPENDENCIES = f"""
+DELETE FROM pg_shdepend WHERE refobjid = '{SUBSTITUTE_ROLE}'::regrole
+    AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
 """
 # Otherwise the views would make the application's DROP and ALTER statements fail.
 _DELETE_VIEW_DEPENDENCIES = """
@@ -88,6 +98,7 @@ class SourceReader:
                 f"event trigger {trigger} would fire during the copy: disable it during the move",
                 cause=FailureCause.TENANT,
             )
+        await create_substitute_role(self._session)
         roles, views = {}, []
         for name, oid, role_oid, role, is_direct in await self._session.fetch_rows(_ACCESS_QUERY):
             roles[role_oid], view = role, f"pg_temp.tenantshift_{oid}"
@@ -97,7 +108,7 @@ class SourceReader:
         if len(roles) == 1:  # One role's function could replace another role's statement.
             self._prepared_names = set()
         functions = [text for role in roles.items() for text in build_read_function(*role)]
-        await self._session.execute(SUPPRESS_EVENT_TRIGGERS, *functions)
+        await self._session.execute(SUPPRESS_EVENT_TRIGGERS, *functions, _DELETE_ROLE_DEPENDENCIES)
         for start in range(0, len(views), RELATION_BATCH_SIZE):
             await self._create_views(dict(views[start : start + RELATION_BATCH_SIZE]))
 
@@ -108,7 +119,10 @@ class SourceReader:
                 f"CREATE VIEW {view} AS SELECT ctid, xmin, * FROM ONLY {name}"
                 for view, name in relations.items()
             ),
-            f"GRANT SELECT ON {', '.join(relations)} TO PUBLIC",
+            *(
+                _GRANT_VIEW.format(self._access[name].role_oid, view)
+                for view, name in relations.items()
+            ),
             _DELETE_VIEW_DEPENDENCIES.format(views=",".join(relations)),
         )
 

@@ -11,7 +11,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 
 from tenantshift.postgres import binary_copy
-from tenantshift.postgres.confinement import ConfinedWriter
+from tenantshift.postgres.confinement import ConfinedWriter, lend_tables
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.schema.index_builds import IndexBuilder
 from tenantshift.postgres.schema.settings import read_owner_settings
@@ -254,13 +254,17 @@ class TargetWriter:
         for name, table in self._adjusted_tables.items():
             for relation in self._get_relations(name):
                 try:
-                    await self._evaluate_expressions(table, relation)
+                    async with lend_tables(self._admin, relation.lent_oids):
+                        await self._evaluate_expressions(table, relation)
                 except SqlError as error:
                     error.args = (f"{relation.name}: {error}",)
                     raise
         views = [table for table in self._adjusted_tables.values() if table.is_materialized_view]
         await self._execute([*map(_build_view_statement, views), *self._reverse_statements])
-        await self._builder.build_indexes(self._admin, build_sessions, self.unanalyzed_names)
+        lent_oids = {n: [oid for r in self._get_relations(n) for oid in r.lent_oids] for n in names}
+        await self._builder.build_indexes(
+            self._admin, build_sessions, self.unanalyzed_names, lent_oids
+        )
         await self._execute(adjustment.reverse_statement for adjustment in role_adjustments)
         self.is_first_round = False
         self._reset_round()
