@@ -55,6 +55,7 @@ as it is now, read [docs/](../docs).
 - [Restoring a PostgreSQL schema exactly](postgres-schema-restore.md)
 - [Templates for schemas that differ](postgres-templates.md)
 - [Names, roles and type OIDs across a move](postgres-access.md)
+- [The speed of the PostgreSQL row copy](postgres-copy-speed.md)
 - [The speed of a PostgreSQL drain](postgres-drain-speed.md)
 - [PostgreSQL moves and the other tenants](postgres-interference.md)
 - [Measuring a PostgreSQL tenant's load](postgres-load.md)

@@ -20,7 +20,7 @@ servers. Much less than a write is needed to run it:
 | `SET ROLE`, `SET SESSION AUTHORIZATION` | No boundary: a function resets them. |
 | A real login | Not built. The agent has no tenant's password, and `pg_hba.conf` need not admit a role of its own. A role that reads every row also needs `pg_read_all_data`, which exposes password hashes. |
 | A `SECURITY DEFINER` function | The role cannot be reset. But the code can leave settings, deferred triggers and held cursors for the superuser's commit. |
-| The same, inside a savepoint that is rolled back | Chosen for reads. Only prepared statements survive, so that session has none. |
+| The same, inside a savepoint that is rolled back | Chosen for reads. Only prepared statements survive, so the superuser executes none in that session. |
 | A security-restricted operation | Chosen for writes. `REINDEX` and `ANALYZE` are such operations. Any other statement runs inside the `ANALYZE` of a one-row temporary table. |
 | Evaluate nothing | Chosen for the bulk of the data: `COPY table TO` has no plan, and the target's catalogs are adjusted so that `COPY FROM` has no expression. |
 

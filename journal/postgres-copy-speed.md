@@ -1,0 +1,80 @@
+# The speed of the PostgreSQL row copy
+
+Unless stated, all servers shared one noisy 8-core VM and its disk, with PostgreSQL 15.
+
+## One large tenant
+
+`python -m benchmarks.postgres.large_tenant stream pgcopydb`: four tables with three indexes each,
+and 1,000 Zipf-distributed updates a second. pgcopydb verifies nothing and copies no update.
+
+| 4.4 GB, one run on each of three VMs | Seconds | CPU seconds | Longest write |
+|---|---|---|---|
+| 0.1.0 | 169, 246, 271 | 849, 1,251, 1,352 | 1.4, 5.0, 25 s |
+| pgcopydb, 8 jobs | 59, 67, 79 | 247, 318, 328 | |
+| Now | 52, 75, 62 | 295, 404, 345 | 146, 341, 396 ms |
+
+The roofline is the CPU time over 8 cores: 37-50 s. The rest is mostly the second round's comparison
+of the updated table, which is one Python loop on each agent.
+
+| 2 GB, one run each | Seconds | Phases |
+|---|---|---|
+| pgcopydb | 22.7 | |
+| Binary `COPY`, indexes after the load | 28.0 | load 8.5, hash 6.5, indexes 7, second round 4.5 |
+| Also overlapped | 18.9 | first round 13.6, second round 4.3 |
+
+"Overlapped" is three changes, measured together: the largest table is hashed and indexed while the
+others load, a batch travels while the previous one loads, and libpq is read again before waiting
+for its socket. We expected the last to halve the agent's 1 µs per row. The second round's
+comparison, which only it affects, stayed at 3.0 s.
+
+## Other tenants
+
+A tenant on the target ran 1,000 transactions a second, half of them updates, with a synchronous
+standby, while 0.3 GB arrived (`--stationary-rate 1000 --replica-count 2`).
+
+| Variant | Seconds | p99 idle, moving (ms) | Ratio |
+|---|---|---|---|
+| Unpaced, indexes after the load | 3.3 | 1.9, 35 | 18 |
+| 0.1.0, three runs | 7.1-8.5 | 3.8, 35; 5.9, 35; 2.4, 35 | 6-14 |
+| Paced by probe commits, two runs | 12-14 | 2.4, 20; 1.6, 13 | 8 |
+| Also `wal_init_zero = off`, five runs | 6.9-11 | 1.9, 4.1; 8.8, 20; 7.3, 13; 2.8, 7.8; 3.2, 12 | 1.8-3.9 |
+| That, with a fixed half of one session | 29 | 2.0, 4.0 | 2.0 |
+| That, with 32 KiB chunks, two runs | 10-12 | 2.8, 8.8; 2.6, 7.2 | 2.7-3.1 |
+| That, with a 26% lower latency limit, two runs | 10 | 2.9, 7.9; 2.8, 9.9 | 2.7-3.5 |
+
+Three more runs are omitted, because their idle p99 was 19-93 ms.
+
+We had planned to pace by cores and standby lag. A probe commit waits for both, and for the disk, so
+it replaced them. Pacing alone disappointed: two or three times a second all commits stalled for
+20 ms, on tmpfs too. That was the zeroing of each new WAL segment. Without it, a commit into a new
+segment must allocate blocks, which may be why two idle windows were slower.
+
+The last three variants were not kept, since none reached a ratio of 2 at a tolerable speed. The guard
+is not reliably held on one shared disk. A target with traffic fills its B-trees row by row, because
+an index build cannot be paced.
+
+## The write pause and a small tenant's CPU time
+
+The tenant has 600 tables and 600 sequences. Times are from traces of single cutovers.
+
+| Change | Before | After |
+|---|---|---|
+| The fence as one block on the server | 7 round trips or more | 1 |
+| Sequences with cached plans | 6 round trips, 28 ms | 1, 8-12 ms |
+| Snapshot, barrier and table versions together | 4 round trips | 1 |
+| The schema stamp only after a write to the catalogs | 35 ms | 15-18 ms |
+
+Those gains only paid for the new checks of roles, standbys and names. Without network delay, in
+three alternating runs of 10 moves, the median longest write was 62-71 ms against 69-73 ms for 0.1.0,
+and the CPU time 64-67 s against 67-68 s. The runs took 24 s against 18 s, with fewer and paced
+sessions. A noisier VM gave 75-108 ms against 82-102 ms, and before the change of the session count
+95-157 ms against 72-134 ms. About 25 sequential SQL round trips remain, half of them in the three ledger commits.
+
+| 16 idle tenants, one run each on a busy 32-core machine | CPU seconds | Kept |
+|---|---|---|
+| A session for each 10 MiB | 108 | |
+| A session for each 50 MiB | 99 | Yes |
+| Indexes after the load from 512 KiB instead of 16 MiB | 102 | No: it fsyncs each index on version 15, and this ran on tmpfs. |
+
+Not tried: copying from a standby, which cannot hold the temporary objects that confine a tenant's
+code; reading sequences in a session of their own, which could save about 10 ms.
