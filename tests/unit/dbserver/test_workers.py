@@ -7,6 +7,7 @@ import msgspec
 import psutil
 import pytest
 
+from tenantshift.concurrency.pacing import MIN_LEVEL
 from tenantshift.concurrency.tasks import cancel_tasks
 from tenantshift.dbserver.jobs.messages import DeleteJob, ReadTables, SeedJob, TableRange
 from tenantshift.dbserver.jobs.traffic import PacingLevel, SetPacingLevel
@@ -16,6 +17,7 @@ from tenantshift.dbserver.workers.messages import SetReadPace
 from tenantshift.dbserver.workers.pool import ProcessPool
 from tenantshift.dbserver.workers.priority import AUTOGROUP_PATH, WORKER_NICENESS
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, InvalidRequestError, UnreachableError
+from tenantshift.protocol.types import CopyId
 from tenantshift.runtime.credentials import Credentials
 from tenantshift.runtime.rpc import TcpNetwork
 from tests.unit.dbserver.storage_harness import FIRST_COPY, TIMEOUT_SECONDS, wait_until
@@ -138,6 +140,15 @@ async def test_reads_are_paced_and_count_as_bulk_work(pool, network, monkeypatch
         ):
             await pool.traffic.receive_level(SetPacingLevel(PacingLevel(0.25, 0.001)))
             await network.call(address, ReadTables(FIRST_COPY, []), TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize(("level", "expected_count"), [(MIN_LEVEL, 2), (1, 3)])
+async def test_small_window_starts_few_workers(tmp_path, pool, level, expected_count):
+    pool._ports = (0,) * 3  # as on three cores
+    await pool.traffic.receive_level(SetPacingLevel(PacingLevel(level, 0.001)))
+    jobs = [SeedJob(CopyId("acme", epoch), 1, 1) for epoch in range(1, 5)]
+    await asyncio.gather(*map(pool.run_job, jobs))
+    assert len(list_workers(tmp_path)) == expected_count
 
 
 async def test_disk_probes_raise_the_level_of_a_member_without_requests(pool, tmp_path):

@@ -37,6 +37,7 @@ from tenantshift.protocol.errors import OutcomeUnknownError, TenantshiftError, U
 from tenantshift.protocol.network import Network
 from tenantshift.protocol.types import CopyId
 
+_MIN_WORKER_LIMIT = 2
 _FULL_LOAD = 16  # of a job that keeps a worker's interpreter busy
 _READ_LOAD = 4
 _FLUSH_LOAD = 4
@@ -69,7 +70,7 @@ class ProcessPool:
         self._disk = disk
         self._lock_descriptor = lock_descriptor
         self._settings = settings
-        worker_count = min(MAX_WORKER_COUNT, max(2, len(os.sched_getaffinity(0))))
+        worker_count = min(MAX_WORKER_COUNT, max(_MIN_WORKER_LIMIT, len(os.sched_getaffinity(0))))
         self._ports = settings.worker_ports[:worker_count] or (0,) * worker_count
         self._workers: dict[int, WorkerProcess] = {}  # by index in `_ports`
         self._jobs: dict[CopyId, _RunningJob] = {}
@@ -173,10 +174,14 @@ class ProcessPool:
 
     @contextlib.contextmanager
     def _occupy_worker(self, load: int) -> Iterator[WorkerProcess]:
-        """Choose the least busy worker, or a new one if none has room and the limit allows it."""
+        """Choose the least busy worker, or a new one if none has room and the limits allow it.
+
+        Pacing cannot slow a process's start, so none starts beyond what the window can keep busy.
+        """
         workers = {index: item for index, item in self._workers.items() if not item.has_exited()}
         free_indexes = [index for index in range(len(self._ports)) if index not in workers]
-        if free_indexes and all(worker.load + load > _FULL_LOAD for worker in workers.values()):
+        may_start = free_indexes and len(workers) < max(_MIN_WORKER_LIMIT, self.get_window())
+        if may_start and all(worker.load + load > _FULL_LOAD for worker in workers.values()):
             workers[free_indexes[0]] = self._start_worker(self._ports[free_indexes[0]])
         self._workers = workers
         worker = min(workers.values(), key=lambda worker: worker.load)
