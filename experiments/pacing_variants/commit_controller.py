@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 from activity_lock import ActivityLock
 
-from tenantshift.dbserver.jobs import pacer
+from tenantshift.dbserver.jobs import pacer, read_limiter
 from tenantshift.dbserver.jobs.pacer import MAX_SHARE
 from tenantshift.dbserver.jobs.traffic import PacingLevel
 from tenantshift.dbserver.workers import pool
@@ -141,4 +141,5 @@ def install_controller(has_slow_start=False):
     pool.ProcessPool.__init__ = initialize_with_controller
     pool.ProcessPool.run_job = reset_window_and_run_job
     pool.compute_read_pace = lambda pacing: pacer.Pace()
-    pacer.get_remaining_pause_seconds = lambda unix_time: 0
+    for module in (pacer, read_limiter):
+        module.get_remaining_pause_seconds = lambda *_: 0
