@@ -1,5 +1,7 @@
 """Failover, catch-up and damaged member files, with real processes under traffic."""
 
+import itertools
+
 import pytest
 
 from tenantshift.replication import wal_format
@@ -16,10 +18,14 @@ def invert_byte(path, offset):
         file.write(bytes([value ^ 0xFF]))
 
 
-def damage_wal_frame(directory):
+def read_wal_blocks(directory):
     contents = (directory / "wal").read_bytes()
     marker = wal_format.decode_header(contents).marker
-    blocks = sorted(wal_format.find_blocks(contents, marker, wal_format.HEADER_BYTES))
+    return contents, sorted(wal_format.find_blocks(contents, marker, wal_format.HEADER_BYTES))
+
+
+def damage_wal_frame(directory):
+    _, blocks = read_wal_blocks(directory)
     invert_byte(directory / "wal", blocks[-2].end_offset - 1)
 
 
@@ -220,10 +226,21 @@ def test_single_member_recovers_its_damaged_last_frame(create_cluster):
     cluster = create_cluster(1, app_server_count=1)
     (tenant,) = cluster.create_tenants("db-0")
     data_api, member = cluster.get_data_api(), cluster.get_primary("db-0")
-    assert data_api.put_row(tenant, "notes", "1", b"latest").status == 204
-    member.kill()
-    damage_value_in_wal(member, b"latest")
+    values = (b"value-%04d" % number for number in itertools.count())
+
+    def kill_after_last_write():
+        """A ledger record can follow the write, whose frame is then not the last."""
+        if not member.is_running():
+            member.start()
+        value = next(values)
+        wait_until(lambda: data_api.put_row(tenant, "notes", "1", value).status == 204, "a write")
+        member.kill()
+        contents, blocks = read_wal_blocks(member.data_directory)
+        return value if blocks[-1].offset <= contents.index(value) < blocks[-1].end_offset else None
+
+    value = wait_until(kill_after_last_write, "the write is in the last frame")
+    damage_value_in_wal(member, value)
     for _ in range(2):  # The second start reads the frame that the first has rewritten.
         member.start()
-        wait_until(lambda: data_api.get_row(tenant, "notes", "1").body == b"latest", "a read")
+        wait_until(lambda: data_api.get_row(tenant, "notes", "1").body == value, "a read")
         member.kill()
