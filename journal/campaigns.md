@@ -66,3 +66,80 @@ shares that include the servers still to return.
 With 1,000 real servers, drain plans took 27% of a saturated orchestrator, half of it exchanging targets.
 Concurrent drains now share 600 search steps. In a model of that region, a plan fell from 34 to 18 ms, and
 the campaign made the same number of moves.
+
+## Draining ahead of the conversions
+
+With one server out at a time, a campaign waited for the one server that was being filled. A
+draining server still serves, so `--max-unavailable` now counts only sealed servers.
+
+All nine servers of the rebuild benchmark on 27 four-core machines, seed 1, one run each. The later
+rows had a 12 s idle period, and an early version of the streaming copy and its pacing.
+
+| Version | Seconds | Moves per tenant | Worst p99 / idle | `plan` |
+|---|---|---|---|---|
+| 0.1.0 | 471 | 1.20 | 1.89 | |
+| Three drains, and no deletion before an erasure | 185 | 1.59 | 2.01 | |
+| Also redirection and replanning (below) | 193 | 1.58 | 1.89 | |
+| Also the streaming copy | 124 | 1.56 | 2.82 | 129 |
+| The same, two drains | 149 | 1.41 | 2.84 | 156 |
+| The same, one drain | 229 | 1.25 | 2.70 | 243 |
+| The same, three drains, 2 of 9 servers (0.1.0: 85) | 57 | 1.80 | 2.74 | 55 |
+| The same, 4 of 9 servers with a 30 s hook | 159, and 30 to rebalance | 1.65 | 2.58 | 157 |
+
+The p99 ratio did not depend on the number of drains. `plan` had one set of rates for all rows
+(9,000 and 12,000 files/s for a target and a source; 5,000 files/s and 30 MB/s for a move), chosen
+after the first, second and fourth of its rows were measured. The run with the hook ended 11.5% from
+the mean load even after `rebalance`; the cause was not found. A 1 GB tenant takes over half of the
+run with two servers.
+
+Extra drains are not free. With 6 servers of 8 tenants, the simulated region made 64 moves with one
+drain and 80 with two, and a PostgreSQL fleet of that size made 104 with two. The default first
+allowed a third of any fleet; it now needs seven servers on machines of their own.
+
+Simulated moves per tenant:
+
+| Fleet | Drains | Moves per tenant | Seconds |
+|---|---|---|---|
+| 50 servers of 40 tenants, 70% full | 1; 3 | 1.10; 1.16 | 976; 471 |
+| 50 servers of 100 tenants, 70% full | 1; 3 | 1.05; 1.12 | 2,122; 1,102 |
+| 54 servers of 20 tenants, 18 may be sealed | 18; 12; 9 | 1.68; 1.47; 1.42 | 83; 104; 127 |
+| 54 servers of 100 tenants, the same | 18; 12 | 1.56; 1.36 | 394; 513 |
+
+## Choosing the target when a slot frees
+
+A fluid model of that benchmark compared policies that choose each target at dispatch. Sources were
+2.5 times as fast as targets.
+
+| Policy | One drain | Two | Three |
+|---|---|---|---|
+| Converted servers first, others only for what they cannot hold | 247 s, 1.27 | 176 s, 1.39 | 143 s, 1.54 |
+| Any server instead of waiting | 248 s, 1.38 | 160 s, 1.58 | 137 s, 1.58 |
+| Also fill from the next pending servers | 236 s, 1.40 | 164 s, 1.60 | 137 s, 1.58 |
+
+The guess had been that these gain 25%. They gain at most 9%, because with three drains the other
+servers are already near their budgets. So plans stay, with two corrections that timelines suggested:
+
+- One slow target held three drains for 20 s. An idle target of the same plan now takes its moves,
+  up to 30% of a server's mean usage. Two of the three drains then ended at 39 s instead of 50.
+- A server converted after the last drain had started was filled from other converted servers, while
+  that drain overfilled its own target. The two longest drains now plan again first.
+
+Together they did not shorten the one run that measured them, in which fills were 11% slower.
+
+Two ideas lost. Starting a queue's busy tenants last, so that a filling server is paced later, took
+123 s like the default, and ended 15% from the mean load. Refilling every underfilled server early
+saved no simulated time and added 1% of moves. Keeping the donors' excess load out of an early refill
+saved 2% of the simulated moves, and stayed.
+
+## Noise in `rebalance`
+
+Its dead band for load was 0.5%, and a rate of 100 requests/s is measured to 1.3%. A plan whose gain
+is within three standard deviations is now discarded. With 9 simulated servers of 40 tenants, a repeated
+`rebalance` made 0.5 moves instead of 3.8 at 200 requests/s, and 0 instead of 1.3 at 900. With 10
+tenants per server, where no placement is balanced, it still makes 2 instead of 5 to 7.
+
+## Queued `move` operations
+
+Each had its own queue, and a pass slept 1 ms for each. They are now grouped by source and target, and
+progress is published for 50 at a time. `benchmarks.queued_moves` ran 5,000 at 219 moves/s, against
+259 for a drain in the same run; 0.1.0 had made 3.4.

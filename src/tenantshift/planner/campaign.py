@@ -16,10 +16,12 @@ from tenantshift.planner.fleet import (
     MOVE_COST_WEIGHTS,
     SOFT_LIMIT_FRACTION,
     FleetArrays,
+    Server,
     describe_resources,
 )
 
 EXTRA_DRAIN_COUNT = 2
+_RESERVED_SERVER_COUNT = 3
 REPLANNED_DRAINS_PER_SERVER = 2
 """When no new drain will fill a converted server, this many running ones plan again."""
 
@@ -50,13 +52,19 @@ def list_servers(stages: Stages, *selected: Stage) -> list[str]:
     return [name for name, stage in stages.items() if stage in selected]
 
 
-def choose_max_draining(max_unavailable: int, server_count: int) -> int:
-    """Return how many of `server_count` servers may be draining or converting by default.
+def choose_max_draining(max_unavailable: int, servers: Collection[Server]) -> int:
+    """Return how many of the active `servers` may be draining or converting by default.
 
     A draining server still serves. Each further drain fills one more server at a time, and costs
-    about two servers' tenants in extra moves. See journal/campaigns.md.
+    about one server's tenants in extra moves. That pays only while other machines would idle, so
+    servers that share hosts count as fewer. See journal/campaigns.md.
     """
-    return max(max_unavailable, min(max_unavailable + EXTRA_DRAIN_COUNT, server_count // 3))
+    server_count = len(servers)
+    if hosts := {host for server in servers for host in server.hosts}:
+        hosts_per_server = max(len(server.hosts) for server in servers)
+        server_count = min(server_count, len(hosts) // hosts_per_server)
+    max_count = (server_count - _RESERVED_SERVER_COUNT) // 2  # A drain also occupies a target.
+    return max(max_unavailable, min(max_unavailable + EXTRA_DRAIN_COUNT, max_count))
 
 
 def count_withdrawn(stages: Stages) -> int:

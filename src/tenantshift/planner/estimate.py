@@ -49,7 +49,7 @@ def estimate_campaign(
 ) -> CampaignEstimate:
     """Simulate rebuilding the servers named in `rebuilt`, in that order."""
     spares = _create_spare_servers(FleetArrays(servers), rebuilt, max_unavailable)
-    max_draining = max_draining or choose_max_draining(max_unavailable, len(servers))
+    max_draining = max_draining or choose_max_draining(max_unavailable, servers)
     empty = TenantInventory.from_columns([], [], [], [])
     simulation = Simulation(FleetArrays([*servers, *spares]), constraints, timing, on_move_started)
     run_planning(

@@ -193,7 +193,7 @@ async def test_stalled_drain_does_not_delay_the_refill_of_other_servers(region):
 
 @simulate_region([8] * 9, file_count=20)
 async def test_drains_overlap_although_one_server_is_sealed_at_a_time(region):
-    operation_id = await region.submit_operation(CAMPAIGN)
+    operation_id = await region.submit_operation(replace(CAMPAIGN, max_draining=3))
     withdrawn_counts, restart_times = [], itertools.count(1)
     while not (await region.get_operation(operation_id)).state.is_final:
         states = await region.get_server_fields("state")
@@ -211,7 +211,7 @@ async def test_drains_overlap_although_one_server_is_sealed_at_a_time(region):
 
 @simulate_region([8] * 9, max_tenants=11, max_outbound_moves=0)
 async def test_no_extra_drain_starts_without_capacity_for_growth(region):
-    await region.run_operation(CAMPAIGN, "blocked")
+    await region.run_operation(replace(CAMPAIGN, max_draining=3), "blocked")
     assert (await region.get_server_fields("state")).count("draining") == 1
 
 

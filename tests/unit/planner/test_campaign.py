@@ -1,7 +1,7 @@
 import pytest
 
 from tenantshift.planner.balance import REFILL_POLICY, CampaignServers, plan_balance
-from tenantshift.planner.campaign import Stage, order_servers, select_drains
+from tenantshift.planner.campaign import Stage, choose_max_draining, order_servers, select_drains
 from tenantshift.planner.fleet import FILES, Constraints, FleetArrays, Server
 from tenantshift.planner.steps import run_planning
 from tenantshift.planner.synthetic import generate_region
@@ -59,3 +59,15 @@ def test_early_refill_takes_its_share_of_files_but_no_excess_load():
     assert {move.target for move in plan.moves} == {"converted"}
     assert sum(move.file_count for move in plan.moves) == pytest.approx(300, rel=0.1)
     assert sum(move.request_rate for move in plan.moves) == pytest.approx(128, rel=0.1)
+
+
+@pytest.mark.parametrize(
+    ("server_count", "host_count", "max_unavailable", "expected"),
+    [(9, 27, 1, 3), (50, 150, 1, 3), (6, 18, 1, 1), (9, 9, 1, 1), (9, 1, 1, 1), (9, 27, 4, 4)],
+)
+def test_extra_drains_need_idle_machines(server_count, host_count, max_unavailable, expected):
+    servers = [
+        Server(f"db-{index}", 1, 1, hosts={f"h{(3 * index + m) % host_count}" for m in range(3)})
+        for index in range(server_count)
+    ]
+    assert choose_max_draining(max_unavailable, servers) == expected

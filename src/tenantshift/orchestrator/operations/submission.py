@@ -52,12 +52,9 @@ def resolve_max_draining(
         return None
     if spec.max_draining or spec.health_hook:
         return spec.max_draining
-    view, drivers = context.core.fleet, context.list_drivers(servers)
-    records = view.servers.values()
-    server_count = sum(
-        record.driver in drivers and view.accepts_tenants(record) for record in records
-    )
-    return choose_max_draining(spec.max_unavailable, server_count)
+    fleets = map(context.reader.build_reported_fleet, context.list_drivers(servers))
+    active = [server for fleet in fleets for server in fleet.servers if server.is_active]
+    return choose_max_draining(spec.max_unavailable, active)
 
 
 def check_no_campaign(context: OperationContext, servers: list[str]) -> None:
