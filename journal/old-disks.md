@@ -81,6 +81,11 @@ In 1 of about 4,500 rollback schedules, a source with an emptied disk did both a
 The repair found the target's copy, but `status` first advised deleting the tenant. An active target
 now outranks the source, and the move stays open until that copy is published or fenced.
 
+That was still not enough. In 1 of 10,400 more, the move was cancelled while its target was down, and a
+second move gave the old copy a higher epoch. The intact copy was then the one that got fenced. If a
+target does not answer when its source restarts, only that target can now confirm the abort. Asking
+it after every abort would let a dead target pin its tenants to a draining server.
+
 ## Limits
 
 A tenant that arrived after a restored backup, and whose source was deleted, is reported as missing.

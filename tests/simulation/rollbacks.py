@@ -154,7 +154,7 @@ async def run_rollback_schedule(fleet):
         await scenario.check_convergence(fleet)
         await fleet.wait_until_passing(partial(_check_repair_ended, fleet))
         operator.result() if operator.done() else operator.cancel()
-    await _check_inserted_rows(fleet)
+        await _check_inserted_rows(fleet)
     checker.require(checker.quarantined_servers <= {checker.server}, "an intact disk is blamed")
     if checker.server in checker.fenced_copies.values():
         checker.require(checker.quarantined_servers, f"{checker.server} was never quarantined")

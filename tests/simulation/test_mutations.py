@@ -65,6 +65,12 @@ def skip_epoch_floor(patch, record_type):
     patch(record_type, "apply", apply_without_floor)
 
 
+def abort_without_floor(patch):
+    skip_epoch_floor(patch, records.ExportAborted)
+    # With one member, the catalog would also wait for the target. With more, it does not.
+    patch(MoveTransitions, "suspect_source", lambda _: None)
+
+
 def forget_handoff_on_restart(patch):
     resume_exports = Source.resume_exports
 
@@ -101,7 +107,7 @@ MUTATIONS = {
     "activate_without_token": activate_without_token,
     "abort_without_source": abort_without_source,
     "discard_without_floor": lambda patch: skip_epoch_floor(patch, records.ImportDiscarded),
-    "abort_without_floor": lambda patch: skip_epoch_floor(patch, records.ExportAborted),
+    "abort_without_floor": abort_without_floor,
     "volatile_handoff": forget_handoff_on_restart,
     "discard_prepared_without_source": discard_prepared_without_source,
 }

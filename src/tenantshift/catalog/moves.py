@@ -78,6 +78,11 @@ class MoveTransitions:
             pause = PauseState(is_paused, move.pause.version + 1)
             self._save(replace(move, pause=pause), "paused" if is_paused else "resumed", "")
 
+    def suspect_source(self) -> None:
+        """The source has restarted on its only disk, and the target could not vouch for it."""
+        if self.move.phase is MovePhase.COPYING and not self.move.is_source_suspect:
+            self._save(replace(self.move, is_source_suspect=True), "source_restarted", "")
+
     def record_handoff(self, token: bytes, write_pause_ms: float | None) -> None:
         """The source committed its handoff. `token` may be empty if the target is active."""
         move = replace(self.move, token=token, write_pause_ms=write_pause_ms, abort_reason=None)

@@ -132,10 +132,29 @@ async def test_source_is_fenced_once_its_unreachable_target_answers(region, find
     await region.wait_for_server("db-0", state="quarantined")
 
 
+@simulate
+async def test_old_source_copy_cannot_move_on_while_its_target_is_down(region):
+    """Rollback seed 585656. A second move would give the old copy a higher epoch."""
+    move, snapshot = await cut_over_unobserved(region, "db-0", "server.before_freeze")
+    await region.write_value()
+    region.kill("db-1")
+    replace_disk(region, "db-0", snapshot)
+    region.start("orchestrator")
+    await region.write_value("t3")
+    await region.call("moves.control_move", move.id, "cancel")
+    await asyncio.sleep(10)
+    with pytest.raises(RefusedError, match=f"busy with {move.id}"):
+        await region.start_move("t0", "db-0", "db-2")
+
+    region.start("db-1")
+    await region.wait_for_move(move, "succeeded")
+    await region.check_value()
+
+
 @pytest.mark.parametrize("is_cancelled", [False, True])
 @simulate
 async def test_tenant_that_left_an_emptied_source_is_never_reported_missing(region, is_cancelled):
-    """Rollback seed 4898. With a cancellation, the catalog first learns of the source's abort."""
+    """Rollback seed 4898. The emptied source refuses the move, or confirms its abort."""
     move, _ = await cut_over_unobserved(region, "db-0", "server.before_freeze")
     replace_disk(region, "db-0", None)
     region.kill("db-1")

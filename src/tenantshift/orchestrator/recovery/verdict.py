@@ -8,6 +8,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from tenantshift.catalog.keys import PLACEMENTS, SERVERS, TENANT_INDEX
+from tenantshift.catalog.moves import MoveTransitions
 from tenantshift.catalog.records import MoveRecord, ServerRecord
 from tenantshift.catalog.rollbacks import report_rollback, request_repair
 from tenantshift.catalog.servers import build_unknown_server_error, get_server_keys
@@ -15,6 +16,7 @@ from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff.records import ACTIVATED_ROLES
 from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.moves import advance_move
 from tenantshift.orchestrator.recovery.live_copy import build_fence_spec, fetch_copy_status
 from tenantshift.protocol.errors import StaleIncarnationError, TenantshiftError
 from tenantshift.protocol.membership import CheckLedger, LedgerVerdict
@@ -108,5 +110,6 @@ async def _is_handed_off(core: Core, move: MoveRecord) -> bool:
             core, move.target, move.target_copy, TARGET_TIMEOUT_SECONDS
         )
     except TenantshiftError:
+        await advance_move(core, move, "suspect_source", MoveTransitions.suspect_source)
         return False
     return status.role in ACTIVATED_ROLES

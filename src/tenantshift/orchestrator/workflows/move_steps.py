@@ -14,7 +14,7 @@ from tenantshift.orchestrator.command_sender import (
 )
 from tenantshift.orchestrator.core import Core
 from tenantshift.orchestrator.moves import advance_move
-from tenantshift.orchestrator.recovery.live_copy import fetch_placement
+from tenantshift.orchestrator.recovery.live_copy import fetch_copy_status, fetch_placement
 from tenantshift.orchestrator.recovery.tenant_repair import repair_active_copy
 from tenantshift.protocol.commands import (
     AbortExport,
@@ -167,6 +167,10 @@ class MoveSteps:
             if change.move.phase is MovePhase.ABORTED:
                 change.release_source(None)
 
+        def record_trusted_abort(change: MoveTransitions) -> None:
+            if change.move.is_source_suspect == self._move.is_source_suspect:
+                record_abort(change)
+
         def record_lost_prepare(change: MoveTransitions) -> None:
             change.report_rollback(self._move.target, f"it lost the prepare of {self._move.id}")
             change.release_source(None)
@@ -175,8 +179,20 @@ class MoveSteps:
             await self._advance("abort", record_lost_prepare)
         elif status.state is ExportState.HANDED_OFF:
             await self._advance("handoff", record_handoff)
+        elif status.state is ExportState.ABORTED and await self._has_target_overruled_source():
+            await self.fence_source()
+            await self._record_export_status(_HANDED_OFF_WITHOUT_TOKEN)
         elif status.state is ExportState.ABORTED:
-            await self._advance("abort", record_abort)
+            await self._advance("abort", record_trusted_abort)
+
+    async def _has_target_overruled_source(self) -> bool:
+        """Ask the target about a suspect source's abort, which would let its copy move again."""
+        move, fleet = self._move, self._core.fleet
+        is_open = move.phase is MovePhase.COPYING and not fleet.is_lost(move.target)
+        if not (is_open and move.is_source_suspect):
+            return False
+        status = await fetch_copy_status(self._core, move.target, move.target_copy)
+        return status.role is CopyRole.ACTIVE
 
     async def _advance(self, step_name: str, apply: Callable[[MoveTransitions], None]) -> None:
         await advance_move(self._core, self._move, step_name, apply)
