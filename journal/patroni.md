@@ -38,6 +38,13 @@ The agent also compares the standby's last replayed page. Streaming then overwri
 third sign is a standby that cannot replay what it has received. The first guess, to commit a marker and
 wait until the standby has received it, never fired: such a standby does not connect again.
 
+PgBouncer's login check first compared `pg_postmaster_start_time()`, and only on servers with listed
+standbys. That had two gaps. The postmaster keeps its start time when it recovers from a backend's crash,
+and PgBouncer then read a primary whose damaged WAL had lost a replicated row. And a quarantined server
+without standbys acknowledged writes on its old disk. The check now applies to every server, and uses the
+reset time of `pg_stat_recovery_prefetch`, which is set whenever shared memory is initialized. The cost
+is that clients of a restarted server need a running agent and sidecar.
+
 ## The outage after a 6 s power loss
 
 Emulated with a partition and SIGKILL at a load average of 50, the write gap was 17.1 s and 20.0 s. In

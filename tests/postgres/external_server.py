@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import signal
 import subprocess
 
 import psycopg
@@ -10,7 +11,8 @@ import psycopg
 from tenantshift.launcher.ports import allocate_loopback_port
 from tenantshift.postgres.programs import find_server_directory
 from tenantshift.verification.cluster import create_cluster_directory
-from tests.postgres.support import MAJOR_VERSION
+from tenantshift.verification.polling import wait_until
+from tests.postgres.support import MAJOR_VERSION, fetch_value
 
 SERVICE_USER = "postgres" if os.geteuid() == 0 else None
 
@@ -37,6 +39,19 @@ class ExternalInstance:
     def crash(self):
         if (self.pgdata / "postmaster.pid").exists():
             run_program("pg_ctl", "stop", "-D", self.pgdata, "--mode=immediate")
+
+    def crash_backend(self):
+        """Returns after the postmaster's own crash recovery, which keeps its start time."""
+
+        def has_recovered():
+            with contextlib.suppress(psycopg.OperationalError), self.connect() as connection:
+                return fetch_value(connection, query) != checkpointer_pid
+
+        query = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
+        with self.connect() as connection:
+            checkpointer_pid = fetch_value(connection, query)
+        os.kill(checkpointer_pid, signal.SIGKILL)
+        wait_until(has_recovered, f"{self.address} has recovered")
 
     def clone(self, primary):
         self.crash()

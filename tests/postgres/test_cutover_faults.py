@@ -109,6 +109,8 @@ def test_standby_promotion_during_cutover(cluster, tenant, step, side):
 def test_checker_detects_a_lost_write_and_a_second_writer():
     first, second = Write("a", 1, "source", 1.0), Write("b", 2, "target", 2.0)
     rows = {"a": 1, "b": 2}
-    assert find_violations([first, second], rows) == []
-    assert len(find_violations([first, second], {"b": 2})) == 1
-    assert len(find_violations([first, second, first._replace(server_time=3.0)], rows)) == 1
+    assert find_violations([first, second], rows, "target") == []
+    assert len(find_violations([first, second], {"b": 2}, "target")) == 1
+    late = first._replace(server_time=3.0)
+    assert len(find_violations([first, second, late], rows, "target")) == 1
+    assert len(find_violations([second, late], rows, "target")) == 1

@@ -1,5 +1,6 @@
 """A PostgreSQL server returns without its latest moves: after a promotion, or from a backup."""
 
+import contextlib
 import signal
 
 import psycopg
@@ -11,6 +12,7 @@ from tests.postgres.support import (
     connect_to_server,
     connect_to_tenant,
     create_postgres_cluster,
+    execute_with_timeout,
     fetch_value,
     get_primary_instance,
     list_databases,
@@ -121,6 +123,29 @@ def test_restored_backup_keeps_the_tenants_that_stayed(create_cluster, starts_ti
     wait_for_problems(cluster, ("missing_copy", arrived), ("kept_copy", departed))
     cluster.run_json("tenant", "delete", arrived, "--yes")
     check_only_departed_tenant_is_fenced(cluster, resident, departed)
+
+
+def test_pgbouncer_does_not_use_the_old_disk_of_a_quarantined_server(create_cluster):
+    """A write to the old disk would be lost when the operator puts the latest one back."""
+    cluster = create_postgres_cluster(create_cluster, 1, app_server_count=0)
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    insert_note(cluster, tenant, "before")
+    instance = cluster.get_process("db-0-postgres-0")
+    instance.kill(signal.SIGTERM)
+    backup = instance.snapshot_disk()
+    cluster.start()
+    cluster.create_tenants("db-0", file_count=0)  # The agent reports its ledger position.
+    insert_note(cluster, tenant, "after")
+
+    with contextlib.closing(connect_to_tenant(cluster, tenant)) as pooled:
+        instance.restore_disk(backup)
+        instance.start()
+        wait_until(lambda: cluster.get_servers()["db-0"]["state"] == "quarantined", "quarantine")
+        query = "INSERT INTO note VALUES ('lost') RETURNING body"
+        assert execute_with_timeout(pooled, query, timeout_seconds=3) is None
+
+    with connect_to_server(cluster, "db-0", tenant) as connection:
+        assert connection.execute("TABLE note").fetchall() == [("before",)]
 
 
 def test_tenant_returns_to_its_source_if_the_target_lost_the_import(create_cluster):

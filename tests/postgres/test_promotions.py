@@ -7,6 +7,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 
 from tenantshift.postgres.programs import find_client_program
@@ -23,6 +24,7 @@ from tests.postgres.support import (
     get_password,
     get_primary_instance,
     list_instances,
+    open_library_client,
     promote_standby,
     wait_for_standbys,
 )
@@ -91,6 +93,23 @@ def test_write_whose_replication_wait_is_cancelled_is_not_acknowledged(cluster, 
         write = executor.submit(api.put_row, *row)
         wait_until(lambda: fetch_value(connection, CANCEL_WAITS_QUERY, tenant), "it waits")
     assert write.result().status == 504
+
+
+@pytest.mark.parametrize("message_level", ["notice", "error"])
+async def test_library_commit_whose_replication_wait_is_cancelled_fails(
+    cluster, tenant, message_level
+):
+    with connect_to_server(cluster, "db-0") as monitor, ThreadPoolExecutor() as executor:
+        monitor.execute(f'ALTER DATABASE "{tenant}" SET client_min_messages = {message_level}')
+        async with open_library_client(cluster) as client, contextlib.AsyncExitStack() as block:
+            connection = await block.enter_async_context(client.begin_transaction(tenant))
+            await connection.execute("CREATE TABLE note ()")
+            get_standby(cluster).kill(signal.SIGTERM)
+            executor.submit(
+                wait_until, lambda: fetch_value(monitor, CANCEL_WAITS_QUERY, tenant), "it waits"
+            )
+            with pytest.raises(psycopg.OperationalError, match="synchronous replication"):
+                await block.aclose()
 
 
 def test_promoted_standby_is_served_only_after_the_leases_have_expired(create_cluster):

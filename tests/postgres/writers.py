@@ -45,14 +45,14 @@ def insert_row(connection):
     return Write(token, *connection.execute(INSERT, [token], prepare=False).fetchone())
 
 
-def find_violations(writes, stored_rows):
-    """`writes` were acknowledged. `stored_rows` are the final copy's row IDs, by token."""
+def find_violations(writes, stored_rows, final_copy):
+    """`writes` were acknowledged. `stored_rows` are the row IDs of `final_copy`, by token."""
     violations = [f"lost {w}" for w in writes if stored_rows.get(w.token) != w.row_id]
     superseded_copies = set()
     for earlier, later in itertools.pairwise(sorted(writes, key=lambda write: write.server_time)):
         if later.copy != earlier.copy:
             superseded_copies.add(earlier.copy)
-        if later.copy in superseded_copies:
+        if later.copy in superseded_copies or earlier.copy == final_copy != later.copy:
             violations.append(f"two writers: {earlier} preceded {later}")
     return violations
 
@@ -195,4 +195,6 @@ def check_writers(cluster, tenant, synchronous_commit="on"):
     assert writers.stale_reads == []
     with connect_to_tenant(cluster, tenant) as connection:
         stored_rows = dict(connection.execute("SELECT token, id FROM event").fetchall())
-    assert find_violations(writers.pooled_writes + writers.direct_writes, stored_rows) == []
+        (final_copy,) = connection.execute(f"SELECT {COPY_IDENTITY}").fetchone()
+    writes = writers.pooled_writes + writers.direct_writes
+    assert find_violations(writes, stored_rows, final_copy) == []

@@ -135,6 +135,6 @@ class Directory:
             entry.types_epoch,
             server.major_version,
             self.confirmer.timeline,
-            server.start_time if self._driver.standbys.listed_count else 0,
+            server.start_time,
             database_oid,
         )

@@ -50,7 +50,7 @@ class StandbyMonitor:
         self._problems = problems
         self._get_stored_limits = get_limits
         self._remembered_count = 0
-        self.streaming_count = self.listed_count = 0
+        self.streaming_count = 0
 
     def _get_limits(self) -> ServerLimits:
         return self._get_stored_limits() or ServerLimits()
@@ -64,7 +64,6 @@ class StandbyMonitor:
         """`listed_count` is the number of standbys in the connection string."""
         await self._server.execute(_TABLE)
         counts = await self._server.fetch_column("TABLE tenantshift.standby_counts")
-        self.listed_count = listed_count
         self._remembered_count = max([listed_count, *counts])
         await self._refresh()
 

@@ -35,8 +35,14 @@ A promoted standby commits only once they follow it, and then the old primary wa
 PRIMARY_LEASE_SECONDS = 4
 """How long PgBouncer can use a confirmation. After a promotion, agents wait this long."""
 START_TIME_EXPRESSION = (
-    "(extract(epoch FROM pg_catalog.pg_postmaster_start_time()) * 1000000)::pg_catalog.int8"
+    "(SELECT (extract(epoch FROM stats_reset) * 1000000)::pg_catalog.int8 "
+    "FROM pg_catalog.pg_stat_get_recovery_prefetch())"
 )
+"""When the server last initialized its shared memory, in microseconds. Any role can read it.
+
+Unlike `pg_postmaster_start_time()`, it also changes in the recovery that follows a backend's crash.
+A reset of these statistics counts as a restart.
+"""
 LSN_SEQUENCE = 'public."tenantshift.lsn"'
 """Numbers the data API's writes. No table name of that API contains a dot."""
 
@@ -96,7 +102,7 @@ class DatabaseLocation(Struct, frozen=True, array_like=True):
     timeline: int = 0
     """PgBouncer needs a lease for this timeline. 0: the server has no standby."""
     start_time: int = 0
-    """Unless 0, PgBouncer uses only the postmaster with this `START_TIME_EXPRESSION`."""
+    """Unless 0, PgBouncer opens no connection after `START_TIME_EXPRESSION` has changed."""
     database_oid: int = 0
     """Unless 0, PgBouncer uses no other database that gets the name `database`."""
 

@@ -14,9 +14,21 @@ from tenantshift.router.postgres_pool import ConnectionPool
 from tenantshift.router.postgres_primary import confirm_primary
 from tenantshift.router.route_cache import Destination
 from tenantshift.router.router import Router
-from tenantshift.runtime.libpq import Connection, abort_after_timeout, describe_error
+from tenantshift.runtime.libpq import (
+    Connection,
+    abort_after_timeout,
+    describe_error,
+    require_replication,
+)
 
 DEFAULT_TIMEOUT_SECONDS = 15.0
+
+# `require_replication` needs the session's warnings.
+_FIRST_STATEMENT = f"""
+SELECT pg_advisory_xact_lock_shared({CUTOVER_LOCK_KEY}),
+    CASE current_setting('client_min_messages')
+    WHEN 'error' THEN set_config('client_min_messages', 'warning', true) END
+"""
 
 
 class PostgresClient:
@@ -41,6 +53,7 @@ class PostgresClient:
 
         A cutover delays the start of the block, by at most `timeout_seconds`. It never interrupts
         the block: it waits for the transaction, or gives up and is tried again later.
+        A `psycopg.OperationalError` at the end of the block means that the outcome is unknown.
         """
         async with contextlib.AsyncExitStack() as stack:
             attempt = functools.partial(self._try_begin, tenant, isolation_level, stack)
@@ -67,10 +80,9 @@ class PostgresClient:
                 await connection.set_isolation_level(isolation_level)
                 with abort_after_timeout(connection, timeout_seconds):
                     await confirm_primary(connection)
+                    attempt.enter_context(require_replication(connection))
                     await attempt.enter_async_context(connection.transaction())
-                    await connection.execute(
-                        f"SELECT pg_advisory_xact_lock_shared({CUTOVER_LOCK_KEY})"
-                    )
+                    await connection.execute(_FIRST_STATEMENT)
                 stack.push_async_exit(attempt.pop_all())
         except psycopg.OperationalError as error:
             raise UnavailableError(describe_error(error)) from None
