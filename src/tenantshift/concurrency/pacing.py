@@ -39,15 +39,14 @@ class PacingController:
     """Keeps `level`, the allowed fraction of the full amount of bulk work. It does no I/O.
 
     The base latency is the 90th percentile of a typical recent pause. A request is slow if it
-    exceeds the base by `allowed_delay_seconds`, and also exceeds what other causes explain: every
-    request of the last pause, and of all but one of the recent pauses. The allowed delay is
-    `delay_factor` times the base, and at least `min_delay_seconds`. Times are Unix times.
+    exceeds the base by `allowed_delay_seconds`, which is the base or `min_delay_seconds`, and also
+    exceeds what other causes explain: every request of the last pause, and of all but one of the
+    recent pauses. Times are Unix times.
     """
 
-    def __init__(self, min_delay_seconds: float, delay_factor: float = 1.0) -> None:
+    def __init__(self, min_delay_seconds: float) -> None:
         self.level = INITIAL_LEVEL
         self.allowed_delay_seconds = self._min_delay_seconds = min_delay_seconds
-        self._delay_factor = delay_factor
         self._limit_seconds = math.inf
         self._pauses: deque[list[float]] = deque(maxlen=_RETAINED_PAUSE_COUNT)  # sorted latencies
         self._initial_samples: list[float] = []
@@ -104,7 +103,7 @@ class PacingController:
         self._set_limit(base_seconds, noise_seconds=max([pauses[-1][-1], *maxima[:-1]]))
 
     def _set_limit(self, base_seconds: float, noise_seconds: float) -> None:
-        self.allowed_delay_seconds = max(self._delay_factor * base_seconds, self._min_delay_seconds)
+        self.allowed_delay_seconds = max(base_seconds, self._min_delay_seconds)
         self._limit_seconds = max(base_seconds + self.allowed_delay_seconds, noise_seconds)
 
 

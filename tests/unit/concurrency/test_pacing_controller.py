@@ -73,13 +73,6 @@ def test_allowed_delay_is_at_least_the_configured_one():
     )
 
 
-def test_delay_factor_scales_the_allowed_delay():
-    machine = SimulatedMachine()
-    machine.controllers = [PacingController(MIN_DELAY_SECONDS, delay_factor=1.5)]
-    machine.run_requests(lambda level: 0.01 + level * 0.05, 60)
-    assert machine.get_percentile(96) == pytest.approx(0.025, rel=0.02)
-
-
 def test_work_that_always_hurts_stays_at_the_minimum_and_never_raises_its_own_limit():
     machine = SimulatedMachine()
     machine.run_requests(lambda level: 0.001, 20, busy_indexes=())

@@ -26,7 +26,6 @@ _REFRESH_INTERVAL_SECONDS = 0.5
 _RECEIVED_LEVEL_TIMEOUT_SECONDS = 3.0
 _SAMPLE_INTERVAL_SECONDS = 0.002  # Bounds the cost at high request rates.
 _PROBE_GAP_SECONDS = 0.15
-_DELAY_FACTOR = 1.5  # The hops through the app server add about half to the latency measured here.
 
 
 class PacingLevel(Struct, frozen=True):
@@ -44,7 +43,7 @@ class SetPacingLevel(Request[bool], frozen=True):
 
 class TrafficMonitor:
     def __init__(self, min_delay_seconds: float = DEFAULT_PACING_DELAY_MS / 1000) -> None:
-        self.controller = PacingController(min_delay_seconds, _DELAY_FACTOR)
+        self.controller = PacingController(min_delay_seconds)
         self._get_time = asyncio.get_running_loop().time
         self._requested_at = self._sampled_at = self._worked_at = self._received_at = -math.inf
         self._timed_at = -math.inf
