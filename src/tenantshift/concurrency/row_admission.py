@@ -45,6 +45,7 @@ _MAX_OVERTAKING_SECONDS = 1.0  # With strict priority, heavier tenants' requests
 _USAGE_HORIZON_SECONDS = 3.0  # the time constant of the exponential decay
 _RATE_HORIZON_SECONDS = 1.0
 _MAX_TENANT_BACKLOG_SECONDS = 1.0
+_MIN_BYTES_PER_SECOND = 5e6  # A large value takes longer without any queue.
 _REFUSAL_WEIGHT = 64  # in slow replies; the server has paid for receiving what it refused
 _WINDOW_DECREASE_FACTOR = 0.7
 _WINDOW_INCREASE_FACTOR = 1.25
@@ -91,11 +92,16 @@ class RowAdmission:
     """
 
     def __init__(
-        self, server: str, max_window_bytes: int, target_delay_seconds: float = TARGET_DELAY_SECONDS
+        self,
+        server: str,
+        max_window_bytes: int,
+        target_delay_seconds: float = TARGET_DELAY_SECONDS,
+        slow_reply_seconds: float = SLOW_REPLY_SECONDS,
     ) -> None:
         self._target_delay_seconds = target_delay_seconds
         self.window_bytes = self._max_window_bytes = max_window_bytes
         self.in_flight_bytes = self.queued_bytes = 0
+        self._slow_reply_seconds = slow_reply_seconds
         self._server = server
         self._loop = asyncio.get_running_loop()
         self._get_time = self._loop.time
@@ -154,7 +160,8 @@ class RowAdmission:
         if not isinstance(outcome, UnavailableError):  # An outage says nothing about capacity.
             account.finished_bytes += cost_bytes
             self._finished_bytes += cost_bytes
-            is_slow = self._get_time() > started_at + SLOW_REPLY_SECONDS
+            due_at = started_at + self._slow_reply_seconds + cost_bytes / _MIN_BYTES_PER_SECOND
+            is_slow = self._get_time() > due_at
             self._slow_reply_balance += is_sample if is_slow else -is_sample
         elif isinstance(outcome, OverloadedError):
             self._slow_reply_balance += is_sample * _REFUSAL_WEIGHT

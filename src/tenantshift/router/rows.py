@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Mapping
 
 from msgspec.structs import replace
 
-from tenantshift.concurrency.row_admission import RowAdmission
+from tenantshift.concurrency.row_admission import SLOW_REPLY_SECONDS, RowAdmission
 from tenantshift.protocol.data import Precondition, RowOperation, RowRequest, RowResult
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.types import DriverName, Redirect, ServerEndpoint
@@ -15,6 +15,9 @@ from tenantshift.router.server_link import ServerLink, StandbyProbePermit
 
 MAX_WINDOW_BYTES = 4 << 20
 """For each server. This is 512 small requests, of which one tenant gets at most half."""
+_SLOW_REPLY_SECONDS = {DriverName.POSTGRES: 0.06}
+"""PostgreSQL has no queue that a move could bypass: each request in flight is a process that
+competes with the move for CPU time. See journal/overload.md."""
 
 RowBackend = Callable[[Destination, RowRequest], Awaitable[RowResult | Redirect]]
 """Tries a row request once on one kind of server, within its `timeout_seconds`."""
@@ -84,7 +87,8 @@ class RowClient:
             raise InvalidRequestError(f"this client has no backend for driver={endpoint.driver}")
         admission = self._admissions.get(endpoint.name)
         if admission is None:
-            admission = RowAdmission(endpoint.name, MAX_WINDOW_BYTES)
+            seconds = _SLOW_REPLY_SECONDS.get(endpoint.driver, SLOW_REPLY_SECONDS)
+            admission = RowAdmission(endpoint.name, MAX_WINDOW_BYTES, slow_reply_seconds=seconds)
             self._admissions[endpoint.name] = admission
         request = replace(
             request,
