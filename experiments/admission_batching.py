@@ -15,8 +15,8 @@ from tenantshift.catalog import committer
 from tenantshift.catalog.moves import MoveTransitions
 from tenantshift.catalog.record_cache import RecordCache
 from tenantshift.catalog.store import ConflictError
-from tenantshift.catalog.stores.memory import MemoryStore
 from tests.simulation.loop import VirtualLoop
+from tests.support.memory_store import MemoryStore
 from tests.unit.catalog.record_harness import RecordHarness, run_catalog
 
 COMMIT_SECONDS = 0.004

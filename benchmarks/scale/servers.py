@@ -30,7 +30,7 @@ from tenantshift.protocol.types import (
     CopyRole,
     Footprint,
     LogPosition,
-    MoveSpec,
+    MoveParameters,
     Redirect,
     TenantUsage,
 )
@@ -95,7 +95,7 @@ class MemoryDriver:
     async def list_unmanaged_databases(self) -> list[str]:
         return []
 
-    async def freeze(self, move: MoveSpec) -> FreezePoint:
+    async def freeze(self, move: MoveParameters) -> FreezePoint:
         return FreezePoint(lsn=0, digest=b"")
 
     async def _skip_data_step(self, *_: object) -> None:

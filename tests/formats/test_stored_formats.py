@@ -9,7 +9,7 @@ from tenantshift.launcher.cluster import Cluster
 from tenantshift.launcher.deployment import read_deployment
 from tenantshift.launcher.state import StateDirectory
 from tenantshift.postgres.ledger_store import read_identity, read_ledger
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 from tenantshift.protocol.types import CopyId, CopyRole
 from tests.formats.generate_fixtures import (
     ETCD_FLEET_KEYS,
@@ -82,7 +82,7 @@ async def test_postgres_agent_state_opens(create_cluster, fixture_directory):
     script = fixture_directory / "agent.sql"
     run_client_program(cluster, "psql", "fixture", "--set=ON_ERROR_STOP=1", f"--file={script}")
 
-    session = await Session.connect(parameters | {"dbname": "fixture"})
+    session = await SqlSession.connect(parameters | {"dbname": "fixture"})
     identity = await read_identity(session)
     ledger, _ = await read_ledger(session)
     session.close()

@@ -2,7 +2,6 @@
 
 import asyncio
 
-from tenantshift.catalog.stores.memory import MemoryStore
 from tenantshift.catalog.stores.remote import RemoteStore, register_store_handlers
 from tenantshift.dbserver.member import Member
 from tenantshift.dbserver.settings import DbServerSettings
@@ -15,6 +14,7 @@ from tenantshift.router.router import Router
 from tenantshift.router.rows import RowClient
 from tests.simulation.disk import VirtualDisk, Volume
 from tests.simulation.loop import Process
+from tests.support.memory_store import MemoryStore
 
 ORCHESTRATOR_NAMES = ("orchestrator-0", "orchestrator-1")
 WAL_BYTES = 256 << 10

@@ -14,9 +14,9 @@ from tenantshift.catalog.placements import (
     write_placement,
 )
 from tenantshift.catalog.records import (
+    CapacityRecord,
     CreationRecord,
     DeletionRecord,
-    Ledger,
     MoveEvent,
     MoveRecord,
     Placement,
@@ -29,7 +29,7 @@ from tenantshift.catalog.servers import (
     get_server_keys,
     read_region,
     read_server,
-    write_ledger,
+    write_capacity,
 )
 from tenantshift.catalog.tables import AnyKey
 from tenantshift.catalog.transaction import RecordTransaction
@@ -37,10 +37,10 @@ from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.types import (
     CopyId,
     Footprint,
+    InitialCopySpec,
     MovePhase,
     ServerState,
     Strategy,
-    TenantSpec,
 )
 
 EMPTY_COPY_FILE_COUNT = 3  # a server extends the reservation if its driver needs more
@@ -132,8 +132,8 @@ def admit_move(transaction: RecordTransaction, move_id: str, request: MoveReques
         operation_id=request.operation_id,
     )
     reservation = Reservation(move_id, is_move=True, footprint=request.footprint)
-    write_ledger(transaction, move.target, reserve_copy(target, move.target_copy, reservation))
-    write_ledger(transaction, move.source, _reserve_outbound_slot(source, move_id))
+    write_capacity(transaction, move.target, reserve_copy(target, move.target_copy, reservation))
+    write_capacity(transaction, move.source, _reserve_outbound_slot(source, move_id))
     opened = replace(placement, last_epoch=move.epoch, workflow_id=move_id)
     write_placement(transaction, move.tenant, opened)
     transaction.put(OPEN_MOVES[move_id], move)
@@ -157,7 +157,7 @@ def admit_creations(
     orchestrator: str | None = None,
 ) -> dict[str, AdmissionError]:
     """Open one creation for the `requests` that fit. Return the refusals of the others."""
-    server, ledger = read_server(transaction, server_name)
+    server, capacity = read_server(transaction, server_name)
     specs, refusals = [], {}
     for request in requests:
         previous = read_placement(transaction, request.tenant)
@@ -166,7 +166,7 @@ def admit_creations(
         try:
             _check_idle(request.tenant, previous, expected_server=None)
             _check_selector(request.tenant, request.selector, server)
-            ledger = reserve_copy(ServerRecords(server, ledger), copy, reservation)
+            capacity = reserve_copy(ServerRecords(server, capacity), copy, reservation)
         except AdmissionError as error:
             refusals[request.tenant] = error
             continue
@@ -181,7 +181,7 @@ def admit_creations(
         write_placement(transaction, request.tenant, placement)
         specs.append(_build_tenant_spec(request, copy))
     if specs:
-        write_ledger(transaction, server_name, ledger)
+        write_capacity(transaction, server_name, capacity)
         creation = CreationRecord(
             id=creation_id,
             server=server_name,
@@ -199,8 +199,8 @@ def admit_deletion(
     placement = _read_idle_placement(transaction, copy.tenant, server)
     if placement.epoch != copy.epoch:
         raise AdmissionError(Constraint.PLACEMENT_CHANGED, f"copy {copy} was superseded")
-    record, ledger = read_server(transaction, server)
-    write_ledger(transaction, server, ledger)
+    record, capacity = read_server(transaction, server)
+    write_capacity(transaction, server, capacity)
     write_placement(transaction, copy.tenant, replace(placement, workflow_id=deletion_id))
     deletion = DeletionRecord(
         id=deletion_id,
@@ -212,27 +212,27 @@ def admit_deletion(
     transaction.put(DELETIONS[deletion_id], deletion)
 
 
-def reserve_copy(target: ServerRecords, copy: CopyId, reservation: Reservation) -> Ledger:
-    """Return the target's ledger with `reservation`."""
+def reserve_copy(target: ServerRecords, copy: CopyId, reservation: Reservation) -> CapacityRecord:
+    """Return the target's capacity record with `reservation`."""
     _check_accepts_tenants(target.server)
     _check_capacity(target, copy, reservation)
-    reservation = replace(reservation, previous_version=target.ledger.version)
-    reservations = target.ledger.reservations | {str(copy): reservation}
-    return replace(target.ledger, reservations=reservations)
+    reservation = replace(reservation, previous_version=target.capacity.version)
+    reservations = target.capacity.reservations | {str(copy): reservation}
+    return replace(target.capacity, reservations=reservations)
 
 
 def _check_capacity(target: ServerRecords, copy: CopyId, reservation: Reservation) -> None:
     """Check the budgets before the move slots, so that a move that cannot fit does not wait."""
-    server, ledger = target
+    server, capacity = target
     limits, requested = server.limits, reservation.footprint or Footprint()
-    used = ledger.usage + ledger.reserved
-    tenant_count = ledger.tenant_count + ledger.reserved_tenant_count
+    used = capacity.usage + capacity.reserved
+    tenant_count = capacity.tenant_count + capacity.reserved_tenant_count
     slot_limit = limits.max_inbound_moves if reservation.is_move else None
     for constraint, limit, used_amount, requested_amount in (
         (Constraint.FILE_BUDGET, limits.file_budget, used.file_count, requested.file_count),
         (Constraint.BYTE_BUDGET, limits.byte_budget, used.size_bytes, requested.size_bytes),
         (Constraint.TENANT_COUNT, limits.max_tenants, tenant_count, 1),
-        (Constraint.INBOUND_MOVES, slot_limit, ledger.inbound_move_count, 1),
+        (Constraint.INBOUND_MOVES, slot_limit, capacity.inbound_move_count, 1),
     ):
         if limit is not None and used_amount + requested_amount > limit:
             raise AdmissionError(
@@ -256,14 +256,14 @@ def _check_accepts_tenants(server: ServerRecord) -> None:
     )
 
 
-def _reserve_outbound_slot(source: ServerRecords, move_id: str) -> Ledger:
-    server, ledger = source
-    if ledger.outbound_move_count >= server.limits.max_outbound_moves:
+def _reserve_outbound_slot(source: ServerRecords, move_id: str) -> CapacityRecord:
+    server, capacity = source
+    if capacity.outbound_move_count >= server.limits.max_outbound_moves:
         raise AdmissionError(
             Constraint.OUTBOUND_MOVES,
             f"server {server.name} is at max_outbound_moves={server.limits.max_outbound_moves}",
         )
-    return replace(ledger, outbound_move_ids=(*ledger.outbound_move_ids, move_id))
+    return replace(capacity, outbound_move_ids=(*capacity.outbound_move_ids, move_id))
 
 
 def _read_idle_placement(transaction: RecordTransaction, tenant: str, server: str) -> Placement:
@@ -316,8 +316,8 @@ def _check_selector(tenant: str, selector: Mapping[str, str], server: ServerReco
             )
 
 
-def _build_tenant_spec(request: CreationRequest, copy: CopyId) -> TenantSpec:
-    return TenantSpec(
+def _build_tenant_spec(request: CreationRequest, copy: CopyId) -> InitialCopySpec:
+    return InitialCopySpec(
         copy=copy,
         footprint=request.footprint,
         seed_file_count=request.seed_file_count,

@@ -7,10 +7,10 @@ hot path, because an etcd range read costs time for every key that remains in th
 from random import Random
 
 from tenantshift.catalog.records import (
+    CapacityRecord,
     CreationRecord,
     DeletionRecord,
     LeaseRecord,
-    Ledger,
     MoveRecord,
     MoveTotals,
     Placement,
@@ -24,7 +24,7 @@ REGION_NAME = "state"
 REGION = Table("fleet/region/", RegionRecord, is_rarely_written=True)[REGION_NAME]
 SERVERS = Table("fleet/server/", ServerRecord)
 REMOVED_SERVERS = Table("fleet/removed-server/", ServerRecord)
-LEDGERS = Table("fleet/ledger/", Ledger)
+CAPACITIES = Table("fleet/ledger/", CapacityRecord)
 OPEN_MOVES = Table("fleet/move/", MoveRecord)
 MOVE_TOTALS = Table("fleet/move-totals/", MoveTotals)  # OPERATION_ID/SOURCE
 CREATIONS = Table("fleet/creation/", CreationRecord)

@@ -12,14 +12,14 @@ from msgspec.structs import replace
 from tenantshift.catalog.admission import get_move_keys
 from tenantshift.catalog.copy_history import record_handoff_entry
 from tenantshift.catalog.keys import (
+    CAPACITIES,
     FINISHED_MOVES,
-    LEDGERS,
     MOVE_TOTALS,
     OPEN_MOVES,
     get_history_name,
 )
 from tenantshift.catalog.placements import compute_next_epoch, read_placement, write_placement
-from tenantshift.catalog.records import Ledger, MoveEvent, MoveRecord, MoveTotals, Placement
+from tenantshift.catalog.records import CapacityRecord, MoveEvent, MoveRecord, MoveTotals, Placement
 from tenantshift.catalog.rollbacks import report_rollback, request_repair
 from tenantshift.catalog.servers import (
     apply_report,
@@ -27,7 +27,7 @@ from tenantshift.catalog.servers import (
     read_region,
     read_server,
     release_reservations,
-    write_ledger,
+    write_capacity,
 )
 from tenantshift.catalog.tables import AnyKey, Key
 from tenantshift.catalog.transaction import RecordTransaction
@@ -112,19 +112,23 @@ class MoveTransitions:
     def release_source(self, report: UsageReport | None) -> None:
         """The export was aborted, or the retired copy is gone. `report` is as for the target."""
         if self.move.is_decided and self._holds_source():
-            ledger = apply_report(read_server(self._transaction, self.move.source), report)
-            remaining = tuple(other for other in ledger.outbound_move_ids if other != self.move.id)
-            deleting = tuple(other for other in ledger.deleting_move_ids if other in remaining)
-            ledger = replace(ledger, outbound_move_ids=remaining, deleting_move_ids=deleting)
-            write_ledger(self._transaction, self.move.source, ledger)
+            capacity = apply_report(read_server(self._transaction, self.move.source), report)
+            remaining = tuple(
+                other for other in capacity.outbound_move_ids if other != self.move.id
+            )
+            deleting = tuple(other for other in capacity.deleting_move_ids if other in remaining)
+            capacity = replace(capacity, outbound_move_ids=remaining, deleting_move_ids=deleting)
+            write_capacity(self._transaction, self.move.source, capacity)
         self.finish_if_released()
 
     def release_outbound_slot(self) -> None:
         """The source is deleting the retired copy, whose files still count as its usage."""
-        ledger = read_server(self._transaction, self.move.source).ledger
-        if self.move.id in ledger.outbound_slot_ids:
-            ledger = replace(ledger, deleting_move_ids=(*ledger.deleting_move_ids, self.move.id))
-            write_ledger(self._transaction, self.move.source, ledger)
+        capacity = read_server(self._transaction, self.move.source).capacity
+        if self.move.id in capacity.outbound_slot_ids:
+            capacity = replace(
+                capacity, deleting_move_ids=(*capacity.deleting_move_ids, self.move.id)
+            )
+            write_capacity(self._transaction, self.move.source, capacity)
 
     def begin_revival(self) -> None:
         """Issue an epoch for the copy that survives the loss of the other one."""
@@ -168,13 +172,13 @@ class MoveTransitions:
             self.release_source(report)
 
     def _holds_target(self) -> bool:
-        return str(self.move.target_copy) in self._read_ledger(self.move.target).reservations
+        return str(self.move.target_copy) in self._read_capacity(self.move.target).reservations
 
     def _holds_source(self) -> bool:
-        return self.move.id in self._read_ledger(self.move.source).outbound_move_ids
+        return self.move.id in self._read_capacity(self.move.source).outbound_move_ids
 
-    def _read_ledger(self, server: str) -> Ledger:
-        return self._transaction.get(LEDGERS[server]) or Ledger()
+    def _read_capacity(self, server: str) -> CapacityRecord:
+        return self._transaction.get(CAPACITIES[server]) or CapacityRecord()
 
     def _close_placement(self, server: str, epoch: int) -> None:
         placement = read_placement(self._transaction, self.move.tenant)

@@ -1,8 +1,8 @@
-"""Transaction functions that keep a placement, the tenant index and the ledgers consistent."""
+"""Transaction functions that keep a placement, the tenant index and capacities consistent."""
 
 from msgspec.structs import replace
 
-from tenantshift.catalog.keys import LEDGERS, PLACEMENTS, TENANT_INDEX
+from tenantshift.catalog.keys import CAPACITIES, PLACEMENTS, TENANT_INDEX
 from tenantshift.catalog.records import Placement, TenantEntry
 from tenantshift.catalog.servers import read_region
 from tenantshift.catalog.tables import Key
@@ -34,7 +34,7 @@ def compute_next_epoch(transaction: RecordTransaction, placement: Placement) -> 
 
 
 def write_placement(transaction: RecordTransaction, tenant: str, placement: Placement) -> None:
-    """If the server changes, the ledgers of the previous and the new one must be declared."""
+    """If the server changes, the capacities of the previous and the new one must be declared."""
     previous_server = read_placement(transaction, tenant).server
     write_indexed_placement(transaction, tenant, placement)
     if previous_server != placement.server:
@@ -70,6 +70,6 @@ def build_index_entry(placement: Placement) -> TenantEntry:
 
 
 def _add_placement_count(transaction: RecordTransaction, server: str | None, change: int) -> None:
-    if server is not None and (ledger := transaction.get(LEDGERS[server])):
-        count = ledger.placement_count + change
-        transaction.put(LEDGERS[server], replace(ledger, placement_count=count))
+    if server is not None and (capacity := transaction.get(CAPACITIES[server])):
+        count = capacity.placement_count + change
+        transaction.put(CAPACITIES[server], replace(capacity, placement_count=count))

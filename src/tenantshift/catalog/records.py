@@ -10,13 +10,13 @@ from tenantshift.protocol.types import (
     CopyId,
     DriverName,
     Footprint,
+    InitialCopySpec,
     LogPosition,
     MovePhase,
     PauseState,
     ServerLimits,
     ServerState,
     Strategy,
-    TenantSpec,
 )
 
 
@@ -58,7 +58,7 @@ class ServerRecord(Record, frozen=True, kw_only=True):
     tenant_problems: tuple[Problem, ...] = ()  # what the repair leaves to the operator
     is_lost: bool = False  # declared lost; the record is removed once its tenants are resolved
 
-    version: int = 0  # `Ledger.version` of the last decision that changed this record
+    version: int = 0  # `CapacityRecord.version` of the last decision that changed this record
     confirmed_boot_id: str | None = None
     """The boot of the store in which the server confirmed its records. None until it first runs."""
 
@@ -72,11 +72,11 @@ class Reservation(Struct, frozen=True, array_like=True, gc=False):
 
     workflow_id: str
     is_move: bool
-    footprint: Footprint | None  # None once the ledger's usage includes the copy
-    previous_version: int = 0  # `Ledger.version` before the admission
+    footprint: Footprint | None  # None once the capacity record's usage includes the copy
+    previous_version: int = 0  # `CapacityRecord.version` before the admission
 
 
-class Ledger(Record, frozen=True, kw_only=True):
+class CapacityRecord(Record, frozen=True, kw_only=True):
     """A server's last reported usage and its reservations."""
 
     version: int = 0
@@ -218,7 +218,7 @@ class CreationRecord(Record, frozen=True, kw_only=True):
     id: str
     server: str
     incarnation: int
-    specs: tuple[TenantSpec, ...]
+    specs: tuple[InitialCopySpec, ...]
     is_compensating: bool = False  # the server refused `specs`, and their remains are deleted
     orchestrator: str | None = None  # admitted it, so it has the placements cached
 

@@ -2,10 +2,10 @@
 
 from msgspec.structs import replace
 
-from tenantshift.catalog.keys import LEDGERS, SERVERS
+from tenantshift.catalog.keys import CAPACITIES, SERVERS
 from tenantshift.catalog.placements import compute_next_epoch, read_placement, write_placement
-from tenantshift.catalog.records import Ledger, Placement, ServerRecord
-from tenantshift.catalog.servers import read_server, write_ledger, write_server
+from tenantshift.catalog.records import CapacityRecord, Placement, ServerRecord
+from tenantshift.catalog.servers import read_server, write_capacity, write_server
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import RefusedError, UnavailableError
@@ -53,12 +53,12 @@ def accept_rollback(transaction: RecordTransaction, name: str) -> None:
 
 def build_accepted_record(transaction: RecordTransaction, server: ServerRecord) -> ServerRecord:
     """Return `server` with its old disk accepted and a repair requested."""
-    ledger = transaction.get(LEDGERS[server.name]) or Ledger()
+    capacity = transaction.get(CAPACITIES[server.name]) or CapacityRecord()
     return replace(
         server,
         quarantine_reason=None,
         has_diverged=False,
-        accepted_workflow_ids=tuple(ledger.workflow_ids),
+        accepted_workflow_ids=tuple(capacity.workflow_ids),
         repair_requested_at=transaction.wall_time,
     )
 
@@ -81,7 +81,7 @@ def issue_revival_epoch(
     _check_unchanged(transaction, tenant, expected)
     epoch = compute_next_epoch(transaction, expected)
     write_placement(transaction, tenant, replace(expected, last_epoch=epoch, revival_epoch=epoch))
-    write_ledger(transaction, name, read_server(transaction, name).ledger)
+    write_capacity(transaction, name, read_server(transaction, name).capacity)
     request_repair(transaction, name)
     return epoch
 
@@ -97,7 +97,7 @@ def publish_copy(
     )
     write_placement(transaction, copy.tenant, placement)
     for server in dict.fromkeys([name, expected.server or name]):
-        write_ledger(transaction, server, read_server(transaction, server).ledger)
+        write_capacity(transaction, server, read_server(transaction, server).capacity)
         request_repair(transaction, server)
 
 

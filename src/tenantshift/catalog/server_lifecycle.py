@@ -4,8 +4,8 @@ from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
-from tenantshift.catalog.keys import LEDGERS, REGION, REMOVED_SERVERS, SERVERS
-from tenantshift.catalog.records import Ledger, ServerRecord
+from tenantshift.catalog.keys import CAPACITIES, REGION, REMOVED_SERVERS, SERVERS
+from tenantshift.catalog.records import CapacityRecord, ServerRecord
 from tenantshift.catalog.servers import (
     build_unknown_server_error,
     get_server_keys,
@@ -74,11 +74,11 @@ def merge_labels(
 
 def update_server(transaction: RecordTransaction, name: str, update: ServerUpdate) -> None:
     """Change labels at once. New limits are pending until the server accepts them."""
-    server, ledger = read_server(transaction, name)
+    server, capacity = read_server(transaction, name)
     updated = replace(server, labels=merge_labels(server, update.set_labels, update.remove_labels))
     requested_limits = server.pending_limits or server.limits
     if (limits := override_limits(requested_limits, update)) != requested_limits:
-        _check_limits_cover_usage(server, ledger, limits)
+        _check_limits_cover_usage(server, capacity, limits)
         updated = replace(updated, pending_limits=limits)
     if updated != server:
         write_server(transaction, updated)
@@ -90,30 +90,31 @@ def remove_server(
     """Retire the incarnation. Only aborted and published moves may still hold reservations."""
     if transaction.get(REMOVED_SERVERS[name]) is not None:
         return
-    server, ledger = read_server(transaction, name)
+    server, capacity = read_server(transaction, name)
     _check_incarnation(server, incarnation)
-    if ledger.placement_count:
+    if capacity.placement_count:
         raise RefusedError(
-            f"server {name} has {ledger.placement_count} tenants; run `tenantshift drain {name}`, "
+            f"server {name} has {capacity.placement_count} tenants; "
+            f"run `tenantshift drain {name}`, "
             f"or `tenantshift server declare-lost {name}` if it is gone for good"
         )
-    for workflow_id in ledger.workflow_ids:
+    for workflow_id in capacity.workflow_ids:
         if workflow_id not in resolved_move_ids:
             raise RefusedError(f"server {name} takes part in {workflow_id}; wait for it to finish")
     is_known_empty = server.confirmed_boot_id is not None and not server.is_lost
     erasable = server.incarnation if is_known_empty else server.erasable_incarnation
-    removed = replace(server, erasable_incarnation=erasable, version=ledger.version)
+    removed = replace(server, erasable_incarnation=erasable, version=capacity.version)
     transaction.put(REMOVED_SERVERS[name], removed)
-    transaction.delete_all([SERVERS[name], LEDGERS[name]])
+    transaction.delete_all([SERVERS[name], CAPACITIES[name]])
 
 
 def declare_server_lost(transaction: RecordTransaction, name: str, incarnation: int) -> None:
     """Fence the server and release its reservations. This also works during a catalog recovery."""
-    server, ledger = transaction.get(SERVERS[name]), transaction.get(LEDGERS[name])
-    if server is None or ledger is None:
+    server, capacity = transaction.get(SERVERS[name]), transaction.get(CAPACITIES[name])
+    if server is None or capacity is None:
         raise build_unknown_server_error(name)
     _check_incarnation(server, incarnation)
-    transaction.put(LEDGERS[name], replace(ledger, reservations={}, outbound_move_ids=()))
+    transaction.put(CAPACITIES[name], replace(capacity, reservations={}, outbound_move_ids=()))
     write_server(transaction, replace(server, is_lost=True))
     if (region := read_region(transaction)).recovery_attempt_id:
         transaction.put(REGION, replace(region, recovery_attempt_id=None))
@@ -143,8 +144,10 @@ def _check_incarnation(server: ServerRecord, incarnation: int) -> None:
         )
 
 
-def _check_limits_cover_usage(server: ServerRecord, ledger: Ledger, limits: ServerLimits) -> None:
-    used, current = ledger.usage + ledger.reserved, server.limits
+def _check_limits_cover_usage(
+    server: ServerRecord, capacity: CapacityRecord, limits: ServerLimits
+) -> None:
+    used, current = capacity.usage + capacity.reserved, server.limits
     for field, budget, current_budget, amount in (
         ("file_budget", limits.file_budget, current.file_budget, used.file_count),
         ("byte_budget", limits.byte_budget, current.byte_budget, used.size_bytes),

@@ -1,12 +1,12 @@
-"""Transaction functions over a server's record and ledger."""
+"""Transaction functions over a server's record and capacity record."""
 
 from collections.abc import Iterable
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from tenantshift.catalog.keys import LEDGERS, REGION, SERVERS
-from tenantshift.catalog.records import Ledger, RegionRecord, ServerRecord
+from tenantshift.catalog.keys import CAPACITIES, REGION, SERVERS
+from tenantshift.catalog.records import CapacityRecord, RegionRecord, ServerRecord
 from tenantshift.catalog.server_states import change_server_state
 from tenantshift.catalog.tables import AnyKey
 from tenantshift.catalog.transaction import RecordTransaction
@@ -20,12 +20,12 @@ _UNSEALED_STATES = (ServerState.ACTIVE, ServerState.CORDONED)
 
 class ServerRecords(NamedTuple):
     server: ServerRecord
-    ledger: Ledger
+    capacity: CapacityRecord
 
 
 def get_server_keys(*names: str) -> list[AnyKey]:
     """Return the keys that `read_server` needs."""
-    return [REGION, *(table[name] for name in names for table in (SERVERS, LEDGERS))]
+    return [REGION, *(table[name] for name in names for table in (SERVERS, CAPACITIES))]
 
 
 def build_unknown_server_error(name: str) -> NotFoundError:
@@ -55,23 +55,23 @@ def check_confirmed(server: ServerRecord, boot_id: str) -> None:
 def read_server(transaction: RecordTransaction, name: str) -> ServerRecords:
     """Return records that may be changed. Raises `UnavailableError` while they may be old."""
     check_not_recovering(read_region(transaction))
-    server, ledger = transaction.get(SERVERS[name]), transaction.get(LEDGERS[name])
-    if server is None or ledger is None:
+    server, capacity = transaction.get(SERVERS[name]), transaction.get(CAPACITIES[name])
+    if server is None or capacity is None:
         raise build_unknown_server_error(name)
     check_confirmed(server, transaction.boot_id)
-    return ServerRecords(server, ledger)
+    return ServerRecords(server, capacity)
 
 
-def write_ledger(transaction: RecordTransaction, name: str, ledger: Ledger) -> None:
+def write_capacity(transaction: RecordTransaction, name: str, capacity: CapacityRecord) -> None:
     """Record a decision about the reservations of server `name`."""
-    transaction.put(LEDGERS[name], replace(ledger, version=ledger.version + 1))
+    transaction.put(CAPACITIES[name], replace(capacity, version=capacity.version + 1))
 
 
 def write_server(transaction: RecordTransaction, server: ServerRecord) -> ServerRecord:
     """Record a decision about `server`, and return the record with its new version."""
-    ledger = transaction.get(LEDGERS[server.name]) or Ledger(version=server.version)
-    write_ledger(transaction, server.name, ledger)
-    server = replace(server, version=ledger.version + 1)
+    capacity = transaction.get(CAPACITIES[server.name]) or CapacityRecord(version=server.version)
+    write_capacity(transaction, server.name, capacity)
+    server = replace(server, version=capacity.version + 1)
     transaction.put(SERVERS[server.name], server)
     return server
 
@@ -98,10 +98,10 @@ def set_server_state(
 
 def start_next_incarnation(transaction: RecordTransaction, name: str) -> ServerRecord:
     """End a converted server's incarnation, which lets its members erase their disks."""
-    server, ledger = read_server(transaction, name)
-    if not ledger.is_empty:
+    server, capacity = read_server(transaction, name)
+    if not capacity.is_empty:
         raise RefusedError(f"server {name} still has tenants or unresolved moves")
-    transaction.put(LEDGERS[name], Ledger(version=ledger.version))
+    transaction.put(CAPACITIES[name], CapacityRecord(version=capacity.version))
     successor = replace(
         server,
         incarnation=server.incarnation + 1,
@@ -113,27 +113,27 @@ def start_next_incarnation(transaction: RecordTransaction, name: str) -> ServerR
     return write_server(transaction, successor)
 
 
-def apply_report(records: ServerRecords, report: UsageReport | None) -> Ledger:
+def apply_report(records: ServerRecords, report: UsageReport | None) -> CapacityRecord:
     """Take the usage from a newer `report`, and stop reserving the copies that it includes."""
-    server, ledger = records
+    server, capacity = records
     if (
         not report
         or report.incarnation != server.incarnation
-        or report.order <= ledger.report_order
+        or report.order <= capacity.report_order
     ):
-        return ledger
+        return capacity
     included = {
-        name: replace(ledger.reservations[name], footprint=None)
-        for name in map(str, report.activated if ledger.reservations else ())
-        if name in ledger.reservations
+        name: replace(capacity.reservations[name], footprint=None)
+        for name in map(str, report.activated if capacity.reservations else ())
+        if name in capacity.reservations
     }
     return replace(
-        ledger,
+        capacity,
         usage=Footprint(report.file_count, report.size_bytes),
         tenant_count=report.tenant_count,
         report_order=report.order,
         committed=report.committed,
-        reservations=ledger.reservations | included,
+        reservations=capacity.reservations | included,
     )
 
 
@@ -141,8 +141,8 @@ def release_reservations(
     transaction: RecordTransaction, name: str, copies: Iterable[CopyId], report: UsageReport | None
 ) -> None:
     """Release `copies`, which the server has confirmed to be active or gone as of `report`."""
-    ledger = apply_report(read_server(transaction, name), report)
-    reservations = dict(ledger.reservations)
+    capacity = apply_report(read_server(transaction, name), report)
+    reservations = dict(capacity.reservations)
     for copy in copies:
         reservations.pop(str(copy), None)
-    write_ledger(transaction, name, replace(ledger, reservations=reservations))
+    write_capacity(transaction, name, replace(capacity, reservations=reservations))

@@ -19,7 +19,7 @@ from tenantshift.protocol.commands import (
     is_final_refusal,
 )
 from tenantshift.protocol.errors import RefusedError, StaleEpochError
-from tenantshift.protocol.types import CopyId, CopyRole, TenantSpec
+from tenantshift.protocol.types import CopyId, CopyRole, InitialCopySpec
 
 
 class CopyLifecycle:
@@ -42,7 +42,7 @@ class CopyLifecycle:
         is_finished = CopyRole.CREATING not in outcomes
         return CreationStatus(is_finished, refusals, self._primary.build_report())
 
-    async def _wait_for_creation(self, spec: TenantSpec, command: CreateTenants) -> CopyRole:
+    async def _wait_for_creation(self, spec: InitialCopySpec, command: CreateTenants) -> CopyRole:
         primary = self._primary
         record = records.CreationStarted(spec, catalog=command.catalog)
         await primary.commit_reservation(record, spec.footprint)
@@ -54,7 +54,7 @@ class CopyLifecycle:
             raise StaleEpochError(f"copy {spec.copy} is {role or 'absent'}")
         return role
 
-    async def _create_copy(self, spec: TenantSpec) -> None:
+    async def _create_copy(self, spec: InitialCopySpec) -> None:
         await self._primary.driver.create_copy(spec)
         await self._primary.commit_activation(records.CreationFinished(spec.copy), spec.copy)
 

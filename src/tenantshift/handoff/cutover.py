@@ -20,7 +20,7 @@ from tenantshift.protocol.errors import (
 )
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.server_client import ServerClient
-from tenantshift.protocol.types import MoveSpec, Strategy, UsageReport
+from tenantshift.protocol.types import MoveParameters, Strategy, UsageReport
 
 RETRY_DELAYS_SECONDS = (0.1, 0.4, 1.0, 2.0, 4.0, 8.0, 0.0)
 """The least wait after each failed freeze. Together they outlast a restart of the target."""
@@ -41,7 +41,7 @@ def check_prepared_lsn(point: FreezePoint, prepared_lsn: int) -> None:
 
 
 class Cutover:
-    def __init__(self, primary: Primary, client: ServerClient, move: MoveSpec) -> None:
+    def __init__(self, primary: Primary, client: ServerClient, move: MoveParameters) -> None:
         self._primary = primary
         self._driver = primary.driver
         self._client = client

@@ -8,9 +8,9 @@ from tenantshift.protocol.commands import CopyEntry, DiskScan, FreezePoint
 from tenantshift.protocol.types import (
     CopyId,
     Footprint,
+    InitialCopySpec,
     LogPosition,
-    MoveSpec,
-    TenantSpec,
+    MoveParameters,
     TenantUsage,
 )
 
@@ -80,7 +80,7 @@ class Driver(Protocol):
     async def list_unmanaged_databases(self) -> list[str]:
         """Return the data that a rebuild would erase although the ledger does not know it."""
 
-    async def create_copy(self, spec: TenantSpec) -> None:
+    async def create_copy(self, spec: InitialCopySpec) -> None:
         """Store the copy's initial contents durably, within its reservation."""
 
     async def delete_copy(self, entry: CopyEntry) -> None:
@@ -89,20 +89,22 @@ class Driver(Protocol):
         That includes whatever its import or export left behind.
         """
 
-    async def copy_until_caught_up(self, move: MoveSpec, report_progress: ProgressCallback) -> None:
+    async def copy_until_caught_up(
+        self, move: MoveParameters, report_progress: ProgressCallback
+    ) -> None:
         """Source: start or resume the transfer. Return when a freeze would be short.
 
         The target's driver calls `ServerService.extend_reservation` before it outgrows its
         reservation.
         """
 
-    async def freeze(self, move: MoveSpec) -> FreezePoint:
+    async def freeze(self, move: MoveParameters) -> FreezePoint:
         """Source: hold new writes, and wait until those in progress have committed."""
 
-    async def unfreeze(self, move: MoveSpec) -> None:
+    async def unfreeze(self, move: MoveParameters) -> None:
         """Source: resume reads and writes if the copy is active. It need not be frozen."""
 
-    async def close_export(self, move: MoveSpec) -> None:
+    async def close_export(self, move: MoveParameters) -> None:
         """Source: stop the transfer and release its resources. It need not have started."""
 
     async def verify_import(self, copy: CopyId, point: FreezePoint) -> None:

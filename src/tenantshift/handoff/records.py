@@ -25,9 +25,9 @@ from tenantshift.protocol.types import (
     CopyId,
     CopyRole,
     Footprint,
-    MoveSpec,
+    InitialCopySpec,
+    MoveParameters,
     ServerLimits,
-    TenantSpec,
 )
 
 IMPORT_ROLES = (CopyRole.IMPORTING, CopyRole.PREPARED)
@@ -141,7 +141,7 @@ class LimitsSet(BaseRecord, frozen=True):
 
 
 class CreationStarted(BaseRecord, frozen=True):
-    spec: TenantSpec
+    spec: InitialCopySpec
 
     def check(self, state: LedgerState) -> None:
         _check_new_copy(state, self.spec.copy, self.catalog)
@@ -161,7 +161,7 @@ class CreationFinished(BaseRecord, frozen=True):
 
 
 class ImportStarted(BaseRecord, frozen=True):
-    move: MoveSpec
+    move: MoveParameters
 
     def check(self, state: LedgerState) -> None:
         _check_new_copy(state, self.move.target_copy, self.catalog)
@@ -226,7 +226,7 @@ class ImportActivated(BaseRecord, frozen=True):
 
 
 class ExportStarted(BaseRecord, frozen=True):
-    move: MoveSpec
+    move: MoveParameters
 
     def check(self, state: LedgerState) -> None:
         move = self.move
@@ -245,7 +245,7 @@ class ExportStarted(BaseRecord, frozen=True):
 
 
 class ExportPauseSet(BaseRecord, frozen=True):
-    move: MoveSpec
+    move: MoveParameters
 
     def check(self, state: LedgerState) -> None:
         export = state.find_export(self.move)
@@ -259,7 +259,7 @@ class ExportPauseSet(BaseRecord, frozen=True):
 class HandoffCommitted(BaseRecord, frozen=True):
     """The commit point of a move."""
 
-    move: MoveSpec
+    move: MoveParameters
     lsn: int | None = None  # at which the target is prepared
 
     def check(self, state: LedgerState) -> None:
@@ -296,7 +296,7 @@ class CopyFenced(HandoffCommitted, frozen=True):
 
 
 class ExportAborted(BaseRecord, frozen=True):
-    move: MoveSpec
+    move: MoveParameters
     reason: str
 
     def check(self, state: LedgerState) -> None:
@@ -314,7 +314,7 @@ class ExportAborted(BaseRecord, frozen=True):
 class ExportClosed(BaseRecord, frozen=True):
     """The driver has released everything that an aborted export used."""
 
-    move: MoveSpec
+    move: MoveParameters
 
     def check(self, state: LedgerState) -> None:
         if not state.find_export(self.move):

@@ -28,7 +28,7 @@ from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import RefusedError, StaleEpochError, TenantshiftError
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.server_client import ServerClient
-from tenantshift.protocol.types import CatalogVersion, CopyId, CopyRole, MoveSpec
+from tenantshift.protocol.types import CatalogVersion, CopyId, CopyRole, MoveParameters
 
 RETAINED_CUTOVER_COUNT = 1024
 """Finished cutovers are kept so that a later command can report their pause or abort reason."""
@@ -77,25 +77,27 @@ class Source:
         await self._fence(command.move, command.catalog)
         return self._primary.get_copy_status(command.move.source_copy)
 
-    async def _fence(self, move: MoveSpec, catalog: CatalogVersion | None) -> None:
+    async def _fence(self, move: MoveParameters, catalog: CatalogVersion | None) -> None:
         if self._primary.state.get_role(move.source_copy) is CopyRole.ACTIVE:
             with contextlib.suppress(StaleEpochError):  # It is no longer active.
                 await self._primary.commit(CopyFenced(move, catalog=catalog))
             if export := self._primary.state.exports.get(move.tenant):
                 self._start_jobs(export.move)
 
-    async def _abort(self, move: MoveSpec, reason: str, catalog: CatalogVersion | None) -> None:
+    async def _abort(
+        self, move: MoveParameters, reason: str, catalog: CatalogVersion | None
+    ) -> None:
         await self._primary.commit(ExportAborted(move, reason, catalog=catalog))
         self._start_jobs(move)
 
-    def _get_cutover(self, move: MoveSpec) -> Cutover:
+    def _get_cutover(self, move: MoveParameters) -> Cutover:
         cutover = self._cutovers.pop(move.target_copy, None)
         self._cutovers[move.target_copy] = cutover or Cutover(self._primary, self._client, move)
         if len(self._cutovers) > RETAINED_CUTOVER_COUNT:
             del self._cutovers[next(iter(self._cutovers))]
         return self._cutovers[move.target_copy]
 
-    def _start_jobs(self, move: MoveSpec) -> None:
+    def _start_jobs(self, move: MoveParameters) -> None:
         """Start whichever job the committed state of `move` calls for."""
         state, jobs = self._primary.state, self._primary.jobs
         export, cutover = state.find_export(move), self._get_cutover(move)
@@ -143,7 +145,7 @@ class Source:
         cutover.abort_reason = reason
         await primary.commit(ExportClosed(move))
 
-    async def _wait_for_status(self, move: MoveSpec, wait_seconds: float) -> ExportStatus:
+    async def _wait_for_status(self, move: MoveParameters, wait_seconds: float) -> ExportStatus:
         cutover, jobs = self._get_cutover(move), self._primary.jobs
         cutover.move = move  # The command has the target's latest addresses.
         self._start_jobs(move)

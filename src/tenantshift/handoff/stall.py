@@ -4,7 +4,7 @@ import asyncio
 
 from tenantshift.protocol.errors import FailureCause, MoveWaitingError, TenantshiftError
 from tenantshift.protocol.problems import MOVE_STALLED, Problem
-from tenantshift.protocol.types import MoveSpec
+from tenantshift.protocol.types import MoveParameters
 
 REPORTED_WAIT_SECONDS = 2.0
 """A declared wait is reported after this long."""
@@ -59,7 +59,7 @@ class StallTracker:
         is_looping = len(times) >= MIN_LOOP_ERROR_COUNT and now - times[-1] < REPORTED_STALL_SECONDS
         return max(now - self.progressed_at, times[-1] - times[0] if is_looping else 0.0)
 
-    def find_problem(self, move: MoveSpec) -> Problem | None:
+    def find_problem(self, move: MoveParameters) -> Problem | None:
         now = self._get_time()
         cancellation = f"run `tenantshift cancel {move.move_id}`"
         if self._wait and now - self._wait_started_at >= REPORTED_WAIT_SECONDS:

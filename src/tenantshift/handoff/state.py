@@ -10,7 +10,7 @@ from tenantshift.protocol.types import (
     CopyId,
     CopyRole,
     Footprint,
-    MoveSpec,
+    MoveParameters,
     ServerEndpoint,
     ServerLimits,
 )
@@ -19,7 +19,7 @@ from tenantshift.protocol.types import (
 class OpenExport(Struct):
     """An outbound move. It holds a slot until it is handed off, or aborted and closed."""
 
-    move: MoveSpec
+    move: MoveParameters
     abort_reason: str | None = None
 
 
@@ -57,11 +57,11 @@ class LedgerState(Struct):
         entry = self.copies.get(copy)
         return entry.role if entry else None
 
-    def find_export(self, move: MoveSpec) -> OpenExport | None:
+    def find_export(self, move: MoveParameters) -> OpenExport | None:
         export = self.exports.get(move.tenant)
         return export if export and export.move.epoch == move.epoch else None
 
-    def is_handed_off(self, move: MoveSpec) -> bool:
+    def is_handed_off(self, move: MoveParameters) -> bool:
         handoff = self.handoffs.get(move.tenant)
         return handoff is not None and handoff.epoch == move.epoch
 

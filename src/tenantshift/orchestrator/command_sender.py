@@ -5,7 +5,7 @@ from typing import NamedTuple, TypedDict
 
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.catalog.servers import check_not_recovering
-from tenantshift.orchestrator.fleet import Fleet
+from tenantshift.orchestrator.fleet import FleetView
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.errors import (
     TRANSIENT_ERRORS,
@@ -42,16 +42,20 @@ def get_recipient(server: ServerRecord) -> Recipient:
 
 
 class CommandSender:
-    def __init__(self, network: Network, fleet: Fleet) -> None:
+    def __init__(self, network: Network, fleet: FleetView) -> None:
         self._client = ServerClient(network)
         self._fleet = fleet
         self._outages: dict[str, _Outage] = {}
 
     def get_header(self, server_name: str, incarnation: int) -> CommandHeader:
         """Return the common fields of a command about a copy that was admitted in `incarnation`."""
-        ledger = self._fleet.get_ledger(server_name)
-        header = self._build_header(self._fleet.get_server(server_name), ledger.version)
-        return {**header, "incarnation": incarnation, "released_revision": ledger.released_version}
+        capacity = self._fleet.get_capacity(server_name)
+        header = self._build_header(self._fleet.get_server(server_name), capacity.version)
+        return {
+            **header,
+            "incarnation": incarnation,
+            "released_revision": capacity.released_version,
+        }
 
     def get_start_header(
         self, server_name: str, incarnation: int, workflow_id: str
@@ -60,7 +64,7 @@ class CommandSender:
 
         Its revision is that of a ledger with the workflow's reservation. See `floor_pruning`.
         """
-        if workflow_id not in self._fleet.get_ledger(server_name).workflow_ids:
+        if workflow_id not in self._fleet.get_capacity(server_name).workflow_ids:
             raise UnavailableError(f"{workflow_id} has no reservation on server {server_name}")
         return self.get_header(server_name, incarnation)
 

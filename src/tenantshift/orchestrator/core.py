@@ -8,7 +8,7 @@ from tenantshift.catalog.records import RegionRecord
 from tenantshift.catalog.store import ABSENT_VERSION, StoreSession, Transaction
 from tenantshift.orchestrator.command_sender import CommandSender
 from tenantshift.orchestrator.engine import WorkflowEngine
-from tenantshift.orchestrator.fleet import Fleet
+from tenantshift.orchestrator.fleet import FleetView
 from tenantshift.orchestrator.heartbeats import HeartbeatTable
 from tenantshift.orchestrator.leases import Leases
 from tenantshift.orchestrator.pending_releases import PendingReleases
@@ -18,7 +18,7 @@ from tenantshift.orchestrator.settings import OrchestratorSettings
 from tenantshift.protocol.environment import Environment
 
 
-class Core:
+class OrchestratorCore:
     """Lives for one catalog session: after a catalog restart, everything cached is discarded."""
 
     def __init__(
@@ -31,7 +31,7 @@ class Core:
         self.environment = environment
         self.settings = settings
         self.catalog = catalog
-        self.fleet = Fleet(catalog.mirror, heartbeats, catalog.session.boot_id)
+        self.fleet = FleetView(catalog.mirror, heartbeats, catalog.session.boot_id)
         self.leases = Leases(catalog, self.fleet, settings.name, settings.rpc_address)
         self.engine = WorkflowEngine(environment, catalog.mirror, self.fleet, self.leases)
         self.commands = CommandSender(environment.network, self.fleet)

@@ -18,7 +18,7 @@ from tenantshift.catalog.keys import REGION
 from tenantshift.catalog.mirror import Mirror
 from tenantshift.catalog.tables import RecordT, Table
 from tenantshift.concurrency.wakeup import Wakeup
-from tenantshift.orchestrator.fleet import Fleet
+from tenantshift.orchestrator.fleet import FleetView
 from tenantshift.orchestrator.leases import Leases
 from tenantshift.orchestrator.metrics import STEP_FAILURES
 from tenantshift.protocol.environment import Environment
@@ -75,7 +75,7 @@ class WorkflowEngine:
         self,
         environment: Environment,
         mirror: Mirror,
-        fleet: Fleet,
+        fleet: FleetView,
         leases: Leases,
     ) -> None:
         self._environment = environment

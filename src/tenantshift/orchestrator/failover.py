@@ -11,8 +11,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from tenantshift.catalog.keys import LEDGERS, REMOVED_SERVERS, SERVERS
-from tenantshift.catalog.records import Ledger, ServerRecord
+from tenantshift.catalog.keys import CAPACITIES, REMOVED_SERVERS, SERVERS
+from tenantshift.catalog.records import CapacityRecord, ServerRecord
 from tenantshift.catalog.rollbacks import build_quarantine_reason
 from tenantshift.catalog.servers import (
     build_unknown_server_error,
@@ -22,9 +22,10 @@ from tenantshift.catalog.servers import (
 from tenantshift.catalog.tables import Table
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.wakeup import Wakeup
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.recovery.repair import RepairWorkflow
 from tenantshift.orchestrator.recovery.verdict import build_verdict
+from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotFoundError
 from tenantshift.protocol.membership import (
     AssignmentReply,
@@ -37,7 +38,7 @@ from tenantshift.protocol.membership import (
     RequestPromotion,
 )
 from tenantshift.protocol.network import Dispatcher
-from tenantshift.protocol.types import EMPTY_LOG_POSITION, DriverName, LogPosition
+from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition
 from tenantshift.replication import rules
 
 ReportedPositions = dict[str, tuple[int, LogPosition]]
@@ -97,13 +98,13 @@ def promote_member(
     candidates = server.members if may_be_stale else current.in_sync
     if not is_current or request.member not in candidates or server.is_lost:
         return server, None
-    ledger = transaction.get(LEDGERS[server.name]) or Ledger()
-    reported = max(reported, ledger.committed)  # A whole move can fall between two heartbeats.
+    capacity = transaction.get(CAPACITIES[server.name]) or CapacityRecord()
+    reported = max(reported, capacity.committed)  # A whole move can fall between two heartbeats.
     is_empty = request.log_end == EMPTY_LOG_POSITION
-    if request.log_end < reported or (is_empty and ledger.placement_count):
+    if request.log_end < reported or (is_empty and capacity.placement_count):
         is_accepted = server.accepted_workflow_ids is not None and not request.is_tentative
         if not (is_accepted or (request.timeline_start > reported and not is_empty)):
-            return _refuse_old_log(transaction, server, request, reported, not ledger.is_empty)
+            return _refuse_old_log(transaction, server, request, reported, not capacity.is_empty)
         server = replace(server, repair_requested_at=transaction.wall_time)
     promoted = rules.apply_promotion(
         current, server.members, request.member, request.log_end, transaction.boot_id
@@ -121,14 +122,14 @@ def _refuse_old_log(
     """Give a server without tenants a new incarnation. Otherwise wait for its latest disk."""
     is_empty = request.log_end == EMPTY_LOG_POSITION
     # The agents of a PostgreSQL server all report on that server's disk.
-    is_only_disk = len(server.members) == 1 or server.driver is DriverName.POSTGRES
+    is_only_disk = len(server.members) == 1 or DRIVERS[server.driver].agent_count is not None
     is_only_disk = is_only_disk and not request.is_tentative
     is_confirmed = server.confirmed_boot_id == transaction.boot_id
     if not has_tenants and (is_empty or (is_only_disk and is_confirmed)):
-        # An empty disk confirms an empty ledger. The new incarnation fences delayed commands.
+        # An empty disk confirms an empty record. The new incarnation fences delayed commands.
         _put_server(transaction, replace(server, confirmed_boot_id=transaction.boot_id))
         successor = start_next_incarnation(transaction, server.name)
-        if not is_confirmed:  # The ledger may be old, and the real disk only unmounted.
+        if not is_confirmed:  # The record may be old, and the real disk only unmounted.
             successor = replace(successor, erasable_incarnation=server.erasable_incarnation)
         return _put_server(transaction, successor), None
     finding = (
@@ -158,7 +159,7 @@ def apply_heartbeat(transaction: RecordTransaction, heartbeat: Heartbeat) -> Non
 
 
 class Failover:
-    def __init__(self, core: Core) -> None:
+    def __init__(self, core: OrchestratorCore) -> None:
         self._core = core
         self._catalog = core.catalog
         self._fleet = core.fleet
@@ -215,7 +216,7 @@ class Failover:
         if refusal is not None:
             raise QuarantinedError(refusal)
         reply = self._fleet.get_assignment_reply(server)
-        reported = max(reported, self._fleet.get_ledger(server.name).committed)
+        reported = max(reported, self._fleet.get_capacity(server.name).committed)
         return replace(reply, accepted_position=reported) if request.log_end < reported else reply
 
     def _get_position(self, stored: ReportedPositions, server: str) -> tuple[int, LogPosition]:

@@ -2,9 +2,22 @@
 
 from msgspec.structs import replace
 
-from tenantshift.catalog.keys import LEDGERS, MOVE_TOTALS, OPEN_MOVES, REGION, REGION_NAME, SERVERS
+from tenantshift.catalog.keys import (
+    CAPACITIES,
+    MOVE_TOTALS,
+    OPEN_MOVES,
+    REGION,
+    REGION_NAME,
+    SERVERS,
+)
 from tenantshift.catalog.mirror import Mirror
-from tenantshift.catalog.records import Ledger, MoveRecord, MoveTotals, RegionRecord, ServerRecord
+from tenantshift.catalog.records import (
+    CapacityRecord,
+    MoveRecord,
+    MoveTotals,
+    RegionRecord,
+    ServerRecord,
+)
 from tenantshift.catalog.servers import (
     build_unknown_server_error,
     check_confirmed,
@@ -18,7 +31,7 @@ from tenantshift.protocol.resources import ServerResources, combine_resources
 from tenantshift.protocol.types import CatalogVersion, MovePhase, ServerEndpoint, ServerState
 
 
-class Fleet:
+class FleetView:
     """No method does I/O, and the mappings are live. Everything here may be slightly stale."""
 
     def __init__(self, mirror: Mirror, heartbeats: HeartbeatTable, boot_id: str) -> None:
@@ -27,7 +40,7 @@ class Fleet:
         self.heartbeats = heartbeats
         self._regions = mirror.get_records(REGION.table)
         self.servers = mirror.get_records(SERVERS)
-        self._ledgers = mirror.get_records(LEDGERS)
+        self._capacities = mirror.get_records(CAPACITIES)
         self.open_moves = mirror.get_records(OPEN_MOVES)
         self.identity = self.region.identity
         """Fixed for the session, so that a step that slept through a recovery stays fenced."""
@@ -52,8 +65,8 @@ class Fleet:
             raise build_unknown_server_error(name)
         return self.servers[name]
 
-    def get_ledger(self, name: str) -> Ledger:
-        return self._ledgers.get(name) or Ledger()
+    def get_capacity(self, name: str) -> CapacityRecord:
+        return self._capacities.get(name) or CapacityRecord()
 
     def is_lost(self, name: str) -> bool:
         return name in self.servers and self.servers[name].is_lost

@@ -11,7 +11,7 @@ from tenantshift.catalog.records import ServerRecord
 from tenantshift.concurrency.batching import split_batches
 from tenantshift.orchestrator.admin.audit import get_open_workflows
 from tenantshift.orchestrator.command_sender import get_recipient
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.protocol.commands import GetInventory, PruneFloors
 from tenantshift.protocol.errors import TenantshiftError, UnavailableError
 
@@ -21,13 +21,13 @@ PRUNING_INTERVAL_SECONDS = 60.0
 FLOORS_PER_COMMAND = 400
 
 
-async def prune_floors_periodically(core: Core) -> None:
+async def prune_floors_periodically(core: OrchestratorCore) -> None:
     """Prune a server after enough decisions about it, each of which raises at most a few floors."""
     pruned_versions: dict[str, int] = {}
     while True:
         await asyncio.sleep(PRUNING_INTERVAL_SECONDS)
         for server in list(core.fleet.servers.values()):
-            version = core.fleet.get_ledger(server.name).version
+            version = core.fleet.get_capacity(server.name).version
             is_due = version - pruned_versions.get(server.name, 0) > RETAINED_FLOOR_COUNT
             if is_due and core.leases.is_owner(server.name, [server.name]):
                 with contextlib.suppress(TenantshiftError):
@@ -35,11 +35,11 @@ async def prune_floors_periodically(core: Core) -> None:
                     pruned_versions[server.name] = version
 
 
-async def _prune_floors(core: Core, server: ServerRecord) -> None:
+async def _prune_floors(core: OrchestratorCore, server: ServerRecord) -> None:
     inventory = await core.commands.send(GetInventory(**get_recipient(server)))
     await core.catalog.synchronize_mirror()
     workflows = get_open_workflows(core, server.name)
-    if not workflows.keys() >= set(core.fleet.get_ledger(server.name).workflow_ids):
+    if not workflows.keys() >= set(core.fleet.get_capacity(server.name).workflow_ids):
         raise UnavailableError(f"the mirror lacks a workflow of server {server.name}")
     header = core.commands.get_header(server.name, server.incarnation)
     busy = {copy.tenant for copies in workflows.values() for copy in copies}

@@ -16,7 +16,7 @@ from tenantshift.catalog.client import Catalog
 from tenantshift.catalog.keys import LEASES
 from tenantshift.catalog.records import LeaseRecord
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.fleet import Fleet
+from tenantshift.orchestrator.fleet import FleetView
 from tenantshift.protocol.errors import TRANSIENT_ERRORS
 
 RENEWAL_INTERVAL_SECONDS = 0.5
@@ -24,14 +24,16 @@ MIN_RENEWAL_INTERVAL_SECONDS = 0.1
 LEASE_TIMEOUT_SECONDS = 2.5
 CATALOG_TIMEOUT_SECONDS = 1.5
 MOVE_SHARD = "moves"
-"""One orchestrator both admits and runs the region's moves, so that their changes to a ledger share
+"""One orchestrator both admits and runs the region's moves, so that their changes to a record share
 commits instead of conflicting. See journal/admission.md."""
 
 logger = structlog.get_logger()
 
 
 class Leases:
-    def __init__(self, catalog: Catalog, fleet: Fleet, process_name: str, rpc_address: str) -> None:
+    def __init__(
+        self, catalog: Catalog, fleet: FleetView, process_name: str, rpc_address: str
+    ) -> None:
         self._catalog = catalog
         self._fleet = fleet
         self._process_name = process_name

@@ -7,14 +7,14 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from tenantshift.catalog.keys import LEDGERS, REMOVED_SERVERS, SERVERS
-from tenantshift.catalog.records import Ledger, ServerRecord
+from tenantshift.catalog.keys import CAPACITIES, REMOVED_SERVERS, SERVERS
+from tenantshift.catalog.records import CapacityRecord, ServerRecord
 from tenantshift.catalog.server_lifecycle import get_lifecycle_keys
 from tenantshift.catalog.servers import apply_report, get_server_keys, read_server
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.concurrency.wakeup import Wakeup
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.leases import MOVE_SHARD
 from tenantshift.orchestrator.recovery.detection import adopt_assignment, is_assignment_newer
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotFoundError
@@ -27,11 +27,13 @@ SIZE_TOLERANCE = 0.01
 
 
 class ServerMonitor:
-    def __init__(self, core: Core, observe_heartbeat: Callable[[Heartbeat], None]) -> None:
+    def __init__(
+        self, core: OrchestratorCore, observe_heartbeat: Callable[[Heartbeat], None]
+    ) -> None:
         self._core = core
         self._fleet = core.fleet
         self._observe_heartbeat = observe_heartbeat
-        self._ledger_report_orders: dict[str, tuple[int, int, int]] = {}  # at the last heartbeat
+        self._capacity_report_orders: dict[str, tuple[int, int, int]] = {}  # at the last heartbeat
         self._outdated_servers: dict[str, None] = {}
         self._has_outdated_servers = Wakeup()
 
@@ -63,13 +65,13 @@ class ServerMonitor:
             return heartbeat.member in server.members
         if heartbeat.report.usage is None:
             return False
-        ledger = self._fleet.get_ledger(server.name)
-        previous_order = self._ledger_report_orders.get(server.name)
-        self._ledger_report_orders[server.name] = ledger.report_order
+        capacity = self._fleet.get_capacity(server.name)
+        previous_order = self._capacity_report_orders.get(server.name)
+        self._capacity_report_orders[server.name] = capacity.report_order
         # Workflows that keep recording reports make a write needless, and would conflict with it.
-        if ledger.reservations and ledger.report_order != previous_order:
+        if capacity.reservations and capacity.report_order != previous_order:
             return False
-        return _has_usage_changed(ledger, heartbeat.report.usage)
+        return _has_usage_changed(capacity, heartbeat.report.usage)
 
     async def _check_assignment(self, assignment: ServerAssignment) -> None:
         """The mirror may only be lagging, so a transaction decides whether commits were lost."""
@@ -89,16 +91,17 @@ class ServerMonitor:
 
     def _write_reported_state(self, transaction: RecordTransaction, name: str) -> None:
         """These are observations rather than decisions, so they change no version."""
-        server, ledger = records = read_server(transaction, name)
+        server, capacity = records = read_server(transaction, name)
         if (addresses := self._fleet.get_member_addresses(server)) != server.member_addresses:
             transaction.put(SERVERS[name], replace(server, member_addresses=addresses))
         heartbeat = self._fleet.heartbeats.get_primary_heartbeat(server)
-        if heartbeat and (updated := apply_report(records, heartbeat.report.usage)) is not ledger:
-            transaction.put(LEDGERS[name], updated)
+        if heartbeat and (updated := apply_report(records, heartbeat.report.usage)) is not capacity:
+            transaction.put(CAPACITIES[name], updated)
 
 
-def _has_usage_changed(ledger: Ledger, report: UsageReport) -> bool:
-    return report.order > ledger.report_order and (
-        (report.file_count, report.tenant_count) != (ledger.usage.file_count, ledger.tenant_count)
-        or abs(report.size_bytes - ledger.usage.size_bytes) > SIZE_TOLERANCE * report.size_bytes
+def _has_usage_changed(capacity: CapacityRecord, report: UsageReport) -> bool:
+    return report.order > capacity.report_order and (
+        (report.file_count, report.tenant_count)
+        != (capacity.usage.file_count, capacity.tenant_count)
+        or abs(report.size_bytes - capacity.usage.size_bytes) > SIZE_TOLERANCE * report.size_bytes
     )

@@ -12,7 +12,7 @@ from tenantshift.catalog.moves import MoveTransitions, get_transition_keys
 from tenantshift.catalog.records import MoveRecord
 from tenantshift.catalog.tables import AnyKey
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.metrics import observe_finished_move
 from tenantshift.protocol.errors import FailureCause
 from tenantshift.protocol.failpoints import reach_failpoint
@@ -22,7 +22,7 @@ logger = structlog.get_logger()
 
 
 async def start_move(
-    core: Core,
+    core: OrchestratorCore,
     request: MoveRequest,
     guard_keys: Sequence[AnyKey] = (),
     guard: Callable[[RecordTransaction], None] = lambda transaction: None,
@@ -45,7 +45,7 @@ async def start_move(
     return move
 
 
-def _restrict_strategy(core: Core, request: MoveRequest) -> MoveRequest:
+def _restrict_strategy(core: OrchestratorCore, request: MoveRequest) -> MoveRequest:
     """`auto` must not pick a strategy that the source lacks."""
     heartbeats = core.fleet.heartbeats.get_recent_heartbeats(request.source)
     can_stream = all(heartbeat.report.can_stream for heartbeat in heartbeats)
@@ -55,7 +55,7 @@ def _restrict_strategy(core: Core, request: MoveRequest) -> MoveRequest:
 
 
 async def cancel_move(
-    core: Core, move: MoveRecord, reason: str, cause: FailureCause | None = None
+    core: OrchestratorCore, move: MoveRecord, reason: str, cause: FailureCause | None = None
 ) -> None:
     """Request a rollback. The move still succeeds if its source has committed the handoff."""
     await advance_move(
@@ -64,7 +64,10 @@ async def cancel_move(
 
 
 async def advance_move(
-    core: Core, move: MoveRecord, step_name: str, apply: Callable[[MoveTransitions], None]
+    core: OrchestratorCore,
+    move: MoveRecord,
+    step_name: str,
+    apply: Callable[[MoveTransitions], None],
 ) -> None:
     """Apply transitions to the latest record of `move`. `step_name` names the failpoints."""
 

@@ -6,7 +6,7 @@ import structlog
 
 from tenantshift.catalog.store import Store, StoreError, open_session
 from tenantshift.handoff.administration import RunHook
-from tenantshift.orchestrator.core import Core, open_catalog
+from tenantshift.orchestrator.core import OrchestratorCore, open_catalog
 from tenantshift.orchestrator.heartbeats import HeartbeatTable
 from tenantshift.orchestrator.problems import ProblemReporter
 from tenantshift.orchestrator.services import Services
@@ -59,7 +59,7 @@ class Orchestrator:
     async def _run_session(self) -> None:
         session = await open_session(self._store)
         catalog = await open_catalog(session, self._environment, self._settings.name)
-        core = Core(self._environment, self._settings, catalog, self._heartbeats)
+        core = OrchestratorCore(self._environment, self._settings, catalog, self._heartbeats)
         for reporter in self.problem_reporters:
             core.problems.register_reporter(reporter)
         self._services = Services(core, self._run_hook)

@@ -10,7 +10,7 @@ import structlog
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.command_sender import Recipient, get_recipient
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.poolers import GetVerifierHistory, ReplaceVerifier, VerifierHistory
 from tenantshift.protocol.types import DriverName
@@ -36,7 +36,7 @@ def choose_common_verifier(histories: Collection[VerifierHistory]) -> str | None
     return None
 
 
-async def complete_rotation(core: Core, role: str) -> None:
+async def complete_rotation(core: OrchestratorCore, role: str) -> None:
     """Servers that do not answer, or where no tenant uses `role`, take no part."""
 
     async def fetch_history(recipient: Recipient) -> VerifierHistory | None:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from tenantshift.catalog.records import Placement
 from tenantshift.concurrency.tasks import discard_future, gather_all
 from tenantshift.orchestrator.command_sender import get_recipient
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.leases import MOVE_SHARD
 from tenantshift.orchestrator.password_rotation import complete_rotation
 from tenantshift.orchestrator.pooler_registry import NO_SIDECAR
@@ -32,7 +32,7 @@ ROTATION_INTERVAL_SECONDS = 1.0
 
 
 class PoolerMonitor:
-    def __init__(self, core: Core) -> None:
+    def __init__(self, core: OrchestratorCore) -> None:
         self._core = core
         self._registry = core.fleet.heartbeats.poolers
         core.problems.register_reporter(partial(list_pooler_problems, core))
@@ -62,7 +62,7 @@ class PoolerMonitor:
         return self._registry.get_shards()
 
 
-def find_pooler_hold(core: Core, server: str, tenant: str) -> str | None:
+def find_pooler_hold(core: OrchestratorCore, server: str, tenant: str) -> str | None:
     """Return why a PgBouncer keeps the tenant from leaving `server` now."""
     record = core.fleet.servers.get(server)
     if record and record.driver is DriverName.POSTGRES:
@@ -70,7 +70,7 @@ def find_pooler_hold(core: Core, server: str, tenant: str) -> str | None:
     return None
 
 
-async def add_connection_urls(core: Core, views: list[TenantView]) -> list[TenantView]:
+async def add_connection_urls(core: OrchestratorCore, views: list[TenantView]) -> list[TenantView]:
     """A URL stays None if the tenant's server does not answer, or no sidecar is running."""
     copies = defaultdict(list)
     for view in views:
@@ -94,7 +94,9 @@ async def add_connection_urls(core: Core, views: list[TenantView]) -> list[Tenan
     return [replace(view, **urls.get(view.name, {})) for view in views]
 
 
-async def wait_for_pooler_routes(core: Core, placements: Mapping[str, Placement]) -> None:
+async def wait_for_pooler_routes(
+    core: OrchestratorCore, placements: Mapping[str, Placement]
+) -> None:
     """Return once the URLs of these new tenants work. `status` reports a PgBouncer that fails."""
     epochs = {
         tenant: placement.epoch
@@ -115,7 +117,7 @@ async def wait_for_pooler_routes(core: Core, placements: Mapping[str, Placement]
 
 
 async def _call_any_sidecar(
-    core: Core, instance: postgres.PoolerInstance, request: WaitForRoutes
+    core: OrchestratorCore, instance: postgres.PoolerInstance, request: WaitForRoutes
 ) -> None:
     calls = [
         asyncio.ensure_future(
@@ -132,7 +134,7 @@ async def _call_any_sidecar(
             discard_future(pending_call)
 
 
-async def list_pooler_problems(core: Core) -> list[Problem]:
+async def list_pooler_problems(core: OrchestratorCore) -> list[Problem]:
     if not any(server.driver is DriverName.POSTGRES for server in core.fleet.servers.values()):
         return []
     if await _wait_for_shards(core):
@@ -141,12 +143,12 @@ async def list_pooler_problems(core: Core) -> list[Problem]:
     return [Problem(kind="pgbouncer_unreachable", message=NO_SIDECAR, next_step=next_step)]
 
 
-async def diagnose_poolers(core: Core) -> list[postgres.Finding]:
+async def diagnose_poolers(core: OrchestratorCore) -> list[postgres.Finding]:
     problems = await list_pooler_problems(core)
     return [postgres.Finding("error", item.message, item.next_step) for item in problems]
 
 
-async def _wait_for_shards(core: Core) -> PoolerShards:
+async def _wait_for_shards(core: OrchestratorCore) -> PoolerShards:
     """An orchestrator that has just started has not received the announcements yet."""
     registry = core.fleet.heartbeats.poolers
     while registry.is_starting():
@@ -154,7 +156,9 @@ async def _wait_for_shards(core: Core) -> PoolerShards:
     return registry.get_shards()
 
 
-async def _fetch_owners(core: Core, server: str, copies: list[CopyId]) -> dict[str, str]:
+async def _fetch_owners(
+    core: OrchestratorCore, server: str, copies: list[CopyId]
+) -> dict[str, str]:
     try:
         request = postgres.GetDatabaseOwners(copies, **get_recipient(core.fleet.get_server(server)))
         return await core.commands.send(request, REPLY_TIMEOUT_SECONDS)

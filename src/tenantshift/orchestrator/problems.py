@@ -3,7 +3,7 @@
 from collections.abc import Awaitable, Callable, Iterable
 
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.orchestrator.fleet import Fleet
+from tenantshift.orchestrator.fleet import FleetView
 from tenantshift.protocol.problems import Problem
 
 ProblemReporter = Callable[[], Awaitable[Iterable[Problem]]]
@@ -11,7 +11,7 @@ ProblemReporter = Callable[[], Awaitable[Iterable[Problem]]]
 
 
 class ProblemRegistry:
-    def __init__(self, fleet: Fleet) -> None:
+    def __init__(self, fleet: FleetView) -> None:
         self._fleet = fleet
         self._reporters: list[ProblemReporter] = []
 

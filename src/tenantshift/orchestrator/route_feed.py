@@ -13,7 +13,7 @@ from tenantshift.catalog.store import (
     StoreUnavailableError,
 )
 from tenantshift.concurrency.wakeup import Wakeup
-from tenantshift.orchestrator.fleet import Fleet
+from tenantshift.orchestrator.fleet import FleetView
 from tenantshift.orchestrator.recent_routes import RecentRoutes
 from tenantshift.orchestrator.route_lookup import build_route_set
 from tenantshift.protocol.errors import UnavailableError
@@ -34,7 +34,9 @@ class _LoggedRoute(NamedTuple):
 
 
 class RouteFeed:
-    def __init__(self, session: StoreSession, fleet: Fleet, recent_routes: RecentRoutes) -> None:
+    def __init__(
+        self, session: StoreSession, fleet: FleetView, recent_routes: RecentRoutes
+    ) -> None:
         self._session = session
         self._fleet = fleet
         self._recent_routes = recent_routes

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from tenantshift.catalog.client import Catalog
 from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.catalog.records import Placement
-from tenantshift.orchestrator.fleet import Fleet
+from tenantshift.orchestrator.fleet import FleetView
 from tenantshift.orchestrator.recent_routes import RecentRoutes
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.routing import ListRoutes, LookupReply, LookupRoutes, Route, RouteSet
@@ -28,7 +28,7 @@ class _QueuedLookup(NamedTuple):
     deadline: float
 
 
-def build_route_set(fleet: Fleet, routes: list[Route]) -> RouteSet:
+def build_route_set(fleet: FleetView, routes: list[Route]) -> RouteSet:
     """Attach endpoints. Omits routes to servers that were removed, or are not yet mirrored."""
     routes = [route for route in routes if route.server is None or route.server in fleet.servers]
     names = dict.fromkeys(route.server for route in routes if route.server)
@@ -38,7 +38,7 @@ def build_route_set(fleet: Fleet, routes: list[Route]) -> RouteSet:
 class RouteLookup:
     """Merges concurrent lookups into a few reads, so that cold caches cannot starve workflows."""
 
-    def __init__(self, catalog: Catalog, fleet: Fleet, recent_routes: RecentRoutes) -> None:
+    def __init__(self, catalog: Catalog, fleet: FleetView, recent_routes: RecentRoutes) -> None:
         self._catalog = catalog
         self._fleet = fleet
         self._recent_routes = recent_routes

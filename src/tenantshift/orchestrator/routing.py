@@ -5,7 +5,7 @@ from collections import OrderedDict
 from typing import NamedTuple
 
 from tenantshift.catalog.keys import LEASES
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.leases import MOVE_SHARD
 from tenantshift.orchestrator.recent_routes import RecentRoutes
 from tenantshift.orchestrator.route_feed import RouteFeed
@@ -43,7 +43,7 @@ class _Subscriber(NamedTuple):
 class RoutingService:
     """Lives for one catalog session. After `run` ends, its handlers raise `UnavailableError`."""
 
-    def __init__(self, core: Core) -> None:
+    def __init__(self, core: OrchestratorCore) -> None:
         self._core = core
         recent_routes = RecentRoutes()
         self._feed = RouteFeed(core.catalog.session, core.fleet, recent_routes)

@@ -8,7 +8,7 @@ from tenantshift.orchestrator.admin.moves import MoveAdmin
 from tenantshift.orchestrator.admin.region import RegionAdmin
 from tenantshift.orchestrator.admin.servers import ServerAdmin
 from tenantshift.orchestrator.admin.tenants import TenantAdmin
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.failover import Failover
 from tenantshift.orchestrator.floor_pruning import prune_floors_periodically
 from tenantshift.orchestrator.monitor import ServerMonitor
@@ -25,7 +25,7 @@ from tenantshift.protocol.network import Dispatcher
 
 
 class Services:
-    def __init__(self, core: Core, run_hook: RunHook) -> None:
+    def __init__(self, core: OrchestratorCore, run_hook: RunHook) -> None:
         self.core = core
         self._routing = RoutingService(core)
         self._failover = Failover(core)

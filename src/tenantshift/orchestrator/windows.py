@@ -2,7 +2,7 @@
 
 from tenantshift.catalog.records import Record
 from tenantshift.catalog.tables import Table
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.protocol.admin import MoveSpec, OperationSpec, RebuildSpec
 from tenantshift.protocol.windows import describe_closed_windows
 
@@ -14,18 +14,18 @@ class RegionWindows(Record, frozen=True, kw_only=True):
 REGION_WINDOWS = Table("fleet/windows/", RegionWindows)["region"]
 
 
-def list_region_windows(core: Core) -> tuple[str, ...]:
+def list_region_windows(core: OrchestratorCore) -> tuple[str, ...]:
     return (core.catalog.mirror.get_record(REGION_WINDOWS) or RegionWindows()).windows
 
 
-async def write_region_windows(core: Core, windows: tuple[str, ...]) -> None:
+async def write_region_windows(core: OrchestratorCore, windows: tuple[str, ...]) -> None:
     record = RegionWindows(windows=windows)
     await core.catalog.transact(
         [REGION_WINDOWS], lambda transaction: transaction.put(REGION_WINDOWS, record)
     )
 
 
-def describe_window_wait(core: Core, spec: OperationSpec) -> str | None:
+def describe_window_wait(core: OrchestratorCore, spec: OperationSpec) -> str | None:
     """Return why the operation may start no move now, or None if it may.
 
     A campaign's own windows replace the region's. A manual move ignores windows.

@@ -31,7 +31,7 @@ from tenantshift.postgres.primary import REQUEST_ROUTES, AgentPrimary
 from tenantshift.postgres.promotion_notice import PromotionNotice
 from tenantshift.postgres.resources import ResourceMonitor
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 from tenantshift.postgres.settings import AgentSettings
 from tenantshift.postgres.stale_primary import check_primary_is_current, monitor_absent_standbys
 from tenantshift.postgres.standbys import StandbyMonitor
@@ -274,7 +274,7 @@ class Agent:
             await start_generation(session, stored, assignment, generation)
             return PostgresServer(host.parameters, session.major_version, generation), host
 
-    async def _yield_to_local_agent(self, session: Session) -> bool:
+    async def _yield_to_local_agent(self, session: SqlSession) -> bool:
         """Wait once for each empty server if `session` crosses the network, and return True then.
 
         A move sends thousands of statements, so an agent on the primary's machine is much faster.

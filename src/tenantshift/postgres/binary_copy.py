@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from xxhash import xxh3_64_intdigest
 
-from tenantshift.postgres.session import COPY_CHUNK_BYTES, Session
+from tenantshift.postgres.session import COPY_CHUNK_BYTES, SqlSession
 
 _HEADER = b"PGCOPY\n\xff\r\n\0" + bytes(8)
 _TRAILER = b"\xff\xff"
@@ -49,7 +49,7 @@ def format_copy_out(query: str) -> str:
     return f"COPY ({query}) TO STDOUT (FORMAT binary)"
 
 
-async def _read_rows(session: Session, *statements: str) -> AsyncIterator[list[memoryview]]:
+async def _read_rows(session: SqlSession, *statements: str) -> AsyncIterator[list[memoryview]]:
     await session.start_copy(*statements)
     is_first = True
     while messages := await session.read_copy_messages():
@@ -64,7 +64,7 @@ def _hash_rows(rows: list[memoryview]) -> RowDigest:
     return RowDigest(len(rows), sum(map(xxh3_64_intdigest, rows)) % 2**64)
 
 
-async def read_chunks(session: Session, *statements: str) -> AsyncIterator[RowChunk]:
+async def read_chunks(session: SqlSession, *statements: str) -> AsyncIterator[RowChunk]:
     """Run `statements` in one round trip, and yield the rows of those that are a binary COPY."""
     data, digest = b"", RowDigest()
     async for rows in _read_rows(session, *statements):
@@ -76,7 +76,7 @@ async def read_chunks(session: Session, *statements: str) -> AsyncIterator[RowCh
         yield RowChunk(data, digest)
 
 
-async def hash_copy(session: Session, statement: str) -> RowDigest:
+async def hash_copy(session: SqlSession, statement: str) -> RowDigest:
     """Like `read_chunks`, but return only the digest of all rows."""
     digest = RowDigest()
     async for rows in _read_rows(session, statement):
@@ -91,12 +91,12 @@ async def hash_chunks(chunks: AsyncIterator[RowChunk]) -> RowDigest:
     return digest
 
 
-async def fetch_fields(session: Session, *statements: str) -> list[list[bytes]]:
+async def fetch_fields(session: SqlSession, *statements: str) -> list[list[bytes]]:
     """Like `read_chunks`, but return the fields of all rows."""
     return [row async for chunk in read_chunks(session, *statements) for row in chunk.parse_rows()]
 
 
-async def write_rows(session: Session, destination: str, data: bytes) -> None:
+async def write_rows(session: SqlSession, destination: str, data: bytes) -> None:
     """`destination` is a table with an optional column list, and `data` that of a `RowChunk`."""
     statement = f"COPY {destination} FROM STDIN (FORMAT binary)"
     await session.copy_in(statement, _HEADER + data + _TRAILER)

@@ -5,7 +5,7 @@ After DDL in any database, every idle backend invalidates its caches in catch-up
 """
 
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 
 _LOCAL_TRANSACTION_ID_QUERY = """
 SELECT split_part(virtualxid, '/', 2)::bigint FROM pg_locks
@@ -18,7 +18,7 @@ class CatchupCounter:
 
     def __init__(self, server: PostgresServer) -> None:
         self._server = server
-        self._session: Session | None = None
+        self._session: SqlSession | None = None
         self._transaction_id = 0
 
     async def count_new_transactions(self) -> int:

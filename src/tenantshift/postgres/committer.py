@@ -20,7 +20,7 @@ CONFIRMATION_INTERVAL_SECONDS = 0.25
 CONFIRMATION_TIMEOUT_SECONDS = 5.0
 
 
-class Committer:
+class LedgerCommitter:
     """`build_effects` returns the statements that commit with a record."""
 
     def __init__(

@@ -14,7 +14,7 @@ from xxhash import xxh3_128_hexdigest
 from tenantshift.postgres.binary_copy import fetch_fields, format_copy_out
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.schema.settings import build_setting_statement
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 from tenantshift.protocol.errors import FailureCause, RefusedError
 
 SUPPRESS_EVENT_TRIGGERS = "SET LOCAL session_replication_role = replica"
@@ -74,12 +74,14 @@ SELECT concat(sum(pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples
 """
 
 
-async def create_substitute_role(session: Session) -> None:
+async def create_substitute_role(session: SqlSession) -> None:
     await session.execute(_CREATE_SUBSTITUTE_ROLE)
 
 
 @contextlib.asynccontextmanager
-async def lend_tables(admin_session: Session, table_oids: Collection[int]) -> AsyncIterator[None]:
+async def lend_tables(
+    admin_session: SqlSession, table_oids: Collection[int]
+) -> AsyncIterator[None]:
     """Make `SUBSTITUTE_ROLE` the owner of a superuser's tables on the target, within the block.
 
     No other table's code may run meanwhile. After an error, the database must be dropped.
@@ -140,7 +142,7 @@ def build_confined_query(
 
 
 async def run_tenant_code(
-    session: Session, subject: str, *statements: str, written_oid: int = 0
+    session: SqlSession, subject: str, *statements: str, written_oid: int = 0
 ) -> None:
     """Run `statements`, which evaluate tenant code only in a security-restricted operation.
 
@@ -177,7 +179,7 @@ class ConfinedWriter:
     gets a temporary table with one row, and an index whose expression executes the statement.
     """
 
-    def __init__(self, session: Session) -> None:
+    def __init__(self, session: SqlSession) -> None:
         self._session = session
         self._tables: dict[str, str] = {}  # by role
 

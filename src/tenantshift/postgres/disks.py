@@ -4,7 +4,7 @@ import re
 from typing import NamedTuple
 
 from tenantshift.handoff.disk_space import DiskSpace
-from tenantshift.postgres.session import Session, SqlError
+from tenantshift.postgres.session import SqlError, SqlSession
 
 MIN_SLACK_BYTES = 64 << 20
 """PostgreSQL stops if it cannot create a WAL segment."""
@@ -45,7 +45,7 @@ class InstanceDisks(NamedTuple):
         return int(min(free_bytes, self.wal.usable_bytes / WAL_BYTES_PER_IMPORTED_BYTE))
 
 
-async def measure_disks(session: Session) -> InstanceDisks:
+async def measure_disks(session: SqlSession) -> InstanceDisks:
     """Raise `SqlError` if the instance cannot run `df`."""
     await session.execute(_RUN_DF)
     ((output, growth_bytes),) = await session.fetch_rows(_READ_QUERY)

@@ -9,7 +9,7 @@ from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.access.transfer import AccessExport, AccessImport, ProvideAccess
 from tenantshift.postgres.audit import list_unmanaged_data, scan_server
-from tenantshift.postgres.committer import Committer
+from tenantshift.postgres.committer import LedgerCommitter
 from tenantshift.postgres.databases import (
     TEMPLATE_PREFIX,
     DatabaseNames,
@@ -40,9 +40,9 @@ from tenantshift.protocol.types import (
     CopyId,
     CopyRole,
     Footprint,
+    InitialCopySpec,
     LogPosition,
-    MoveSpec,
-    TenantSpec,
+    MoveParameters,
     TenantUsage,
 )
 
@@ -93,7 +93,7 @@ class PostgresDriver:
         }
         self._cutovers: dict[CopyId, asyncio.Event] = {}  # by the source's copy
         self._rename: Rename | None = None  # commits with the committer's current record
-        self.committer = Committer(
+        self.committer = LedgerCommitter(
             server, store, standbys, self._build_effects, self._update_volatile_state
         )
         self.can_stream = False
@@ -142,7 +142,7 @@ class PostgresDriver:
     async def _build_effects(self, record: records.Record) -> list[str]:
         self._rename = None
         match record:
-            case records.HandoffCommitted(move=MoveSpec(source_copy=copy)):
+            case records.HandoffCommitted(move=MoveParameters(source_copy=copy)):
                 self._rename = self.names.plan_rename(copy, format_retired_name(copy))
                 effects = build_rename_effects(self._rename, is_allowed=False)
                 access = self._access_exports.get(record.move.target_copy)
@@ -158,8 +158,8 @@ class PostgresDriver:
             case records.ImportPrepared(copy=copy):
                 await self.names.check_name_unused(self.names.get_original_name(copy))
             case (
-                records.ImportStarted(move=MoveSpec(target_copy=copy))
-                | records.CreationStarted(spec=TenantSpec(copy=copy))
+                records.ImportStarted(move=MoveParameters(target_copy=copy))
+                | records.CreationStarted(spec=InitialCopySpec(copy=copy))
             ):
                 # Otherwise a rollback would drop a database that is not this copy.
                 await self.names.check_name_unused(format_database_name(copy))
@@ -173,8 +173,8 @@ class PostgresDriver:
             case records.HandoffCommitted(move=move):
                 self._end_cutover(move)
             case (
-                records.ImportStarted(move=MoveSpec(target_copy=copy))
-                | records.CreationStarted(spec=TenantSpec(copy=copy))
+                records.ImportStarted(move=MoveParameters(target_copy=copy))
+                | records.CreationStarted(spec=InitialCopySpec(copy=copy))
             ):
                 self._track_reservation(copy)
 
@@ -213,7 +213,7 @@ class PostgresDriver:
         await self.templates.drop_idle_templates(idle_seconds=0)  # The server is being sealed.
         return await list_unmanaged_data(self.server, self.names)
 
-    async def create_copy(self, spec: TenantSpec) -> None:
+    async def create_copy(self, spec: InitialCopySpec) -> None:
         check_tenant_name(spec.copy)
         if spec.adopted_database is None:
             await self.lifecycle.create_database(spec)
@@ -229,7 +229,9 @@ class PostgresDriver:
         await self.lifecycle.delete_database(entry)
         self.usage.reserved_databases.discard(name)
 
-    async def copy_until_caught_up(self, move: MoveSpec, report_progress: ProgressCallback) -> None:
+    async def copy_until_caught_up(
+        self, move: MoveParameters, report_progress: ProgressCallback
+    ) -> None:
         await self._get_fence(move).check_open()
         access = self._access_exports.setdefault(
             move.target_copy,
@@ -247,7 +249,7 @@ class PostgresDriver:
         await self.standbys.confirm_cutover(ServerClient(self._export_context.network), move.target)
         await access.prepare_cutover(await self._export_context.poolers.prepare_cutover(move))
 
-    async def freeze(self, move: MoveSpec) -> FreezePoint:
+    async def freeze(self, move: MoveParameters) -> FreezePoint:
         self._cutovers[move.source_copy] = asyncio.Event()
         access = self._access_exports[move.target_copy]
         point, _ = await gather_all(
@@ -256,27 +258,27 @@ class PostgresDriver:
         assert point is not None
         return point
 
-    async def unfreeze(self, move: MoveSpec) -> None:
+    async def unfreeze(self, move: MoveParameters) -> None:
         if export := self._exports.get(move.target_copy):
             await export.wait_for_fence()
         if self.ledger.state.get_role(move.source_copy) is CopyRole.ACTIVE:
             await self._get_fence(move).unblock_writes()
         self._end_cutover(move)
 
-    def _get_fence(self, move: MoveSpec) -> Fence:
+    def _get_fence(self, move: MoveParameters) -> Fence:
         return Fence(self.server, self.names.get_name(move.source_copy))
 
-    def _end_cutover(self, move: MoveSpec) -> None:
+    def _end_cutover(self, move: MoveParameters) -> None:
         if cutover := self._cutovers.pop(move.source_copy, None):
             cutover.set()
 
-    async def close_export(self, move: MoveSpec) -> None:
+    async def close_export(self, move: MoveParameters) -> None:
         await self._stop_export(move)
         self._access_exports.pop(move.target_copy, None)
         # A backend does not notice a closed connection while it runs a query.
         await self.server.terminate_own_sessions(self.names.get_name(move.source_copy))
 
-    async def _stop_export(self, move: MoveSpec) -> None:
+    async def _stop_export(self, move: MoveParameters) -> None:
         if export := self._exports.get(move.target_copy):
             await export.close()
             self._exports.pop(move.target_copy, None)

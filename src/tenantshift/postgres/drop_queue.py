@@ -12,7 +12,7 @@ from collections.abc import Callable
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 from tenantshift.postgres.usage import UsageTracker
 
 BATCH_SIZE = 4
@@ -66,7 +66,9 @@ class DropQueue:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def _drop_batch(self, batch: list[tuple[str, asyncio.Future[None]]]) -> None:
-        async def drop_database(session: Session, name: str, result: asyncio.Future[None]) -> None:
+        async def drop_database(
+            session: SqlSession, name: str, result: asyncio.Future[None]
+        ) -> None:
             await self._usage.drop_database(name, session)
             result.set_result(None)
 

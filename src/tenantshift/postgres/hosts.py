@@ -9,7 +9,7 @@ import psycopg
 from psycopg.conninfo import conninfo_attempts_async, conninfo_to_dict
 
 from tenantshift.concurrency.tasks import discard_future
-from tenantshift.postgres.session import Session, SessionLostError
+from tenantshift.postgres.session import SessionLostError, SqlSession
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.runtime.libpq import NETWORK_TIMEOUTS
 
@@ -26,7 +26,7 @@ SELECT system_identifier, left(pg_walfile_name(pg_current_wal_lsn()), 8) FROM pg
 
 
 class PrimaryHost(NamedTuple):
-    session: Session
+    session: SqlSession
     parameters: dict[str, Any]  # for this host only
     system_identifier: int
     timeline: int  # rises with each promotion
@@ -42,7 +42,7 @@ def _format_address(parameters: Mapping[str, Any]) -> str:
 
 
 @contextlib.contextmanager
-def close_after_timeout(session: Session, timeout_seconds: float) -> Iterator[None]:
+def close_after_timeout(session: SqlSession, timeout_seconds: float) -> Iterator[None]:
     """Cancelling a query would wait for the server that does not answer."""
     timer = asyncio.get_running_loop().call_later(timeout_seconds, session.close)
     try:
@@ -108,7 +108,7 @@ async def _collect_primaries(tasks: list[asyncio.Task[PrimaryHost]]) -> list[Pri
 async def _connect_to_host(
     attempt: dict[str, Any], attempts: list[dict[str, Any]], cleanup: contextlib.ExitStack
 ) -> PrimaryHost:
-    session = await Session.connect(attempt)
+    session = await SqlSession.connect(attempt)
     cleanup.callback(session.close)
     _check_server_support(session)
     parameters = attempt | {"host": session.info.host, "port": session.info.port}
@@ -118,7 +118,7 @@ async def _connect_to_host(
     return PrimaryHost(session, parameters, system_identifier, int(timeline, 16), other_hosts)
 
 
-def _check_server_support(session: Session) -> None:
+def _check_server_support(session: SqlSession) -> None:
     if session.major_version < MIN_MAJOR_VERSION:
         raise RefusedError(
             f"PostgreSQL {session.major_version} is not supported: use {MIN_MAJOR_VERSION} or newer"

@@ -12,7 +12,7 @@ from tenantshift.handoff.state import LedgerState
 from tenantshift.postgres.migrations import DATABASES_TABLE, migrate_schema
 from tenantshift.postgres.quoting import quote_bytes, quote_literal
 from tenantshift.postgres.server import APPLICATION_NAME, POLL_INTERVAL_SECONDS, PostgresServer
-from tenantshift.postgres.session import Session, SqlError
+from tenantshift.postgres.session import SqlError, SqlSession
 from tenantshift.postgres.standbys import STREAMING_STANDBY_CONDITION
 from tenantshift.protocol.errors import NotPrimaryError, UnsupportedVersionError
 from tenantshift.protocol.membership import ServerAssignment
@@ -58,7 +58,7 @@ def _quote_encoded(value: object) -> str:
     return quote_bytes(msgspec.msgpack.encode(value))
 
 
-async def read_identity(session: Session) -> StoredIdentity | None:
+async def read_identity(session: SqlSession) -> StoredIdentity | None:
     """Return None if no agent has managed the server."""
     if not await session.fetch_value("SELECT to_regclass('tenantshift.server')"):
         return None
@@ -75,7 +75,10 @@ async def read_identity(session: Session) -> StoredIdentity | None:
 
 
 async def start_generation(
-    session: Session, stored: StoredIdentity | None, assignment: ServerAssignment, generation: int
+    session: SqlSession,
+    stored: StoredIdentity | None,
+    assignment: ServerAssignment,
+    generation: int,
 ) -> None:
     """Compare and swap the generation. A new incarnation starts with an empty ledger."""
     statements = ["SET lock_timeout = '5s'"]
@@ -102,7 +105,7 @@ def _build_fenced_update(expected_generation: int, generation: int, *assignments
     return f"UPDATE tenantshift.server SET {', '.join([fence, *assignments])}"
 
 
-async def read_ledger(session: Session) -> tuple[LocalLedger, int]:
+async def read_ledger(session: SqlSession) -> tuple[LocalLedger, int]:
     """Return the ledger and the index of its last record."""
     ((snapshot, log_index, records),) = await session.fetch_rows(
         "SELECT snapshot, log_index, ARRAY(SELECT record FROM tenantshift.log ORDER BY log_index) "
@@ -121,7 +124,7 @@ class LedgerStore:
     the asynchronous commits of the agent's other sessions.
     """
 
-    def __init__(self, session: Session, ledger: LocalLedger, position: LogPosition) -> None:
+    def __init__(self, session: SqlSession, ledger: LocalLedger, position: LogPosition) -> None:
         self._session = session
         self.ledger = ledger
         self.position = position

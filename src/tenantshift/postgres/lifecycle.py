@@ -25,7 +25,7 @@ from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.commands import CopyEntry
 from tenantshift.protocol.errors import NotFoundError, RefusedError
 from tenantshift.protocol.postgres import OWNER_ROLE, ROW_TABLE, estimate_seeded_footprint
-from tenantshift.protocol.types import CopyId, TenantSpec
+from tenantshift.protocol.types import CopyId, InitialCopySpec
 
 MAX_CONCURRENT_CHANGES = 8
 """Bounds the connections that creations, and separately deletions, take from the tenants."""
@@ -68,7 +68,7 @@ class DatabaseLifecycle:
         self.roles = RoleRegistry(server, ledger, names)
         self._table_lock = asyncio.Lock()
 
-    async def create_database(self, spec: TenantSpec) -> None:
+    async def create_database(self, spec: InitialCopySpec) -> None:
         copy, owner = spec.copy, spec.owner or OWNER_ROLE
         name = self._names.get_name(copy)
         required = estimate_seeded_footprint(spec.seed_file_count, spec.seed_size_bytes)

@@ -3,7 +3,7 @@
 from tenantshift.handoff.state import LedgerState
 from tenantshift.postgres.databases import DatabaseEntry, format_original_name
 from tenantshift.postgres.quoting import quote_literal
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 from tenantshift.protocol.types import CopyId
 
 DATABASES_TABLE = """
@@ -20,7 +20,7 @@ CREATE TABLE tenantshift.roles (role_oid oid PRIMARY KEY, is_disabled boolean NO
 """
 
 
-async def migrate_schema(session: Session, state: LedgerState) -> None:
+async def migrate_schema(session: SqlSession, state: LedgerState) -> None:
     """Version 1 derived most names from the epoch. Each database keeps its name until it moves."""
     if await session.fetch_value("SELECT format_version FROM tenantshift.server") != 1:
         return

@@ -20,7 +20,7 @@ from tenantshift.protocol.errors import (
 from tenantshift.protocol.network import ReplyT, Request
 from tenantshift.protocol.poolers import GetPoolers, PauseTenant, ProbeSidecar
 from tenantshift.protocol.postgres import PoolerInstance, PoolerShards, get_shard_index
-from tenantshift.protocol.types import CopyId, MoveSpec
+from tenantshift.protocol.types import CopyId, MoveParameters
 from tenantshift.router.orchestrators import OrchestratorClient
 from tenantshift.runtime.addresses import is_refusing_connections
 
@@ -41,7 +41,7 @@ class PoolerClient:
         self._preferred_sidecars: dict[PoolerInstance, str] = {}
         self._waiting_since: dict[CopyId, float] = {}  # by the target's copy
 
-    async def prepare_cutover(self, move: MoveSpec) -> list[str]:
+    async def prepare_cutover(self, move: MoveParameters) -> list[str]:
         """Return the IP address from which each serving PgBouncer reaches the target.
 
         Raises `MoveWaitingError` while one of them could not follow the cutover.
@@ -61,7 +61,7 @@ class PoolerClient:
         self._waiting_since.pop(move.target_copy, None)
         return replies
 
-    async def pause_tenant(self, move: MoveSpec, grace_seconds: float) -> None:
+    async def pause_tenant(self, move: MoveParameters, grace_seconds: float) -> None:
         request = PauseTenant(move.source_copy, move.source, grace_seconds)
         timeout_seconds = grace_seconds + REQUEST_TIMEOUT_SECONDS
         if not all(await self._call_poolers(move, request, timeout_seconds)):
@@ -77,7 +77,7 @@ class PoolerClient:
                 self._shards = shards or self._shards
 
     async def _call_poolers(
-        self, move: MoveSpec, request: Request[ReplyT], timeout_seconds: float
+        self, move: MoveParameters, request: Request[ReplyT], timeout_seconds: float
     ) -> list[ReplyT]:
         """Return the reply for each PgBouncer of the tenant that is running."""
         if not self._shards:

@@ -20,7 +20,7 @@ from tenantshift.postgres.schema.roles import (
     read_database_roles,
 )
 from tenantshift.postgres.schema.tablespaces import read_used_tablespaces
-from tenantshift.postgres.session import Session, SessionLostError, SqlError
+from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.transfer.trial_restore import TrialRestorer
 from tenantshift.protocol import preflight
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
@@ -83,7 +83,7 @@ class Preflight:
             finding = Finding("warning", f"the check failed: {error}", "run it again")
             return preflight.DatabaseFacts([finding])
 
-    async def _find_source_problems(self, session: Session, database: str) -> list[Finding]:
+    async def _find_source_problems(self, session: SqlSession, database: str) -> list[Finding]:
         findings = [Finding("error", *item) for item in await unsupported.find_blockers(session)]
         findings = findings or await self._trials.find_restore_problems(session, database)
         if function := await session.fetch_value(_CONFIRMATION_FUNCTION_QUERY):
@@ -92,7 +92,7 @@ class Preflight:
         return findings
 
     async def _read_requirements(
-        self, session: Session, database: str, features: list[str]
+        self, session: SqlSession, database: str, features: list[str]
     ) -> _Requirements:
         roles = await read_database_roles(self._server, database)
         settings = (await read_properties(self._server, database)).collect_settings(roles.roles)

@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 from tenantshift.concurrency.tasks import discard_future
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import Session, SqlError
+from tenantshift.postgres.session import SqlError, SqlSession
 from tenantshift.protocol.errors import NotPrimaryError, UnavailableError
 from tenantshift.protocol.poolers import TIMELINE_QUERY, ConfirmPrimary, PrimaryConfirmation
 from tenantshift.protocol.postgres import CONFIRM_PRIMARY, POOLER_ADMIN_ROLE
@@ -75,7 +75,7 @@ class PrimaryConfirmer:
                 await self._provide_role(session)
                 self._has_role = True
 
-    async def _provide_role(self, session: Session) -> None:
+    async def _provide_role(self, session: SqlSession) -> None:
         """Create the role, without privileges, with which a supervisor renews its lease itself."""
         password = self._get_passwords()[POOLER_ADMIN_ROLE]
         verifier = quote_literal(session.compute_verifier(POOLER_ADMIN_ROLE, password))

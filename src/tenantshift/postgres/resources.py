@@ -14,7 +14,7 @@ from tenantshift.handoff.problems import ProblemBoard
 from tenantshift.postgres.disks import WAL_BYTES_PER_IMPORTED_BYTE, InstanceDisks, measure_disks
 from tenantshift.postgres.driver import PostgresDriver
 from tenantshift.postgres.server import APPLICATION_NAME
-from tenantshift.postgres.session import Session, SqlError
+from tenantshift.postgres.session import SqlError, SqlSession
 from tenantshift.postgres.settings_check import CONNECTIONS_PER_MOVE
 from tenantshift.postgres.transfer.change_stream import SLOT_PREFIX
 from tenantshift.protocol.errors import TenantshiftError
@@ -130,7 +130,7 @@ class ResourceMonitor:
         usage_bytes = self._driver.get_usage().size_bytes
         with contextlib.suppress(TenantshiftError, TimeoutError):
             async with asyncio.timeout(STANDBY_INTERVAL_SECONDS):
-                with contextlib.closing(await Session.connect(parameters)) as session:
+                with contextlib.closing(await SqlSession.connect(parameters)) as session:
                     return _Measurement(await measure_disks(session), usage_bytes)
         return None
 

@@ -5,12 +5,12 @@ import contextlib
 from tenantshift.handoff.seeding import generate_seed_rows, list_seed_tables
 from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import COPY_CHUNK_BYTES, Session
+from tenantshift.postgres.session import COPY_CHUNK_BYTES, SqlSession
 from tenantshift.protocol.postgres import LSN_SEQUENCE, OWNER_ROLE, count_seed_tables
-from tenantshift.protocol.types import TenantSpec
+from tenantshift.protocol.types import InitialCopySpec
 
 
-async def create_row_table(session: Session, table: str) -> None:
+async def create_row_table(session: SqlSession, table: str) -> None:
     """The database's owner owns the table. Seeded rows have LSN 0."""
     await session.execute(
         "SELECT set_config('role', pg_get_userbyid(datdba), true) FROM pg_database "
@@ -22,7 +22,9 @@ async def create_row_table(session: Session, table: str) -> None:
     )
 
 
-async def create_seeded_database(server: PostgresServer, database: str, spec: TenantSpec) -> None:
+async def create_seeded_database(
+    server: PostgresServer, database: str, spec: InitialCopySpec
+) -> None:
     name, template = quote_identifier(database), quote_identifier(spec.template or "template0")
     options = f"TEMPLATE {template} OWNER {quote_identifier(spec.owner or OWNER_ROLE)}"
     await server.execute(f"CREATE DATABASE {name} {options}")
@@ -37,7 +39,7 @@ async def create_seeded_database(server: PostgresServer, database: str, spec: Te
             await _insert_seed_rows(session, spec.copy.tenant, table, size_bytes)
 
 
-async def _insert_seed_rows(session: Session, tenant: str, table: str, size_bytes: int) -> None:
+async def _insert_seed_rows(session: SqlSession, tenant: str, table: str, size_bytes: int) -> None:
     statement, data = f"COPY public.{quote_identifier(table)} FROM STDIN", b""
     for key, value in generate_seed_rows(tenant, table, size_bytes):
         data += f"\\\\x{key.encode().hex()}\t\\\\x{value.hex()}\t0\n".encode()

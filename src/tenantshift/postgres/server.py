@@ -10,7 +10,7 @@ from typing import Any
 from psycopg.conninfo import make_conninfo
 
 from tenantshift.postgres.programs import find_client_program
-from tenantshift.postgres.session import SESSION_OPTIONS, Session, SqlError
+from tenantshift.postgres.session import SESSION_OPTIONS, SqlError, SqlSession
 from tenantshift.protocol.errors import NotPrimaryError
 from tenantshift.protocol.postgres import START_TIME_EXPRESSION
 
@@ -46,8 +46,8 @@ class PostgresServer:
         self.start_time = 0
         # A login event trigger would call a function of the tenant as superuser.
         self._options = SESSION_OPTIONS + (" -c event_triggers=off" if major_version >= 17 else "")
-        self._sessions: weakref.WeakSet[Session] = weakref.WeakSet()
-        self._idle_sessions: list[Session] = []
+        self._sessions: weakref.WeakSet[SqlSession] = weakref.WeakSet()
+        self._idle_sessions: list[SqlSession] = []
         self._is_closed = False
         self._default_settings: dict[str, str] = {}
         self._defaults_expiry_time = 0.0
@@ -58,16 +58,16 @@ class PostgresServer:
         for session in list(self._sessions):
             session.close()
 
-    async def _connect(self, **parameters: str) -> Session:
+    async def _connect(self, **parameters: str) -> SqlSession:
         if not self._is_closed:
-            session = await Session.connect(self._parameters | parameters)
+            session = await SqlSession.connect(self._parameters | parameters)
             self._sessions.add(session)
         if self._is_closed:
             self.close()
             raise NotPrimaryError(f"generation={self.generation} has ended")
         return session
 
-    async def check_generation(self, session: Session) -> None:
+    async def check_generation(self, session: SqlSession) -> None:
         """A restart also ends the generation, because the server may have an old disk."""
         query = f"SELECT generation, {START_TIME_EXPRESSION} FROM tenantshift.server"
         ((stored, start_time),) = await session.fetch_rows(query)
@@ -81,7 +81,7 @@ class PostgresServer:
 
     async def open_session(
         self, database: str, encoding: str = "UTF8", **parameters: str
-    ) -> Session:
+    ) -> SqlSession:
         """Return a session that the caller closes."""
         session = await self._connect(
             dbname=database, client_encoding=encoding, options=self._options, **parameters
@@ -95,7 +95,7 @@ class PostgresServer:
         return session
 
     @contextlib.asynccontextmanager
-    async def borrow_session(self) -> AsyncIterator[Session]:
+    async def borrow_session(self) -> AsyncIterator[SqlSession]:
         """Yield a pooled session on the maintenance database."""
         is_new = not self._idle_sessions
         session = await self._connect() if is_new else self._idle_sessions.pop()

@@ -78,7 +78,7 @@ class SessionLostError(UnavailableError):
     """The connection failed. A statement in progress may have committed."""
 
 
-class Session:
+class SqlSession:
     """Autocommit, and for one task at a time."""
 
     def __init__(self, connection: Connection) -> None:
@@ -92,7 +92,7 @@ class Session:
         self.major_version = connection.info.server_version // 10_000
 
     @classmethod
-    async def connect(cls, parameters: Mapping[str, Any]) -> "Session":
+    async def connect(cls, parameters: Mapping[str, Any]) -> "SqlSession":
         try:
             connection = await open_connection(
                 prepare_threshold=None, **{"options": SESSION_OPTIONS, **parameters}

@@ -13,7 +13,7 @@ from typing import Any
 from tenantshift.postgres.hosts import PrimaryHost, close_after_timeout
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import Session, SessionLostError
+from tenantshift.postgres.session import SessionLostError, SqlSession
 from tenantshift.postgres.settings_check import LAUNCHED_SETTING
 from tenantshift.postgres.standbys import StandbyMonitor
 from tenantshift.protocol.errors import RefusedError
@@ -57,7 +57,7 @@ class StalePrimaryError(RefusedError):
         )
 
 
-async def check_primary_is_current(primary: Session, host: PrimaryHost) -> None:
+async def check_primary_is_current(primary: SqlSession, host: PrimaryHost) -> None:
     """The databases stay closed until the standby that was ahead answers and no longer is."""
     with close_after_timeout(primary, CHECK_TIMEOUT_SECONDS * (1 + len(host.other_hosts))):
         await _compare_with_standbys(primary, host.timeline, host.other_hosts)
@@ -78,7 +78,7 @@ async def monitor_absent_standbys(
 
 
 async def _compare_with_standbys(
-    primary: Session, timeline: int, standbys: Mapping[str, Mapping[str, Any]]
+    primary: SqlSession, timeline: int, standbys: Mapping[str, Mapping[str, Any]]
 ) -> None:
     if await primary.fetch_value("SELECT current_setting(%s, true)", LAUNCHED_SETTING) == "on":
         return  # Its supervisor has compared it with the standbys before its promotion.
@@ -103,7 +103,7 @@ def _build_access_statement(database: str, is_allowed: bool) -> str:
     return f"ALTER DATABASE {quote_identifier(database)} ALLOW_CONNECTIONS {is_allowed}"
 
 
-async def _close_databases(primary: Session, timeline: int, standby: str) -> None:
+async def _close_databases(primary: SqlSession, timeline: int, standby: str) -> None:
     if names := [name for (name,) in await primary.fetch_rows(_OPEN_DATABASES_QUERY)]:
         await primary.execute(
             _LOCAL_COMMIT,
@@ -115,7 +115,9 @@ async def _close_databases(primary: Session, timeline: int, standby: str) -> Non
     await primary.execute(_CLIENTS_QUERY)
 
 
-async def _is_standby_ahead(primary: Session, timeline: int, parameters: Mapping[str, Any]) -> bool:
+async def _is_standby_ahead(
+    primary: SqlSession, timeline: int, parameters: Mapping[str, Any]
+) -> bool:
     overrides = {"target_session_attrs": "standby", "connect_timeout": STANDBY_TIMEOUT_SECONDS}
     parameters = {**parameters, **overrides}
     # No SQL function returns a standby's timeline.
@@ -133,13 +135,13 @@ async def _is_standby_ahead(primary: Session, timeline: int, parameters: Mapping
 
 
 @contextlib.asynccontextmanager
-async def _connect(parameters: Mapping[str, Any]) -> AsyncIterator[Session]:
-    session = await Session.connect(parameters)
+async def _connect(parameters: Mapping[str, Any]) -> AsyncIterator[SqlSession]:
+    session = await SqlSession.connect(parameters)
     with contextlib.closing(session), close_after_timeout(session, CHECK_TIMEOUT_SECONDS):
         yield session
 
 
-async def _has_different_wal(primary: Session, standby: Session, end_lsn: int) -> bool:
+async def _has_different_wal(primary: SqlSession, standby: SqlSession, end_lsn: int) -> bool:
     """Compare the last WAL that the standby has replayed, if both still have its file."""
     ((file_name, last_offset),) = await primary.fetch_rows(_WAL_FILE_QUERY, end_lsn - 1)
     byte_count = min(last_offset + 1, _PAGE_BYTES)
@@ -148,7 +150,7 @@ async def _has_different_wal(primary: Session, standby: Session, end_lsn: int) -
     return len(contents - {None}) > 1
 
 
-async def _rejects_received_wal(primary: Session, standby: Session, replay_lsn: int) -> bool:
+async def _rejects_received_wal(primary: SqlSession, standby: SqlSession, replay_lsn: int) -> bool:
     """Streaming overwrites the standby's WAL, which then has no record at `replay_lsn`."""
 
     async def is_blocked() -> bool:
@@ -164,7 +166,7 @@ async def _rejects_received_wal(primary: Session, standby: Session, replay_lsn: 
     return True
 
 
-async def _may_be_incomplete_record(primary: Session, start_lsn: int, end_lsn: int) -> bool:
+async def _may_be_incomplete_record(primary: SqlSession, start_lsn: int, end_lsn: int) -> bool:
     """A sender splits a record only at a page boundary."""
     if end_lsn % _PAGE_BYTES:
         return False

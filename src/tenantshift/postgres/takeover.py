@@ -6,7 +6,7 @@ from collections.abc import Callable
 from tenantshift.postgres.hosts import PrimaryHost, describe_superseded_primary
 from tenantshift.postgres.ledger_store import StoredIdentity, read_identity, read_ledger
 from tenantshift.postgres.server import APPLICATION_NAME
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 from tenantshift.postgres.settings_check import FENCED_TIMELINE_SETTING
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.membership import ServerAssignment
@@ -72,7 +72,7 @@ async def wait_for_lease_expiry(
             await asyncio.sleep(PRIMARY_LEASE_SECONDS)
 
 
-async def is_generation_active(session: Session, generation: int) -> bool:
+async def is_generation_active(session: SqlSession, generation: int) -> bool:
     """Whether its agent still reaches the server, although the other agent may not reach it.
 
     That agent must start a query within `FAILURE_TIMEOUT_SECONDS` of the monotonic clock. The
@@ -94,7 +94,7 @@ async def is_generation_active(session: Session, generation: int) -> bool:
 
 
 async def find_log_end(
-    session: Session, stored: StoredIdentity | None, assignment: ServerAssignment
+    session: SqlSession, stored: StoredIdentity | None, assignment: ServerAssignment
 ) -> LogPosition:
     """Return the stored position in the assigned incarnation. Never gives up another's copies."""
     if stored is None:
@@ -108,7 +108,7 @@ async def find_log_end(
     raise build_ownership_error(session, stored)
 
 
-def build_ownership_error(session: Session, stored: StoredIdentity) -> RefusedError:
+def build_ownership_error(session: SqlSession, stored: StoredIdentity) -> RefusedError:
     server, incarnation = stored.assignment.server, stored.assignment.incarnation
     return RefusedError(
         f"this PostgreSQL server belongs to server={server} incarnation={incarnation}. If that "

@@ -10,7 +10,7 @@ from tenantshift.handoff.load import RateMeter
 from tenantshift.postgres.catchup_counter import CatchupCounter
 from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 from tenantshift.protocol.types import CopyId, Footprint, TenantUsage
 
 MARGIN_FILE_COUNT = 256
@@ -48,7 +48,7 @@ SELECT (SELECT count(*) FROM pg_ls_dir('pg_wal')) + (SELECT count(*) FROM pg_ls_
 
 
 @dataclass
-class _Database:
+class _DatabaseUsage:
     requests: RateMeter
     writes: RateMeter
     footprint: Footprint
@@ -63,7 +63,7 @@ class UsageTracker:
         self._server = server
         self._catchup_counter = CatchupCounter(server)
         self._get_time = asyncio.get_running_loop().time
-        self._databases: dict[str, _Database] = {}
+        self._databases: dict[str, _DatabaseUsage] = {}
         self._total = self._overhead = self._pending = Footprint()
         self._changed_during_refresh: set[str] = set()
         self._outdated: dict[str, None] = {}  # in the order of their first write
@@ -121,7 +121,7 @@ class UsageTracker:
             self._changed_during_refresh.add(name)
         return self.get_footprint(name)
 
-    async def drop_database(self, name: str, session: Session | None = None) -> None:
+    async def drop_database(self, name: str, session: SqlSession | None = None) -> None:
         statement = f"DROP DATABASE IF EXISTS {quote_identifier(name)} WITH (FORCE)"
         await (session or self._server).execute(statement)
         self._remove_database(name)
@@ -184,10 +184,10 @@ class UsageTracker:
         is_reserved = name in self.reserved_databases  # The copy's own writes are not load.
         database.counters = None if is_reserved else (transaction_count, row_count)
 
-    def _get_database(self, name: str) -> _Database:
+    def _get_database(self, name: str) -> _DatabaseUsage:
         if name not in self._databases:
             now = self._get_time()
-            self._databases[name] = _Database(RateMeter(now), RateMeter(now), Footprint())
+            self._databases[name] = _DatabaseUsage(RateMeter(now), RateMeter(now), Footprint())
         return self._databases[name]
 
     def _set_footprint(self, name: str, footprint: Footprint) -> None:

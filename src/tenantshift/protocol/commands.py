@@ -24,9 +24,9 @@ from tenantshift.protocol.types import (
     CopyId,
     CopyRole,
     Footprint,
-    MoveSpec,
+    InitialCopySpec,
+    MoveParameters,
     ServerLimits,
-    TenantSpec,
     TenantUsage,
     UsageReport,
 )
@@ -81,20 +81,20 @@ class ExportStatus(Struct, frozen=True):
 class StartImport(Command[CopyStatus], frozen=True):
     """Target: reserve an inbound slot and `move.footprint`. Send it before `RunExport`."""
 
-    move: MoveSpec
+    move: MoveParameters
 
 
 class RunExport(Command[ExportStatus], frozen=True):
     """Source: copy the tenant and cut over. The source aborts by itself if it cannot."""
 
-    move: MoveSpec
+    move: MoveParameters
     wait_seconds: float
 
 
 class AbortExport(Command[ExportStatus], frozen=True):
     """Source: abort the move unless its handoff has committed. The export need not exist."""
 
-    move: MoveSpec
+    move: MoveParameters
     reason: str
     wait_seconds: float
 
@@ -162,7 +162,7 @@ class ConfirmCopy(ServerRequest[CopyStatus], frozen=True):
 class FenceCopy(Command[CopyStatus], frozen=True):
     """Make `move.source_copy` stop serving if it is active, although `move` has superseded it."""
 
-    move: MoveSpec
+    move: MoveParameters
 
 
 class SetSuspended(Command[None], frozen=True):
@@ -180,7 +180,7 @@ class CreationStatus(Struct, frozen=True):
 class CreateTenants(Command[CreationStatus], frozen=True):
     """Each copy succeeds or fails by itself. Compensate for a refusal with `DeleteTenant`."""
 
-    specs: tuple[TenantSpec, ...]
+    specs: tuple[InitialCopySpec, ...]
     wait_seconds: float
 
 
@@ -244,7 +244,7 @@ class CopyEntry(Struct, frozen=True, omit_defaults=True):
     copy: CopyId
     role: CopyRole
     reservation: Footprint | None = None  # until the copy is active or gone
-    move: MoveSpec | None = None  # inbound until activation; outbound once retired
+    move: MoveParameters | None = None  # inbound until activation; outbound once retired
     token_hash: bytes = b""  # PREPARED only
     prepared_lsn: int = 0  # PREPARED only
     source_generation: int = 0  # PREPARED only
@@ -268,7 +268,7 @@ class ServerInventory(Struct, frozen=True):
     limits: ServerLimits | None
     report: UsageReport
     copies: list[CopyEntry]
-    exports: list[MoveSpec]  # neither handed off nor closed
+    exports: list[MoveParameters]  # neither handed off nor closed
     epoch_floors: dict[str, int]
     sealed: bool
     conversion_started: bool

@@ -12,7 +12,7 @@ from tenantshift.protocol.types import (
     CopyId,
     DriverName,
     LogPosition,
-    MoveSpec,
+    MoveParameters,
     ServerLimits,
     UsageReport,
 )
@@ -171,8 +171,8 @@ class RequestPromotion(Request[AssignmentReply], frozen=True, kw_only=True):
 
 
 class LedgerVerdict(AssignmentReply, frozen=True, kw_only=True):
-    superseded: list[MoveSpec]  # each one's `source_copy` must be fenced
-    aborted: list[MoveSpec]  # must never hand off
+    superseded: list[MoveParameters]  # each one's `source_copy` must be fenced
+    aborted: list[MoveParameters]  # must never hand off
     quarantine_reason: str | None
     revision: int  # of the server's record
 
@@ -185,7 +185,7 @@ class CheckLedger(Request[LedgerVerdict], frozen=True, kw_only=True):
     catalog: CatalogVersion | None  # as stored in the ledger
     catalog_boot_id: str | None
     active_copies: list[CopyId]
-    exports: list[MoveSpec]
+    exports: list[MoveParameters]
     fenced_copy: CopyId | None  # fenced after an earlier verdict, which proves that the disk is old
 
 

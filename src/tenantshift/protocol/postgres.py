@@ -189,7 +189,7 @@ class RoleConflict(NamedTuple):
     fix: str
 
 
-class Role(Struct, frozen=True):
+class DatabaseRole(Struct, frozen=True):
     name: str
     attributes: str  # as in CREATE ROLE
     verifier: str | None
@@ -218,10 +218,10 @@ class Role(Struct, frozen=True):
         }
         return self.kind is RoleKind.TENANT and self.can_log_in and not is_exempt
 
-    def has_password_of(self, other: "Role") -> bool:
+    def has_password_of(self, other: "DatabaseRole") -> bool:
         return (self.verifier, self.valid_until) == (other.verifier, other.valid_until)
 
-    def find_conflict(self, other: "Role | None") -> RoleConflict | None:
+    def find_conflict(self, other: "DatabaseRole | None") -> RoleConflict | None:
         """Return why a database that uses this role cannot move to the server of `other`.
 
         `other` is None if that server lacks the role. Passwords are not compared.
@@ -243,7 +243,7 @@ class Role(Struct, frozen=True):
             return RoleConflict(f"{subject} lacks {', '.join(sorted(rights))}", "grant that")
         return self._compare_definitions(other) if self.kind is RoleKind.TENANT else None
 
-    def _compare_definitions(self, other: "Role") -> RoleConflict | None:
+    def _compare_definitions(self, other: "DatabaseRole") -> RoleConflict | None:
         subject = f'role "{self.name}"'
         if (self.attributes, self.settings) != (other.attributes, other.settings):
             expected, actual = (" ".join([r.attributes, *r.settings]) for r in (self, other))
@@ -263,7 +263,9 @@ class Role(Struct, frozen=True):
             )
         return None
 
-    def find_password_conflict(self, other: "Role", database: str | None) -> RoleConflict | None:
+    def find_password_conflict(
+        self, other: "DatabaseRole", database: str | None
+    ) -> RoleConflict | None:
         """Return why a move can neither keep nor replace the password of `other`.
 
         `database` is another one that uses `other`, if there is any.
@@ -290,8 +292,8 @@ class ServerFacts(Struct, frozen=True):
     """What `doctor` compares between servers."""
 
     findings: list[Finding]
-    roles: list[Role]  # without those that an agent has disabled
-    required_roles: dict[str, Role]  # what moves from this server carry, by name
+    roles: list[DatabaseRole]  # without those that an agent has disabled
+    required_roles: dict[str, DatabaseRole]  # what moves from this server carry, by name
     role_databases: dict[str, str]  # a database that uses the role, by role
     features: list[str]  # such as "extension citext 1.6"
     session_defaults: dict[str, str]  # server-wide settings that change what queries return

@@ -166,7 +166,7 @@ class PauseState(Struct, frozen=True, array_like=True, gc=False):
     version: int = 0
 
 
-class MoveSpec(Struct, frozen=True, kw_only=True):
+class MoveParameters(Struct, frozen=True, kw_only=True):
     """Everything that the two servers need to carry out a move without the control plane."""
 
     move_id: str
@@ -190,7 +190,7 @@ class MoveSpec(Struct, frozen=True, kw_only=True):
         return CopyId(self.tenant, self.epoch)
 
 
-class TenantSpec(Struct, frozen=True, kw_only=True):
+class InitialCopySpec(Struct, frozen=True, kw_only=True):
     """The initial contents of a new tenant."""
 
     copy: CopyId

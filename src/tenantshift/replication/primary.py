@@ -46,7 +46,7 @@ logger = structlog.get_logger()
 
 
 @dataclass(slots=True)
-class _Batch:
+class _EntryBatch:
     """The records of one future entry, and their callers."""
 
     records: list[bytes] = field(default_factory=list)
@@ -93,8 +93,10 @@ class LogPrimary:
             StandbyLink(name, self, group, log, state_machine) for name in group.get_peer_names()
         ]
         self.in_sync = InSyncTracker(group, log, self._links, self.observe_progress, step_down)
-        self._queued: deque[_Batch] = deque()
-        self._in_flight = deque([_Batch()])  # the log's last entries; first the generation record
+        self._queued: deque[_EntryBatch] = deque()
+        self._in_flight = deque(
+            [_EntryBatch()]
+        )  # the log's last entries; first the generation record
         self._reads: deque[asyncio.Future[None]] = deque()  # the last of `read_count` reads
         self._blocked_ticks = 0
         self._slow_disk_ticks = 0
@@ -209,7 +211,7 @@ class LogPrimary:
             )
         if len(self._queued) >= MAX_QUEUED_BATCHES:
             raise UnavailableError(f"the commit queue of {self._name} is full")
-        self._queued.append(_Batch())
+        self._queued.append(_EntryBatch())
         self._request_wakeup.notify()
         if not self._in_flight:
             self._loop.call_soon(self._start_entry)
@@ -226,14 +228,14 @@ class LogPrimary:
                 for link in self._links:
                     link.send_last_entry()
 
-    def _can_start(self, batch: _Batch) -> bool:
+    def _can_start(self, batch: _EntryBatch) -> bool:
         if not self._in_flight:
             return True
         size_bytes = sum(other.size_bytes + ENTRY_OVERHEAD_BYTES for other in self._in_flight)
         fits = size_bytes + batch.size_bytes <= self._log.max_batch_bytes
         return batch.is_urgent and fits and len(self._in_flight) < MAX_ENTRIES_IN_FLIGHT
 
-    def _finish_entry(self, batch: _Batch) -> None:
+    def _finish_entry(self, batch: _EntryBatch) -> None:
         for future in batch.futures:
             if not future.done():
                 future.set_result(None)

@@ -14,7 +14,7 @@ from tenantshift.verification.admin_client import CheckerAdminClient
 from tenantshift.verification.cluster import create_cluster_directory
 from tenantshift.verification.endpoints import read_endpoints
 from tenantshift.verification.faults.harness import FaultHarness, HarnessSettings
-from tenantshift.verification.faults.injector import Fault, Role
+from tenantshift.verification.faults.injector import Fault, FaultRole
 from tenantshift.verification.faults.results import FaultResult
 from tenantshift.verification.history import History, read_records
 from tenantshift.verification.polling import retry_while_unavailable
@@ -53,7 +53,7 @@ def inject_faults(
     driver: Literal["standin", "postgres"] = "standin",
     catalog: Literal["etcd", "sqlite"] = "etcd",
     fault: Annotated[list[Fault] | None, typer.Option(help="Repeatable. Default: all.")] = None,
-    role: Annotated[list[Role] | None, typer.Option(help="Repeatable. Default: all.")] = None,
+    role: Annotated[list[FaultRole] | None, typer.Option(help="Repeatable. Default: all.")] = None,
     round_count: Count = 1,
     fault_seconds: Annotated[
         float, typer.Option(min=0, help="Time until the repair. From 15, `status` is checked.")
@@ -77,7 +77,7 @@ def inject_faults(
         driver=driver,
         catalog=catalog,
         faults=faults,
-        roles=role or list(Role),
+        roles=role or list(FaultRole),
         round_count=round_count,
         fault_seconds=fault_seconds,
         overlap_count=overlap_count,

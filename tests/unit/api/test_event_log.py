@@ -1,8 +1,8 @@
 from datetime import UTC, datetime
 
-from tenantshift.catalog.stores.memory import MemoryStore
 from tenantshift.orchestrator.api.event_log import prune_events, read_events, record_event
 from tenantshift.protocol.admin import EventView
+from tests.support.memory_store import MemoryStore
 
 
 def create_event(index):

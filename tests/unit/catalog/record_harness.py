@@ -10,17 +10,17 @@ from msgspec.structs import replace
 
 from tenantshift.catalog import admission
 from tenantshift.catalog.committer import MAX_KEYS_PER_TRANSACTION
-from tenantshift.catalog.keys import LEDGERS, OPEN_MOVES, PLACEMENTS
+from tenantshift.catalog.keys import CAPACITIES, OPEN_MOVES, PLACEMENTS
 from tenantshift.catalog.moves import MoveTransitions, get_transition_keys
 from tenantshift.catalog.placements import write_placement
 from tenantshift.catalog.records import Placement
 from tenantshift.catalog.server_lifecycle import add_server, build_server_record, get_lifecycle_keys
 from tenantshift.catalog.store import open_session
-from tenantshift.catalog.stores.memory import MemoryStore
 from tenantshift.orchestrator.core import open_catalog
 from tenantshift.protocol.admin import ServerSpec
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.types import Footprint, UsageReport
+from tests.support.memory_store import MemoryStore
 
 
 class InterleavingStore(MemoryStore):
@@ -68,7 +68,7 @@ class RecordHarness:
     async def add_tenant(self, tenant, server="source", **fields):
         placement = Placement(server=server, epoch=1, last_epoch=1, **fields)
         write = partial(write_placement, tenant=tenant, placement=placement)
-        await self.catalog.transact([PLACEMENTS[tenant], LEDGERS[server]], write)
+        await self.catalog.transact([PLACEMENTS[tenant], CAPACITIES[server]], write)
 
     async def admit_move(self, tenant, source="source", target="target", catalog=None):
         request = admission.MoveRequest(
@@ -94,7 +94,7 @@ class RecordHarness:
         return await self.catalog.transact(get_transition_keys(move), apply_transition)
 
     async def read_ledger(self, server):
-        return await self.catalog.read_record(LEDGERS[server])
+        return await self.catalog.read_record(CAPACITIES[server])
 
     async def read_placement(self, tenant):
         return await self.catalog.read_record(PLACEMENTS[tenant])

@@ -6,7 +6,7 @@ from tenantshift.catalog import admission
 from tenantshift.catalog.admission import AdmissionError, Constraint
 from tenantshift.catalog.keys import FINISHED_MOVES, MOVE_TOTALS, OPEN_MOVES, TENANT_INDEX
 from tenantshift.catalog.moves import MoveTransitions
-from tenantshift.catalog.records import Ledger, MoveRecord, Reservation
+from tenantshift.catalog.records import CapacityRecord, MoveRecord, Reservation
 from tenantshift.catalog.server_lifecycle import build_server_record
 from tenantshift.catalog.servers import ServerRecords, apply_report
 from tenantshift.protocol.admin import ServerSpec
@@ -56,7 +56,7 @@ async def test_without_reservations_concurrent_moves_exceed_the_budget(
 
     def check_without_reserving(target, copy, reservation):
         reserve_copy(target, copy, reservation)
-        return target.ledger
+        return target.capacity
 
     monkeypatch.setattr(admission, "reserve_copy", check_without_reserving)
     assert await count_concurrent_admissions(records, other_catalog, file_budget=5099) == 500
@@ -157,7 +157,7 @@ async def test_aborted_move_frees_its_tenant_but_never_its_epoch(records, move):
     ],
 )
 def test_reports_apply_in_order_and_count_a_copy_once(report, expected_usage, expected_reserved):
-    ledger = Ledger(
+    ledger = CapacityRecord(
         usage=Footprint(10, 0),
         report_order=(1, 2, 5),
         reservations={"a.2": Reservation("move-1", True, Footprint(100, 0))},

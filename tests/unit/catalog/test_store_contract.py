@@ -20,8 +20,8 @@ from tenantshift.catalog.store import (
     TransactionTooLargeError,
     open_session,
 )
-from tenantshift.catalog.stores.memory import MemoryStore
 from tests.support.catalog_processes import CatalogProcesses, retry_transient_errors
+from tests.support.memory_store import MemoryStore
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 

@@ -18,11 +18,11 @@ from tenantshift.protocol.types import (
     CatalogVersion,
     CopyId,
     Footprint,
+    InitialCopySpec,
     LogPosition,
-    MoveSpec,
+    MoveParameters,
     ServerEndpoint,
     Strategy,
-    TenantSpec,
 )
 from tenantshift.replication.interfaces import Peer
 
@@ -181,7 +181,7 @@ class Server:
         return self.network.call(self.primary.peer.name, request, TIMEOUT_SECONDS)
 
     async def create_tenant(self, table_count=0, size_bytes=0):
-        spec = TenantSpec(
+        spec = InitialCopySpec(
             copy=FIRST_COPY,
             footprint=Footprint(3),
             seed_file_count=table_count,
@@ -201,7 +201,7 @@ class Server:
 
 
 def build_move(source, target, strategy=Strategy.STREAM):
-    return MoveSpec(
+    return MoveParameters(
         move_id="move-1",
         tenant=TENANT,
         source=source.endpoint,

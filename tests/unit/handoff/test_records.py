@@ -18,16 +18,16 @@ from tenantshift.protocol.types import (
     CopyId,
     CopyRole,
     Footprint,
-    MoveSpec,
+    InitialCopySpec,
+    MoveParameters,
     Redirect,
     ServerEndpoint,
     ServerLimits,
     Strategy,
-    TenantSpec,
 )
 
 LIMITS = ServerLimits(file_budget=100, max_tenants=3, max_inbound_moves=1, max_outbound_moves=1)
-MOVE = MoveSpec(
+MOVE = MoveParameters(
     move_id="move-1",
     tenant="acme",
     source=ServerEndpoint("db-0", 1, 1, ("db-0-0:1",)),
@@ -50,7 +50,7 @@ SEAL = records.SealSet(sealed=True, revision=5)
 
 
 def build_creation(copy_id):
-    spec = TenantSpec(copy=copy_id, footprint=Footprint(1, 0))
+    spec = InitialCopySpec(copy=copy_id, footprint=Footprint(1, 0))
     return records.CreationStarted(spec), records.CreationFinished(copy_id)
 
 

@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tenantshift.catalog.keys import LEDGERS, PLACEMENTS, SERVERS, TENANT_INDEX
+from tenantshift.catalog.keys import CAPACITIES, PLACEMENTS, SERVERS, TENANT_INDEX
 from tenantshift.protocol.types import ServerState
 from tests.unit.orchestrator.region import simulate
 
@@ -16,8 +16,8 @@ async def list_mismatch_kinds(region):
         (PLACEMENTS["t0"], {}, set()),
         (PLACEMENTS["t0"], {"server": "db-1"}, {"wrong_index_entry"}),
         (PLACEMENTS["t0"], {"workflow_id": "move-1"}, {"leaked_workflow"}),
-        (LEDGERS["db-0"], {"outbound_move_ids": ("move-1",)}, {"leaked_reservation"}),
-        (LEDGERS["db-0"], {"placement_count": 7}, {"wrong_tenant_count"}),
+        (CAPACITIES["db-0"], {"outbound_move_ids": ("move-1",)}, {"leaked_reservation"}),
+        (CAPACITIES["db-0"], {"placement_count": 7}, {"wrong_tenant_count"}),
         (SERVERS["db-0"], {"state": ServerState.DRAINED}, {"not_sealed"}),
         (
             TENANT_INDEX["db-0/t0"],

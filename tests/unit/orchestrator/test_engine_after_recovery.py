@@ -7,10 +7,10 @@ from tenantshift.catalog.keys import REGION
 from tenantshift.catalog.mirror import Mirror
 from tenantshift.catalog.records import RegionRecord
 from tenantshift.catalog.store import Change, Transaction, open_session
-from tenantshift.catalog.stores.memory import MemoryStore
 from tenantshift.catalog.tables import Table
 from tenantshift.orchestrator.engine import Workflow, WorkflowEngine
-from tenantshift.orchestrator.fleet import Fleet
+from tenantshift.orchestrator.fleet import FleetView
+from tests.support.memory_store import MemoryStore
 
 
 class RecordingWorkflow(Workflow):
@@ -36,7 +36,7 @@ async def test_no_step_runs_on_a_record_that_the_recovery_replaced():
     await write_records("the catalog is old", "replaced")
     mirror = Mirror(session)
     await mirror.load()
-    engine = WorkflowEngine(Mock(), mirror, Fleet(mirror, Mock(), session.boot_id), Mock())
+    engine = WorkflowEngine(Mock(), mirror, FleetView(mirror, Mock(), session.boot_id), Mock())
     engine.register(workflow)
     tasks = [asyncio.create_task(engine.run())]
 

@@ -9,13 +9,13 @@ from tenantshift.catalog.client import Catalog
 from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.catalog.records import Placement
 from tenantshift.catalog.store import MAX_READ_KEYS, StoreSession, Transaction
-from tenantshift.catalog.stores.memory import MemoryStore
 from tenantshift.orchestrator import recent_routes, route_feed
 from tenantshift.orchestrator.route_lookup import MAX_QUEUE_SECONDS, RouteLookup
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.routing import FeedCursor, ListRoutes, LookupRoutes, Route
 from tenantshift.protocol.types import ServerEndpoint
+from tests.support.memory_store import MemoryStore
 from tests.unit.router.harness import get_time, run_in_virtual_time
 
 

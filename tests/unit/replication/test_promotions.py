@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from tenantshift.catalog.keys import LEDGERS, REGION, SERVERS
-from tenantshift.catalog.records import Ledger, RegionRecord, ServerRecord
+from tenantshift.catalog.keys import CAPACITIES, REGION, SERVERS
+from tenantshift.catalog.records import CapacityRecord, RegionRecord, ServerRecord
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.failover import change_in_sync, promote_member
 from tenantshift.protocol.membership import (
@@ -33,7 +33,7 @@ def create_transaction(members=MEMBERS, placement_count=1):
     records = {
         REGION: RegionRecord(identity="catalog"),
         SERVERS["db"]: server,
-        LEDGERS["db"]: Ledger(placement_count=placement_count),
+        CAPACITIES["db"]: CapacityRecord(placement_count=placement_count),
     }
     return RecordTransaction(records, "boot", 0.0)
 

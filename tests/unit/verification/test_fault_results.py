@@ -1,7 +1,7 @@
 import pytest
 
 from tenantshift.verification.checks.violation import Promise
-from tenantshift.verification.faults.injector import Fault, Role
+from tenantshift.verification.faults.injector import Fault, FaultRole
 from tenantshift.verification.faults.results import (
     FaultResult,
     assign_outages,
@@ -17,10 +17,10 @@ from tests.unit.verification.builders import create_write
 @pytest.mark.parametrize(
     ("role", "failovers", "outage_seconds", "expected_promises"),
     [
-        (Role.PRIMARY, [], 5.0, []),
-        (Role.PRIMARY, [], 5.1, [Promise.AVAILABILITY]),
-        (Role.POSTGRES_STANDBY, [], 9.0, [Promise.AVAILABILITY]),
-        (Role.CATALOG, ["db-0"], 0.0, [Promise.AVAILABILITY]),
+        (FaultRole.PRIMARY, [], 5.0, []),
+        (FaultRole.PRIMARY, [], 5.1, [Promise.AVAILABILITY]),
+        (FaultRole.POSTGRES_STANDBY, [], 9.0, [Promise.AVAILABILITY]),
+        (FaultRole.CATALOG, ["db-0"], 0.0, [Promise.AVAILABILITY]),
     ],
 )
 def test_cost_of_a_single_fault_is_bounded(role, failovers, outage_seconds, expected_promises):
@@ -29,11 +29,13 @@ def test_cost_of_a_single_fault_is_bounded(role, failovers, outage_seconds, expe
 
 
 def test_outage_of_a_postgres_primary_is_not_bounded():
-    result = FaultResult(Fault.KILL, Role.POSTGRES_PRIMARY, "db", 10, [], 9.0)
+    result = FaultResult(Fault.KILL, FaultRole.POSTGRES_PRIMARY, "db", 10, [], 9.0)
     assert list(check_single_fault(result)) == []
 
 
-@pytest.mark.parametrize(("role", "expected_count"), [(Role.SIDECAR, 1), (Role.PGBOUNCER, 0)])
+@pytest.mark.parametrize(
+    ("role", "expected_count"), [(FaultRole.SIDECAR, 1), (FaultRole.PGBOUNCER, 0)]
+)
 def test_outage_through_a_working_pgbouncer_is_bounded(role, expected_count):
     result = FaultResult(Fault.KILL, role, "process", 10, [])
     writes = [create_write("a", 1, 7, origin=Origin.POOLED_SQL), create_write("b", 2, 3)]
@@ -42,7 +44,7 @@ def test_outage_through_a_working_pgbouncer_is_bounded(role, expected_count):
 
 
 def test_outage_belongs_to_the_fault_during_which_it_began():
-    results = [FaultResult(Fault.KILL, Role.PRIMARY, "process", end, []) for end in (10, 20)]
+    results = [FaultResult(Fault.KILL, FaultRole.PRIMARY, "process", end, []) for end in (10, 20)]
     assign_outages(results, [create_write("a", 8, 15), create_write("b", 16, 17)])
     assert [result.longest_write_outage_seconds for result in results] == [7, 1]
 
@@ -62,7 +64,9 @@ def test_response_time_is_bounded_unless_an_app_server_failed(
     sent_at, completed_at, expected_promises
 ):
     results = [
-        FaultResult(Fault.PAUSE, Role.PRIMARY, "process", end, [], affects_app_server=end == 20)
+        FaultResult(
+            Fault.PAUSE, FaultRole.PRIMARY, "process", end, [], affects_app_server=end == 20
+        )
         for end in (10, 20, 30)
     ]
     request = create_write("a", sent_at, completed_at, origin=Origin.RESPONSE_PROBE)

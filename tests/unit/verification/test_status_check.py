@@ -2,7 +2,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tenantshift.verification.faults.injector import Fault, Role
+from tenantshift.verification.faults.injector import Fault, FaultRole
 from tenantshift.verification.faults.status import check_fault_reported
 
 
@@ -18,5 +18,5 @@ from tenantshift.verification.faults.status import check_fault_reported
 )
 def test_status_must_name_the_failed_process(problems, expected_violation_count):
     process = SimpleNamespace(name="db-1-0", server="db-1")
-    violations = list(check_fault_reported(Fault.KILL, Role.STANDBY, process, problems))
+    violations = list(check_fault_reported(Fault.KILL, FaultRole.STANDBY, process, problems))
     assert len(violations) == expected_violation_count

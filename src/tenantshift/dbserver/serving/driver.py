@@ -26,9 +26,9 @@ from tenantshift.protocol.types import (
     CopyId,
     CopyRole,
     Footprint,
+    InitialCopySpec,
     LogPosition,
-    MoveSpec,
-    TenantSpec,
+    MoveParameters,
     TenantUsage,
 )
 from tenantshift.replication.interfaces import ReplicatedLog
@@ -159,7 +159,7 @@ class StandinDriver:
     async def list_unmanaged_databases(self) -> list[str]:
         return []
 
-    async def create_copy(self, spec: TenantSpec) -> None:
+    async def create_copy(self, spec: InitialCopySpec) -> None:
         parts = self._parts
         check_table_count(spec.copy.tenant, spec.seed_file_count)
         job = SeedJob(spec.copy, spec.seed_file_count, spec.seed_size_bytes)
@@ -171,22 +171,24 @@ class StandinDriver:
     async def delete_copy(self, entry: CopyEntry) -> None:
         await self._parts.members.wait_for_deletion(entry.copy)
 
-    async def copy_until_caught_up(self, move: MoveSpec, report_progress: ProgressCallback) -> None:
+    async def copy_until_caught_up(
+        self, move: MoveParameters, report_progress: ProgressCallback
+    ) -> None:
         await self._get_export(move).copy_until_caught_up(move, report_progress)
 
-    async def freeze(self, move: MoveSpec) -> FreezePoint:
+    async def freeze(self, move: MoveParameters) -> FreezePoint:
         return self._get_export(move).freeze()
 
-    async def unfreeze(self, move: MoveSpec) -> None:
+    async def unfreeze(self, move: MoveParameters) -> None:
         self._release_requests(move.source_copy)
 
-    async def close_export(self, move: MoveSpec) -> None:
+    async def close_export(self, move: MoveParameters) -> None:
         self._exports.pop(move.target_copy, None)
 
     async def verify_import(self, copy: CopyId, point: FreezePoint) -> None:
         await self._parts.importer.verify_import(copy, point)
 
-    def _get_export(self, move: MoveSpec) -> CopyExport:
+    def _get_export(self, move: MoveParameters) -> CopyExport:
         parts = self._parts
         copy = self.data_path.find_active_copy(move.source_copy)
         if copy is None:

@@ -22,7 +22,7 @@ from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.protocol.commands import FreezePoint
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, RefusedError, UnavailableError
 from tenantshift.protocol.server_client import ServerClient
-from tenantshift.protocol.types import MoveSpec, Strategy
+from tenantshift.protocol.types import MoveParameters, Strategy
 
 _CALL_TIMEOUT_SECONDS = POLL_TIMEOUT_SECONDS + 1.0
 _UNTHROTTLED_ROUND_COUNT = 3
@@ -64,7 +64,7 @@ class CopyExport:
         self._reported_bytes = 0
         self._has_flush_failed = False
 
-    async def copy_until_caught_up(self, move: MoveSpec, report: ProgressCallback) -> None:
+    async def copy_until_caught_up(self, move: MoveParameters, report: ProgressCallback) -> None:
         """Each round sends what was committed when it began. The lag must halve in each round."""
         copy, write_state, get_time = self._copy, self._write_state, asyncio.get_running_loop().time
         lag_bytes = copy.summary.size_bytes + copy.change_bytes
@@ -139,7 +139,9 @@ class CopyExport:
         batches = split_change_batches(self._copy.iterate_changes(after_lsn))
         return list(itertools.islice(batches, 2))
 
-    async def _send_through(self, last_lsn: int, move: MoveSpec, report: ProgressCallback) -> None:
+    async def _send_through(
+        self, last_lsn: int, move: MoveParameters, report: ProgressCallback
+    ) -> None:
         await self._flush_backlog(move.strategy)
         while self._target_lsn < last_lsn:
             if self._target_lsn < self._copy.base_lsn:
@@ -148,7 +150,7 @@ class CopyExport:
             else:
                 await self._send_changes(move, report)
 
-    async def _send_files(self, move: MoveSpec, report: ProgressCallback) -> None:
+    async def _send_files(self, move: MoveParameters, report: ProgressCallback) -> None:
         target, min_lsn = move.target, self._copy.base_lsn
         # Later rounds must leave each file a prefix of the source's, so that only tails follow.
         is_dump = move.strategy is Strategy.DUMP and self._target_lsn <= 0
@@ -169,7 +171,7 @@ class CopyExport:
             self._reported_bytes += new_bytes
             self._target_lsn = progress.lsn
 
-    async def _load_hot_tables(self, move: MoveSpec) -> None:
+    async def _load_hot_tables(self, move: MoveParameters) -> None:
         target = move.target
         if tables := self._cache.list_hot_tables(self._copy):
             request = LoadTables(
@@ -178,7 +180,7 @@ class CopyExport:
             with contextlib.suppress(*TRANSIENT_ERRORS):  # The move does not depend on it.
                 await self._client.call(target, request, _CALL_TIMEOUT_SECONDS)
 
-    async def _send_changes(self, move: MoveSpec, report: ProgressCallback) -> None:
+    async def _send_changes(self, move: MoveParameters, report: ProgressCallback) -> None:
         target = move.target
         changes = next(split_change_batches(self._copy.iterate_changes(self._target_lsn)))
         if changes[0].previous_lsn != self._target_lsn:

@@ -51,7 +51,7 @@ _PROBE_WEIGHT = 2
 
 
 @dataclass
-class _RunningJob:
+class _WorkerJob:
     job: Job
     pace: Pace
     copied_bytes: int = 0
@@ -73,14 +73,14 @@ class ProcessPool:
         worker_count = min(MAX_WORKER_COUNT, max(_MIN_WORKER_LIMIT, len(os.sched_getaffinity(0))))
         self._ports = settings.worker_ports[:worker_count] or (0,) * worker_count
         self._workers: dict[int, WorkerProcess] = {}  # by index in `_ports`
-        self._jobs: dict[CopyId, _RunningJob] = {}
+        self._jobs: dict[CopyId, _WorkerJob] = {}
         self._read_pacers: dict[WorkerProcess, asyncio.Task[None]] = {}
         self._pacing_task: asyncio.Task[None] | None = None
         self._probe: asyncio.Task[None] | None = None
 
     async def run_job(self, job: Job) -> CopySummary:
         load = _FLUSH_LOAD if isinstance(job, FlushJob) else _FULL_LOAD
-        self._jobs[job.copy] = _RunningJob(job, Pace())
+        self._jobs[job.copy] = _WorkerJob(job, Pace())
         self._assign_paces()
         if self._pacing_task is None or self._pacing_task.done():
             self._pacing_task = asyncio.create_task(self._pace_jobs())
@@ -153,7 +153,7 @@ class ProcessPool:
                 await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
             await self._network.call(address, SetReadPace(Pace()), _RESPONSE_TIMEOUT_SECONDS)
 
-    async def _supervise_job(self, worker: WorkerProcess, running: _RunningJob) -> CopySummary:
+    async def _supervise_job(self, worker: WorkerProcess, running: _WorkerJob) -> CopySummary:
         address, call, job = await worker.get_address(), self._network.call, running.job
         result = call(address, RunJob(job, running.pace), _JOB_TIMEOUT_SECONDS)
         result.add_done_callback(lambda _: running.wakeup.notify())

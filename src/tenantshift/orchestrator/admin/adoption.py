@@ -11,7 +11,7 @@ from tenantshift.catalog.admission import CreationRequest
 from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.orchestrator.admin.tenant_creation import TenantCreation
 from tenantshift.orchestrator.command_sender import Recipient, get_recipient
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, RefusedError
 from tenantshift.protocol.names import NAME_PATTERN
@@ -27,7 +27,7 @@ from tenantshift.protocol.postgres_admin import AdoptionSpec, AdoptionView
 LISTING_TIMEOUT_SECONDS = 120.0
 
 
-def get_postgres_recipient(core: Core, name: str) -> Recipient:
+def get_postgres_recipient(core: OrchestratorCore, name: str) -> Recipient:
     server = core.fleet.get_server(name)
     if not DRIVERS[server.driver].has_named_databases:
         raise InvalidRequestError(f"server {name} is not a PostgreSQL server")
@@ -36,7 +36,7 @@ def get_postgres_recipient(core: Core, name: str) -> Recipient:
     return get_recipient(server)
 
 
-async def fetch_directory(core: Core, server: str) -> DatabaseDirectory:
+async def fetch_directory(core: OrchestratorCore, server: str) -> DatabaseDirectory:
     request = GetDatabaseDirectory(**get_postgres_recipient(core, server))
     directory = await core.commands.send(request)
     assert directory is not None, "the request has no known_version"
@@ -51,7 +51,9 @@ def derive_tenant_name(database: str) -> str:
     return re.sub(r"[^a-z0-9_-]+", "-", text).strip("_-")[:48]
 
 
-async def adopt_databases(core: Core, server: str, spec: AdoptionSpec) -> list[AdoptionView]:
+async def adopt_databases(
+    core: OrchestratorCore, server: str, spec: AdoptionSpec
+) -> list[AdoptionView]:
     views = await _plan_adoption(core, await _select_databases(core, server, spec))
     requests = [
         CreationRequest(tenant=view.tenant, server=server, adopted_database=view.database)
@@ -70,7 +72,9 @@ def _is_selected(name: str, patterns: set[str]) -> bool:
     return name in patterns or any(fnmatchcase(name, p) for p in patterns if "*" in p or "?" in p)
 
 
-async def _select_databases(core: Core, server: str, spec: AdoptionSpec) -> list[UnmanagedDatabase]:
+async def _select_databases(
+    core: OrchestratorCore, server: str, spec: AdoptionSpec
+) -> list[UnmanagedDatabase]:
     request = ListUnmanagedDatabases(**get_postgres_recipient(core, server))
     databases = await core.commands.send(request, LISTING_TIMEOUT_SECONDS)
     names = {database.name for database in databases}
@@ -88,7 +92,9 @@ async def _select_databases(core: Core, server: str, spec: AdoptionSpec) -> list
     ]
 
 
-async def _plan_adoption(core: Core, databases: list[UnmanagedDatabase]) -> list[AdoptionView]:
+async def _plan_adoption(
+    core: OrchestratorCore, databases: list[UnmanagedDatabase]
+) -> list[AdoptionView]:
     tenants = [derive_tenant_name(database.name) for database in databases]
     counts = Counter(tenants)
     placements = await core.catalog.read_records(PLACEMENTS, list(filter(None, counts)))

@@ -9,7 +9,7 @@ from tenantshift.catalog.records import Placement, ServerRecord, TenantEntry
 from tenantshift.catalog.servers import check_not_recovering
 from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.orchestrator.command_sender import get_recipient
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.protocol.admin import AuditMismatch, AuditView
 from tenantshift.protocol.commands import DiskScan, GetInventory, ServerInventory
 from tenantshift.protocol.errors import TenantshiftError
@@ -24,7 +24,7 @@ PASS_INTERVAL_SECONDS = 0.5
 _ERASING_STATES = (ServerState.DRAINING, ServerState.DRAINED, ServerState.REBUILDING)
 
 
-async def run_audit(core: Core) -> AuditView:
+async def run_audit(core: OrchestratorCore) -> AuditView:
     await core.catalog.synchronize_mirror()
     check_not_recovering(core.fleet.region)
     audits = [_ServerAudit(core, name) for name in sorted(core.fleet.servers)]
@@ -37,7 +37,7 @@ async def run_audit(core: Core) -> AuditView:
     )
 
 
-def get_open_workflows(core: Core, server: str) -> dict[str, list[CopyId]]:
+def get_open_workflows(core: OrchestratorCore, server: str) -> dict[str, list[CopyId]]:
     """Return the copies on `server` that each open workflow is changing."""
     mirror, workflows = core.catalog.mirror, {}
     for move in core.fleet.open_moves.values():
@@ -54,7 +54,7 @@ def get_open_workflows(core: Core, server: str) -> dict[str, list[CopyId]]:
 
 
 class _ServerAudit:
-    def __init__(self, core: Core, name: str) -> None:
+    def __init__(self, core: OrchestratorCore, name: str) -> None:
         self._core = core
         self._name = name
         self.tenant_count = 0
@@ -86,14 +86,14 @@ class _ServerAudit:
             busy.update(entry.copy for entry in inventory.copies if entry.is_deferred)
         return [
             *self._check_placements(entries, placements, workflows),
-            *self._check_ledger(len(entries), workflows),
+            *self._check_capacity(len(entries), workflows),
             *self._check_copies(entries, inventory, busy),
             *self._check_server(server, inventory, workflows),
             *(m for disk in inventory.disks for m in self._check_disk(disk, inventory, busy)),
         ]
 
     async def _fetch_inventory(self, server: ServerRecord) -> ServerInventory:
-        file_count = self._core.fleet.get_ledger(self._name).usage.file_count
+        file_count = self._core.fleet.get_capacity(self._name).usage.file_count
         timeout_seconds = SCAN_TIMEOUT_SECONDS + file_count / SCANNED_FILES_PER_SECOND
         request = GetInventory(scan_disks=True, **get_recipient(server))
         return await self._core.commands.send(request, timeout_seconds)
@@ -113,14 +113,14 @@ class _ServerAudit:
                 message = f"the placement is held by {placement.workflow_id}, which is not open"
                 yield self._build_mismatch("leaked_workflow", message, tenant)
 
-    def _check_ledger(
+    def _check_capacity(
         self, placement_count: int, workflows: Mapping[str, object]
     ) -> Iterator[AuditMismatch]:
-        ledger = self._core.fleet.get_ledger(self._name)
-        if ledger.placement_count != placement_count and not workflows:
-            message = f"the ledger counts {ledger.placement_count} of {placement_count} tenants"
+        capacity = self._core.fleet.get_capacity(self._name)
+        if capacity.placement_count != placement_count and not workflows:
+            message = f"the catalog counts {capacity.placement_count} of {placement_count} tenants"
             yield self._build_mismatch("wrong_tenant_count", message)
-        for workflow_id in ledger.workflow_ids:
+        for workflow_id in capacity.workflow_ids:
             if workflow_id not in workflows:
                 yield self._build_mismatch("leaked_reservation", f"{workflow_id} is not open")
 

@@ -12,14 +12,14 @@ from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.admin.adoption import get_postgres_recipient
 from tenantshift.orchestrator.admin.preflight import inspect_databases
 from tenantshift.orchestrator.command_sender import get_recipient
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.poolers import diagnose_poolers
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.postgres import (
+    DatabaseRole,
     Finding,
     GetRoleVerifier,
     GetServerFacts,
-    Role,
     ServerFacts,
     SetRoleVerifier,
 )
@@ -31,11 +31,11 @@ FACTS_TIMEOUT_SECONDS = 300.0
 MAX_NAMED_DATABASE_COUNT = 20
 
 
-def _list_postgres_servers(core: Core) -> list[ServerRecord]:
+def _list_postgres_servers(core: OrchestratorCore) -> list[ServerRecord]:
     return [s for s in core.fleet.servers.values() if s.driver is DriverName.POSTGRES]
 
 
-async def copy_role_verifier(core: Core, source: str, role: str) -> list[str]:
+async def copy_role_verifier(core: OrchestratorCore, source: str, role: str) -> list[str]:
     """Return the servers that have `role`."""
     verifier = await core.commands.send(
         GetRoleVerifier(role, **get_postgres_recipient(core, source))
@@ -47,7 +47,7 @@ async def copy_role_verifier(core: Core, source: str, role: str) -> list[str]:
     return sorted(server.name for server in itertools.compress(servers, results))
 
 
-async def diagnose_region(core: Core, selected_server: str | None) -> list[FindingView]:
+async def diagnose_region(core: OrchestratorCore, selected_server: str | None) -> list[FindingView]:
     """With `selected_server`, inspect only its databases, and compare it with the other servers."""
     if selected_server:
         get_postgres_recipient(core, selected_server)
@@ -75,7 +75,7 @@ async def diagnose_region(core: Core, selected_server: str | None) -> list[Findi
     ]
 
 
-async def _fetch_facts(core: Core, server: ServerRecord) -> ServerFacts | Finding:
+async def _fetch_facts(core: OrchestratorCore, server: ServerRecord) -> ServerFacts | Finding:
     if core.fleet.heartbeats.get_primary_heartbeat(server):
         try:
             return await core.commands.send(
@@ -92,7 +92,7 @@ async def _fetch_facts(core: Core, server: ServerRecord) -> ServerFacts | Findin
 
 
 async def _check_databases(
-    core: Core, source: str, facts: Mapping[str, ServerFacts]
+    core: OrchestratorCore, source: str, facts: Mapping[str, ServerFacts]
 ) -> list[tuple[str, Finding]]:
     """Find what keeps a database of `source` from moving at all, or to one of the other servers."""
     try:
@@ -121,7 +121,7 @@ async def _check_databases(
 
 def _compare_roles(facts: Mapping[str, ServerFacts]) -> Iterator[tuple[str, Finding]]:
     """Compare each server with the first one whose databases use a role. Ignore other roles."""
-    required: dict[str, tuple[str, Role]] = {}
+    required: dict[str, tuple[str, DatabaseRole]] = {}
     for server, source in sorted(facts.items(), reverse=True):
         required |= {name: (server, role) for name, role in source.required_roles.items()}
     for server, target in facts.items():

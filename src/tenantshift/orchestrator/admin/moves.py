@@ -4,7 +4,7 @@ from datetime import UTC, datetime
 
 from tenantshift.catalog.keys import FINISHED_MOVES, OPEN_MOVES, get_history_name
 from tenantshift.catalog.records import MoveRecord
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.moves import advance_move, cancel_move
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import NotFoundError
@@ -14,7 +14,7 @@ FILTERED_SCAN_SIZE = 5000
 
 
 class MoveAdmin:
-    def __init__(self, core: Core) -> None:
+    def __init__(self, core: OrchestratorCore) -> None:
         self._core = core
 
     async def list_moves(self, query: admin.MoveQuery) -> admin.MovePage:

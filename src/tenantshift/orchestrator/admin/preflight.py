@@ -9,7 +9,7 @@ import msgspec
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.admin.adoption import get_postgres_recipient
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.protocol.admin import PlanView
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.postgres import Finding
@@ -41,7 +41,7 @@ class Inspection(NamedTuple):
 
 
 async def inspect_databases(
-    core: Core, server: str, moving_tenants: Container[str] | None = None
+    core: OrchestratorCore, server: str, moving_tenants: Container[str] | None = None
 ) -> list[Inspection]:
     """Inspect the databases of `moving_tenants`, with their requirements, or else all databases."""
     recipient = get_postgres_recipient(core, server)
@@ -58,7 +58,7 @@ async def inspect_databases(
     return list(map(Inspection, databases, map(tenants.get, databases), facts))
 
 
-async def add_move_blockers(core: Core, plan: PlanView) -> PlanView:
+async def add_move_blockers(core: OrchestratorCore, plan: PlanView) -> PlanView:
     """Add to `blocked_reason` each problem that would roll back a PostgreSQL move of `plan`."""
     first_moves = {move.tenant: move for move in reversed(plan.moves)}
     targets = defaultdict[str, dict[str, str]](dict)
@@ -70,7 +70,7 @@ async def add_move_blockers(core: Core, plan: PlanView) -> PlanView:
     return msgspec.structs.replace(plan, blocked_reason="\n".join(reasons) or None)
 
 
-async def _list_blockers(core: Core, source: str, targets: dict[str, str]) -> list[str]:
+async def _list_blockers(core: OrchestratorCore, source: str, targets: dict[str, str]) -> list[str]:
     """`targets` is by tenant."""
     reasons: list[str] = []
     try:

@@ -12,7 +12,7 @@ from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.admin.attempts import transact_unless_repeated
 from tenantshift.orchestrator.admin.audit import run_audit
 from tenantshift.orchestrator.admin.moves import MoveAdmin
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.routing import RoutingService
 from tenantshift.orchestrator.windows import list_region_windows, write_region_windows
 from tenantshift.protocol import admin
@@ -24,7 +24,7 @@ MAX_NAMED_SERVERS = 10
 
 
 class RegionAdmin:
-    def __init__(self, core: Core, moves: MoveAdmin, routing: RoutingService) -> None:
+    def __init__(self, core: OrchestratorCore, moves: MoveAdmin, routing: RoutingService) -> None:
         self._core = core
         self._moves = moves
         self._routing = routing

@@ -17,7 +17,7 @@ from tenantshift.catalog.server_lifecycle import (
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.orchestrator.admin.attempts import transact_unless_repeated
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.workflows.server_removal import remove_server
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import OutcomeUnknownError, RefusedError
@@ -30,7 +30,7 @@ MAX_CONCURRENT_CHANGES = 64
 
 
 class ServerAdmin:
-    def __init__(self, core: Core) -> None:
+    def __init__(self, core: OrchestratorCore) -> None:
         self._core = core
         self._fleet = core.fleet
         core.problems.register_reporter(self._list_problems)
@@ -122,7 +122,7 @@ class ServerAdmin:
         return get_server()
 
     def _build_view(self, name: str) -> admin.ServerView:
-        server, ledger = self._fleet.get_server(name), self._fleet.get_ledger(name)
+        server, capacity = self._fleet.get_server(name), self._fleet.get_capacity(name)
         return admin.ServerView(
             name=name,
             region=self._core.settings.region,
@@ -131,13 +131,13 @@ class ServerAdmin:
             state_reason=self._get_state_reason(server),
             labels=server.labels,
             incarnation=server.incarnation,
-            tenant_count=ledger.placement_count,
-            file_count=ledger.usage.file_count,
-            reserved_file_count=ledger.reserved.file_count,
-            size_bytes=ledger.usage.size_bytes,
+            tenant_count=capacity.placement_count,
+            file_count=capacity.usage.file_count,
+            reserved_file_count=capacity.reserved.file_count,
+            size_bytes=capacity.usage.size_bytes,
             load=self._fleet.get_load(server),
-            inbound_move_count=ledger.inbound_move_count,
-            outbound_move_count=ledger.outbound_move_count,
+            inbound_move_count=capacity.inbound_move_count,
+            outbound_move_count=capacity.outbound_move_count,
             healthy=self._fleet.is_available(server),
             generation=server.configuration.generation,
             primary=server.configuration.primary,

@@ -16,7 +16,7 @@ from tenantshift.catalog.servers import get_server_keys
 from tenantshift.catalog.tenants import MAX_TENANTS_PER_CREATION
 from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.tasks import map_concurrently
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.operations.snapshot import choose_servers
 from tenantshift.orchestrator.poolers import wait_for_pooler_routes
 from tenantshift.protocol.drivers import DRIVERS
@@ -39,7 +39,7 @@ class TenantCreation:
     A tenant that exists counts as created, unless it is not on the requested server.
     """
 
-    def __init__(self, core: Core, requests: Sequence[CreationRequest]) -> None:
+    def __init__(self, core: OrchestratorCore, requests: Sequence[CreationRequest]) -> None:
         self._core = core
         self._catalog = core.catalog
         self._requests = {request.tenant: request for request in requests}

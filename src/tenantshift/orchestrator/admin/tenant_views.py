@@ -10,7 +10,7 @@ from tenantshift.catalog.pins import find_pin_expiry
 from tenantshift.catalog.records import Placement
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.command_sender import get_recipient
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.poolers import add_connection_urls
 from tenantshift.protocol.admin import LiveCopyView, TenantView
 from tenantshift.protocol.commands import ListTenantUsage
@@ -20,7 +20,9 @@ from tenantshift.protocol.types import CopyId, TenantUsage
 USAGE_TIMEOUT_SECONDS = 3.0
 
 
-async def build_tenant_views(core: Core, placements: Mapping[str, Placement]) -> list[TenantView]:
+async def build_tenant_views(
+    core: OrchestratorCore, placements: Mapping[str, Placement]
+) -> list[TenantView]:
     """Omit the tenants that have no route. A size is None if the server does not answer."""
     usages = await _fetch_usages(core, placements)
     if missing := [name for name in placements if placements[name].server and name not in usages]:
@@ -37,7 +39,7 @@ async def build_tenant_views(core: Core, placements: Mapping[str, Placement]) ->
     return await add_connection_urls(core, views)
 
 
-async def list_live_copies(core: Core, tenant: TenantView) -> list[LiveCopyView]:
+async def list_live_copies(core: OrchestratorCore, tenant: TenantView) -> list[LiveCopyView]:
     """Follow the handoffs back from the tenant's epoch. Return the copies, oldest first."""
     entries = await core.catalog.read_page(HANDOFF_HISTORY, name_prefix=f"{tenant.name}/")
     handoffs = {entry.epoch: entry for entry in entries.values()}
@@ -57,7 +59,9 @@ async def list_live_copies(core: Core, tenant: TenantView) -> list[LiveCopyView]
         server, epoch, until = entry.source, entry.source_epoch, start
 
 
-async def _fetch_usages(core: Core, placements: Mapping[str, Placement]) -> dict[str, TenantUsage]:
+async def _fetch_usages(
+    core: OrchestratorCore, placements: Mapping[str, Placement]
+) -> dict[str, TenantUsage]:
     usages: dict[str, TenantUsage] = {}
     copies_by_server = defaultdict(list)
     for name, placement in placements.items():
@@ -73,7 +77,9 @@ async def _fetch_usages(core: Core, placements: Mapping[str, Placement]) -> dict
     return usages | {usage.tenant: usage for reply in replies for usage in reply}
 
 
-async def _fetch_server_usages(core: Core, server: str, copies: list[CopyId]) -> list[TenantUsage]:
+async def _fetch_server_usages(
+    core: OrchestratorCore, server: str, copies: list[CopyId]
+) -> list[TenantUsage]:
     try:
         request = ListTenantUsage(tuple(copies), **get_recipient(core.fleet.get_server(server)))
         return await core.commands.send(request, USAGE_TIMEOUT_SECONDS)
@@ -82,7 +88,7 @@ async def _fetch_server_usages(core: Core, server: str, copies: list[CopyId]) ->
 
 
 def _build_view(
-    core: Core, name: str, server: str, placement: Placement, usage: TenantUsage | None
+    core: OrchestratorCore, name: str, server: str, placement: Placement, usage: TenantUsage | None
 ) -> TenantView:
     return TenantView(
         name=name,

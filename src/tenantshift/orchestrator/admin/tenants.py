@@ -19,7 +19,7 @@ from tenantshift.catalog.servers import (
 )
 from tenantshift.orchestrator.admin.tenant_creation import TenantCreation
 from tenantshift.orchestrator.admin.tenant_views import build_tenant_views, list_live_copies
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.moves import cancel_move
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import PreconditionFailedError, TenantNotFoundError
@@ -27,7 +27,7 @@ from tenantshift.protocol.types import CopyId
 
 
 class TenantAdmin:
-    def __init__(self, core: Core) -> None:
+    def __init__(self, core: OrchestratorCore) -> None:
         self._core = core
         self._catalog = core.catalog
 

@@ -15,7 +15,7 @@ from tenantshift.catalog.store import CatalogRestartedError, ConflictError
 from tenantshift.orchestrator.api.authorization import authorize_request
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.event_log import record_event
-from tenantshift.orchestrator.api.routes import Route
+from tenantshift.orchestrator.api.routes import HttpRoute
 from tenantshift.protocol.admin import (
     ACCESS_HEADER,
     ACTOR_HEADER,
@@ -93,7 +93,7 @@ async def read_body(request: web.Request, token_id: str) -> bytes:
 
 
 async def dispatch_request(
-    route: Route,
+    route: HttpRoute,
     context: AdminContext,
     get_credentials: Callable[[], Credentials],
     request: web.Request,
@@ -128,7 +128,7 @@ async def dispatch_request(
     return response
 
 
-async def _parse_arguments(route: Route, request: web.Request, token_id: str) -> dict[str, Any]:
+async def _parse_arguments(route: HttpRoute, request: web.Request, token_id: str) -> dict[str, Any]:
     arguments = {}
     try:
         for name, value_type in route.path_types.items():

@@ -7,13 +7,13 @@ from typing import Any
 
 import msgspec
 
-from tenantshift.orchestrator.api.routes import Route
+from tenantshift.orchestrator.api.routes import HttpRoute
 from tenantshift.protocol.admin import ErrorView
 
 JsonObject = dict[str, Any]
 
 
-def build_openapi_document(routes: Sequence[Route]) -> JsonObject:
+def build_openapi_document(routes: Sequence[HttpRoute]) -> JsonObject:
     schemas = _SchemaCollector()
     paths: dict[str, JsonObject] = {}
     for route in routes:
@@ -45,7 +45,7 @@ class _SchemaCollector:
         return {"application/json": {"schema": self.add_schema(value_type)}}
 
 
-def _describe_route(route: Route, schemas: _SchemaCollector) -> JsonObject:
+def _describe_route(route: HttpRoute, schemas: _SchemaCollector) -> JsonObject:
     summary, _, description = (inspect.getdoc(route.handler) or "").partition("\n\n")
     success = (
         {"200": {"description": "Success.", "content": schemas.add_content(route.reply_type)}}
@@ -66,7 +66,7 @@ def _describe_route(route: Route, schemas: _SchemaCollector) -> JsonObject:
     return operation
 
 
-def _describe_parameters(route: Route, schemas: _SchemaCollector) -> list[JsonObject]:
+def _describe_parameters(route: HttpRoute, schemas: _SchemaCollector) -> list[JsonObject]:
     parameters = [(name, "path", True, type_) for name, type_ in route.path_types.items()]
     if route.query_type:
         fields = msgspec.structs.fields(route.query_type)

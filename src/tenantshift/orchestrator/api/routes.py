@@ -15,7 +15,7 @@ HandlerT = TypeVar("HandlerT", bound=Handler)
 
 
 @dataclass(frozen=True)
-class Route:
+class HttpRoute:
     method: str
     path: str
     handler: Handler
@@ -26,7 +26,7 @@ class Route:
     reply_type: Any  # None: the status is 204
 
 
-class HttpRouteTable(list[Route]):
+class HttpRouteTable(list[HttpRoute]):
     def add_route(
         self, method: str, path: str, *, is_read_only: bool = False
     ) -> Callable[[HandlerT], HandlerT]:
@@ -34,7 +34,7 @@ class HttpRouteTable(list[Route]):
 
         def register_handler(handler: HandlerT) -> HandlerT:
             types = typing.get_type_hints(handler, include_extras=True)
-            route = Route(
+            route = HttpRoute(
                 method=method,
                 path=path,
                 handler=handler,

@@ -8,7 +8,7 @@ from tenantshift.catalog.committer import MAX_KEYS_PER_TRANSACTION
 from tenantshift.catalog.keys import MOVE_TOTALS, get_history_name
 from tenantshift.catalog.records import MoveTotals
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.moves import cancel_move
 from tenantshift.orchestrator.operations.context import (
     OperationContext,
@@ -35,7 +35,7 @@ MAX_FINISHED_OPERATIONS = 10_000
 _ARCHIVE_COUNT_PER_TRIM = 1_000
 
 
-def sum_move_totals(core: Core, operation_id: str) -> MoveTotals:
+def sum_move_totals(core: OrchestratorCore, operation_id: str) -> MoveTotals:
     parts = core.fleet.get_move_totals(operation_id).values()
     return MoveTotals(
         succeeded_count=sum(part.succeeded_count for part in parts),

@@ -3,7 +3,7 @@
 import contextlib
 from collections.abc import Iterator
 
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.operations.records import (
     OPERATIONS,
     OperationRecord,
@@ -12,7 +12,7 @@ from tenantshift.protocol.errors import TenantshiftError
 
 
 class Blockers:
-    def __init__(self, core: Core) -> None:
+    def __init__(self, core: OrchestratorCore) -> None:
         self._operations = core.catalog.mirror.get_records(OPERATIONS)
         self._blockers: dict[str, dict[str, str]] = {}
         core.catalog.mirror.subscribe(OPERATIONS, self._observe_operation)

@@ -132,11 +132,13 @@ class CampaignWorkflow(OperationWorkflow):
 
         await change_server(self._catalog, name, convert)
         targets = {move.target for move in self._context.scheduler.list_queued_moves()}
-        ledgers = {n: self._fleet.get_ledger(n) for n in list_servers(record.stages, Stage.FILLING)}
+        capacities = {
+            n: self._fleet.get_capacity(n) for n in list_servers(record.stages, Stage.FILLING)
+        }
         refilled = [
             name
-            for name, ledger in ledgers.items()
-            if ledger.placement_count and not ledger.inbound_move_count and name not in targets
+            for name, capacity in capacities.items()
+            if capacity.placement_count and not capacity.inbound_move_count and name not in targets
         ]
         if refilled:
             await self._finish_refill(record, refilled)

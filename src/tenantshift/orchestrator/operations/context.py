@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Sequence
 
 from tenantshift.catalog.tables import RecordT
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.engine import Workflow
 from tenantshift.orchestrator.leases import MOVE_SHARD
 from tenantshift.orchestrator.operations.blockers import Blockers
@@ -28,7 +28,7 @@ from tenantshift.protocol.types import DriverName
 
 
 class OperationContext:
-    def __init__(self, core: Core) -> None:
+    def __init__(self, core: OrchestratorCore) -> None:
         self.core = core
         self.started_at = asyncio.get_running_loop().time()  # of the catalog session
         self.operations = core.catalog.mirror.get_records(OPERATIONS)

@@ -6,7 +6,7 @@ from tenantshift.catalog.keys import SERVERS
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.catalog.servers import set_server_state
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.fleet import Fleet
+from tenantshift.orchestrator.fleet import FleetView
 from tenantshift.orchestrator.operations.context import (
     OperationWorkflow,
     SchedulingWorkflow,
@@ -59,7 +59,7 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
         with context.blockers.report_errors(operation.id, f"seal/{name}"):
             if not self._fleet.is_available(record):
                 raise UnavailableError(f"server {name} is unavailable")
-            if self._fleet.get_ledger(name).is_empty:
+            if self._fleet.get_capacity(name).is_empty:
                 context.blockers.set_blocker(operation.id, name, None)
                 await self._seal_server(record)
                 return
@@ -70,7 +70,9 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
             await self._catalog.mirror.wait_until(lambda: self._has_work(name))
 
     def _has_work(self, name: str) -> bool:
-        return self._fleet.get_ledger(name).is_empty or count_unmoved_tenants(self._fleet, name) > 0
+        return (
+            self._fleet.get_capacity(name).is_empty or count_unmoved_tenants(self._fleet, name) > 0
+        )
 
     async def _move_tenants(self, server: ServerRecord, operation: OperationRecord) -> None:
         context = self._context
@@ -120,11 +122,11 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
         reach_failpoint("orchestrator.after_drained")
 
 
-def count_unmoved_tenants(fleet: Fleet, server: str) -> int:
+def count_unmoved_tenants(fleet: FleetView, server: str) -> int:
     """Count the tenants that are placed on `server` and have no open move."""
-    ledger = fleet.get_ledger(server)
-    moves = filter(None, map(fleet.open_moves.get, ledger.outbound_move_ids))
-    return ledger.placement_count - sum(move.phase in UNPUBLISHED_PHASES for move in moves)
+    capacity = fleet.get_capacity(server)
+    moves = filter(None, map(fleet.open_moves.get, capacity.outbound_move_ids))
+    return capacity.placement_count - sum(move.phase in UNPUBLISHED_PHASES for move in moves)
 
 
 class DrainOperationWorkflow(OperationWorkflow):

@@ -82,7 +82,7 @@ class EarlyRefillWorkflow(OperationWorkflow):
 
     def _find_idle_servers(self, record: OperationRecord) -> set[str]:
         filling = list_servers(record.stages, Stage.FILLING)
-        empty = {name for name in filling if self._fleet.get_ledger(name).is_empty}
+        empty = {name for name in filling if self._fleet.get_capacity(name).is_empty}
         return empty - {move.target for move in self._context.scheduler.list_queued_moves()}
 
     async def _fill_servers(self, record: OperationRecord, servers: list[str]) -> None:

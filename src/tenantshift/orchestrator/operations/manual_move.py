@@ -8,7 +8,7 @@ from tenantshift.catalog.placements import build_unknown_tenant_error
 from tenantshift.catalog.records import MoveTotals
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.command_sender import get_recipient
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.operations.context import OperationContext, OperationWorkflow
 from tenantshift.orchestrator.operations.records import (
     OPERATIONS,
@@ -36,7 +36,7 @@ REMOVAL_POLL_SECONDS = 10.0
 
 
 async def plan_manual_move(
-    core: Core, operation_id: str, spec: MoveSpec
+    core: OrchestratorCore, operation_id: str, spec: MoveSpec
 ) -> tuple[PlannedMove, MoveOptions] | None:
     """Measure the tenant. Return None if it is already on the target."""
     placement = await core.catalog.read_record(PLACEMENTS[spec.tenant])

@@ -8,7 +8,7 @@ import asyncio
 
 from tenantshift.catalog.admission import AdmissionError, Constraint
 from tenantshift.catalog.records import ServerRecord
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.planner.dispatch import ServerSlots
 from tenantshift.planner.failures import FailurePolicy
 from tenantshift.planner.fleet import PlannedMove
@@ -22,7 +22,7 @@ _STREAMING_PHASES = (MovePhase.COPYING, MovePhase.ABORTED)
 
 
 class MoveGates:
-    def __init__(self, core: Core, failures: FailurePolicy) -> None:
+    def __init__(self, core: OrchestratorCore, failures: FailurePolicy) -> None:
         self._core = core
         self._fleet = core.fleet
         self._failures = failures
@@ -62,7 +62,7 @@ class MoveGates:
         free_bytes = self._fleet.get_resources(move.target).free_bytes
         if free_bytes is None or not move.size_bytes:
             return
-        reserved_bytes = self._fleet.get_ledger(move.target).reserved.size_bytes
+        reserved_bytes = self._fleet.get_capacity(move.target).reserved.size_bytes
         if move.size_bytes + reserved_bytes > free_bytes:
             raise AdmissionError(
                 Constraint.DISK_SPACE
@@ -87,10 +87,10 @@ class MoveGates:
     def _find_limits(self, server: ServerRecord) -> tuple[_Limit, _Limit]:
         """Return the tightest limits on the server's inbound and outbound moves."""
         name, limits, view = server.name, server.limits, self._fleet
-        ledger, resources = view.get_ledger(name), view.get_resources(name)
-        outbound_ids = ledger.outbound_slot_ids - self._core.pending_releases.move_ids
+        capacity, resources = view.get_capacity(name), view.get_resources(name)
+        outbound_ids = capacity.outbound_slot_ids - self._core.pending_releases.move_ids
         max_inbound, max_outbound = limits.max_inbound_moves, limits.max_outbound_moves
-        inbound_count = ledger.inbound_move_count
+        inbound_count = capacity.inbound_move_count
         inbound = [(max_inbound - inbound_count, f"max_inbound_moves={max_inbound} on {name}")]
         outbound = [
             (max_outbound - len(outbound_ids), f"max_outbound_moves={max_outbound} on {name}")

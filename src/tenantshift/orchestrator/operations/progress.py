@@ -182,10 +182,10 @@ class ProgressPublisher:
         move_count = cost = 0.0
         for name in view.servers:
             weight = refilled_count / len(view.servers) + (record.stages.get(name) is Stage.PENDING)
-            ledger = view.get_ledger(name)
-            sizes = ledger.usage.file_count, ledger.usage.size_bytes
-            move_count += weight * ledger.placement_count
-            cost += weight * compute_cost(ledger.placement_count, *sizes)
+            capacity = view.get_capacity(name)
+            sizes = capacity.usage.file_count, capacity.usage.size_bytes
+            move_count += weight * capacity.placement_count
+            cost += weight * compute_cost(capacity.placement_count, *sizes)
         return round(move_count), cost
 
     def _measure_progress(self, operation_id: str) -> tuple[float, float]:

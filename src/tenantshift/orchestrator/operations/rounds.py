@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 
 from tenantshift.catalog.keys import PLACEMENTS
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.operations.records import (
     OPERATIONS,
 )
@@ -39,7 +39,11 @@ class RoundResult:
 
 class RoundRunner:
     def __init__(
-        self, core: Core, reader: SnapshotReader, scheduler: MoveScheduler, targets: TargetCache
+        self,
+        core: OrchestratorCore,
+        reader: SnapshotReader,
+        scheduler: MoveScheduler,
+        targets: TargetCache,
     ) -> None:
         self._core = core
         self._operations = core.catalog.mirror.get_records(OPERATIONS)

@@ -20,11 +20,11 @@ from tenantshift.catalog.admission import (
     Constraint,
     MoveRequest,
 )
-from tenantshift.catalog.keys import LEDGERS, REGION, SERVERS
+from tenantshift.catalog.keys import CAPACITIES, REGION, SERVERS
 from tenantshift.catalog.tables import AnyKey, Table
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.wakeup import Wakeup
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.moves import start_move
 from tenantshift.orchestrator.operations.move_gates import MoveGates
 from tenantshift.orchestrator.operations.move_history import MoveHistory
@@ -132,7 +132,7 @@ class _ManualQueues:
 
 
 class MoveScheduler:
-    def __init__(self, core: Core, history: MoveHistory) -> None:
+    def __init__(self, core: OrchestratorCore, history: MoveHistory) -> None:
         self._core = core
         self._history = history
         self.gates = MoveGates(core, history.failures)
@@ -143,7 +143,7 @@ class MoveScheduler:
         self.queues: dict[OperationQueue, None] = {}
         self._plan_queues: dict[OperationQueue, None] = {}
         self._manual_queues = _ManualQueues()
-        tables: list[Table[Any]] = [LEDGERS, SERVERS, OPERATIONS, REGION.table]
+        tables: list[Table[Any]] = [CAPACITIES, SERVERS, OPERATIONS, REGION.table]
         for table in tables:
             core.catalog.mirror.subscribe(table, lambda *_: self._has_changes.notify())
         core.pending_releases.subscribe(self._has_changes.notify)

@@ -9,7 +9,7 @@ from tenantshift.catalog.server_lifecycle import uncordon_server
 from tenantshift.catalog.servers import check_not_recovering, get_server_keys, read_region
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.handoff.administration import RunHook
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.operations import server_states, submission
 from tenantshift.orchestrator.operations.archive import (
     ArchiveWorkflow,
@@ -53,7 +53,7 @@ _ACTION_RESULTS = {
 
 
 class OperationService(OperationReader):
-    def __init__(self, core: Core, run_hook: RunHook) -> None:
+    def __init__(self, core: OrchestratorCore, run_hook: RunHook) -> None:
         context = OperationContext(core)
         super().__init__(context)
         self._rebalancer = Rebalancer(context)

@@ -13,8 +13,8 @@ from tenantshift.catalog.keys import TENANT_INDEX
 from tenantshift.catalog.records import ServerRecord, TenantEntry
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.command_sender import get_recipient
-from tenantshift.orchestrator.core import Core
-from tenantshift.orchestrator.fleet import Fleet as FleetView
+from tenantshift.orchestrator.core import OrchestratorCore
+from tenantshift.orchestrator.fleet import FleetView
 from tenantshift.orchestrator.operations.move_history import MoveHistory
 from tenantshift.orchestrator.poolers import find_pooler_hold
 from tenantshift.planner.failures import FailurePolicy
@@ -53,10 +53,10 @@ def describe_server(
     `overhead` is the server's own files and bytes, such as its log. They reduce its budgets
     instead of counting as usage, because no move changes them.
     """
-    ledger, limits = view.get_ledger(server.name), server.limits
-    footprint = ledger.usage + ledger.reserved
-    tenant_count = ledger.tenant_count + ledger.reserved_tenant_count
-    moving_count = ledger.placement_count + len(ledger.outbound_move_ids)
+    capacity, limits = view.get_capacity(server.name), server.limits
+    footprint = capacity.usage + capacity.reserved
+    tenant_count = capacity.tenant_count + capacity.reserved_tenant_count
+    moving_count = capacity.placement_count + len(capacity.outbound_move_ids)
     if server.state is ServerState.DRAINING and tenant_count > moving_count:
         # The other copies wait to be erased by the conversion, and need no capacity elsewhere.
         sizes = footprint.file_count, footprint.size_bytes
@@ -78,7 +78,7 @@ def describe_server(
         is_avoided=is_avoided,
         major_version=resources.major_version,
         free_bytes=resources.free_bytes
-        and max(resources.free_bytes - ledger.reserved.size_bytes, 0),
+        and max(resources.free_bytes - capacity.reserved.size_bytes, 0),
         is_draining=server.state is ServerState.DRAINING,
         request_rate=view.get_load(server),
         file_count=max(footprint.file_count - own_file_count, 0),
@@ -147,7 +147,7 @@ class PlanningSnapshot:
 class SnapshotReader:
     def __init__(
         self,
-        core: Core,
+        core: OrchestratorCore,
         history: MoveHistory,
         list_queued_moves: Callable[[], Iterable[PlannedMove]],
     ) -> None:
@@ -158,7 +158,7 @@ class SnapshotReader:
         self._overheads: dict[str, tuple[int, int]] = {}
 
     def build_reported_fleet(self, driver: DriverName) -> FleetArrays:
-        """Return the fleet as ledgers and heartbeats describe it, without contacting a server."""
+        """Return the fleet from the catalog and the heartbeats, without contacting a server."""
         view = self._core.fleet
         known = list(self._overheads.values()) or [(0, 0)]
         typical_overhead = statistics.median_low(known)
@@ -175,7 +175,7 @@ class SnapshotReader:
 
     async def read_large_source(self, name: str) -> SourceTenants | None:
         """Read a draining server with many tenants ahead of its plan, as plans are made in turn."""
-        if self._core.fleet.get_ledger(name).placement_count < LARGE_SOURCE_TENANT_COUNT:
+        if self._core.fleet.get_capacity(name).placement_count < LARGE_SOURCE_TENANT_COUNT:
             return None
         moving_tenants = self._list_unfinished_moves()
         source = await self._read_source(name)
@@ -249,7 +249,7 @@ class SnapshotReader:
         for open_move in view.open_moves.values():
             source, footprint = open_move.source, open_move.footprint
             is_counted = (
-                source in known and open_move.id in view.get_ledger(source).outbound_move_ids
+                source in known and open_move.id in view.get_capacity(source).outbound_move_ids
             )
             if is_counted and open_move.phase is not MovePhase.ABORTED:
                 leaving = (0, footprint.file_count, footprint.size_bytes, 1)
@@ -278,7 +278,7 @@ class SnapshotReader:
         names.sort(key=lambda name: (-last_move_times.get(name, 0.0), name))
         tenant_count = 0
         for server_count, name in enumerate(names):
-            tenant_count += view.get_ledger(name).placement_count
+            tenant_count += view.get_capacity(name).placement_count
             if server_count == MAX_MEASURED_SERVERS or tenant_count > MAX_MEASURED_TENANTS:
                 start = asyncio.get_running_loop().time() - RECENT_MOVE_SECONDS
                 names = names[: min(server_count, max_recent_count)]
@@ -288,18 +288,18 @@ class SnapshotReader:
     async def _read_usage(self, name: str) -> list[TenantUsage] | None:
         view = self._core.fleet
         async with self._read_slots:
-            ledger = view.get_ledger(name)
+            capacity = view.get_capacity(name)
             try:
                 request = ListTenantUsage(**get_recipient(view.get_server(name)))
                 usages = await self._core.commands.send(request, READ_TIMEOUT_SECONDS)
             except TenantshiftError:
                 return None
-        if ledger is view.get_ledger(name) and not (
-            ledger.reservations or ledger.outbound_move_ids
+        if capacity is view.get_capacity(name) and not (
+            capacity.reservations or capacity.outbound_move_ids
         ):
             self._overheads[name] = (
-                max(ledger.usage.file_count - sum(usage.file_count for usage in usages), 0),
-                max(ledger.usage.size_bytes - sum(usage.size_bytes for usage in usages), 0),
+                max(capacity.usage.file_count - sum(usage.file_count for usage in usages), 0),
+                max(capacity.usage.size_bytes - sum(usage.size_bytes for usage in usages), 0),
             )
         return usages
 

@@ -97,7 +97,7 @@ async def preview_operation(context: OperationContext, spec: admin.OperationSpec
     if isinstance(spec, admin.MoveSpec):
         return await _preview_move(context, spec)
     servers = await select_servers(context, spec)
-    tenant_count = sum(context.core.fleet.get_ledger(name).placement_count for name in servers)
+    tenant_count = sum(context.core.fleet.get_capacity(name).placement_count for name in servers)
     if tenant_count > MAX_PREVIEW_TENANT_COUNT:
         raise InvalidRequestError(
             f"the servers have {tenant_count:,} tenants, and a dry run covers at most "

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Mapping
 
 from tenantshift.catalog.keys import SERVERS
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.operations.scheduler import POLL_INTERVAL_SECONDS
 from tenantshift.orchestrator.operations.snapshot import is_target_avoided
 from tenantshift.planner.failures import FailurePolicy
@@ -17,7 +17,7 @@ Targets = Mapping[str, tuple[ServerLimits, Mapping[str, str], bool]]
 class TargetCache:
     """Every running drain polls this, so one scan of the fleet serves all of them."""
 
-    def __init__(self, core: Core, failures: FailurePolicy) -> None:
+    def __init__(self, core: OrchestratorCore, failures: FailurePolicy) -> None:
         self._failures = failures
         self._fleet = core.fleet
         self._targets: Targets = {}

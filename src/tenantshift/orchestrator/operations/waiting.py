@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Callable
 
 from tenantshift.catalog.records import MoveRecord
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.operations.blockers import Blockers
 from tenantshift.orchestrator.operations.move_history import MoveHistory
 from tenantshift.orchestrator.operations.records import (
@@ -28,7 +28,7 @@ _BLOCKED_READ_RATE = 1_000
 
 class OperationWaiter:
     def __init__(
-        self, core: Core, history: MoveHistory, targets: TargetCache, blockers: Blockers
+        self, core: OrchestratorCore, history: MoveHistory, targets: TargetCache, blockers: Blockers
     ) -> None:
         self._core = core
         self._history = history
@@ -38,7 +38,7 @@ class OperationWaiter:
     def compute_retry_seconds(self) -> float:
         """Return how long a blocked operation waits between attempts."""
         view = self._core.fleet
-        tenant_count = sum(view.get_ledger(name).placement_count for name in view.servers)
+        tenant_count = sum(view.get_capacity(name).placement_count for name in view.servers)
         read_count = min(tenant_count, MAX_MEASURED_TENANTS)
         return max(BLOCKED_RETRY_SECONDS, read_count / _BLOCKED_READ_RATE)
 

@@ -23,7 +23,7 @@ from tenantshift.catalog.server_states import change_server_state
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.recovery.detection import begin_recovery, restore_server_record
 from tenantshift.orchestrator.windows import list_region_windows, write_region_windows
 from tenantshift.protocol.admin import MAX_BATCH_SIZE, ServerSpec
@@ -34,7 +34,7 @@ from tenantshift.protocol.types import ServerState
 RECOVERY_REASON = "a backup was restored"
 
 
-async def read_backup_page(core: Core, after_tenant: str | None) -> BackupPage:
+async def read_backup_page(core: OrchestratorCore, after_tenant: str | None) -> BackupPage:
     servers = {} if after_tenant else await core.catalog.read_table(SERVERS)
     page = await core.catalog.read_page(PLACEMENTS, after_name=after_tenant, limit=MAX_BATCH_SIZE)
     await core.catalog.synchronize_mirror()
@@ -48,7 +48,7 @@ async def read_backup_page(core: Core, after_tenant: str | None) -> BackupPage:
     )
 
 
-async def restore_backup_page(core: Core, page: BackupPage) -> None:
+async def restore_backup_page(core: OrchestratorCore, page: BackupPage) -> None:
     if page.region != core.settings.region:
         raise InvalidRequestError(
             f"the backup is of region {page.region}, not {core.settings.region}"
@@ -86,7 +86,7 @@ def _export_server(server: ServerRecord) -> ServerBackup:
     )
 
 
-def _export_tenant(core: Core, name: str, placement: Placement) -> TenantBackup:
+def _export_tenant(core: OrchestratorCore, name: str, placement: Placement) -> TenantBackup:
     return TenantBackup(
         name=name,
         server=placement.server,

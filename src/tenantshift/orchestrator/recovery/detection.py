@@ -6,8 +6,8 @@ the transaction reads, the catalog has lost commits.
 
 from msgspec.structs import replace
 
-from tenantshift.catalog.keys import LEDGERS, REGION, REMOVED_SERVERS, SERVERS
-from tenantshift.catalog.records import Ledger, ServerRecord
+from tenantshift.catalog.keys import CAPACITIES, REGION, REMOVED_SERVERS, SERVERS
+from tenantshift.catalog.records import CapacityRecord, ServerRecord
 from tenantshift.catalog.servers import check_not_recovering, read_region
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.protocol.membership import ServerAssignment
@@ -28,15 +28,15 @@ def confirm_server(
 ) -> None:
     """Allow changes to the server's records if they include the latest decision it has `seen`."""
     region = check_not_recovering(read_region(transaction))
-    server, ledger = transaction.get(SERVERS[name]), transaction.get(LEDGERS[name])
-    if server is None or ledger is None or server.confirmed_boot_id == transaction.boot_id:
+    server, capacity = transaction.get(SERVERS[name]), transaction.get(CAPACITIES[name])
+    if server is None or capacity is None or server.confirmed_boot_id == transaction.boot_id:
         return
     if seen and seen.identity != region.identity:
         begin_recovery(transaction, f"server {name} follows {seen.identity}", new_identity)
-    elif seen and seen.revision > ledger.version:
+    elif seen and seen.revision > capacity.version:
         reason = (
             f"server {name} has seen version {seen.revision} of its records, "
-            f"but the catalog had version {ledger.version}"
+            f"but the catalog had version {capacity.version}"
         )
         begin_recovery(transaction, reason, new_identity)
     else:
@@ -80,12 +80,14 @@ def adopt_assignment(
 
 def restore_server_record(transaction: RecordTransaction, server: ServerRecord) -> None:
     known = transaction.get(SERVERS[server.name])
-    ledger = transaction.get(LEDGERS[server.name]) or Ledger()
-    version = max(ledger.version, server.version)
+    capacity = transaction.get(CAPACITIES[server.name]) or CapacityRecord()
+    version = max(capacity.version, server.version)
     if known and known.incarnation < server.incarnation:
-        ledger = Ledger()  # Otherwise the new incarnation's empty disks would look like data loss.
+        capacity = (
+            CapacityRecord()
+        )  # Otherwise the new incarnation's empty disks would look like data loss.
     transaction.put(SERVERS[server.name], server)
-    transaction.put(LEDGERS[server.name], replace(ledger, version=version))
+    transaction.put(CAPACITIES[server.name], replace(capacity, version=version))
     transaction.delete(REMOVED_SERVERS[server.name])
 
 

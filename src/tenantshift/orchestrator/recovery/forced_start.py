@@ -2,14 +2,14 @@
 
 import asyncio
 
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.membership import ForceStart
 
 _TIMEOUT_SECONDS = 5.0
 
 
-async def force_server_start(core: Core, name: str) -> None:
+async def force_server_start(core: OrchestratorCore, name: str) -> None:
     await core.catalog.synchronize_mirror()
     requests = [
         core.environment.network.call(address, ForceStart(name), _TIMEOUT_SECONDS)

@@ -4,23 +4,26 @@ from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.catalog.records import Placement
 from tenantshift.handoff.records import ACTIVATED_ROLES
 from tenantshift.orchestrator.command_sender import REPLY_TIMEOUT_SECONDS, get_recipient
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.protocol.commands import ConfirmCopy, CopyStatus, FenceCopy
-from tenantshift.protocol.types import CopyId, Footprint, MoveSpec, ServerEndpoint, Strategy
+from tenantshift.protocol.types import CopyId, Footprint, MoveParameters, ServerEndpoint, Strategy
 
 
-async def fetch_placement(core: Core, tenant: str) -> Placement:
+async def fetch_placement(core: OrchestratorCore, tenant: str) -> Placement:
     return await core.catalog.read_record(PLACEMENTS[tenant]) or Placement()
 
 
 async def fetch_copy_status(
-    core: Core, server: str, copy: CopyId, timeout_seconds: float = REPLY_TIMEOUT_SECONDS
+    core: OrchestratorCore,
+    server: str,
+    copy: CopyId,
+    timeout_seconds: float = REPLY_TIMEOUT_SECONDS,
 ) -> CopyStatus:
     recipient = get_recipient(core.fleet.get_server(server))
     return await core.commands.send(ConfirmCopy(copy, False, **recipient), timeout_seconds)
 
 
-async def confirm_live_copy(core: Core, tenant: str, placement: Placement) -> bool:
+async def confirm_live_copy(core: OrchestratorCore, tenant: str, placement: Placement) -> bool:
     """Return whether the copy of `placement` makes the tenant's earlier copies dispensable.
 
     Its server must answer now that the copy is activated, and stored at the required redundancy.
@@ -36,14 +39,14 @@ async def confirm_live_copy(core: Core, tenant: str, placement: Placement) -> bo
 
 
 def build_fence_spec(
-    core: Core, server: str, copy: CopyId, live_server: str | None, live_epoch: int
-) -> MoveSpec:
+    core: OrchestratorCore, server: str, copy: CopyId, live_server: str | None, live_epoch: int
+) -> MoveParameters:
     """Describe that `copy` on `server` was superseded. `live_server` is None after a deletion."""
 
     def get_endpoint(name: str) -> ServerEndpoint:
         return core.fleet.get_endpoint(core.fleet.get_server(name))
 
-    return MoveSpec(
+    return MoveParameters(
         move_id=f"fence-{copy}",
         tenant=copy.tenant,
         source=get_endpoint(server),
@@ -55,6 +58,6 @@ def build_fence_spec(
     )
 
 
-async def fence_copy(core: Core, spec: MoveSpec) -> CopyStatus:
+async def fence_copy(core: OrchestratorCore, spec: MoveParameters) -> CopyStatus:
     header = core.commands.get_header(spec.source.name, spec.source.incarnation)
     return await core.commands.send(FenceCopy(spec, **header))

@@ -7,14 +7,14 @@ from tenantshift.catalog.keys import REMOVED_SERVERS, TENANT_INDEX
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.catalog.servers import get_server_keys
 from tenantshift.orchestrator.command_sender import get_recipient
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.protocol.commands import GetCatalogVersion
 from tenantshift.protocol.errors import RefusedError, TenantshiftError
 from tenantshift.protocol.recovery import AffectedTenant, LossDeclaration, LossReport
 from tenantshift.protocol.types import MovePhase
 
 
-async def build_loss_report(core: Core, name: str) -> LossReport:
+async def build_loss_report(core: OrchestratorCore, name: str) -> LossReport:
     await core.catalog.synchronize_mirror()
     server = core.fleet.get_server(name)
     peers: dict[str, str | None] = {
@@ -28,7 +28,9 @@ async def build_loss_report(core: Core, name: str) -> LossReport:
     return LossReport(server=name, incarnation=server.incarnation, tenants=tenants)
 
 
-async def declare_server_lost(core: Core, name: str, declaration: LossDeclaration) -> None:
+async def declare_server_lost(
+    core: OrchestratorCore, name: str, declaration: LossDeclaration
+) -> None:
     """Mark the server. Its workflow then resolves its moves, deletes its tenants and removes it."""
     if await core.catalog.read_record(REMOVED_SERVERS[name]):
         return
@@ -49,7 +51,7 @@ async def declare_server_lost(core: Core, name: str, declaration: LossDeclaratio
     await core.catalog.transact(get_server_keys(name), declare)
 
 
-async def _is_serving(core: Core, server: ServerRecord) -> bool:
+async def _is_serving(core: OrchestratorCore, server: ServerRecord) -> bool:
     try:
         await core.commands.send(GetCatalogVersion(**get_recipient(server)))
     except TenantshiftError:

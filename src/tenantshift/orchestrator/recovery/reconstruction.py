@@ -1,4 +1,4 @@
-"""Derives placements, open workflows and ledgers from the servers' inventories. No I/O.
+"""Derives placements, open workflows and capacities from the servers' inventories. No I/O.
 
 The inventories must be taken after every server has fenced the previous catalog and ended its
 exports. No handoff can commit after that; a prepared copy can still be activated, and the
@@ -13,8 +13,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tenantshift.catalog.records import (
+    CapacityRecord,
     CreationRecord,
-    Ledger,
     MoveEvent,
     MoveRecord,
     Placement,
@@ -29,10 +29,10 @@ from tenantshift.protocol.types import (
     CopyId,
     CopyRole,
     Footprint,
+    InitialCopySpec,
+    MoveParameters,
     MovePhase,
-    MoveSpec,
     ServerState,
-    TenantSpec,
 )
 
 ABORT_REASON = "the catalog was rebuilt"
@@ -106,23 +106,25 @@ class Reconstruction:
         self._placement_counts[placement.server] += 1
         return placement
 
-    def build_server(self, server: ServerRecord, previous_ledger: Ledger) -> ServerRecords:
+    def build_server(
+        self, server: ServerRecord, previous_capacity: CapacityRecord
+    ) -> ServerRecords:
         """Call this after the last `build_placement`."""
-        ledger = Ledger(
-            version=previous_ledger.version, placement_count=self._placement_counts[server.name]
+        capacity = CapacityRecord(
+            version=previous_capacity.version, placement_count=self._placement_counts[server.name]
         )
         inventory = self._inventories.get(server.name)
         if inventory is None:
-            return ServerRecords(server, ledger)
-        ledger = replace(
-            apply_report(ServerRecords(server, ledger), inventory.report),
+            return ServerRecords(server, capacity)
+        capacity = replace(
+            apply_report(ServerRecords(server, capacity), inventory.report),
             reservations=self._reservations[server.name],
             outbound_move_ids=tuple(self._outbound_move_ids[server.name]),
         )
         server = replace(server, limits=inventory.limits or server.limits, pending_limits=None)
         if server.name in self._servers_to_repair:
             server = replace(server, repair_requested_at=self._wall_time)
-        return ServerRecords(_match_seal(server, inventory), ledger)
+        return ServerRecords(_match_seal(server, inventory), capacity)
 
     def _raise_last_epoch(self, tenant: str, epoch: int) -> None:
         self.last_epochs[tenant] = max(epoch, self.last_epochs.get(tenant, 0))
@@ -140,7 +142,7 @@ class Reconstruction:
         location = self._locations.get(copy.tenant)
         return location is not None and location.epoch > copy.epoch
 
-    def _resolve_handoff(self, spec: MoveSpec) -> None:
+    def _resolve_handoff(self, spec: MoveParameters) -> None:
         """The source holds the retired copy of `spec`."""
         target = self._inventories.get(spec.target.name)
         was_activated = target is not None and target.epoch_floors.get(spec.tenant, 0) >= spec.epoch
@@ -150,7 +152,7 @@ class Reconstruction:
         elif is_prepared or self._is_lost(spec.target.name):
             self._open_move(spec, MovePhase.COPYING)
 
-    def _resolve_import(self, spec: MoveSpec, role: CopyRole) -> None:
+    def _resolve_import(self, spec: MoveParameters, role: CopyRole) -> None:
         """The target holds the import of `spec`."""
         source_entry = self._inactive.get((spec.source.name, spec.source_copy))
         if source_entry and source_entry.move and source_entry.move.move_id == spec.move_id:
@@ -160,7 +162,7 @@ class Reconstruction:
         elif self._is_lost(spec.source.name):
             self._open_move(spec, MovePhase.COPYING)
 
-    def _is_import_obsolete(self, spec: MoveSpec, role: CopyRole) -> bool:
+    def _is_import_obsolete(self, spec: MoveParameters, role: CopyRole) -> bool:
         """A prepared import is the only copy if the source has lost the tenant with its disk.
 
         A source that was rebuilt had no copy left, and keeps a retired one until the activation.
@@ -176,7 +178,7 @@ class Reconstruction:
             or source.epoch_floors.get(spec.tenant, 0) >= spec.source_epoch
         )
 
-    def _open_move(self, spec: MoveSpec, phase: MovePhase) -> None:
+    def _open_move(self, spec: MoveParameters, phase: MovePhase) -> None:
         """In `COPYING`, the requested abort makes the saga ask the servers for the outcome."""
         if phase is MovePhase.COPYING:
             self._add_location(
@@ -217,7 +219,9 @@ class Reconstruction:
                 id=creation_id,
                 server=server.name,
                 incarnation=server.incarnation,
-                specs=(TenantSpec(copy=entry.copy, footprint=footprint, adopted_database=adopted),),
+                specs=(
+                    InitialCopySpec(copy=entry.copy, footprint=footprint, adopted_database=adopted),
+                ),
                 is_compensating=True,
             )
         )

@@ -16,7 +16,7 @@ from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.orchestrator.admin.audit import get_open_workflows
 from tenantshift.orchestrator.command_sender import get_recipient
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.engine import Workflow
 from tenantshift.orchestrator.recovery.live_copy import fetch_copy_status, fetch_placement
 from tenantshift.orchestrator.recovery.tenant_repair import repair_copy
@@ -34,7 +34,7 @@ class RepairWorkflow(Workflow[ServerRecord]):
     kind = "repair"
     table = SERVERS
 
-    def __init__(self, core: Core) -> None:
+    def __init__(self, core: OrchestratorCore) -> None:
         self._core = core
 
     def get_servers(self, record: ServerRecord) -> Sequence[str]:
@@ -63,7 +63,7 @@ class RepairWorkflow(Workflow[ServerRecord]):
 
 
 class _RepairPass:
-    def __init__(self, core: Core, server: ServerRecord) -> None:
+    def __init__(self, core: OrchestratorCore, server: ServerRecord) -> None:
         self._core = core
         self._server = server
         self._name = server.name
@@ -149,7 +149,7 @@ class _RepairPass:
 
     def record_outcome(self, transaction: RecordTransaction, inventory: ServerInventory) -> bool:
         """Store the pass's problems, and return whether another pass must follow."""
-        server, ledger = read_server(transaction, self._name)
+        server, capacity = read_server(transaction, self._name)
         started = self._server
         if (server.version, server.repair_requested_at, server.configuration) != (
             started.version,
@@ -160,7 +160,7 @@ class _RepairPass:
             return True
         problems = sorted(self._problems, key=lambda p: (not p.is_critical, p.message))
         updated = replace(server, tenant_problems=tuple(problems[:MAX_LISTED_PROBLEMS]))
-        if set(server.accepted_workflow_ids or ()).isdisjoint(ledger.workflow_ids):
+        if set(server.accepted_workflow_ids or ()).isdisjoint(capacity.workflow_ids):
             updated = replace(updated, accepted_workflow_ids=None)
         is_open = self._has_mismatch or updated.accepted_workflow_ids is not None
         if not is_open:

@@ -8,7 +8,7 @@ from tenantshift.catalog.rollbacks import issue_revival_epoch, publish_copy
 from tenantshift.catalog.servers import get_server_keys
 from tenantshift.handoff.records import ACTIVATED_ROLES
 from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS, CommandHeader
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.recovery.live_copy import (
     build_fence_spec,
     confirm_live_copy,
@@ -21,7 +21,7 @@ from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.types import CopyId, CopyRole
 
 
-def get_current_header(core: Core, server: str) -> CommandHeader:
+def get_current_header(core: OrchestratorCore, server: str) -> CommandHeader:
     return core.commands.get_header(server, core.fleet.get_server(server).incarnation)
 
 
@@ -38,7 +38,9 @@ def build_deletion(
     return commands.DeleteTenant(copy, LONG_POLL_SECONDS, keep_data, **header)
 
 
-async def repair_copy(core: Core, server: str, entry: CopyEntry, placement: Placement) -> bool:
+async def repair_copy(
+    core: OrchestratorCore, server: str, entry: CopyEntry, placement: Placement
+) -> bool:
     """Take one step, or return False if only an operator can decide about the copy.
 
     `placement` has no open workflow, and was the same before and after `entry` was read.
@@ -66,7 +68,9 @@ async def repair_copy(core: Core, server: str, entry: CopyEntry, placement: Plac
     return True
 
 
-async def revive_copy(core: Core, server: str, copy: CopyId, placement: Placement) -> int:
+async def revive_copy(
+    core: OrchestratorCore, server: str, copy: CopyId, placement: Placement
+) -> int:
     """Activate `copy` at a new epoch, and return that. The repair of `server` then publishes it."""
     issue = partial(issue_revival_epoch, name=server, tenant=copy.tenant, expected=placement)
     epoch = await core.catalog.transact([*get_server_keys(server), PLACEMENTS[copy.tenant]], issue)
@@ -74,11 +78,13 @@ async def revive_copy(core: Core, server: str, copy: CopyId, placement: Placemen
     return epoch
 
 
-async def _has_later_copy(core: Core, copy: CopyId, placement: Placement) -> bool:
+async def _has_later_copy(core: OrchestratorCore, copy: CopyId, placement: Placement) -> bool:
     return placement.epoch > copy.epoch and await confirm_live_copy(core, copy.tenant, placement)
 
 
-async def repair_active_copy(core: Core, server: str, copy: CopyId, placement: Placement) -> None:
+async def repair_active_copy(
+    core: OrchestratorCore, server: str, copy: CopyId, placement: Placement
+) -> None:
     """Of two active copies, the one with the lower epoch is fenced."""
     is_successor = placement.server is not None and copy.epoch > placement.epoch
     if not is_successor and copy.epoch != placement.revival_epoch:
@@ -96,7 +102,7 @@ async def repair_active_copy(core: Core, server: str, copy: CopyId, placement: P
 
 
 async def _revive_retired_copy(
-    core: Core, server: str, entry: CopyEntry, placement: Placement
+    core: OrchestratorCore, server: str, entry: CopyEntry, placement: Placement
 ) -> bool:
     """The route leads to `server`, which has handed off its last copy of the tenant."""
     move = entry.move

@@ -7,7 +7,7 @@ from tenantshift.catalog.servers import check_not_recovering
 from tenantshift.handoff.records import REVIVABLE_ROLES
 from tenantshift.orchestrator.admin.audit import get_open_workflows
 from tenantshift.orchestrator.command_sender import CommandHeader
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.recovery.live_copy import (
     confirm_live_copy,
     fetch_copy_status,
@@ -25,7 +25,7 @@ PUBLICATION_POLL_COUNT = 80
 PUBLICATION_POLL_SECONDS = 0.1
 
 
-async def delete_unexpected_copy(core: Core, name: str, copy: CopyId) -> None:
+async def delete_unexpected_copy(core: OrchestratorCore, name: str, copy: CopyId) -> None:
     """Return once the files of `copy` are gone from server `name`.
 
     Epochs are never reused, so only a recovery can put an unused copy into use again. The header is
@@ -44,7 +44,7 @@ async def delete_unexpected_copy(core: Core, name: str, copy: CopyId) -> None:
             raise RefusedError(f"copy {copy} has become {new_role}; run `tenantshift audit` again")
 
 
-async def revive_unexpected_copy(core: Core, name: str, copy: CopyId) -> None:
+async def revive_unexpected_copy(core: OrchestratorCore, name: str, copy: CopyId) -> None:
     """Return once `copy` is the tenant's live copy. The tenant must have no other."""
     _, role = await _find_copy(core, name, copy)
     if role not in REVIVABLE_ROLES:
@@ -62,7 +62,9 @@ async def revive_unexpected_copy(core: Core, name: str, copy: CopyId) -> None:
     raise RefusedError(f"copy {copy} is revived, but has no route yet; see `tenantshift status`")
 
 
-async def _find_copy(core: Core, name: str, copy: CopyId) -> tuple[CommandHeader, CopyRole]:
+async def _find_copy(
+    core: OrchestratorCore, name: str, copy: CopyId
+) -> tuple[CommandHeader, CopyRole]:
     await core.catalog.synchronize_mirror()
     if core.fleet.get_server(name).confirmed_boot_id is None:
         raise RefusedError(f"server {name} has never reported to this catalog; start its members")
@@ -73,7 +75,7 @@ async def _find_copy(core: Core, name: str, copy: CopyId) -> tuple[CommandHeader
     return header, role
 
 
-async def _check_unused(core: Core, name: str, copy: CopyId) -> Placement:
+async def _check_unused(core: OrchestratorCore, name: str, copy: CopyId) -> Placement:
     placement = await fetch_placement(core, copy.tenant)
     await core.catalog.synchronize_mirror()
     check_not_recovering(core.fleet.region)

@@ -15,18 +15,18 @@ from tenantshift.catalog.servers import build_unknown_server_error, get_server_k
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff.records import ACTIVATED_ROLES
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.moves import advance_move
 from tenantshift.orchestrator.recovery.live_copy import build_fence_spec, fetch_copy_status
 from tenantshift.protocol.errors import StaleIncarnationError, TenantshiftError
 from tenantshift.protocol.membership import CheckLedger, LedgerVerdict
-from tenantshift.protocol.types import MovePhase, MoveSpec
+from tenantshift.protocol.types import MoveParameters, MovePhase
 
 TARGET_TIMEOUT_SECONDS = 0.5
 UNCONFIRMED_BOOT_ID = ""
 
 
-async def build_verdict(core: Core, request: CheckLedger) -> LedgerVerdict:
+async def build_verdict(core: OrchestratorCore, request: CheckLedger) -> LedgerVerdict:
     record = partial(_record_check, request=request, identity=core.fleet.identity)
     server = await core.catalog.transact(get_server_keys(request.server), record)
     await core.catalog.synchronize_mirror()
@@ -69,12 +69,14 @@ def _record_check(
     return transaction.get(SERVERS[name]) or server
 
 
-def _has_ended(core: Core, spec: MoveSpec) -> bool:
+def _has_ended(core: OrchestratorCore, spec: MoveParameters) -> bool:
     move = core.fleet.open_moves.get(spec.move_id)
     return move is None or move.phase is MovePhase.ABORTED
 
 
-async def _list_superseded_copies(core: Core, request: CheckLedger) -> list[MoveSpec]:
+async def _list_superseded_copies(
+    core: OrchestratorCore, request: CheckLedger
+) -> list[MoveParameters]:
     name, active = request.server, set(request.active_copies)
     moves = [m for m in core.fleet.open_moves.values() if m.source_copy in active]
     outcomes = await gather_all(_is_handed_off(core, move) for move in moves)
@@ -101,7 +103,7 @@ async def _list_superseded_copies(core: Core, request: CheckLedger) -> list[Move
     ]
 
 
-async def _is_handed_off(core: Core, move: MoveRecord) -> bool:
+async def _is_handed_off(core: OrchestratorCore, move: MoveRecord) -> bool:
     """A target that does not answer proves nothing. The move's workflow asks it again."""
     if move.phase in (MovePhase.HANDED_OFF, MovePhase.PUBLISHED):
         return True

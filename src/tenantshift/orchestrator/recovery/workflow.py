@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.committer import MAX_KEYS_PER_TRANSACTION, ResultT
 from tenantshift.catalog.keys import (
+    CAPACITIES,
     CREATIONS,
     DELETIONS,
-    LEDGERS,
     OPEN_MOVES,
     PLACEMENTS,
     REGION,
@@ -22,14 +22,14 @@ from tenantshift.catalog.placements import (
     MAX_PLACEMENTS_PER_TRANSACTION,
     write_indexed_placement,
 )
-from tenantshift.catalog.records import Ledger, Placement, RegionRecord, ServerRecord
+from tenantshift.catalog.records import CapacityRecord, Placement, RegionRecord, ServerRecord
 from tenantshift.catalog.servers import get_server_keys, read_region, write_server
 from tenantshift.catalog.tables import AnyKey, Table
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.tasks import gather_all, map_concurrently
 from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS, get_recipient
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.engine import Workflow
 from tenantshift.orchestrator.recovery.reconstruction import ABORT_REASON, Reconstruction
 from tenantshift.protocol.commands import (
@@ -53,7 +53,7 @@ class RecoveryWorkflow(Workflow[RegionRecord]):
     kind = "recovery"
     table = REGION.table
 
-    def __init__(self, core: Core) -> None:
+    def __init__(self, core: OrchestratorCore) -> None:
         self._core = core
 
     def is_open(self, record: RegionRecord) -> bool:
@@ -70,7 +70,7 @@ class RecoveryWorkflow(Workflow[RegionRecord]):
 class _Attempt:
     """An attempt that fails, or that another supersedes, is repeated from the start."""
 
-    def __init__(self, core: Core) -> None:
+    def __init__(self, core: OrchestratorCore) -> None:
         self._core = core
         self._catalog = core.catalog
         self._send = core.commands.send
@@ -122,13 +122,13 @@ class _Attempt:
         seen = await self._send(GetCatalogVersion(**recipient))
 
         def continue_versions(transaction: RecordTransaction) -> int:
-            ledger = transaction.get(LEDGERS[server.name]) or Ledger()
-            revision = max(ledger.version, seen.revision if seen else 0) + 1
-            transaction.put(LEDGERS[server.name], replace(ledger, version=revision))
+            capacity = transaction.get(CAPACITIES[server.name]) or CapacityRecord()
+            revision = max(capacity.version, seen.revision if seen else 0) + 1
+            transaction.put(CAPACITIES[server.name], replace(capacity, version=revision))
             return revision
 
         # This commit also proves that `seen` is not the identity of a later recovery.
-        revision = await self._transact([LEDGERS[server.name]], continue_versions)
+        revision = await self._transact([CAPACITIES[server.name]], continue_versions)
         version = CatalogVersion(self._core.fleet.identity, revision)
         adoption = AdoptCatalog(seen.identity if seen else None, version, **recipient)
         await gather_all(
@@ -176,10 +176,10 @@ class _Attempt:
 
     async def _replace_server(self, rebuilt: Reconstruction, name: str) -> None:
         def write_records(transaction: RecordTransaction) -> None:
-            server, ledger = transaction.get(SERVERS[name]), transaction.get(LEDGERS[name])
-            assert server and ledger, f"server {name} was removed during a recovery"
-            server, ledger = rebuilt.build_server(server, ledger)
-            transaction.put(LEDGERS[name], ledger)
+            server, capacity = transaction.get(SERVERS[name]), transaction.get(CAPACITIES[name])
+            assert server and capacity, f"server {name} was removed during a recovery"
+            server, capacity = rebuilt.build_server(server, capacity)
+            transaction.put(CAPACITIES[name], capacity)
             write_server(transaction, replace(server, confirmed_boot_id=transaction.boot_id))
 
         await self._transact(get_server_keys(name), write_records)

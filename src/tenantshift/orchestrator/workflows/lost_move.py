@@ -3,7 +3,7 @@
 from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.catalog.moves import MoveTransitions, is_latest_move
 from tenantshift.catalog.records import MoveRecord, Placement
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.moves import advance_move
 from tenantshift.orchestrator.workflows.move_steps import MoveSteps
 from tenantshift.protocol.commands import ReviveCopy
@@ -11,7 +11,7 @@ from tenantshift.protocol.errors import StaleEpochError
 from tenantshift.protocol.types import CopyId, CopyRole, MovePhase
 
 
-async def resolve_lost_move(core: Core, move: MoveRecord) -> bool:
+async def resolve_lost_move(core: OrchestratorCore, move: MoveRecord) -> bool:
     """Run one step in place of the ordinary one. Return False if the ordinary one applies."""
     is_source_lost, is_target_lost = map(core.fleet.is_lost, (move.source, move.target))
     if not (is_source_lost or is_target_lost) or move.phase is MovePhase.ABORTED:
@@ -27,7 +27,7 @@ async def resolve_lost_move(core: Core, move: MoveRecord) -> bool:
     return True
 
 
-async def _resolve_on_source(core: Core, move: MoveRecord) -> bool:
+async def _resolve_on_source(core: OrchestratorCore, move: MoveRecord) -> bool:
     if move.revival_epoch is not None:
         return await revive_surviving_copy(
             core, move, move.source, move.source_incarnation, move.source_copy
@@ -39,7 +39,7 @@ async def _resolve_on_source(core: Core, move: MoveRecord) -> bool:
     return True
 
 
-async def _resolve_on_target(core: Core, move: MoveRecord) -> bool:
+async def _resolve_on_target(core: OrchestratorCore, move: MoveRecord) -> bool:
     if move.phase is not MovePhase.COPYING:
         return False
     if await revive_surviving_copy(
@@ -56,7 +56,7 @@ async def _resolve_on_target(core: Core, move: MoveRecord) -> bool:
 
 
 async def revive_surviving_copy(
-    core: Core, move: MoveRecord, server: str, incarnation: int, copy: CopyId
+    core: OrchestratorCore, move: MoveRecord, server: str, incarnation: int, copy: CopyId
 ) -> bool:
     """Return False if no revival has begun, or if the copy is gone or incomplete."""
     if move.revival_epoch is None:

@@ -6,7 +6,7 @@ from tenantshift.catalog.keys import OPEN_MOVES
 from tenantshift.catalog.moves import MoveTransitions
 from tenantshift.catalog.records import MoveRecord
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.engine import Workflow
 from tenantshift.orchestrator.leases import MOVE_SHARD
 from tenantshift.orchestrator.moves import advance_move, cancel_move
@@ -27,7 +27,7 @@ class MoveWorkflow(Workflow[MoveRecord]):
     kind = "move"
     table = OPEN_MOVES
 
-    def __init__(self, core: Core) -> None:
+    def __init__(self, core: OrchestratorCore) -> None:
         self._core = core
 
     def get_shard(self, record: MoveRecord) -> str:
@@ -82,12 +82,12 @@ class MoveWorkflow(Workflow[MoveRecord]):
     async def _release_servers(self, move: MoveRecord, steps: MoveSteps) -> None:
         """Release each side on its own confirmation, so a dead server holds only its own slot."""
         fleet, releases = self._core.fleet, []
-        if move.id in fleet.get_ledger(move.source).outbound_move_ids:
+        if move.id in fleet.get_capacity(move.source).outbound_move_ids:
             is_published = move.phase is MovePhase.PUBLISHED
             releases.append(
                 release_retired_copy(self._core, move) if is_published else steps.abort_export()
             )
-        is_reserved = str(move.target_copy) in fleet.get_ledger(move.target).reservations
+        is_reserved = str(move.target_copy) in fleet.get_capacity(move.target).reservations
         if is_reserved and move.phase is MovePhase.ABORTED:
             releases.append(steps.discard_import())
         if releases:

@@ -12,7 +12,7 @@ from tenantshift.orchestrator.command_sender import (
     REPLY_TIMEOUT_SECONDS,
     CommandHeader,
 )
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.moves import advance_move
 from tenantshift.orchestrator.recovery.live_copy import fetch_copy_status, fetch_placement
 from tenantshift.orchestrator.recovery.tenant_repair import repair_active_copy
@@ -37,8 +37,8 @@ from tenantshift.protocol.errors import (
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.types import (
     CopyRole,
+    MoveParameters,
     MovePhase,
-    MoveSpec,
     ServerEndpoint,
     UsageReport,
 )
@@ -49,7 +49,7 @@ _HANDED_OFF_WITHOUT_TOKEN = ExportStatus(ExportState.HANDED_OFF)
 
 
 class MoveSteps:
-    def __init__(self, core: Core, move: MoveRecord) -> None:
+    def __init__(self, core: OrchestratorCore, move: MoveRecord) -> None:
         self._core = core
         self._move = move
         self._send = core.commands.send
@@ -209,11 +209,11 @@ class MoveSteps:
             return ServerEndpoint(server_name, incarnation, generation=0, addresses=())
         return replace(fleet.get_endpoint(fleet.servers[server_name]), incarnation=incarnation)
 
-    def _build_spec(self) -> MoveSpec:
+    def _build_spec(self) -> MoveParameters:
         move, settings = self._move, self._core.settings
         source = self._get_endpoint(move.source, move.source_incarnation)
         default_pause_ms = DRIVERS[source.driver].default_max_write_pause_ms
-        return MoveSpec(
+        return MoveParameters(
             move_id=move.id,
             tenant=move.tenant,
             source=source,

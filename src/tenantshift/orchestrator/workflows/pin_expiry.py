@@ -5,7 +5,7 @@ from functools import partial
 
 from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.catalog.pins import PIN_EXPIRIES, PinExpiry, expire_pin, get_pin_keys
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.engine import Workflow
 
 MAX_SLEEP_SECONDS = 60.0  # The wall clock can step.
@@ -15,7 +15,7 @@ class PinExpiryWorkflow(Workflow[PinExpiry]):
     kind = "pin_expiry"
     table = PIN_EXPIRIES
 
-    def __init__(self, core: Core) -> None:
+    def __init__(self, core: OrchestratorCore) -> None:
         self._core = core
 
     def is_interrupted(self, previous: PinExpiry, current: PinExpiry) -> bool:

@@ -3,7 +3,7 @@
 from tenantshift.catalog.moves import MoveTransitions, is_latest_move
 from tenantshift.catalog.records import MoveRecord
 from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.erasure import find_erasure_revision
 from tenantshift.orchestrator.moves import advance_move
 from tenantshift.orchestrator.recovery.live_copy import (
@@ -22,7 +22,7 @@ PROMPT_DELETION_SECONDS = 0.02
 _DELETED_ROLES = (CopyRole.DELETING, None)
 
 
-async def confirm_successor(core: Core, move: MoveRecord) -> bool:
+async def confirm_successor(core: OrchestratorCore, move: MoveRecord) -> bool:
     """Return whether the retired copy of the published `move` may be deleted now."""
     placement = await fetch_placement(core, move.tenant)
     if placement.server and placement.epoch > move.epoch and core.fleet.is_lost(placement.server):
@@ -30,7 +30,7 @@ async def confirm_successor(core: Core, move: MoveRecord) -> bool:
     return await confirm_live_copy(core, move.tenant, placement)
 
 
-async def release_retired_copy(core: Core, move: MoveRecord) -> None:
+async def release_retired_copy(core: OrchestratorCore, move: MoveRecord) -> None:
     """Delete the retired copy once its successor is confirmed, and release the source."""
     try:
         is_confirmed = await confirm_successor(core, move)
@@ -50,9 +50,9 @@ async def release_retired_copy(core: Core, move: MoveRecord) -> None:
     await _record_source_status(core, move, status)
 
 
-async def _drop_retired_copy(core: Core, move: MoveRecord) -> CopyStatus:
+async def _drop_retired_copy(core: OrchestratorCore, move: MoveRecord) -> CopyStatus:
     """While the move holds its slot, wait only for a deletion that would save a transaction."""
-    holds_slot = move.id in core.fleet.get_ledger(move.source).outbound_slot_ids
+    holds_slot = move.id in core.fleet.get_capacity(move.source).outbound_slot_ids
     wait_seconds = PROMPT_DELETION_SECONDS if holds_slot else LONG_POLL_SECONDS
     header = core.commands.get_header(move.source, move.source_incarnation)
     revision = find_erasure_revision(core, move.source)
@@ -61,7 +61,9 @@ async def _drop_retired_copy(core: Core, move: MoveRecord) -> CopyStatus:
     )
 
 
-async def _record_source_status(core: Core, move: MoveRecord, status: CopyStatus) -> None:
+async def _record_source_status(
+    core: OrchestratorCore, move: MoveRecord, status: CopyStatus
+) -> None:
     if status.role is CopyRole.ACTIVE:
         status = await MoveSteps(core, move).fence_source()
 
@@ -77,7 +79,7 @@ async def _record_source_status(core: Core, move: MoveRecord, status: CopyStatus
             await advance_move(core, move, "release_slot", MoveTransitions.release_outbound_slot)
 
 
-async def begin_source_revival(core: Core, move: MoveRecord) -> None:
+async def begin_source_revival(core: OrchestratorCore, move: MoveRecord) -> None:
     """Reverse a handoff whose target has lost the import. The discard prevents its activation."""
     if not is_latest_move(move, await fetch_placement(core, move.tenant)):
         raise UnavailableError(f"a later workflow has changed tenant {move.tenant}")
@@ -97,7 +99,7 @@ async def begin_source_revival(core: Core, move: MoveRecord) -> None:
     await advance_move(core, move, "begin_revival", begin_revival)
 
 
-async def finish_source_revival(core: Core, move: MoveRecord) -> None:
+async def finish_source_revival(core: OrchestratorCore, move: MoveRecord) -> None:
     await MoveSteps(core, move).fence_source()  # Its disk may be old too.
     source = (move.source, move.source_incarnation, move.source_copy)
     if not await revive_surviving_copy(core, move, *source):

@@ -14,7 +14,7 @@ from tenantshift.catalog.server_states import change_server_state
 from tenantshift.catalog.servers import get_server_keys, read_server, write_server
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.command_sender import get_recipient
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.engine import Workflow
 from tenantshift.orchestrator.recovery.detection import confirm_server
 from tenantshift.orchestrator.workflows.server_removal import remove_lost_server
@@ -36,7 +36,7 @@ class ServerWorkflow(Workflow[ServerRecord]):
     kind = "server"
     table = SERVERS
 
-    def __init__(self, core: Core) -> None:
+    def __init__(self, core: OrchestratorCore) -> None:
         self._core = core
 
     def get_servers(self, record: ServerRecord) -> Sequence[str]:

@@ -17,7 +17,7 @@ from tenantshift.catalog.records import MoveRecord
 from tenantshift.catalog.servers import get_server_keys, read_server
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.batching import split_batches
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.operations.records import OPERATIONS, record_lost_tenants
 from tenantshift.orchestrator.workflows.retired_copy import confirm_successor
 from tenantshift.protocol.errors import UnavailableError
@@ -26,7 +26,7 @@ from tenantshift.protocol.types import MovePhase
 logger = structlog.get_logger()
 
 
-async def remove_server(core: Core, name: str, incarnation: int) -> None:
+async def remove_server(core: OrchestratorCore, name: str, incarnation: int) -> None:
     moves = (await core.catalog.read_table(OPEN_MOVES)).values()
     resolved = {move.id for move in moves if await _is_resolved(core, name, move)}
     remove = partial(
@@ -38,14 +38,14 @@ async def remove_server(core: Core, name: str, incarnation: int) -> None:
     await core.catalog.transact(server_lifecycle.get_lifecycle_keys(name), remove)
 
 
-async def _is_resolved(core: Core, name: str, move: MoveRecord) -> bool:
+async def _is_resolved(core: OrchestratorCore, name: str, move: MoveRecord) -> bool:
     """A removed server may be erased, so the rule for deleting its retired copies applies."""
     if move.phase is MovePhase.PUBLISHED and move.source == name:
         return await confirm_successor(core, move)
     return move.is_decided
 
 
-async def remove_lost_server(core: Core, name: str, incarnation: int) -> None:
+async def remove_lost_server(core: OrchestratorCore, name: str, incarnation: int) -> None:
     """Delete the tenants that no move could revive elsewhere, and then the server."""
     if workflow_ids := await _list_unresolved_workflows(core, name):
         raise UnavailableError(f"lost server {name} waits for {', '.join(workflow_ids)}")
@@ -59,7 +59,7 @@ async def remove_lost_server(core: Core, name: str, incarnation: int) -> None:
     await remove_server(core, name, incarnation)
 
 
-async def _fail_operations(core: Core, server: str, tenant_count: int) -> None:
+async def _fail_operations(core: OrchestratorCore, server: str, tenant_count: int) -> None:
     """Record the loss in the drains and rebuilds of `server`, before it looks empty to them."""
     for record in (await core.catalog.read_table(OPERATIONS)).values():
         if server in record.stages and not record.state.is_final:
@@ -72,7 +72,7 @@ async def _fail_operations(core: Core, server: str, tenant_count: int) -> None:
             await core.catalog.transact([OPERATIONS[record.id]], change)
 
 
-async def _list_unresolved_workflows(core: Core, server: str) -> list[str]:
+async def _list_unresolved_workflows(core: OrchestratorCore, server: str) -> list[str]:
     moves = await core.catalog.read_table(OPEN_MOVES)
     creations = await core.catalog.read_table(CREATIONS)
     deletions = await core.catalog.read_table(DELETIONS)

@@ -7,7 +7,7 @@ from tenantshift.catalog import tenants
 from tenantshift.catalog.keys import CREATIONS, DELETIONS
 from tenantshift.catalog.records import CreationRecord, DeletionRecord
 from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS
-from tenantshift.orchestrator.core import Core
+from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.engine import Workflow
 from tenantshift.orchestrator.recovery.live_copy import fetch_copy_status
 from tenantshift.orchestrator.recovery.tenant_repair import build_deletion
@@ -21,7 +21,7 @@ class CreationWorkflow(Workflow[CreationRecord]):
     kind = "creation"
     table = CREATIONS
 
-    def __init__(self, core: Core) -> None:
+    def __init__(self, core: OrchestratorCore) -> None:
         self._core = core
 
     def get_shard(self, record: CreationRecord) -> str | None:
@@ -69,7 +69,7 @@ class DeletionWorkflow(Workflow[DeletionRecord]):
     kind = "deletion"
     table = DELETIONS
 
-    def __init__(self, core: Core) -> None:
+    def __init__(self, core: OrchestratorCore) -> None:
         self._core = core
 
     def get_servers(self, record: DeletionRecord) -> Sequence[str]:
@@ -84,7 +84,7 @@ class DeletionWorkflow(Workflow[DeletionRecord]):
 
 
 async def _delete_copy(
-    core: Core, record: CreationRecord | DeletionRecord, copy: CopyId, keep_data: bool
+    core: OrchestratorCore, record: CreationRecord | DeletionRecord, copy: CopyId, keep_data: bool
 ) -> UsageReport | None:
     role = None
     while not core.fleet.is_lost(record.server):

@@ -10,17 +10,19 @@ from tenantshift.postgres.schema.roles import list_disabled_roles, read_database
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.protocol import postgres
 from tenantshift.protocol.errors import NotFoundError, RefusedError, StaleEpochError
-from tenantshift.protocol.postgres import Role, RoleKind
+from tenantshift.protocol.postgres import DatabaseRole, RoleKind
 from tenantshift.protocol.types import CopyRole
 
 
-async def list_enabled_roles(server: PostgresServer) -> list[Role]:
+async def list_enabled_roles(server: PostgresServer) -> list[DatabaseRole]:
     disabled = set(await list_disabled_roles(server))
     return [role for role in await read_roles(server) if role.name not in disabled]
 
 
-async def collect_required_roles(server: PostgresServer, databases: list[str]) -> dict[str, Role]:
-    required: dict[str, Role] = {}
+async def collect_required_roles(
+    server: PostgresServer, databases: list[str]
+) -> dict[str, DatabaseRole]:
+    required: dict[str, DatabaseRole] = {}
     for database in databases:
         for role in (await read_database_roles(server, database)).roles:
             if role.kind is not RoleKind.ADMINISTRATOR and (
@@ -43,7 +45,7 @@ class RoleCommands:
         self._names = names
         self._notify_poolers = notify_poolers
 
-    async def _find_login_role(self, name: str) -> Role | None:
+    async def _find_login_role(self, name: str) -> DatabaseRole | None:
         for role in await read_roles(self._server, [name]):
             if "REPLICATION" in role.attributes and not role.is_superuser:
                 raise RefusedError(

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.protocol.postgres import Role
+from tenantshift.protocol.postgres import DatabaseRole
 
 # PgBouncer uses TLS toward a server that offers it, and never GSSAPI encryption.
 _RULES_QUERY = """
@@ -88,7 +88,11 @@ def _match_name(pattern: str, name: str) -> bool:
 
 
 def is_admitted(
-    rules: Iterable[HbaRule], database: str, role: Role, groups: Collection[str], address: str
+    rules: Iterable[HbaRule],
+    database: str,
+    role: DatabaseRole,
+    groups: Collection[str],
+    address: str,
 ) -> bool:
     """The first matching rule decides. A rule that only may match can admit, but not reject."""
     for rule in rules:
@@ -103,7 +107,7 @@ def is_admitted(
 
 
 async def select_admitted_logins(
-    server: PostgresServer, database: str, logins: list[Login], roles: Mapping[str, Role]
+    server: PostgresServer, database: str, logins: list[Login], roles: Mapping[str, DatabaseRole]
 ) -> list[Login]:
     """Return those of `logins` with which PgBouncer could open `database`."""
     if not logins:

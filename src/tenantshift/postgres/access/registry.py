@@ -20,7 +20,7 @@ from tenantshift.protocol.errors import InvalidRequestError, RefusedError
 from tenantshift.protocol.postgres import (
     OWNER_ROLE,
     SUPERUSER_ROLE,
-    Role,
+    DatabaseRole,
     RoleKind,
     format_password_key,
 )
@@ -82,7 +82,7 @@ class RoleRegistry:
                 await self._server.execute(_FORGET_STATEMENT)
             await self.disable_unused_roles(None)
 
-    async def provide_roles(self, roles: list[Role]) -> None:
+    async def provide_roles(self, roles: list[DatabaseRole]) -> None:
         async with self._lock:
             await role_sql.provide_roles(self._server, roles)
 
@@ -105,7 +105,9 @@ class RoleRegistry:
                 )
             async with self._server.borrow_session() as session:
                 verifier = session.compute_verifier(name, password)
-            await role_sql.provide_roles(self._server, [Role(name, "LOGIN", verifier, [], [])])
+            await role_sql.provide_roles(
+                self._server, [DatabaseRole(name, "LOGIN", verifier, [], [])]
+            )
 
     async def enable_database_roles(self, database: str) -> None:
         """An adopted database may use a role that an earlier tenant has left."""
@@ -130,7 +132,7 @@ class RoleRegistry:
             await role_sql.provide_roles(self._server, required.roles)
             await self._replace_passwords(copy, roles)
 
-    async def _replace_disabled_roles(self, roles: dict[str, Role]) -> None:
+    async def _replace_disabled_roles(self, roles: dict[str, DatabaseRole]) -> None:
         if not (names := await role_sql.list_disabled_roles(self._server, list(roles))):
             return
         for actual in await role_sql.read_roles(self._server, names):
@@ -143,15 +145,15 @@ class RoleRegistry:
                     role_sql.build_tracking_statement([role.name]),
                 )
 
-    async def _replace_passwords(self, copy: CopyId, roles: dict[str, Role]) -> None:
+    async def _replace_passwords(self, copy: CopyId, roles: dict[str, DatabaseRole]) -> None:
         for role in await self._find_outdated_passwords(copy, roles):
             clause = role_sql.build_password_clause(role)
             await self._server.execute(f"ALTER ROLE {quote_identifier(role.name)} {clause}")
             logger.info("password_replaced", copy=str(copy), role=role.name)
 
     async def _find_outdated_passwords(
-        self, copy: CopyId | None, roles: dict[str, Role]
-    ) -> list[Role]:
+        self, copy: CopyId | None, roles: dict[str, DatabaseRole]
+    ) -> list[DatabaseRole]:
         """Return those of `roles` that have another password here. Refuse one that is in use."""
         names = [name for name, role in roles.items() if role.needs_equal_password]
         existing = await role_sql.read_roles(self._server, names) if names else []

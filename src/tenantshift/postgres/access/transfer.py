@@ -25,7 +25,7 @@ from tenantshift.protocol.errors import RefusedError, StaleEpochError, Unavailab
 from tenantshift.protocol.network import Network
 from tenantshift.protocol.postgres import RoleKind
 from tenantshift.protocol.server_client import ServerClient
-from tenantshift.protocol.types import CopyId, MoveSpec
+from tenantshift.protocol.types import CopyId, MoveParameters
 
 REPLY_TIMEOUT_SECONDS = 5.0
 
@@ -49,7 +49,7 @@ class AccessExport:
     """The source's side of one move."""
 
     def __init__(
-        self, server: PostgresServer, network: Network, names: DatabaseNames, move: MoveSpec
+        self, server: PostgresServer, network: Network, names: DatabaseNames, move: MoveParameters
     ) -> None:
         self._server = server
         self._client = ServerClient(network)

@@ -11,7 +11,7 @@ from psycopg.conninfo import conninfo_to_dict
 from tenantshift.postgres.hosts import close_after_timeout
 from tenantshift.postgres.instance.settings import WalState
 from tenantshift.postgres.quoting import quote_literal
-from tenantshift.postgres.session import Session, SessionLostError, SqlError
+from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
 from tenantshift.protocol.postgres import SUPERUSER_ROLE, format_connection_url
 
 QUERY_TIMEOUT_SECONDS = 2.0
@@ -42,7 +42,7 @@ class WalReader:
         self._sql_address = sql_address
         self._get_password = get_password
         self._lock = asyncio.Lock()
-        self._session: Session | None = None
+        self._session: SqlSession | None = None
         self._start_time: datetime | None = None
         self._is_verified = False
         self._verification_target: WalState | None = None
@@ -93,12 +93,14 @@ class WalReader:
             ((_, timeline, lsn, _),) = await session.fetch_rows("IDENTIFY_SYSTEM")
         return timeline, lsn
 
-    async def _connect(self, sql_address: str, **parameters: str) -> Session:
+    async def _connect(self, sql_address: str, **parameters: str) -> SqlSession:
         url = format_connection_url(SUPERUSER_ROLE, [sql_address], "postgres")
         defaults = {"conninfo": url, "connect_timeout": 2, "client_encoding": "UTF8"}
-        return await Session.connect({**defaults, "password": self._get_password(), **parameters})
+        return await SqlSession.connect(
+            {**defaults, "password": self._get_password(), **parameters}
+        )
 
-    async def _query_state(self, session: Session) -> WalState:
+    async def _query_state(self, session: SqlSession) -> WalState:
         """The position is read last, so it is final if the standby was already detached."""
         (row,) = await session.fetch_rows(_STATE_QUERY)
         start_time, is_primary, conninfo, sender, is_streaming, is_waiting_for_wal = row

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.schema.script import Address, DumpEntry
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 
 _EXTENSION_CREATION = re.compile(rb'\nCREATE EXTENSION IF NOT EXISTS (?:"[^"]*"|[^";])*;')
 # These forms find operators in search_path, and have no syntax for a schema. Other entries keep the
@@ -97,7 +97,7 @@ class Amendments(NamedTuple):
         return b"".join(b"\n" + suffix for prefix, suffix in surroundings if not prefix)
 
 
-async def read_amendments(session: Session) -> Amendments:
+async def read_amendments(session: SqlSession) -> Amendments:
     """`session` has the snapshot of the script."""
     encoding = session.info.encoding
     surroundings = defaultdict[Address, list[tuple[bytes, bytes]]](list)

@@ -1,7 +1,7 @@
 """Builds the statements that follow pg_dump's script, for state that it omits or changes."""
 
 from tenantshift.postgres.schema.foreign_keys import build_rename_script, build_trigger_order_script
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 
 NULLABLE_INHERITED_COLUMNS = """
 WITH RECURSIVE ancestors(child, ancestor) AS (
@@ -54,7 +54,7 @@ END $$;
 """
 
 
-async def build_correction_script(session: Session) -> str:
+async def build_correction_script(session: SqlSession) -> str:
     statements = [
         f"{statement};\n" for (statement,) in await session.fetch_rows(_CORRECTIONS_QUERY)
     ]

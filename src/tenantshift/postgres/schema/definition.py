@@ -17,7 +17,7 @@ from tenantshift.postgres.schema.properties import DatabaseProperties
 from tenantshift.postgres.schema.schema_roles import SchemaRole, create_normalizer
 from tenantshift.postgres.schema.script import DumpEntry, has_storage_setting, split_entries
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 
 _NEWER_PREAMBLE_LINE = b"SET transaction_timeout = 0;\nSET client_encoding"
 
@@ -68,7 +68,7 @@ async def dump_schema(server: PostgresServer, database: str, snapshot: str, enco
 
 
 async def build_definition(
-    session: Session,
+    session: SqlSession,
     script: bytes,
     inventory: SchemaInventory,
     properties: DatabaseProperties,

@@ -2,7 +2,7 @@
 
 from tenantshift.postgres.schema.corrections import NULLABLE_INHERITED_COLUMNS
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 
 _NULLABLE_INHERITANCE = "'support for dropping an inherited NOT NULL'"
 _FEATURES_QUERY = f"""
@@ -37,5 +37,5 @@ async def read_features(server: PostgresServer) -> list[str]:
     return await server.fetch_column(_FEATURES_QUERY)
 
 
-async def read_required_features(session: Session) -> list[str]:
+async def read_required_features(session: SqlSession) -> list[str]:
     return [feature for (feature,) in await session.fetch_rows(_REQUIRED_FEATURES_QUERY)]

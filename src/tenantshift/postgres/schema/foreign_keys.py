@@ -4,7 +4,7 @@ PostgreSQL creates the children for partitions, and applications see their names
 """
 
 from tenantshift.postgres.quoting import quote_literal
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 
 _CHILDREN = """
 WITH RECURSIVE children AS (
@@ -35,7 +35,7 @@ FROM ({CONSTRAINT_TRIGGERS}) triggers WHERE trigger_count > 1
 """
 
 
-async def build_trigger_order_script(session: Session) -> str:
+async def build_trigger_order_script(session: SqlSession) -> str:
     """The triggers of each event exchange names. This must follow the constraints' renames."""
     values = await session.fetch_value(_POSITIONS_QUERY)
     if values is None:
@@ -50,7 +50,7 @@ async def build_trigger_order_script(session: Session) -> str:
     """
 
 
-async def build_rename_script(session: Session) -> str:
+async def build_rename_script(session: SqlSession) -> str:
     """Each child first gets a temporary name, because two of them may have to swap names."""
     values = await session.fetch_value(_NAMES_QUERY)
     if values is None:

@@ -15,7 +15,7 @@ from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.confinement import lend_tables, run_tenant_code
 from tenantshift.postgres.schema.settings import build_setting_statement, read_owner_settings
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import Session, SqlError
+from tenantshift.postgres.session import SqlError, SqlSession
 from tenantshift.protocol.errors import FailureCause, RefusedError
 
 # Each entry of such an index is a function of one stored row, computed by PostgreSQL's own code.
@@ -86,7 +86,7 @@ class IndexBuilder:
 
     async def suspend_indexes(
         self,
-        admin_session: Session,
+        admin_session: SqlSession,
         tables: Collection[str] | None = None,
         large_tables: Collection[str] = (),
     ) -> None:
@@ -98,15 +98,15 @@ class IndexBuilder:
         if await admin_session.fetch_rows(_SUSPEND_STATEMENT, selected_tables, list(large_tables)):
             self.has_suspended_indexes = True
 
-    async def list_independent_builds(self, admin_session: Session, table: str) -> list[str]:
+    async def list_independent_builds(self, admin_session: SqlSession, table: str) -> list[str]:
         """Return a statement for each suspended index that needs only the rows of `table`."""
         rows = await admin_session.fetch_rows(_INDEPENDENT_INDEXES_QUERY, table)
         return [f"REINDEX INDEX {name}" for (name,) in rows]
 
     async def build_indexes(
         self,
-        admin_session: Session,
-        build_sessions: Sequence[Session],
+        admin_session: SqlSession,
+        build_sessions: Sequence[SqlSession],
         analyzed_tables: Collection[str],
         lent_oids: Mapping[str, Collection[int]],
     ) -> None:
@@ -126,11 +126,11 @@ class IndexBuilder:
         )
         parallel_names = set(remaining_names)
 
-        async def build_remaining_indexes(session: Session) -> None:
+        async def build_remaining_indexes(session: SqlSession) -> None:
             while remaining_names:
                 await _build_index(session, remaining_names.popleft(), settings)
 
-        async def analyze_remaining_tables(session: Session) -> None:
+        async def analyze_remaining_tables(session: SqlSession) -> None:
             while remaining_names:
                 await _analyze_table(session, remaining_names.popleft(), settings)
 
@@ -152,7 +152,7 @@ class IndexBuilder:
 
 
 @contextlib.asynccontextmanager
-async def _adjust_catalogs(admin_session: Session, search_path: str) -> AsyncIterator[None]:
+async def _adjust_catalogs(admin_session: SqlSession, search_path: str) -> AsyncIterator[None]:
     """After an error the changes remain, because the database will be dropped."""
     adjustments = await admin_session.fetch_rows(_ADJUSTMENTS_QUERY, f"search_path={search_path}")
     await admin_session.execute(*(statement for statement, _ in adjustments))
@@ -160,14 +160,14 @@ async def _adjust_catalogs(admin_session: Session, search_path: str) -> AsyncIte
     await admin_session.execute(*(reverse for _, reverse in adjustments))
 
 
-async def _analyze_table(session: Session, name: str, settings: Mapping[str, str]) -> None:
+async def _analyze_table(session: SqlSession, name: str, settings: Mapping[str, str]) -> None:
     """An expression that fails here would also fail in autovacuum, so the move continues."""
     with contextlib.suppress(SqlError):
         setting_statement = build_setting_statement(settings, is_local=True)
         await run_tenant_code(session, f"table {name}", setting_statement, f"ANALYZE {name}")
 
 
-async def _build_index(session: Session, name: str, settings: Mapping[str, str]) -> None:
+async def _build_index(session: SqlSession, name: str, settings: Mapping[str, str]) -> None:
     try:
         setting_statement = build_setting_statement(settings, is_local=True)
         await run_tenant_code(session, f"index {name}", setting_statement, f"REINDEX INDEX {name}")

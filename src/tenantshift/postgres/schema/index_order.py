@@ -5,7 +5,7 @@ by name.
 """
 
 from tenantshift.postgres.schema.script import Address, DumpEntry
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 
 _ORDERS_QUERY = """
 SELECT array_agg(coalesce(c.tableoid, 'pg_class'::regclass::oid) ORDER BY indexrelid),
@@ -16,7 +16,7 @@ GROUP BY indrelid HAVING count(*) > 1
 """
 
 
-async def read_index_orders(session: Session) -> list[list[Address]]:
+async def read_index_orders(session: SqlSession) -> list[list[Address]]:
     rows = await session.fetch_rows(_ORDERS_QUERY)
     return [list(zip(catalogs, oids, strict=True)) for catalogs, oids in rows]
 

@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from tenantshift.postgres.schema.inventory_query import InventoryScope, build_inventory_query
 from tenantshift.postgres.schema.schema_roles import SchemaRole
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 
 
 class SchemaInventory(Struct, frozen=True):
@@ -20,7 +20,7 @@ class SchemaInventory(Struct, frozen=True):
 
 
 async def read_inventory(
-    session: Session, roles: list[SchemaRole], scope: InventoryScope = InventoryScope.CHANGED
+    session: SqlSession, roles: list[SchemaRole], scope: InventoryScope = InventoryScope.CHANGED
 ) -> SchemaInventory:
     query = build_inventory_query([role.oid for role in roles], scope)
     (row,) = await session.fetch_rows(query)
@@ -28,7 +28,7 @@ async def read_inventory(
 
 
 async def find_different_object(
-    session: Session, roles: list[SchemaRole], expected: SchemaInventory
+    session: SqlSession, roles: list[SchemaRole], expected: SchemaInventory
 ) -> str | None:
     """Describe a difference, preferably an object that the session's database lacks."""
     actual = await read_inventory(session, roles)

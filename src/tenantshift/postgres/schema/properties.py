@@ -13,7 +13,7 @@ from tenantshift.postgres.schema.privileges import (
 )
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.postgres import Role
+from tenantshift.protocol.postgres import DatabaseRole
 
 # to_jsonb reads the locale columns, whose names depend on the server's version.
 _PROPERTIES_QUERY = f"""
@@ -58,7 +58,7 @@ class DatabaseProperties(Struct, frozen=True):
         encoding = self.creation_options["ENCODING"]
         return "LATIN1" if encoding == "SQL_ASCII" else encoding
 
-    def collect_settings(self, roles: list[Role]) -> set[str]:
+    def collect_settings(self, roles: list[DatabaseRole]) -> set[str]:
         """Return every `name=value` that a session of one of `roles` can start with."""
         return set().union(*self.settings.values(), *(role.settings for role in roles))
 

@@ -18,7 +18,7 @@ from tenantshift.postgres.schema.inventory import find_different_object
 from tenantshift.postgres.schema.schema_roles import SchemaRole
 from tenantshift.postgres.schema.script import STATEMENT_PREFIX, has_storage_setting, split_script
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import Session, SqlError
+from tenantshift.postgres.session import SqlError, SqlSession
 from tenantshift.protocol.errors import FailureCause, RefusedError
 
 MAX_SESSION_COUNT = 8
@@ -108,7 +108,7 @@ def join_batches(pieces: list[bytes]) -> Iterator[bytes]:
 
 
 async def verify_schema(
-    session: Session, schema: SchemaDefinition, roles: list[SchemaRole]
+    session: SqlSession, schema: SchemaDefinition, roles: list[SchemaRole]
 ) -> None:
     if difference := await find_different_object(session, roles, schema.get_inventory()):
         raise SchemaMismatchError(difference)
@@ -136,7 +136,7 @@ class SchemaRestorer:
         """Clear the pieces that succeed. The others run again, in the script's order."""
         remaining_groups = deque(stage)
 
-        async def run_groups(session: Session) -> None:
+        async def run_groups(session: SqlSession) -> None:
             while remaining_groups:
                 positions = remaining_groups.popleft()
                 with contextlib.suppress(SqlError):

@@ -9,7 +9,7 @@ from tenantshift.postgres.schema.privileges import build_annotation_statements, 
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlError
 from tenantshift.protocol.errors import RefusedError
-from tenantshift.protocol.postgres import Role, RoleConflict, RoleKind
+from tenantshift.protocol.postgres import DatabaseRole, RoleConflict, RoleKind
 
 INTERNAL_ROLE_PREFIX = "tenantshift_"
 
@@ -147,7 +147,7 @@ WHERE is_disabled AND NOT rolcanlogin AND coalesce(rolname = ANY(%s::name[]), tr
 
 
 class DatabaseRoles(Struct, frozen=True):
-    roles: list[Role]
+    roles: list[DatabaseRole]
     privileged_names: list[str]  # Every member of these is in `roles`.
 
 
@@ -175,14 +175,14 @@ async def check_roles_unchanged(
             )
 
 
-async def read_roles(server: PostgresServer, names: list[str] | None = None) -> list[Role]:
+async def read_roles(server: PostgresServer, names: list[str] | None = None) -> list[DatabaseRole]:
     """Return the roles called `names`, with their memberships in each other. None selects all."""
     rows = await server.fetch_rows(_ROLES_QUERY, names is None, names)
-    fields = [dict(zip(Role.__struct_fields__, row, strict=False)) for row in rows]
-    return msgspec.convert(fields, list[Role])
+    fields = [dict(zip(DatabaseRole.__struct_fields__, row, strict=False)) for row in rows]
+    return msgspec.convert(fields, list[DatabaseRole])
 
 
-async def read_roles_by_name(server: PostgresServer, names: list[str]) -> dict[str, Role]:
+async def read_roles_by_name(server: PostgresServer, names: list[str]) -> dict[str, DatabaseRole]:
     return {role.name: role for role in await read_roles(server, names)}
 
 
@@ -197,8 +197,8 @@ async def list_disabled_roles(server: PostgresServer, names: list[str] | None = 
 
 
 async def plan_role_changes(
-    server: PostgresServer, required: list[Role]
-) -> tuple[dict[str, Role], list[str]]:
+    server: PostgresServer, required: list[DatabaseRole]
+) -> tuple[dict[str, DatabaseRole], list[str]]:
     """Return the missing roles and grants. Refuse a role that differs in more than its password."""
     existing = await read_roles_by_name(server, [role.name for role in required])
     disabled = await list_disabled_roles(server, list(existing))
@@ -217,7 +217,7 @@ async def plan_role_changes(
     return missing, grants
 
 
-async def provide_roles(server: PostgresServer, required: list[Role]) -> None:
+async def provide_roles(server: PostgresServer, required: list[DatabaseRole]) -> None:
     missing, grants = await plan_role_changes(server, required)
     if not missing:
         return
@@ -236,7 +236,10 @@ async def provide_roles(server: PostgresServer, required: list[Role]) -> None:
 
 
 def _plan_grants(
-    role: Role, existing: dict[str, Role], missing_names: set[str], major_version: int
+    role: DatabaseRole,
+    existing: dict[str, DatabaseRole],
+    missing_names: set[str],
+    major_version: int,
 ) -> list[str]:
     """Return the memberships to add: only those of a new role, or in a new role."""
     name, actual, grants = quote_identifier(role.name), existing.get(role.name), []
@@ -265,7 +268,7 @@ def _plan_grants(
     return grants
 
 
-def _list_groups(role: Role, options: str) -> list[str]:
+def _list_groups(role: DatabaseRole, options: str) -> list[str]:
     """The options of a role with CREATEROLE depend on the version that created its groups."""
     is_administrator = "CREATEROLE" in role.attributes
     return [group for group, actual in role.memberships if is_administrator or actual == options]
@@ -282,11 +285,11 @@ async def refuse_additional_members(server: PostgresServer, required: DatabaseRo
         )
 
 
-def build_password_clause(role: Role) -> str:
+def build_password_clause(role: DatabaseRole) -> str:
     return f"PASSWORD {quote_literal(role.verifier)} VALID UNTIL {quote_literal(role.valid_until)}"
 
 
-def build_role_statements(verb: str, role: Role) -> list[str]:
+def build_role_statements(verb: str, role: DatabaseRole) -> list[str]:
     """`verb` is CREATE, or ALTER for a role that has the default attributes and no settings."""
     name = quote_identifier(role.name)
     password = build_password_clause(role)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 from tenantshift.protocol.errors import RefusedError
 
 # Any order is correct. This one gives the same position to roles that have the same function.
@@ -83,7 +83,7 @@ def create_normalizer(roles: list[SchemaRole]) -> Callable[[bytes], bytes]:
     return partial(_SCRIPT_TOKEN.sub, replace_token)
 
 
-async def replace_roles(session: Session, new_oids: Mapping[int, int]) -> None:
+async def replace_roles(session: SqlSession, new_oids: Mapping[int, int]) -> None:
     """Rewrite every reference to a key of `new_oids`, in a database that nobody uses yet.
 
     REASSIGN OWNED would leave grants, policies and default privileges, would lock every relation,

@@ -7,7 +7,7 @@ temporary tables, TRUNCATE, REFRESH MATERIALIZED VIEW, VACUUM, ANALYZE and large
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 from tenantshift.protocol.errors import RefusedError
 
 _WITH_CLAUSE = """
@@ -102,12 +102,14 @@ def build_write_queries(oldest_xid: str) -> list[str]:
     return [f"SELECT concat(count(*), ' ', {recent_hash}) FROM {c.name}" for c in _CATALOGS]
 
 
-async def read_schema_stamp(session: Session) -> list[str]:
+async def read_schema_stamp(session: SqlSession) -> list[str]:
     return await session.evaluate_queries(_STAMP_QUERIES, _WITH_CLAUSE)
 
 
 async def check_schema_stamp(
-    session: Session, expected: list[str], find_dropped_object: Callable[[], Awaitable[str | None]]
+    session: SqlSession,
+    expected: list[str],
+    find_dropped_object: Callable[[], Awaitable[str | None]],
 ) -> None:
     actual = await read_schema_stamp(session)
     for catalog, before, after in zip(_CATALOGS, expected, actual, strict=True):

@@ -6,7 +6,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 
 ALL_ROWS = "true"
 COMPILED_LANGUAGES = "(SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal'))"
@@ -184,7 +184,7 @@ class TableSize(Struct, frozen=True, array_like=True):
     is_populated: bool = True  # false for a materialized view WITH NO DATA
 
 
-class Table(Struct, frozen=True, omit_defaults=True):
+class SqlTable(Struct, frozen=True, omit_defaults=True):
     """A table, partition or materialized view. All names are quoted."""
 
     name: str
@@ -218,18 +218,18 @@ class Table(Struct, frozen=True, omit_defaults=True):
         return self.is_logged and all(column.has_exact_text for column in self.columns)
 
 
-async def read_tables(session: Session) -> dict[str, Table]:
+async def read_tables(session: SqlSession) -> dict[str, SqlTable]:
     """Return the tables without their sizes."""
-    tables = msgspec.json.decode(await session.fetch_value(_TABLES_QUERY), type=list[Table])
+    tables = msgspec.json.decode(await session.fetch_value(_TABLES_QUERY), type=list[SqlTable])
     return {table.name: table for table in tables}
 
 
-async def read_table_sizes(session: Session, names: Collection[str]) -> dict[str, TableSize]:
+async def read_table_sizes(session: SqlSession, names: Collection[str]) -> dict[str, TableSize]:
     """A size that is read after a snapshot was taken covers all rows of that snapshot."""
     rows = await session.fetch_rows(_SIZES_QUERY, list(names))
     return {name: TableSize(*size) for name, *size in rows}
 
 
-async def read_table_versions(session: Session) -> dict[str, str]:
+async def read_table_versions(session: SqlSession) -> dict[str, str]:
     """A version changes when the table is truncated, rewritten, refreshed or renamed."""
     return dict(await session.fetch_rows(_VERSIONS_QUERY))

@@ -7,7 +7,7 @@ from msgspec import Struct
 from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.schema.privileges import parse_setting
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 from tenantshift.protocol.errors import RefusedError
 
 _SETTINGS = ("default_tablespace", "temp_tablespaces")
@@ -34,7 +34,7 @@ class Tablespace(Struct, frozen=True):
 
 
 async def read_used_tablespaces(
-    server: PostgresServer, session: Session, role_names: list[str], settings: Iterable[str]
+    server: PostgresServer, session: SqlSession, role_names: list[str], settings: Iterable[str]
 ) -> list[Tablespace]:
     """PostgreSQL silently ignores a setting that names a missing tablespace."""
     parsed = map(parse_setting, settings)

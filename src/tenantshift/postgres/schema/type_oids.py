@@ -5,7 +5,7 @@ uses these, only three catalogs contain their OIDs. The clients of any other dat
 """
 
 from tenantshift.postgres.quoting import quote_literal
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 
 _EXPRESSION_COLUMNS = {
     "pg_constraint": "conbin",
@@ -86,11 +86,11 @@ ORDER BY changed.oid
 """
 
 
-async def can_preserve_type_oids(session: Session) -> bool:
+async def can_preserve_type_oids(session: SqlSession) -> bool:
     return bool(await session.fetch_value(_CAN_PRESERVE_QUERY))
 
 
-async def build_type_oid_assignment(session: Session) -> str | None:
+async def build_type_oid_assignment(session: SqlSession) -> str | None:
     """Return a statement for the target, unless no OID can be preserved."""
     if await can_preserve_type_oids(session) and (oids := await session.fetch_value(_OIDS_QUERY)):
         return _ASSIGNMENT.format(document=quote_literal(oids))

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 from tenantshift.protocol.errors import FailureCause, RefusedError
 
 ACCEPTANCE_SETTING = "tenantshift.accepted_differences"
@@ -138,7 +138,7 @@ class Blocker(NamedTuple):
     fix: str
 
 
-async def find_blockers(session: Session) -> list[Blocker]:
+async def find_blockers(session: SqlSession) -> list[Blocker]:
     blockers = [Blocker(*row) for row in await session.fetch_rows(_ALL_OBJECTS_QUERY)]
     if differences := await find_unavoidable_differences(session):
         for name in sorted(differences.keys() - await read_accepted_differences(session)):
@@ -148,7 +148,7 @@ async def find_blockers(session: Session) -> list[Blocker]:
     return blockers
 
 
-async def refuse_unsupported_objects(session: Session, is_schema_checked: bool = False) -> None:
+async def refuse_unsupported_objects(session: SqlSession, is_schema_checked: bool = False) -> None:
     """With `is_schema_checked`, look only for objects that the schema stamp does not cover."""
     if is_schema_checked:
         blockers = [Blocker(*row) for row in await session.fetch_rows(_SHARED_OBJECTS_QUERY)]
@@ -160,7 +160,7 @@ async def refuse_unsupported_objects(session: Session, is_schema_checked: bool =
         )
 
 
-async def find_unavoidable_differences(session: Session) -> dict[str, tuple[str, str]]:
+async def find_unavoidable_differences(session: SqlSession) -> dict[str, tuple[str, str]]:
     """Return the objects whose meaning no move can preserve, and which an operator can accept.
 
     Each has its problem, and the condition under which that is harmless.
@@ -181,14 +181,14 @@ async def find_unavoidable_differences(session: Session) -> dict[str, tuple[str,
     return differences
 
 
-async def read_accepted_differences(session: Session) -> set[str]:
+async def read_accepted_differences(session: SqlSession) -> set[str]:
     with contextlib.suppress(msgspec.DecodeError):
         value = await session.fetch_value(_ACCEPTANCE_QUERY)
         return msgspec.json.decode(value or "[]", type=set[str])
     return set()
 
 
-async def store_accepted_differences(session: Session, database: str, names: set[str]) -> None:
+async def store_accepted_differences(session: SqlSession, database: str, names: set[str]) -> None:
     value = quote_literal(msgspec.json.encode(sorted(names)).decode()) if names else "DEFAULT"
     await session.commit_durably(
         f"ALTER DATABASE {quote_identifier(database)} SET {ACCEPTANCE_SETTING} = {value}"

@@ -11,7 +11,7 @@ from msgspec import Struct
 from tenantshift.postgres.confinement import SUBSTITUTE_ROLE
 from tenantshift.postgres.schema.index_builds import IS_INDEPENDENT_OF_BUILD_TIME
 from tenantshift.postgres.schema.tables import COMPILED_LANGUAGES
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 
 # Each row has a relation or 0, the row of a catalog, its new values and its original values.
 _STORAGE_CHANGES = """
@@ -172,7 +172,7 @@ class AdjustedRelation(Struct, frozen=True):
         ]
 
 
-async def read_adjustments(session: Session) -> tuple[list[Adjustment], list[AdjustedRelation]]:
+async def read_adjustments(session: SqlSession) -> tuple[list[Adjustment], list[AdjustedRelation]]:
     """Return the adjustments for the whole database, and the relations that need their own."""
     ((shared, relations),) = await session.fetch_rows(_QUERY)
     return (

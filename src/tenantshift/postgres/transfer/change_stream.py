@@ -8,9 +8,9 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from tenantshift.postgres.binary_copy import fetch_fields, format_copy_out
-from tenantshift.postgres.schema.tables import Table
+from tenantshift.postgres.schema.tables import SqlTable
 from tenantshift.postgres.server import POLL_INTERVAL_SECONDS, PostgresServer
-from tenantshift.postgres.session import Session, SqlError
+from tenantshift.postgres.session import SqlError, SqlSession
 from tenantshift.postgres.transfer.changes import ChangeSet
 from tenantshift.protocol.errors import RefusedError
 
@@ -53,7 +53,7 @@ class TransactionSnapshot(NamedTuple):
 class ChangeStream:
     """The slot needs no publication, and PostgreSQL drops it when its session ends."""
 
-    def __init__(self, server: PostgresServer, walsender: Session) -> None:
+    def __init__(self, server: PostgresServer, walsender: SqlSession) -> None:
         self._server = server
         self._walsender = walsender
         self.slot_name = SLOT_PREFIX + secrets.token_hex(8)
@@ -103,7 +103,7 @@ class ChangeStream:
         self._awaited_xids = await self._server.fetch_column(_OWN_WRITERS_QUERY, database, database)
         self.is_started = True
 
-    async def begin_snapshot(self, session: Session, query: str = "SELECT ''") -> bytes:
+    async def begin_snapshot(self, session: SqlSession, query: str = "SELECT ''") -> bytes:
         """Open the transaction whose snapshot `read_changes` catches up with.
 
         Return the text value of `query`, which shares the round trip.
@@ -123,7 +123,7 @@ class ChangeStream:
         self._previous_snapshot, self._snapshot = self._snapshot, snapshot
         return value
 
-    async def read_changes(self, tables: Mapping[str, Table]) -> ChangeSet:
+    async def read_changes(self, tables: Mapping[str, SqlTable]) -> ChangeSet:
         """Return exactly the changes that the current snapshot adds to the previous one."""
         # Only flushed WAL is decoded, and the snapshot's transaction does not commit yet.
         await self._server.execute(

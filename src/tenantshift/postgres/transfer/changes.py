@@ -6,7 +6,7 @@ import sqlite3
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
-from tenantshift.postgres.schema.tables import Column, KeyColumn, Table
+from tenantshift.postgres.schema.tables import Column, KeyColumn, SqlTable
 
 MAX_BATCH_ROWS = 5000
 MAX_BATCH_BYTES = 4 << 20
@@ -77,7 +77,7 @@ class ChangeSet:
     than it was given keys is an error. A key is a list of SQL literals in the database's encoding.
     """
 
-    def __init__(self, tables: Mapping[str, Table]) -> None:
+    def __init__(self, tables: Mapping[str, SqlTable]) -> None:
         self._tables = tables
         self._spool = open_spool()
         self._spool.executescript(_SCHEMA)

@@ -13,7 +13,7 @@ from tenantshift.postgres.poolers import PoolerClient
 from tenantshift.postgres.schema.properties import read_properties
 from tenantshift.postgres.schema.settings import read_owner_settings
 from tenantshift.postgres.server import APPLICATION_NAME, PostgresServer
-from tenantshift.postgres.session import Session, SessionLostError, SqlError
+from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.transfer.change_stream import ChangeStream
 from tenantshift.postgres.transfer.pacing import CopyPacer
 from tenantshift.postgres.transfer.reader import SourceReader
@@ -32,7 +32,7 @@ from tenantshift.protocol.errors import (
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.network import Network
 from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY
-from tenantshift.protocol.types import Footprint, MoveSpec, Strategy
+from tenantshift.protocol.types import Footprint, MoveParameters, Strategy
 
 SHORT_ROUND_SECONDS = 0.05
 MIN_ROUND_SPEEDUP = 1.25
@@ -82,7 +82,7 @@ class Export:
         self,
         context: ExportContext,
         pacer: CopyPacer,
-        move: MoveSpec,
+        move: MoveParameters,
         database: str,
         footprint: Footprint,
         original_name: str | None,
@@ -94,7 +94,7 @@ class Export:
         self._grace_seconds = move.max_write_pause_ms / 1000 * GRACE_FRACTION
         self._report_progress: ProgressCallback = lambda byte_count: None
         self._sender = StepSender(context.network, move, lambda count: self._report_progress(count))
-        self._sessions: list[Session] = []
+        self._sessions: list[SqlSession] = []
         self._stream: ChangeStream | None = None
         self._cleanup = contextlib.ExitStack()
         self._failure: TenantshiftError | None = None
@@ -173,12 +173,12 @@ class Export:
         server, database = self._server, self._database
         properties = await read_properties(server, database)
 
-        async def open_session(**parameters: str) -> Session:
+        async def open_session(**parameters: str) -> SqlSession:
             session = await server.open_session(database, properties.client_encoding, **parameters)
             self._sessions.append(session)
             return session
 
-        async def start_stream() -> Session:
+        async def start_stream() -> SqlSession:
             walsender = await open_session(replication="database")
             self._stream = ChangeStream(server, walsender)
             wait_seconds = footprint.size_bytes / SLOT_WAIT_BYTES_PER_SECOND

@@ -18,7 +18,7 @@ from tenantshift.postgres.schema.roles import refuse_additional_members
 from tenantshift.postgres.schema.schema_roles import resolve_roles
 from tenantshift.postgres.schema.tablespaces import provide_tablespace
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import Session, SessionLostError, SqlError
+from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.transfer import messages
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
 from tenantshift.postgres.transfer.parallel_steps import ParallelSteps
@@ -28,7 +28,7 @@ from tenantshift.postgres.transfer.writer import TargetWriter
 from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.commands import FreezePoint
 from tenantshift.protocol.errors import FailureCause, RefusedError, UnavailableError
-from tenantshift.protocol.postgres import Role
+from tenantshift.protocol.postgres import DatabaseRole
 from tenantshift.protocol.types import CopyId, Footprint
 
 MAX_SESSION_COUNT = 8
@@ -59,7 +59,7 @@ class ImportContext:
     names: DatabaseNames
     usage: UsageTracker
     templates: TemplateCache
-    provide_roles: Callable[[list[Role]], Awaitable[None]]
+    provide_roles: Callable[[list[DatabaseRole]], Awaitable[None]]
     extend_reservation: Callable[[CopyId, Footprint], Awaitable[None]]
     pacer: ImportPacer
     loading_copies: set[CopyId] = field(default_factory=set)  # these share `SHARED_SESSION_COUNT`
@@ -96,7 +96,7 @@ class Import:
         self._transfer_id = transfer_id
         self._sequence = 0
         self._batch: asyncio.Task[list[str] | RefusedError] | None = None
-        self._sessions: list[Session] = []
+        self._sessions: list[SqlSession] = []
         self._parallel = ParallelSteps([], None)
         self._partial_data = b""
         self._early_steps: list[messages.Step] | None = []  # None once the schema is confirmed
@@ -180,7 +180,7 @@ class Import:
                 for task in [step, *tasks]:
                     self._parallel.add_task(functools.partial(self._run_step, task))
 
-    async def _run_step(self, step: messages.Step, session: Session | None = None) -> str | None:
+    async def _run_step(self, step: messages.Step, session: SqlSession | None = None) -> str | None:
         with _explain_errors(step.subject):
             match step:
                 case messages.BeginImport():
@@ -201,7 +201,7 @@ class Import:
                     await self._finish_round()
         return None
 
-    async def _run_table_step(self, step: messages.TableStep, session: Session) -> str | None:
+    async def _run_table_step(self, step: messages.TableStep, session: SqlSession) -> str | None:
         writer, table = self._writer, step.table
         await writer.prepare_tables([table])
         match step:

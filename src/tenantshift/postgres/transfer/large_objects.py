@@ -1,6 +1,6 @@
 """The catalogs that store large objects. They are copied like tables that no stream covers."""
 
-from tenantshift.postgres.schema.tables import Column, KeyColumn, Table
+from tenantshift.postgres.schema.tables import Column, KeyColumn, SqlTable
 
 _DATABASE = "(SELECT oid FROM pg_database WHERE datname = current_database())"
 _CLASS = "'pg_catalog.pg_largeobject'::regclass"
@@ -20,7 +20,7 @@ WHERE (dbid, classid, objid) = ({_DATABASE}, {_CLASS}, changed.oid)
 """
 
 _TABLES = (
-    Table(
+    SqlTable(
         "pg_catalog.pg_largeobject_metadata",
         [
             Column("oid", "oid"),
@@ -33,14 +33,14 @@ _TABLES = (
         after_insert=_INSERT_ROLE_DEPENDENCIES,
         after_delete=_DELETE_ROLE_DEPENDENCIES,
     ),
-    Table(
+    SqlTable(
         "pg_catalog.pg_largeobject",
         [Column("loid", "oid"), Column("pageno", "integer"), Column("data", "bytea")],
         [KeyColumn("loid", "oid"), KeyColumn("pageno", "integer")],
         oid=2613,
         is_logged=False,
     ),
-    Table(
+    SqlTable(
         "pg_catalog.pg_description",
         [
             Column("objoid", "oid"),

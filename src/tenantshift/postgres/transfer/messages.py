@@ -5,7 +5,7 @@ from msgspec import Struct
 from tenantshift.postgres.schema.definition import SchemaDefinition
 from tenantshift.postgres.schema.properties import DatabaseProperties
 from tenantshift.postgres.schema.roles import DatabaseRoles
-from tenantshift.postgres.schema.tables import Table
+from tenantshift.postgres.schema.tables import SqlTable
 from tenantshift.postgres.schema.tablespaces import Tablespace
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.types import CopyId, Footprint
@@ -44,7 +44,7 @@ class CreateDatabase(BaseStep, frozen=True):
 
 
 class TableStep(BaseStep, frozen=True):
-    table: Table
+    table: SqlTable
 
 
 class ClearTable(TableStep, frozen=True):

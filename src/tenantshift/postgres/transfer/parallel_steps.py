@@ -6,13 +6,13 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 
 from tenantshift.concurrency.tasks import cancel_tasks, discard_future, gather_all
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
 
 LOAD_SESSION_COUNT = 3
 """Tasks leave this many sessions to the loads. That keeps up with one session on the source."""
 
-Work = Callable[[Session], Awaitable[object]]
+Work = Callable[[SqlSession], Awaitable[object]]
 
 
 class ParallelSteps:
@@ -21,9 +21,9 @@ class ParallelSteps:
     Tasks follow earlier loads. They are not paced, because a long one would block other imports.
     """
 
-    def __init__(self, sessions: Sequence[Session], pacer: ImportPacer | None) -> None:
+    def __init__(self, sessions: Sequence[SqlSession], pacer: ImportPacer | None) -> None:
         self._pacer = pacer
-        self._idle_sessions: asyncio.Queue[Session] = asyncio.Queue()
+        self._idle_sessions: asyncio.Queue[SqlSession] = asyncio.Queue()
         for session in sessions:
             self._idle_sessions.put_nowait(session)
         self._reserved_count = min(LOAD_SESSION_COUNT, len(sessions) // 2)

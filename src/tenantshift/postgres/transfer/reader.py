@@ -13,8 +13,8 @@ from tenantshift.postgres.confinement import (
     build_read_function,
     create_substitute_role,
 )
-from tenantshift.postgres.schema.tables import BASE_TYPES, Table
-from tenantshift.postgres.session import Session, SqlError
+from tenantshift.postgres.schema.tables import BASE_TYPES, SqlTable
+from tenantshift.postgres.session import SqlError, SqlSession
 from tenantshift.postgres.transfer import row_queries
 from tenantshift.protocol.errors import FailureCause, RefusedError
 
@@ -84,7 +84,7 @@ class SourceReader:
     unprivileged role reads through a superuser's temporary view.
     """
 
-    def __init__(self, session: Session, search_path: str) -> None:
+    def __init__(self, session: SqlSession, search_path: str) -> None:
         """`search_path` is that of the database's own sessions."""
         self._session = session
         self._search_path = search_path
@@ -183,7 +183,7 @@ class SourceReader:
         return dict(zip(itertools.chain(*names_by_role.values()), results, strict=True))
 
     async def read_rows(
-        self, table: Table, condition: str, uses_indexes: bool = True
+        self, table: SqlTable, condition: str, uses_indexes: bool = True
     ) -> AsyncIterator[RowChunk]:
         """Yield the rows that satisfy `condition`, in the form in which they travel."""
         await self._refuse_inexact_values(table, condition)
@@ -192,7 +192,7 @@ class SourceReader:
         async for chunk in self.read_query(table.name, query, types, uses_indexes):
             yield chunk
 
-    async def read_table(self, table: Table) -> AsyncIterator[RowChunk]:
+    async def read_table(self, table: SqlTable) -> AsyncIterator[RowChunk]:
         """Yield all rows, from a scan that uses no index."""
         statement, size = row_queries.build_table_copy(table), table.size
         if statement and not (table.has_generated_column or table.is_materialized_view):
@@ -206,7 +206,7 @@ class SourceReader:
             async for chunk in self.read_rows(table, condition, uses_indexes=False):
                 yield chunk
 
-    async def _refuse_inexact_values(self, table: Table, condition: str) -> None:
+    async def _refuse_inexact_values(self, table: SqlTable, condition: str) -> None:
         """Equal hashes of a lossy form would not prove that the stored values are equal."""
         for column in table.columns:
             if column.form != "text" or column.has_exact_text:

@@ -14,13 +14,13 @@ from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.binary_copy import fetch_fields, format_copy_out
 from tenantshift.postgres.schema.tables import (
     VERSIONS_HASH_QUERY,
-    Table,
+    SqlTable,
     read_table_sizes,
     read_table_versions,
     read_tables,
 )
 from tenantshift.postgres.schema.type_oids import build_type_oid_assignment
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT, ChangeStream
 from tenantshift.postgres.transfer.changes import ChangeSet
 from tenantshift.postgres.transfer.large_objects import LARGE_OBJECT_TABLES
@@ -44,7 +44,7 @@ class RoundCopier:
 
     def __init__(
         self,
-        session: Session,
+        session: SqlSession,
         reader: SourceReader,
         schema: SchemaExport,
         stream: ChangeStream | None,
@@ -57,7 +57,7 @@ class RoundCopier:
         self._rows = RowCopier(reader, sender)
         self._scanner = RowVersionScanner(reader, self._measure_tables)
         self._sequences = SequenceCopier(session, reader, sender)
-        self._tables: dict[str, Table] = {}
+        self._tables: dict[str, SqlTable] = {}
         self._versions: dict[str, str] = {}
         self._versions_hash = b""
         self._patched_tables: set[str] = set()  # changed row by row since their last full digest
@@ -126,7 +126,7 @@ class RoundCopier:
         target_names = {self._tables[name].target_name for name in names}
         return {name for name, table in self._tables.items() if table.target_name in target_names}
 
-    async def _measure_tables(self, names: Collection[str]) -> list[Table]:
+    async def _measure_tables(self, names: Collection[str]) -> list[SqlTable]:
         """Return the tables with their current sizes, in the order of their creation."""
         sizes = await read_table_sizes(self._session, names) if names else {}
         for name, size in sizes.items():

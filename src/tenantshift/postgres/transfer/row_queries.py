@@ -6,7 +6,7 @@ Polymorphic functions are qualified, because a tenant's function could be a bett
 
 from collections.abc import Iterable, Sequence
 
-from tenantshift.postgres.schema.tables import ALL_ROWS, Column, KeyColumn, Table
+from tenantshift.postgres.schema.tables import ALL_ROWS, Column, KeyColumn, SqlTable
 from tenantshift.postgres.session import embed_bytes
 
 # PostgreSQL cannot read the binary form of an empty tsquery.
@@ -18,7 +18,7 @@ def join_names(columns: Iterable[Column | KeyColumn]) -> str:
     return ", ".join(column.name for column in columns)
 
 
-def format_column_list(table: Table) -> str:
+def format_column_list(table: SqlTable) -> str:
     return f"({join_names(table.columns)})" if table.columns else ""
 
 
@@ -66,12 +66,12 @@ def build_input_expression(column: Column, value: str) -> str:
     return f"(SELECT v FROM pg_catalog.jsonb_to_record({document}) r(v {column.type_name}))"
 
 
-def build_select(table: Table, source: str, condition: str) -> str:
+def build_select(table: SqlTable, source: str, condition: str) -> str:
     values = ", ".join(map(build_output_expression, table.columns))
     return f"SELECT {values} FROM {source} t WHERE {table.row_filter} AND ({condition})"
 
 
-def build_table_copy(table: Table) -> str | None:
+def build_table_copy(table: SqlTable) -> str | None:
     """Return a COPY of all rows that needs no query plan, unless they must be converted."""
     if table.is_binary and table.row_filter == ALL_ROWS:
         return f"COPY {table.name} {format_column_list(table)} TO STDOUT (FORMAT binary)"
@@ -91,13 +91,13 @@ def build_values(type_names: Iterable[str], rows: Sequence[bytes]) -> str:
     return f"VALUES ({nulls}), ({embed_bytes(b'), ('.join(rows))}) OFFSET 1"
 
 
-def build_key_literals(table: Table) -> str:
+def build_key_literals(table: SqlTable) -> str:
     """Return an expression for a row's key, as `build_key_condition` takes it."""
     template = ",".join("%L" for _ in table.key)
     return f"pg_catalog.format('{template}', {', '.join(f't.{c.name}' for c in table.key)})"
 
 
-def build_key_condition(table: Table, keys: Sequence[bytes]) -> str:
+def build_key_condition(table: SqlTable, keys: Sequence[bytes]) -> str:
     values = build_values((column.type_name for column in table.key), keys)
     comparisons = " AND ".join(
         f"t.{c.name}::{c.type_name} {c.equality_operator} k.{c.name} {c.collate_clause}"

@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequ
 
 import numpy as np
 
-from tenantshift.postgres.schema.tables import Table
+from tenantshift.postgres.schema.tables import SqlTable
 from tenantshift.postgres.transfer.changes import ChangeSet, LocatorKind, open_spool
 from tenantshift.postgres.transfer.reader import SourceReader
 from tenantshift.postgres.transfer.row_queries import build_key_literals
@@ -43,7 +43,7 @@ class RowVersionScanner:
     def __init__(
         self,
         reader: SourceReader,
-        measure_tables: Callable[[Collection[str]], Awaitable[list[Table]]],
+        measure_tables: Callable[[Collection[str]], Awaitable[list[SqlTable]]],
     ) -> None:
         self._reader = reader
         self._measure_tables = measure_tables
@@ -56,7 +56,7 @@ class RowVersionScanner:
     def close(self) -> None:
         self._spool.close()
 
-    async def record_tables(self, tables: Sequence[Table]) -> None:
+    async def record_tables(self, tables: Sequence[SqlTable]) -> None:
         """Make the session's snapshot the one that `collect_changes` compares `tables` with.
 
         Their sizes must be current.
@@ -77,7 +77,7 @@ class RowVersionScanner:
                 async for bucket, entries in self._read_buckets(table, buckets):
                     self._store_bucket(table, bucket, entries)
 
-    async def collect_changes(self, changes: ChangeSet, tables: Sequence[Table]) -> None:
+    async def collect_changes(self, changes: ChangeSet, tables: Sequence[SqlTable]) -> None:
         """Add the changes to `tables`. This takes one round trip if there are none."""
         outdated_names = {table.name for table in tables} & changes.invalid_tables
         valid_tables = [table for table in tables if table.name not in outdated_names]
@@ -102,7 +102,9 @@ class RowVersionScanner:
             ]
         )
 
-    async def _compare_buckets(self, changes: ChangeSet, table: Table, buckets: list[int]) -> None:
+    async def _compare_buckets(
+        self, changes: ChangeSet, table: SqlTable, buckets: list[int]
+    ) -> None:
         query = "SELECT entries FROM buckets WHERE name = ? AND bucket = ?"
         async for bucket, entries in self._read_buckets(table, buckets):
             (previous,) = self._spool.execute(query, (table.name, bucket)).fetchone() or (b"",)
@@ -116,14 +118,14 @@ class RowVersionScanner:
                 located_rows = [(key or None, position) for position, _, key in new_rows]
                 changes.add_rows(table.name, LocatorKind.POSITION, old_keys, located_rows)
 
-    def _store_bucket(self, table: Table, bucket: int, entries: bytes) -> None:
+    def _store_bucket(self, table: SqlTable, bucket: int, entries: bytes) -> None:
         self._spool.execute("REPLACE INTO buckets VALUES (?, ?, ?)", (table.name, bucket, entries))
 
-    def _build_scan(self, table: Table, aggregate: str) -> str:
+    def _build_scan(self, table: SqlTable, aggregate: str) -> str:
         source = self._reader.get_source(table.name)
         return f"SELECT {aggregate} FROM {source} t WHERE {table.row_filter}"
 
-    async def _hash_versions(self, tables: Sequence[Table]) -> dict[str, bytes]:
+    async def _hash_versions(self, tables: Sequence[SqlTable]) -> dict[str, bytes]:
         """A table that was empty and now has a page gets a hash that only marks it as changed."""
         queries = {t.name: self._build_hash(t) for t in tables if t.name not in self._empty_tables}
         empty_tables = [table for table in tables if table.name in self._empty_tables]
@@ -133,7 +135,7 @@ class RowVersionScanner:
         sizes = hashes.pop(_SIZES_KEY, b"")
         return hashes | {t.name: sizes[8 * i : 8 * i + 8] for i, t in enumerate(empty_tables)}
 
-    def _build_hash(self, table: Table) -> str:
+    def _build_hash(self, table: SqlTable) -> str:
         query = self._build_scan(table, _VERSIONS_HASH)
         if table.name not in self._tracked_tables:
             return query
@@ -145,7 +147,7 @@ class RowVersionScanner:
         )
 
     async def _read_buckets(
-        self, table: Table, buckets: list[int]
+        self, table: SqlTable, buckets: list[int]
     ) -> AsyncIterator[tuple[int, bytes]]:
         """Yield the entries of each bucket: `CTID XMIN KEY` for each row, separated by NUL."""
         key = build_key_literals(table) if table.key else "''"

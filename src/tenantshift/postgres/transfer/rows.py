@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 
 from tenantshift.postgres.binary_copy import RowChunk, RowDigest, hash_chunks
-from tenantshift.postgres.schema.tables import Table
+from tenantshift.postgres.schema.tables import SqlTable
 from tenantshift.postgres.transfer import row_queries
 from tenantshift.postgres.transfer.changes import ChangeSet, LocatorKind, NewRows
 from tenantshift.postgres.transfer.messages import (
@@ -22,7 +22,7 @@ from tenantshift.postgres.transfer.reader import SourceReader
 from tenantshift.postgres.transfer.sender import BATCH_BYTES, MAX_EARLY_BYTES, StepSender
 
 
-def _group_by_target(tables: Iterable[Table]) -> Iterable[list[Table]]:
+def _group_by_target(tables: Iterable[SqlTable]) -> Iterable[list[SqlTable]]:
     groups = defaultdict(list)
     for table in tables:
         groups[table.target_name].append(table)
@@ -37,7 +37,7 @@ class RowCopier:
         self._sender = sender
         self._tables_with_unreliable_index: set[str] = set()
 
-    async def fill_tables(self, tables: Sequence[Table]) -> None:
+    async def fill_tables(self, tables: Sequence[SqlTable]) -> None:
         """Copy tables for the first time."""
         cleared = [t for t in tables if t.is_extension_member or t.is_materialized_view]
         cleared_names = {table.target_name for table in cleared}
@@ -45,12 +45,12 @@ class RowCopier:
         await self._copy_tables(others)  # These can be loaded before the schema is confirmed.
         await self.replace_tables([t for t in tables if t.target_name in cleared_names])
 
-    async def replace_tables(self, tables: Sequence[Table]) -> None:
+    async def replace_tables(self, tables: Sequence[SqlTable]) -> None:
         for table, *_ in _group_by_target(tables):
             await self._sender.add_step(ClearTable(table.target_name, table))
         await self._copy_tables(tables)
 
-    async def _copy_tables(self, tables: Sequence[Table]) -> None:
+    async def _copy_tables(self, tables: Sequence[SqlTable]) -> None:
         """The largest table comes first, so that its indexes are built while the others load."""
         steps = []
         for group in sorted(_group_by_target(tables), key=lambda group: -group[0].size.size_bytes):
@@ -66,7 +66,7 @@ class RowCopier:
         for step in steps:
             await self._sender.add_step(step)
 
-    async def verify_tables(self, tables: Sequence[Table]) -> None:
+    async def verify_tables(self, tables: Sequence[SqlTable]) -> None:
         """Compare all rows, which also detects a change that was never found."""
         for group in _group_by_target(tables):
             name, digest = group[0].target_name, RowDigest()
@@ -77,7 +77,7 @@ class RowCopier:
                 digest = digest.combine(await hash_chunks(self._reader.read_table(table)))
             self._sender.expect_result(name, str(digest))
 
-    async def apply_changes(self, changes: ChangeSet, tables: Sequence[Table]) -> list[Table]:
+    async def apply_changes(self, changes: ChangeSet, tables: Sequence[SqlTable]) -> list[SqlTable]:
         """Return those of `tables` in which a lookup missed a row. They must be replaced.
 
         All old rows are deleted first. The target then never has a row that is not in the new
@@ -98,7 +98,7 @@ class RowCopier:
         return failed_tables
 
     async def _copy_new_rows(
-        self, table: Table, locator_kinds: Mapping[str, LocatorKind], rows: NewRows
+        self, table: SqlTable, locator_kinds: Mapping[str, LocatorKind], rows: NewRows
     ) -> bool:
         """Return whether the source found as many rows as it was given."""
         chunks = self._read_new_rows(table, locator_kinds[table.name], rows.locators)
@@ -112,7 +112,7 @@ class RowCopier:
         return True
 
     def _read_new_rows(
-        self, table: Table, kind: LocatorKind, locators: list[bytes]
+        self, table: SqlTable, kind: LocatorKind, locators: list[bytes]
     ) -> AsyncIterator[RowChunk]:
         match kind:
             case LocatorKind.KEY:
@@ -128,7 +128,7 @@ class RowCopier:
 
     async def _send_rows(
         self,
-        table: Table,
+        table: SqlTable,
         chunks: AsyncIterator[RowChunk],
         is_parallel: bool = False,
         is_hashed: bool = False,

@@ -20,7 +20,7 @@ from tenantshift.postgres.schema.tablespaces import (
 )
 from tenantshift.postgres.schema.unsupported import refuse_unsupported_objects
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT
 from tenantshift.postgres.transfer.messages import BeginImport, CreateDatabase
 from tenantshift.postgres.transfer.sender import StepSender
@@ -35,7 +35,7 @@ class SchemaExport:
         server: PostgresServer,
         database: str,
         properties: DatabaseProperties,
-        session: Session,
+        session: SqlSession,
         sender: StepSender,
     ) -> None:
         self._server = server

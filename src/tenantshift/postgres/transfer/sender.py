@@ -20,7 +20,7 @@ from tenantshift.protocol.commands import FreezePoint
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.network import Network
 from tenantshift.protocol.server_client import ServerClient
-from tenantshift.protocol.types import MoveSpec
+from tenantshift.protocol.types import MoveParameters
 
 BATCH_BYTES = 4 << 20
 BATCH_STEP_COUNT = 256
@@ -41,7 +41,7 @@ class StepSender:
     """Batches wait in a short queue, so both servers work at the same time."""
 
     def __init__(
-        self, network: Network, move: MoveSpec, report_progress: Callable[[int], None]
+        self, network: Network, move: MoveParameters, report_progress: Callable[[int], None]
     ) -> None:
         self._client = ServerClient(network)
         self._move = move

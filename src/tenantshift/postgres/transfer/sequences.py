@@ -1,7 +1,7 @@
 """Copies the state of sequences, which neither snapshots nor the change stream cover."""
 
 from tenantshift.postgres.quoting import quote_literal
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 from tenantshift.postgres.transfer.messages import Evaluate
 from tenantshift.postgres.transfer.reader import RELATION_BATCH_SIZE, SourceReader
 from tenantshift.postgres.transfer.sender import StepSender
@@ -21,7 +21,7 @@ def _build_state_query(source: str) -> str:
 
 
 class SequenceCopier:
-    def __init__(self, session: Session, reader: SourceReader, sender: StepSender) -> None:
+    def __init__(self, session: SqlSession, reader: SourceReader, sender: StepSender) -> None:
         self._session = session
         self._reader = reader
         self._sender = sender

@@ -4,8 +4,8 @@ from collections.abc import Sequence
 
 from tenantshift.postgres.binary_copy import format_copy_out, read_chunks
 from tenantshift.postgres.quoting import quote_literal
-from tenantshift.postgres.schema.tables import BASE_TYPES, Table
-from tenantshift.postgres.session import Session, SqlError, embed_bytes
+from tenantshift.postgres.schema.tables import BASE_TYPES, SqlTable
+from tenantshift.postgres.session import SqlError, SqlSession, embed_bytes
 from tenantshift.postgres.transfer.messages import AnalyzeTables, Execute, LoadStatistics
 from tenantshift.postgres.transfer.sender import StepSender
 
@@ -93,7 +93,9 @@ SELECT DISTINCT c.oid::regclass::text FROM pg_class c JOIN (
 """
 
 
-async def send_statistics(session: Session, sender: StepSender, tables: Sequence[Table]) -> None:
+async def send_statistics(
+    session: SqlSession, sender: StepSender, tables: Sequence[SqlTable]
+) -> None:
     """Run on the source, after the rows of `tables` were sent."""
     subject = "the statistics"
     async for chunk in read_chunks(session, format_copy_out(_COLUMNS_QUERY)):
@@ -110,7 +112,7 @@ async def send_statistics(session: Session, sender: StepSender, tables: Sequence
         await sender.add_step(AnalyzeTables(subject, [name for (name,) in rows]))
 
 
-async def load_statistics(session: Session, step: LoadStatistics) -> bool:
+async def load_statistics(session: SqlSession, step: LoadStatistics) -> bool:
     """Run on the target, with domain checks disabled. Return False if it rejects a value."""
     document = quote_literal(embed_bytes(step.document))
     try:

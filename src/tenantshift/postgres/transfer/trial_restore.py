@@ -16,7 +16,7 @@ from tenantshift.postgres.schema.properties import DatabaseProperties, read_prop
 from tenantshift.postgres.schema.restore import UNDUMPED_CHANGE_FIX, SchemaMismatchError
 from tenantshift.postgres.schema.schema_roles import SchemaRole, read_schema_roles
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import Session
+from tenantshift.postgres.session import SqlSession
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT
 from tenantshift.postgres.transfer.templates import TemplateCache
 from tenantshift.postgres.usage import UsageTracker
@@ -46,7 +46,7 @@ class TrialRestorer:
         self._restorable_hashes: set[bytes] = set()
         self._mismatches: dict[bytes, Finding] = {}  # by the hash of the whole inventory
 
-    async def find_restore_problems(self, session: Session, database: str) -> list[Finding]:
+    async def find_restore_problems(self, session: SqlSession, database: str) -> list[Finding]:
         roles = await read_schema_roles(self._server, database)
         has_cast = await session.fetch_value(_OWN_CAST_QUERY)
         scope = InventoryScope.CHANGED if has_cast else InventoryScope.UNDUMPED
@@ -76,7 +76,7 @@ class TrialRestorer:
 
     async def _find_mismatch(
         self,
-        session: Session,
+        session: SqlSession,
         database: str,
         properties: DatabaseProperties,
         roles: list[SchemaRole],

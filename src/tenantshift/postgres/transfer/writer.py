@@ -15,9 +15,9 @@ from tenantshift.postgres.confinement import ConfinedWriter, lend_tables
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.schema.index_builds import IndexBuilder
 from tenantshift.postgres.schema.settings import read_owner_settings
-from tenantshift.postgres.schema.tables import ALL_ROWS, Table
+from tenantshift.postgres.schema.tables import ALL_ROWS, SqlTable
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import Session, SqlError
+from tenantshift.postgres.session import SqlError, SqlSession
 from tenantshift.postgres.transfer import row_queries
 from tenantshift.postgres.transfer.adjustments import AdjustedRelation, Adjustment, read_adjustments
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
@@ -48,7 +48,7 @@ END $$
 """
 
 
-def _format_source(table: Table) -> str:
+def _format_source(table: SqlTable) -> str:
     return table.routing_parent or f"ONLY {table.name}"
 
 
@@ -66,7 +66,7 @@ def _build_modification(statement: str, follow_up: str, query: str) -> str:
     )
 
 
-def _build_view_statement(view: Table) -> str:
+def _build_view_statement(view: SqlTable) -> str:
     """The lock excludes an autovacuum that takes the view for a table, and clears its rule."""
     return (
         f"LOCK {view.name} IN SHARE UPDATE EXCLUSIVE MODE; "
@@ -85,8 +85,8 @@ class TargetWriter:
         self,
         server: PostgresServer,
         database: str,
-        admin_session: Session,
-        worker_session: Session,
+        admin_session: SqlSession,
+        worker_session: SqlSession,
         pacer: ImportPacer,
     ) -> None:
         self._server = server
@@ -103,7 +103,7 @@ class TargetWriter:
 
     def _reset_round(self) -> None:
         self._is_adjusted = False
-        self._adjusted_tables: dict[str, Table] = {}
+        self._adjusted_tables: dict[str, SqlTable] = {}
         self._reloaded_names: set[str] = set()
         self._new_positions: dict[int, list[bytes]] = defaultdict(list)  # by relation
         self._reverse_statements: list[str] = []
@@ -118,7 +118,7 @@ class TargetWriter:
     def _get_relations(self, name: str) -> list[AdjustedRelation]:
         return self._relations.get(_add_quotes(name), [])
 
-    async def prepare_tables(self, tables: Iterable[Table]) -> None:
+    async def prepare_tables(self, tables: Iterable[SqlTable]) -> None:
         """Adjust the database and `tables`, until the end of the round."""
         new_tables = {
             t.target_name: t for t in tables if t.target_name not in self._adjusted_tables
@@ -139,7 +139,7 @@ class TargetWriter:
         if texts := list(statements):
             await self._admin.execute(*texts)
 
-    async def _suspend_indexes(self, tables: Collection[Table]) -> None:
+    async def _suspend_indexes(self, tables: Collection[SqlTable]) -> None:
         tables = [table for table in tables if table.target_name not in self._reloaded_names]
         self._reloaded_names.update(table.target_name for table in tables)
         large_names = [t.name for t in tables if t.size.size_bytes >= MIN_REINDEXED_BYTES]
@@ -149,7 +149,7 @@ class TargetWriter:
         if names := [r.name for r in relations if r.has_deferred_index] + large_names:
             await self._builder.suspend_indexes(self._admin, names, large_names)
 
-    async def clear_table(self, table: Table) -> None:
+    async def clear_table(self, table: SqlTable) -> None:
         await self._suspend_indexes([table])
         is_ordinary = not table.routing_parent and table.name not in LARGE_OBJECT_TABLES
         if is_ordinary and table.size.size_bytes >= MIN_TRUNCATED_BYTES:
@@ -157,24 +157,24 @@ class TargetWriter:
         else:
             await self._delete_where(table, ALL_ROWS)
 
-    async def delete_rows(self, table: Table, keys: Sequence[bytes]) -> str:
+    async def delete_rows(self, table: SqlTable, keys: Sequence[bytes]) -> str:
         return await self._delete_where(table, row_queries.build_key_condition(table, keys))
 
-    async def _delete_where(self, table: Table, condition: str) -> str:
+    async def _delete_where(self, table: SqlTable, condition: str) -> str:
         deletion = f"DELETE FROM {_format_source(table)} t WHERE {table.row_filter} AND {condition}"
         query = "SELECT concat(count(*)) FROM changed"
         statement = _build_modification(deletion, table.after_delete, query)
         ((row_count,),) = await binary_copy.fetch_fields(self._admin, statement)
         return f"{int(row_count)} deleted rows"
 
-    async def load_rows(self, session: Session, table: Table, data: bytes) -> None:
+    async def load_rows(self, session: SqlSession, table: SqlTable, data: bytes) -> None:
         if table.is_binary and not self._list_computed_relations(table):
             columns = row_queries.format_column_list(table)
             await binary_copy.write_rows(session, f"{table.target_name} {columns}", data)
         else:
             await self._insert_rows(session, table, data)
 
-    async def load_and_hash_rows(self, table: Table, data: bytes) -> str:
+    async def load_and_hash_rows(self, table: SqlTable, data: bytes) -> str:
         positions = await self._insert_rows(self._admin, table, data)
         condition = " OR ".join(
             f"t.tableoid = {oid}::oid AND {row_queries.build_position_condition(items)}"
@@ -182,7 +182,7 @@ class TargetWriter:
         )
         return await self._hash_where(self._admin, table, condition or "false")
 
-    def _list_computed_relations(self, table: Table) -> list[AdjustedRelation]:
+    def _list_computed_relations(self, table: SqlTable) -> list[AdjustedRelation]:
         """Return the relations whose new rows need tenant code at the end of the round."""
         if table.target_name in self._reloaded_names:
             return []
@@ -190,7 +190,7 @@ class TargetWriter:
         return [r for r in relations if r.computed_index_oids or r.has_computed_partition_key]
 
     async def _insert_rows(
-        self, session: Session, table: Table, data: bytes
+        self, session: SqlSession, table: SqlTable, data: bytes
     ) -> dict[int, list[bytes]]:
         """Insert through a temporary table. Return the positions of the rows, by relation."""
         columns = {f"c{index}": column for index, column in enumerate(table.columns)}
@@ -217,7 +217,9 @@ class TargetWriter:
             self._new_positions[relation.oid] += positions.get(relation.oid, ())
         return positions
 
-    async def hash_rows(self, session: Session, table: Table, keys: Sequence[bytes] | None) -> str:
+    async def hash_rows(
+        self, session: SqlSession, table: SqlTable, keys: Sequence[bytes] | None
+    ) -> str:
         if keys is not None:
             condition = row_queries.build_key_condition(table, keys)
             return await self._hash_where(session, table, condition)
@@ -225,11 +227,11 @@ class TargetWriter:
             return str(await binary_copy.hash_copy(session, statement))
         return await self._hash_where(session, table, ALL_ROWS)
 
-    async def _hash_where(self, session: Session, table: Table, condition: str) -> str:
+    async def _hash_where(self, session: SqlSession, table: SqlTable, condition: str) -> str:
         query = row_queries.build_select(table, _format_source(table), condition)
         return str(await binary_copy.hash_copy(session, binary_copy.format_copy_out(query)))
 
-    async def list_index_builds(self, table: Table) -> list[str]:
+    async def list_index_builds(self, table: SqlTable) -> list[str]:
         """Return the statements that can run as soon as all of `table` is loaded."""
         if table.size.size_bytes < MIN_REINDEXED_BYTES or table.routing_parent:
             return []
@@ -240,7 +242,7 @@ class TargetWriter:
         if not await load_statistics(self._admin, step):
             self.unanalyzed_names.update(step.table_names)
 
-    async def finish_round(self, build_sessions: Sequence[Session]) -> None:
+    async def finish_round(self, build_sessions: Sequence[SqlSession]) -> None:
         """Compute what depends on the round's rows, and reverse the adjustments."""
         names = [*self._adjusted_tables, *self.unanalyzed_names]
         relations = {r.oid: r for name in names for r in self._get_relations(name)}.values()
@@ -269,7 +271,7 @@ class TargetWriter:
         self.is_first_round = False
         self._reset_round()
 
-    async def _evaluate_expressions(self, table: Table, relation: AdjustedRelation) -> None:
+    async def _evaluate_expressions(self, table: SqlTable, relation: AdjustedRelation) -> None:
         """Insert the new rows again, which computes their index entries and checks their partition.
 
         An IMMUTABLE function has its statement's snapshot, so it still sees the deleted versions.

@@ -41,7 +41,7 @@ class _Call(NamedTuple):
     timer: asyncio.TimerHandle
 
 
-class _Connection(FrameProtocol):
+class _ClientConnection(FrameProtocol):
     """Sends requests only after the peer has answered `Hello`.
 
     A request to a paused or unauthorized peer on a new connection is therefore known not to have
@@ -177,7 +177,7 @@ class TcpNetwork:
     def __init__(self, get_token: Callable[[], str], tls: ssl.SSLContext | None = None) -> None:
         self._get_token = get_token
         self._tls = tls
-        self._connections: dict[str, _Connection] = {}
+        self._connections: dict[str, _ClientConnection] = {}
 
     def call(
         self, address: str, request: Request[ReplyT], timeout_seconds: float
@@ -188,7 +188,7 @@ class TcpNetwork:
             connection.close_when_idle()
             connection = None
         if connection is None or connection.is_closed():
-            connection = self._connections[address] = _Connection(address, token, self._tls)
+            connection = self._connections[address] = _ClientConnection(address, token, self._tls)
         return connection.call(request, timeout_seconds)
 
     def close(self) -> None:

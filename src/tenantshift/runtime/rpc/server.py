@@ -42,14 +42,16 @@ class RpcServer:
     def __init__(self, dispatcher: Dispatcher, get_credentials: Callable[[], Credentials]) -> None:
         self.dispatcher = dispatcher
         self.get_credentials = get_credentials
-        self.connections: set[_Connection] = set()
+        self.connections: set[_ServerConnection] = set()
         self.running_handlers: set[asyncio.Future[Any]] = set()
 
     async def listen(self, host: str, port: int, tls: ssl.SSLContext | None = None) -> int:
         """Start accepting connections. Return the port, which the kernel picks if `port` is 0."""
 
         def create_protocol() -> asyncio.Protocol:
-            return TlsTransport(_Connection(self), tls, None) if tls else _Connection(self)
+            return (
+                TlsTransport(_ServerConnection(self), tls, None) if tls else _ServerConnection(self)
+            )
 
         self._listener = Listener(host, port, create_protocol)
         return self._listener.port
@@ -62,7 +64,7 @@ class RpcServer:
             handler.cancel()
 
 
-class _Connection(FrameProtocol):
+class _ServerConnection(FrameProtocol):
     def __init__(self, server: RpcServer) -> None:
         super().__init__(MAX_HELLO_BYTES)
         self._server = server

@@ -13,7 +13,7 @@ import msgspec
 from tenantshift.verification.checks.violation import Promise, Violation
 from tenantshift.verification.cluster import LocalCluster, SeededTenant
 from tenantshift.verification.contents import check_seeded_rows
-from tenantshift.verification.faults.injector import Fault, FaultInjector, Role, is_applicable
+from tenantshift.verification.faults.injector import Fault, FaultInjector, FaultRole, is_applicable
 from tenantshift.verification.faults.isolation import Isolation, enter_private_namespaces
 from tenantshift.verification.faults.results import (
     FaultResult,
@@ -48,7 +48,7 @@ class HarnessSettings(msgspec.Struct, frozen=True, kw_only=True):
     driver: str
     catalog: str
     faults: list[Fault]
-    roles: list[Role]
+    roles: list[FaultRole]
     round_count: int
     fault_seconds: float
     overlap_count: int
@@ -169,7 +169,7 @@ class FaultHarness:
         return recording, results
 
     def _run_fault(
-        self, injector: FaultInjector, rebuild: RollingRebuild, fault: Fault, role: Role
+        self, injector: FaultInjector, rebuild: RollingRebuild, fault: Fault, role: FaultRole
     ) -> FaultResult:
         process = injector.choose_process(role)
         injector.prepare_fault(fault, process)
@@ -199,10 +199,10 @@ class FaultHarness:
         unrelated = [server for server in failovers if server != failed_server]
         result = FaultResult(fault, role, process.name, time.monotonic(), unrelated)
         failed_roles = {process.role, *(other.role for _, other in overlapping_faults)}
-        result.affects_app_server = Role.APP_SERVER in failed_roles
+        result.affects_app_server = FaultRole.APP_SERVER in failed_roles
         return result
 
-    def _hold_fault(self, fault: Fault, role: Role, process: ClusterProcess) -> None:
+    def _hold_fault(self, fault: Fault, role: FaultRole, process: ClusterProcess) -> None:
         """Waits for `fault_seconds`. An overlapping fault could hide this one from `status`."""
         seconds = self._settings.fault_seconds
         ends_at = time.monotonic() + seconds

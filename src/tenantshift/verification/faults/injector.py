@@ -34,7 +34,7 @@ class Fault(StrEnum):
         return self in (Fault.PARTITION, Fault.ONE_WAY_PARTITION, Fault.FULL_DISK)
 
 
-class Role(StrEnum):
+class FaultRole(StrEnum):
     """With the PostgreSQL driver, a server's primary and standby are its agents."""
 
     PRIMARY = "primary"
@@ -48,22 +48,22 @@ class Role(StrEnum):
     SIDECAR = "sidecar"
 
 
-_INSTANCE_ROLES = (Role.POSTGRES_PRIMARY, Role.POSTGRES_STANDBY)
-_SERVER_ROLES = (Role.PRIMARY, Role.STANDBY, *_INSTANCE_ROLES)
+_INSTANCE_ROLES = (FaultRole.POSTGRES_PRIMARY, FaultRole.POSTGRES_STANDBY)
+_SERVER_ROLES = (FaultRole.PRIMARY, FaultRole.STANDBY, *_INSTANCE_ROLES)
 
 
-def is_applicable(fault: Fault, role: Role, driver: str) -> bool:
-    if role in (*_INSTANCE_ROLES, Role.PGBOUNCER, Role.SIDECAR) and driver != "postgres":
+def is_applicable(fault: Fault, role: FaultRole, driver: str) -> bool:
+    if role in (*_INSTANCE_ROLES, FaultRole.PGBOUNCER, FaultRole.SIDECAR) and driver != "postgres":
         return False
     if fault is Fault.OVERLOAD:
-        return role is Role.PRIMARY
+        return role is FaultRole.PRIMARY
     is_standin_member = driver == "standin" and role in _SERVER_ROLES
     if fault is Fault.CORRUPT_FILE:
-        return is_standin_member and role is Role.PRIMARY
+        return is_standin_member and role is FaultRole.PRIMARY
     if fault in (Fault.WIPE, Fault.OLD_DISK) and role in _INSTANCE_ROLES:
         return True
     if fault.affects_disk:
-        return is_standin_member or role is Role.CATALOG
+        return is_standin_member or role is FaultRole.CATALOG
     return True
 
 
@@ -85,22 +85,22 @@ class FaultInjector:
         self.violations: list[Violation] = []
         self.overload = OverloadInjector(cluster)
 
-    def choose_process(self, role: Role) -> ClusterProcess:
+    def choose_process(self, role: FaultRole) -> ClusterProcess:
         if role not in _SERVER_ROLES:
             by_role = group_by(
                 self._cluster.get_processes(),
-                lambda item: Role.SIDECAR if "-sidecar-" in item.name else item.role,
+                lambda item: FaultRole.SIDECAR if "-sidecar-" in item.name else item.role,
             )
             return self._random.choice(by_role[role])
         server = self._random.choice(list(self._cluster.get_servers().values()))
         primary = self._cluster.get_primary(server["name"])
         member_names = {member["name"] for member in server["members"]}
 
-        def get_role(process: ClusterProcess) -> Role:
+        def get_role(process: ClusterProcess) -> FaultRole:
             if process.name not in member_names:
                 is_standby = (process.data_directory / "pgdata/standby.signal").exists()
-                return Role.POSTGRES_STANDBY if is_standby else Role.POSTGRES_PRIMARY
-            return Role.PRIMARY if process is primary else Role.STANDBY
+                return FaultRole.POSTGRES_STANDBY if is_standby else FaultRole.POSTGRES_PRIMARY
+            return FaultRole.PRIMARY if process is primary else FaultRole.STANDBY
 
         processes = self._cluster.get_processes("db_server", server=server["name"])
         return self._random.choice([item for item in processes if get_role(item) is role])

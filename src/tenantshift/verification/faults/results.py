@@ -11,7 +11,7 @@ from tenantshift.verification.checks.termination import (
     list_outages,
 )
 from tenantshift.verification.checks.violation import Promise, Violation
-from tenantshift.verification.faults.injector import Fault, Role
+from tenantshift.verification.faults.injector import Fault, FaultRole
 from tenantshift.verification.history import Operation, Origin
 
 MAX_RESPONSE_SECONDS = 4.5
@@ -29,7 +29,7 @@ class FaultResult(msgspec.Struct):
     """
 
     fault: Fault
-    role: Role
+    role: FaultRole
     process: str
     recovered_at: float
     unrelated_failovers: list[str]
@@ -99,10 +99,10 @@ def check_single_fault(result: FaultResult) -> Iterator[Violation]:
     """Applies to a fleet with etcd and standbys in which nothing else failed."""
     cause = f"fault={result.fault} of {result.process}"
     seconds = result.longest_write_outage_seconds
-    if result.role is not Role.PGBOUNCER:  # The fleet has only one.
+    if result.role is not FaultRole.PGBOUNCER:  # The fleet has only one.
         seconds = max(seconds, result.longest_pooled_outage_seconds)
     # Patroni replaces a silent PostgreSQL primary only when its leader lock expires, after 20 s.
-    if seconds > MAX_SINGLE_FAULT_OUTAGE_SECONDS and result.role is not Role.POSTGRES_PRIMARY:
+    if seconds > MAX_SINGLE_FAULT_OUTAGE_SECONDS and result.role is not FaultRole.POSTGRES_PRIMARY:
         yield Violation(Promise.AVAILABILITY, f"{cause} interrupted writes for {seconds:.1f} s")
     for server in result.unrelated_failovers:
         yield Violation(Promise.AVAILABILITY, f"{server=} had a failover during {cause}")

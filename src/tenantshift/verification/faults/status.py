@@ -5,7 +5,7 @@ import shutil
 from collections.abc import Iterator, Sequence
 
 from tenantshift.verification.checks.violation import Promise, Violation
-from tenantshift.verification.faults.injector import Fault, Role
+from tenantshift.verification.faults.injector import Fault, FaultRole
 from tenantshift.verification.process import ClusterProcess
 
 MAX_UNREPORTED_SECONDS = 15.0
@@ -14,10 +14,10 @@ _FULL_DISK_FREE_BYTES = 1 << 20
 _LOCAL_PROCESS_PREFIX = "not running:"
 """Only a command on the process's own host can print this problem, so it does not count."""
 _ROLE_PATTERNS = {
-    Role.CATALOG: "catalog|is unavailable",
-    Role.ORCHESTRATOR: "orchestrator",
-    Role.PGBOUNCER: "PgBouncer",
-    Role.SIDECAR: "sidecar",
+    FaultRole.CATALOG: "catalog|is unavailable",
+    FaultRole.ORCHESTRATOR: "orchestrator",
+    FaultRole.PGBOUNCER: "PgBouncer",
+    FaultRole.SIDECAR: "sidecar",
 }
 _SYMPTOM_PATTERN = "is blocked|rolled back|has waited|made no progress|uses .* of its"
 """These name a server without naming its fault."""
@@ -31,12 +31,12 @@ def _has_ended(fault: Fault, process: ClusterProcess) -> bool:
 
 
 def check_fault_reported(
-    fault: Fault, role: Role, process: ClusterProcess, problems: Sequence[str]
+    fault: Fault, role: FaultRole, process: ClusterProcess, problems: Sequence[str]
 ) -> Iterator[Violation]:
     """`problems` are those of `status`, `MAX_UNREPORTED_SECONDS` after the fault began."""
     if fault is Fault.OVERLOAD or _has_ended(fault, process):  # No process has failed.
         return
-    subject = process.name if role in (Role.PRIMARY, Role.STANDBY) else process.server
+    subject = process.name if role in (FaultRole.PRIMARY, FaultRole.STANDBY) else process.server
     pattern = _ROLE_PATTERNS.get(role) or rf"{re.escape(subject or process.name)}\b"
     if not any(
         re.search(pattern, problem) and not re.search(_SYMPTOM_PATTERN, problem)
