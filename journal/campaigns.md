@@ -143,3 +143,11 @@ tenants per server, where no placement is balanced, it still makes 2 instead of 
 Each had its own queue, and a pass slept 1 ms for each. They are now grouped by source and target, and
 progress is published for 50 at a time. `benchmarks.queued_moves` ran 5,000 at 219 moves/s, against
 259 for a drain in the same run; 0.1.0 had made 3.4.
+
+## A second refill pass
+
+With seed 2 and the final pacing, a rebuild took 157 s and left one server 35% from the mean file
+count, which an 11 s `rebalance` corrected. The planner's simulation, with exact loads, ends within
+10% on nine seeds, so the probable cause is the load estimate of tenants that had just been probed.
+The refill had used both of its rounds. It now makes one more pass if files are still outside the band.
+That pass was not measured on real machines.

@@ -139,9 +139,11 @@ def _is_gain_within_error(
     return bool(gains[LOAD] <= error and (before.sum(axis=0) <= after.sum(axis=0))[FILES:].all())
 
 
-def is_balanced(fleet: FleetArrays) -> bool:
+def is_balanced(fleet: FleetArrays, resource: int | slice = slice(None)) -> bool:
+    """Whether every active server is inside its band of `resource`, by default of all."""
     bands = Bands(fleet, fleet.is_active, BALANCED_TOLERANCE)
-    return not _compute_penalties(fleet, bands, fleet.usage).any()
+    is_outside = (fleet.usage > bands.upper) | (fleet.usage < bands.lower)
+    return not is_outside[fleet.is_active, resource].any()
 
 
 def find_missing_donor(fleet: FleetArrays, is_down: Mask) -> str | None:

@@ -7,10 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from tenantshift.handoff.records import ImportStarted
+from tenantshift.orchestrator.operations import balancing
 from tenantshift.orchestrator.operations.campaign import CampaignWorkflow
 from tenantshift.orchestrator.operations.context import OperationContext
 from tenantshift.orchestrator.operations.server_states import claim_server
 from tenantshift.planner.campaign import Stage
+from tenantshift.planner.fleet import Plan
 from tenantshift.protocol.admin import DrainSpec, FillSpec, RebuildSpec
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
 from tests.simulation.operations.region import simulate_region
@@ -221,3 +223,16 @@ async def test_slow_target_receives_fewer_tenants_of_a_campaigns_drain(region):
     await region.run_operation(RebuildSpec(servers=["db-0"]))
     counts = Counter(move.target for move in await region.list_moves() if move.source == "db-0")
     assert counts["db-1"] < min(counts["db-2"], counts["db-3"]) / 2
+
+
+@simulate_region([10] * 3, file_count=20)
+async def test_refill_continues_after_rounds_that_leave_a_server_underfilled(region):
+    plan_balance, round_numbers = balancing.plan_balance, itertools.count(1)
+
+    def plan_too_few_moves(*arguments, **options):
+        plan = yield from plan_balance(*arguments, **options)
+        return Plan(plan.moves[:2]) if next(round_numbers) <= 2 else plan
+
+    with mock.patch.object(balancing, "plan_balance", plan_too_few_moves):
+        await region.run_operation(RebuildSpec(servers=["db-0"]))
+    assert await region.get_server_fields("tenant_count") == pytest.approx([10] * 3, abs=1)

@@ -35,12 +35,16 @@ from tenantshift.orchestrator.operations.server_states import (
 )
 from tenantshift.orchestrator.operations.states import conclude_state
 from tenantshift.orchestrator.windows import describe_window_wait
-from tenantshift.planner.balance import REFILL_POLICY
+from tenantshift.planner.balance import REFILL_POLICY, is_balanced
 from tenantshift.planner.campaign import Stage, list_servers, select_drains
 from tenantshift.planner.dispatch import Priority
+from tenantshift.planner.fleet import FILES
 from tenantshift.protocol.admin import OperationState, RebuildSpec
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.types import ServerState
+
+MAX_REFILL_PASSES = 2
+"""A pass moves each tenant at most once, so a wrong load estimate can leave a deficit."""
 
 
 async def _advance_stages(
@@ -169,7 +173,13 @@ class CampaignWorkflow(OperationWorkflow):
         targets = list_servers(record.stages, Stage.FILLING, Stage.DONE) if is_canary else None
         options = MoveOptions(record.id, Priority.DRAIN)
         campaign = describe_campaign(self._context, record)
-        await balance_servers(self._context, options, REFILL_POLICY, filling, targets, campaign)
+        for _ in range(MAX_REFILL_PASSES):
+            await balance_servers(self._context, options, REFILL_POLICY, filling, targets, campaign)
+            snapshot = await self._context.reader.take_snapshot(
+                self._context.list_drivers(filling)[0]
+            )
+            if is_canary or is_balanced(snapshot.fleet, resource=FILES):
+                break
         await self._finish_refill(record, filling)
 
     async def _finish_refill(self, record: OperationRecord, servers: list[str]) -> None:
