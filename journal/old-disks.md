@@ -90,5 +90,7 @@ it after every abort would let a dead target pin its tenants to a draining serve
 
 A tenant that arrived after a restored backup, and whose source was deleted, is reported as missing.
 The repair assumes a current catalog. With an old disk and an old catalog together, copies that
-nothing proves obsolete are kept and reported, but a retired copy whose target has discarded its
-import looks like that of a deleted tenant.
+nothing proves obsolete are kept and reported. A recovery once took the target's epoch floor as proof
+that a tenant without a live copy was deleted, but a discarded import or an onward move raises that
+floor too. Servers now record deletions in `deleted_epochs`. If a rebuild or the pruning has erased
+that record, the retired copy of a deleted tenant waits for `server delete-copy`.

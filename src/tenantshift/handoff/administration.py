@@ -136,4 +136,5 @@ class Administration:
             conversion_started=state.conversion_started,
             disks=disks,
             pruned_epoch=state.pruned_epoch,
+            deleted_epochs=dict(state.deleted_epochs),
         )

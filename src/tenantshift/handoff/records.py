@@ -376,6 +376,11 @@ class TenantDeleted(DeletionStarted, frozen=True):
     def get_deletable_roles(self) -> tuple[CopyRole, ...]:
         return (CopyRole.CREATING, CopyRole.ACTIVE, CopyRole.FENCED)
 
+    def apply(self, state: LedgerState) -> None:
+        if state.get_role(self.copy) is CopyRole.ACTIVE:
+            state.deleted_epochs[self.copy.tenant] = self.copy.epoch
+        super().apply(state)
+
 
 class DeletionFinished(BaseRecord, frozen=True):
     copy: CopyId
@@ -418,6 +423,7 @@ class FloorsPruned(BaseRecord, frozen=True):
             if state.epoch_floors.get(tenant) == floor:
                 del state.epoch_floors[tenant]
                 state.handoffs.pop(tenant, None)
+                state.deleted_epochs.pop(tenant, None)
                 state.pruned_epoch = max(state.pruned_epoch, floor)
 
 

@@ -43,6 +43,7 @@ class LedgerState(Struct):
     exports: dict[str, OpenExport] = {}  # by tenant
     handoffs: dict[str, Handoff] = {}  # by tenant
     epoch_floors: dict[str, int] = {}  # by tenant, oldest first; nothing starts at or below it
+    deleted_epochs: dict[str, int] = {}  # by tenant, of its deleted active copy; pruned as floors
     pruned_revision: int = 0  # replaces the pruned floors: no earlier command starts anything
     pruned_epoch: int = 0  # the highest pruned floor
     sealed: bool = False

@@ -274,6 +274,7 @@ class ServerInventory(Struct, frozen=True):
     conversion_started: bool
     disks: list[DiskScan]
     pruned_epoch: int = 0  # no tenant's floor was higher when it was pruned
+    deleted_epochs: dict[str, int] = {}  # by tenant, the epoch at which it was deleted here
 
 
 class GetInventory(ServerRequest[ServerInventory], frozen=True):

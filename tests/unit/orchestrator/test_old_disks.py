@@ -327,3 +327,76 @@ async def test_import_of_a_deleted_tenant_is_discarded_after_its_source_was_rebu
     await region.wait_for_recovery()
     await region.wait_until_consistent()
     assert get_roles(region, "db-1") == {}
+
+
+async def move_with_retired_copy_left(region):
+    """Move t0 to db-1. Its source db-0 fails before it deletes the retired copy."""
+    await region.write_value()
+    await region.kill_during_move("orchestrator.after_publish", "db-0")
+    await region.wait_for_tenant("t0", server="db-1")
+
+
+async def recover_empty_catalog(region):
+    region.restart_catalog(None)
+    region.start("db-0")
+    await region.wait_for_recovery()
+    await asyncio.sleep(10)
+
+
+async def check_retired_copy_is_revivable(region):
+    assert get_roles(region, "db-0") == {1: "retired"}
+    await wait_for_problems(region, ("kept_copy", "t0"))
+    problems = (await region.call("region_admin.get_region")).problems
+    (next_step,) = [problem.next_step for problem in problems if problem.kind == "kept_copy"]
+    assert "revive-copy db-0 t0.1" in next_step
+    assert "delete-copy db-0 t0.1" in next_step
+    await region.call_with_core(unexpected_copies.revive_unexpected_copy, "db-0", RETIRED_COPY)
+    await region.check_value()
+    await wait_for_problems(region)
+
+
+@simulate
+async def test_retired_copy_survives_a_catalog_loss_after_its_import_was_discarded(region):
+    """The discard raises the target's epoch floor, as the deletion of the tenant would."""
+    move, snapshot = await cut_over_unobserved(region, "db-1", "server.before_import_prepared")
+    region.fleet.checker.ended_copies.add(move.target_copy)
+    replace_disk(region, "db-1", snapshot)
+
+    def kill_orchestrators(_):
+        region.kill("orchestrator")
+
+    reached = region.arm_failpoint("orchestrator.before_begin_revival", kill_orchestrators)
+    region.start("orchestrator")
+    await reached
+    await asyncio.sleep(3)
+    assert get_roles(region, "db-1") == {}
+    region.start("orchestrator")
+    await recover_empty_catalog(region)
+    await check_retired_copy_is_revivable(region)
+
+
+@pytest.mark.parametrize("last_server", ["db-1", "db-2"])
+@simulate
+async def test_retired_copy_survives_a_catalog_loss_with_an_old_disk(region, last_server):
+    backup = region.get_nodes(last_server)[0].snapshot_disk()
+    await move_with_retired_copy_left(region)
+    if last_server == "db-2":
+        await region.move_tenant("t0", "db-1", "db-2")
+    region.fleet.checker.ended_copies.update([CopyId("t0", 2), CopyId("t0", 3)])
+    replace_disk(region, last_server, backup)
+    await recover_empty_catalog(region)
+    await check_retired_copy_is_revivable(region)
+
+
+@pytest.mark.parametrize("last_server", ["db-1", "db-2"])
+@simulate
+async def test_retired_copy_of_a_deleted_tenant_is_deleted_after_a_catalog_loss(
+    region, last_server
+):
+    await move_with_retired_copy_left(region)
+    if last_server == "db-2":
+        await region.move_tenant("t0", "db-1", "db-2")
+    await region.call("tenants.delete_tenant", "t0")
+    await recover_empty_catalog(region)
+    assert get_roles(region, "db-0") == {}
+    await region.wait_until_consistent()

@@ -60,6 +60,8 @@ class Reconstruction:
         self._outbound_move_ids: dict[str, list[str]] = defaultdict(list)
         self._placement_counts: Counter[str | None] = Counter()
         self._servers_to_repair: set[str] = set()
+        self._deleted_epochs: dict[str, int] = {}
+        self._unresolved_handoffs: list[MoveParameters] = []
         self.pruned_epoch = 0
         self.last_epochs: dict[str, int] = {}
         self.moves: list[MoveRecord] = []
@@ -70,6 +72,8 @@ class Reconstruction:
         self.pruned_epoch = max(self.pruned_epoch, inventory.pruned_epoch)
         for tenant, floor in inventory.epoch_floors.items():
             self._raise_last_epoch(tenant, floor)
+        for tenant, epoch in inventory.deleted_epochs.items():
+            self._deleted_epochs[tenant] = max(epoch, self._deleted_epochs.get(tenant, 0))
         for entry in inventory.copies:
             self._raise_last_epoch(entry.copy.tenant, entry.copy.epoch)
             if entry.role is CopyRole.ACTIVE:
@@ -87,6 +91,11 @@ class Reconstruction:
                 self._servers_to_repair.add(name)
             elif entry.move and entry.role is not CopyRole.DELETING:
                 self._resolve_import(entry.move, entry.role)
+        for spec in self._unresolved_handoffs:
+            if self._has_successor(spec.source_copy):  # The loop above has reopened a later move.
+                self._open_move(spec, MovePhase.PUBLISHED)
+            else:  # The repair reports the retired copy, which may be the tenant's last.
+                self._servers_to_repair.add(spec.source.name)
 
     def build_placement(self, tenant: str, previous: Placement) -> Placement:
         """Call this once for each tenant of the old catalog or of `last_epochs`."""
@@ -143,14 +152,20 @@ class Reconstruction:
         return location is not None and location.epoch > copy.epoch
 
     def _resolve_handoff(self, spec: MoveParameters) -> None:
-        """The source holds the retired copy of `spec`."""
+        """The source holds the retired copy of `spec`.
+
+        The target's floor does not make it obsolete: a discarded import raises the floor too.
+        """
         target = self._inventories.get(spec.target.name)
-        was_activated = target is not None and target.epoch_floors.get(spec.tenant, 0) >= spec.epoch
+        was_deleted = self._deleted_epochs.get(spec.tenant, 0) >= spec.epoch
+        is_fenced = target is not None and target.epoch_floors.get(spec.tenant, 0) >= spec.epoch
         is_prepared = (spec.target.name, spec.target_copy) in self._inactive
-        if was_activated or self._has_successor(spec.source_copy):
+        if was_deleted or self._has_successor(spec.source_copy):
             self._open_move(spec, MovePhase.PUBLISHED)
-        elif is_prepared or self._is_lost(spec.target.name):
+        elif (is_prepared and not is_fenced) or self._is_lost(spec.target.name):
             self._open_move(spec, MovePhase.COPYING)
+        else:
+            self._unresolved_handoffs.append(spec)
 
     def _resolve_import(self, spec: MoveParameters, role: CopyRole) -> None:
         """The target holds the import of `spec`."""

@@ -109,7 +109,7 @@ class _RepairPass:
             if await repair_copy(core, self._name, entry, placement):
                 self.has_progress = True
             elif not is_routed:
-                self._report_kept_copy(entry)
+                self._report_kept_copy(entry, placement)
             else:
                 self._report_missing_copy(copy, role)
         elif is_routed:
@@ -125,14 +125,20 @@ class _RepairPass:
             f"`tenantshift audit` lists, or `tenantshift tenant delete {copy.tenant}`",
         )
 
-    def _report_kept_copy(self, entry: CopyEntry) -> None:
+    def _report_kept_copy(self, entry: CopyEntry, placement: Placement) -> None:
+        arguments = f"{self._name} {entry.copy}"
+        next_step = f"save what you need, then run `tenantshift server delete-copy {arguments}`"
+        if placement.server is None:
+            next_step = (
+                f"unless tenant {entry.copy.tenant} was deleted, run "
+                f"`tenantshift server revive-copy {arguments}`; otherwise {next_step}"
+            )
         self._add_problem(
             "kept_copy",
             entry.copy,
             f"server {self._name} keeps the {entry.role} copy {entry.copy}, which serves nobody "
             "but may have data that no other copy has",
-            f"save what you need, then run `tenantshift server delete-copy {self._name} "
-            f"{entry.copy}`",
+            next_step,
         )
 
     def _add_problem(self, kind: str, copy: CopyId, message: str, next_step: str) -> None:
