@@ -68,3 +68,7 @@ as it is now, read [docs/](../docs).
 - [Deterministic simulation](simulation.md)
 - [The history checker and the fault harness](history-checker.md)
 - [Assumption review](assumption-review.md)
+
+## Measurements
+
+- [Release 0.1.0](release-0.1.0-measurements.md)

@@ -95,3 +95,25 @@ therefore name their recent activations. The first version named the last 32. Se
 on a server with `max_tenants = 4000` then failed with "4040 used or reserved", because two batches
 of 60 creations were open. A longer list would have grown every heartbeat. Now each command carries
 the ledger version up to which everything is released, and the server names only later activations.
+
+## The records
+
+Each value is the JSON array `[format_version, record]`.
+
+| Key | Contents |
+|---|---|
+| `fleet/region/state` | The catalog's identity; why moves are paused or a recovery is running |
+| `fleet/server/NAME` | State, labels, limits, members, incarnation, primary and in-sync set |
+| `fleet/ledger/NAME` | Last reported usage, reservations, move slots in use, and a version |
+| `fleet/move/ID`, `fleet/creation/ID`, `fleet/deletion/ID` | Open workflows |
+| `fleet/lease/ORCHESTRATOR` | Liveness, and the servers that the orchestrator cannot reach |
+| `placement/TENANT` | Server, epoch, last epoch issued, open workflow, pin and selector. It stays after a deletion, so an epoch is never reused |
+| `tenant/SERVER/TENANT` | Index of tenants by server |
+| `history/move/...` | Finished moves with their timelines, newest first |
+
+An orchestrator keeps `fleet/` in memory and reads the rest on demand, so its memory and start-up
+time do not depend on the tenant count. Finished moves are kept for 30 days, up to about 100,000
+(`--history-max-age-seconds`, `--history-max-count`).
+
+A creation runs where it was requested. To create tenants fastest, send each server's tenants to one
+orchestrator, and use all orchestrators.

@@ -2,7 +2,7 @@
 
 Figures are from an otherwise idle 32-vCPU AMD EPYC VM whose one virtio disk has ext4 without a
 journal, mounted with `discard`. All servers share it. The host has other guests, so single runs
-differ by 20% or more. The final figures are in [docs/performance.md](../docs/performance.md).
+differ by 20% or more. The current figures are in [docs/performance.md](../docs/performance.md).
 
 ## The problem
 

@@ -66,3 +66,25 @@ Reads update the mirror ahead of the watch. An orchestrator whose watch lagged r
 had ended, while it still held the open moves from before. It ran them under the new identity, and
 tenants were handed off without the catalog's knowledge. Two of several thousand schedules did that.
 A workflow now starts only after the watch has passed the region record.
+
+## What `audit` reports
+
+| Kind | Meaning |
+|---|---|
+| `unreachable` | The server did not answer |
+| `missing_copy` | A route leads to no active copy |
+| `unexpected_copy` | A copy has no route or workflow. A rebuild keeps such a copy unless it can prove it obsolete |
+| `orphan_on_disk`, `missing_on_disk`, `disk_problem`, `over_budget` | A member's disk differs from its ledger or exceeds its budget |
+| `leaked_reservation`, `leaked_workflow`, `leaked_export` | A finished workflow still holds something |
+| `wrong_index_entry`, `wrong_tenant_count` | Catalog records contradict each other |
+| `not_sealed` | A `drained` server would accept a copy |
+
+## What `declare-lost` does with each tenant
+
+| Tenant | Outcome |
+|---|---|
+| Moving to the lost server, not handed off | Stays on its source; nothing is lost |
+| Handed off to it, and the source still has its copy | That copy gets a new epoch; writes since the handoff are lost |
+| Moving from it, and the target is active | Stays on its target; nothing is lost |
+| Moving from it, and the target is prepared | That copy gets a new epoch; writes that had not reached it are lost |
+| Any other tenant on it | Deleted |

@@ -77,7 +77,7 @@ run from outside `in_sync`. The same faults lost a row with real processes.
 |---|---|
 | Clear the leftover log end | Would end that schedule, but an empty member would still be a witness. Not built. |
 | Never trust the catalog | A dead primary and one restarted standby would stop a server. Not built. |
-| Ask of each step what happens if the catalog is rolled back right after it (chosen) | The rules in `docs/replication.md`. A failover costs one more round trip, sync and catalog read. |
+| Ask of each step what happens if the catalog is rolled back right after it (chosen) | [The rules](#the-rules). A failover costs one more round trip, sync and catalog read. |
 
 That question, and then the abstract model in `tests/model`, found gaps that no sweep had reached:
 
@@ -211,3 +211,62 @@ Single runs on a shared, busy machine, each after emptying one member's disk:
 
 The second row is the limit of this design. A standby receives one batch at a time, of the same
 size that the primary commits, so it gains little on a primary that is saturated with large rows.
+
+## The rules
+
+The catalog holds `(generation, version, primary, in_sync)` and changes it by compare-and-swap
+(CAS). Each rule is a function in
+`src/tenantshift/replication/rules.py`, and a test in `tests/unit/replication` fails when the rule
+is removed.
+
+| Rule | Function |
+|---|---|
+| An entry is committed when every in-sync member has it on disk. A new primary commits inherited entries only together with its generation record. | `get_commit_index` |
+| A standby's acknowledgements end with its restart, because it may have lost its files. | `keeps_acknowledgements` |
+| A read is answered after every in-sync standby has confirmed the generation. Concurrent reads share one round trip. | `get_confirmed_read_count` |
+| Only the primary proposes an `in_sync` change, by CAS on the version that it read. | `apply_in_sync_proposal` |
+| Until that version is superseded, commits wait for the old set and every proposed set. | `get_required_members` |
+| A restarted member reads its generation from the catalog, and leads only a higher one. | `get_restart_generation` |
+| Unless it has caught up, it first fences another in-sync member and compares logs. It declines the promotion if the other log is newer. | `needs_log_comparison`, `get_fenced_generation`, `is_log_current` |
+
+`in_sync` is always a majority of the members. A member joins it when it holds the log and the
+verified files of every copy; `replication/states.py` has the steps.
+
+### An old catalog
+
+The catalog can forget any change, but then it has a new boot ID. Requests carry the members' own copy
+of the configuration, which the catalog takes over if it is newer (`can_take_over`). So failover also works during
+catalog recovery, under these further rules.
+
+| Rule | Function |
+|---|---|
+| A catalog boot trusts `in_sync` only after a serving primary has heard from those members during that boot, and has confirmed the set by CAS. | `may_be_stale` |
+| Until then any member may be promoted, but a majority must be witnesses: members with no newer log. | `can_lead` |
+| A restarted member is a witness only once it has caught up, or has read all log ends and answers with the greatest. | `is_witness`, `needs_every_peer` |
+| `server force-start` replaces that read only if two members of a confirmed `in_sync` answer. | `can_skip_absent_members` |
+| Every promoted member fences a majority before it leads. Each stores the generation in its WAL. | `has_quorum` |
+| It then reads the catalog again, and declines if the boot or the configuration has changed. | `is_promotion_current` |
+| A primary takes a new `in_sync` only from the reply to its own proposal, and steps down if that adds a member which it did not propose. | `can_adopt` |
+| After such a change, a commit needs a new reply from each standby. | `counts_towards_commit` |
+
+### Autonomy
+
+Autonomous members follow the rules for an old catalog, and these.
+
+| Rule | Function |
+|---|---|
+| Every member first stores a revocation of the catalog's confirmation in its WAL. | `can_grant_autonomy` |
+| A revoked configuration counts as old, also for a restarted member that had relied on it. | `apply_revocation`, `is_restart_generation_valid` |
+| A member promotes itself only after fencing a majority of autonomous members, or all members without a restart in between. | `can_lead_without_catalog`, `is_revocation_complete` |
+
+The primary withdraws autonomy from `in_sync` before it confirms that set again.
+
+### A returning member
+
+A returning member first receives the log entries that it missed. If the primary no longer holds
+them (it keeps 16 MiB for an absent standby), it sends a snapshot of its metadata instead. The
+member keeps the committed changes that it already has. It then follows the log, deletes obsolete
+copies, and fetches the tables that differ, a few tenants at a time.
+Commits do not wait for it until it has finished, unless it is the only standby
+left. If it falls 128 MiB behind meanwhile, it gets another snapshot and keeps the tables that it
+has fetched.

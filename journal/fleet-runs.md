@@ -1,6 +1,6 @@
 # Campaigns on many machines
 
-docs/fleet.md has the current figures. Every figure here is from one run, and each run had new VMs,
+[The release's measurements](release-0.1.0-measurements.md#runs-on-many-machines) have the final figures. Every figure here is from one run, and each run had new VMs,
 whose speeds differ by up to 2×.
 
 ## Problem

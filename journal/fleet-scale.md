@@ -1,6 +1,6 @@
 # Bottlenecks on the way to the whole fleet
 
-docs/scale.md has the current figures. This entry follows the bottleneck as it moved. Unless noted,
+[The release's measurements](release-0.1.0-measurements.md#scale) have the final figures. This entry follows the bottleneck as it moved. Unless noted,
 profiles are from one shared 32-core machine that was overloaded, so only their shares are reliable.
 
 | Size | Symptom | Cause | Change | Effect |

@@ -127,3 +127,74 @@ moves was the same, and its idle p99 lower.
 An earlier run of the whole fleet saw a write outage of 76 s after a control-plane isolation of 30 s.
 Five such isolations with warm route caches, on 15 and 60 machines, caused no outage of even 1 s. The
 earlier run had mostly cold caches and 500 members, and that combination was not repeated on separate machines.
+
+## What is recorded and checked
+
+| Recorded | How |
+|---|---|
+| Load | Open-loop reads, writes, conditional writes and deletes, Zipf over tenants and keys. Every value is unique and checksummed. |
+| Pause probe | A write to a new row every 5 ms around a cutover |
+| Old-copy probe | After a cutover, a write and a read with the old epoch, sent directly to each member of the old stand-in server |
+| Response probe | In the fault harness, a fifth more load, with a timeout of 10 s instead of 1 s |
+| SQL clients | For each PostgreSQL tenant of the fault harness, one inserts and reads rows through PgBouncer. Another inserts directly into each copy until that refuses connections. |
+| Samples | Inode counts and copy directories on the stand-in members' disks; the counts that the admin API reports |
+| Final check | A read of every row that a write was attempted on, and a write to every tenant |
+
+| Violation | Reported when |
+|---|---|
+| `durability` | The final read of a row fails, or contradicts an acknowledged write |
+| `linearizability` | No order of a row's operations explains their results and times |
+| `refusal` | A read returns the value of a refused write |
+| `single_writer` | An old copy answers after a newer one, two servers answer with one epoch, or LSNs repeat or decrease |
+| `termination` | A move stays open or contradicts the copy that answers, or a tenant or a row accepts no write for 3 minutes |
+| `limits` | A disk or a report exceeds a file budget, a move limit or `max_tenants` |
+| `availability` | In the fault harness, one fault blocks writes for over 5 s or causes a failover of another server, or a working app server exceeds its 4.5 s by 0.25 s |
+| `routing` | After a campaign, an app server keeps an old route for 3 minutes |
+| `interface` | A response is not in the data API, lacks a promised header, or denies an existing tenant; a valid SQL statement gets an error other than an `OperationalError` |
+
+The row check is exact for reads and successful or unknown writes. It checks each read of an absent
+row and each 412 separately, so it can miss an anomaly that needs several of them. Sampling can
+miss a brief excess of a limit. A lost catalog forgets its finished moves, so their phases are not
+compared with the responses. `tests/unit/verification` and
+`tests/integration/test_verification_commands.py` provoke each kind of violation.
+
+| Fault | Effect |
+|---|---|
+| `kill`, `pause` | SIGKILL; SIGSTOP of the process tree |
+| `partition`, `one_way_partition` | nftables drops the process's packets, or only those that it sends |
+| `wipe`, `old_disk` | The process restarts with an empty data directory, or with an earlier copy |
+| `full_disk` | The process's filesystem shrinks to the blocks in use |
+| `corrupt_file` | One byte of a table file on a primary is inverted, and the tenant is read |
+| `overload` | 800 connections write 256 KiB values to other tenants of one server. The excess must get 503, and no server may fail over. |
+
+Partitions and full disks need root and nftables. They run in private network and mount namespaces.
+With PostgreSQL, `full_disk` applies only to the catalog, and file counts come only from the servers'
+reports.
+
+## Field scenarios
+
+Each test reproduces the conditions of a report against another migration tool. Many of those
+reports are closed. The tests are in `tests/faults/test_field_*.py` and `tests/integration/`.
+
+| Report | Test |
+|---|---|
+| vitessio/vitess 16563 | `test_slow_writes_in_flight_at_the_freeze_reach_the_target` |
+| vitessio/vitess 17326 | `test_route_ends_on_the_writable_copy_when_both_servers_restart` |
+| vitessio/vitess 17620 | `test_writes_resume_unaided_when_a_cutover_times_out_without_its_caller` |
+| vitessio/vitess 17794 | `test_rollback_causes_no_error_for_other_tenants_of_the_target` |
+| vitessio/vitess 6951 | `test_incomplete_copy_does_not_go_live` |
+| citusdata/citus 4955 | `test_drain_finishes_although_the_orchestrators_are_killed_repeatedly` |
+| citusdata/citus 5329 | `test_disks_match_the_catalog_after_moves_fail_at_random` |
+| citusdata/citus 8236 | `test_drain_can_be_reconfigured_cancelled_and_restarted_at_once` |
+| citusdata/citus 6681 | `test_queued_moves_are_replanned_when_their_target_is_cordoned` |
+| neondatabase/neon 9417 | `test_routers_converge_after_missing_a_move_and_its_return` |
+| neondatabase/neon 11291 | `test_routers_get_the_route_when_the_target_restarts_during_activation` |
+| neondatabase/neon 11282 | `test_one_command_empties_a_full_server_that_restarts_midway` |
+| Shopify/ghostferry 351 | `test_interrupted_stream_of_heavy_writes_applies_each_change_once[db-1-0]` (a kill; the simulation drops unsynced writes) |
+| Shopify/ghostferry 156 | `test_interrupted_stream_of_heavy_writes_applies_each_change_once[db-0-0]` |
+| dimitri/pgcopydb 662 | `test_resumed_stream_of_an_idle_tenant_finishes` |
+| cruise-control 1590 | `test_simultaneous_moves_stay_within_the_targets_limits[growing]` |
+| cruise-control 2365 | `test_rebalance_continues_as_the_same_operation_after_a_restart` |
+| cruise-control 2109 | `test_drained_server_stays_empty_after_a_restart_and_a_rebalance` |
+| cruise-control 1350 | `test_drain_finishes_when_queued_and_moving_tenants_are_deleted` |
+| shayonj/pg_easy_replicate 164 | `test_old_copy_refuses_every_client_while_its_files_exist` |

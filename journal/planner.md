@@ -3,7 +3,7 @@
 ## Problem
 
 Bring load and files near the mean with few moves and bytes, when large tenants tend to be the busy
-ones. Current figures are in [docs/planning.md](../docs/planning.md).
+ones. The figures are in [the release's measurements](release-0.1.0-measurements.md#the-planner).
 
 ## Design
 

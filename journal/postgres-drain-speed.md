@@ -3,7 +3,7 @@
 ## Problem
 
 The target is three to five times the speed of `pg_dump | pg_restore`, with a streamed write pause of
-at most 250 ms. [The figures](../docs/postgresql-performance.md) have the result. Before the second
+at most 250 ms. [The figures](release-0.1.0-measurements.md#postgresql-drain-speed-and-write-pauses) have the result. Before the second
 series of changes below, a tenant took 2.93 s at concurrency 1 and 0.99 s at concurrency 8.
 
 ## Profile

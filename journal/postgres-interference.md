@@ -4,7 +4,7 @@
 
 In the reference benchmark at scale 0.15, moves raised the p99 of stationary tenants from 4 ms to
 989 ms. The suspects were forced checkpoints, locks, connection limits and CPU.
-[The current figures](../docs/postgresql-performance.md#the-reference-benchmark) have the result.
+[The release's figures](release-0.1.0-measurements.md#the-reference-benchmark) have the result.
 
 ## Diagnosis
 

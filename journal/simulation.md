@@ -58,3 +58,33 @@ and the catalog was emptied. Recovery keeps a copy unless it has proof that it i
   third copy survived the same two faults, except in 1 of 100,000 schedules: that member was down, and
   on its return a snapshot replaced the log that held its latest changes. For a while the second fault waited for the
   repair, which hid the bug. failover.md has the fix, and the schedules again include the case.
+
+## A schedule
+
+A region has a catalog, two orchestrators, two app servers (one without the route feed), and three
+servers of one to three members. For 12 virtual seconds, clients read and write. An operator starts,
+pauses and cancels moves, drains, rebuilds and rebalances, changes limits and pins, and deletes and
+recreates a tenant. Faults overlap, and begin both at random times and at failpoints.
+
+| Part | Faults |
+|---|---|
+| Process | Kill, pause, power loss of one machine or all, clock jump |
+| Network | Loss, delay of up to 10 s, duplication, reordering, two-way and one-way partitions |
+| Disk | Unsynced writes dropped or torn; slow, full, old or empty disk; corrupt file |
+
+A schedule may lose the catalog's disk together with one member's disk of each replicated server. It
+loses a second member's disk once the first is in sync again, even with an undetected corrupt file,
+unless those two are the server's only members.
+
+| When | Check |
+|---|---|
+| Each client reply | No lost write, stale read, reused LSN, applied refusal, or row of a deleted tenant |
+| Each ledger record | At most one active copy of a tenant; both move limits |
+| Each created inode | The file budget |
+| Always | No unexpected exception in any process |
+| Within 180 s after the faults stop | Every move has ended. Every operation has ended or says why it is blocked. No reservation remains, each disk holds exactly the catalog's copies, and every row is read back. |
+
+With `--schedule rollbacks`, each server has one member, and one disk returns to a snapshot from the
+middle of a move. An operator follows the [runbook](../docs/runbooks.md#old-disk-or-restored-backup). Only
+what that disk alone held may be lost, no superseded copy may serve after its route was replaced, no
+copy may be deleted without a confirmed successor, and no other server may be quarantined.

@@ -65,3 +65,91 @@ of 300,000 rows and a small one took 500-630 ms each (one run, in process, tmpfs
 cache now have their own budget of 2 million rows, and the same reads take 0.04 ms. A larger single cache was not
 tried: a scan of many small tables would still evict the large index. The first read still scans the file, and
 large tables that together exceed the budget still evict each other. Only an index on disk would end both.
+
+## The formats
+
+Integers are little-endian. A table file is a sequence of records:
+
+| Bytes | Field |
+|---|---|
+| 8 | XXH3 of the rest of the record, seeded with the XXH3 of the table's name |
+| 1 | format version, 1 |
+| 1 | 1 for a deletion |
+| 2, 4 | sizes of the key and the value |
+| 8 | LSN, which is the row's ETag |
+| variable | key, value |
+
+`checkpoint` has a 2-byte format version, an 8-byte XXH3 and a MessagePack body. `MANIFEST` has a
+4-byte size, a header in that same encoding, and the checksummed blocks of sorted entries that the
+header lists, so a request reads one block. Both are replaced by rename. A table's entry has:
+
+| Field | Meaning |
+|---|---|
+| `lsn` | the table's last change |
+| `offset`, `size` | where its records are in the file; other bytes are ignored |
+| `crc` | CRC-32 of that range |
+| `live_size` | size of the records that are still current |
+| `content_hash` | XOR of the name's hash and the current records' checksums |
+
+A copy's **digest** is the XOR of its tables' content hashes. Each write updates it, and compaction
+does not change it. The target of a move must have the source's LSN and digest before it prepares.
+
+`tenant seed` creates tables `seed-0`, `seed-1`, ... of equal size, with keys `0`, `1`, ... and values
+of up to 8,192 bytes. A value is the SHAKE-128 of `TENANT/TABLE/KEY`.
+
+### The life of a write
+
+A copy is its table files up to some log sequence number (LSN), plus the later changes in memory.
+
+1. The primary checks the epoch, the precondition and the budgets, and appends the change to the log.
+2. Once it has committed, every member adds it to the copy's changes in memory. Reads look there
+   first. A new table gets an empty file.
+3. A **checkpoint** saves the changes in memory, which frees the WAL.
+4. A **flush** appends a copy's changes to its table files, syncs them, and replaces the manifest.
+5. **Compaction** rewrites a table once its file exceeds twice its live rows plus 64 KiB. It works in
+   place: live rows go to the end of the file, then to its start, with a manifest after each step.
+
+A primary's first write to a copy advances the LSN by a random step of 2^32 to 2^37, so an ETag does not
+recur even if a disk has lost writes. A restart loads the checkpoint and replays the WAL. It opens no table file for that.
+
+| Bound, per member | Value |
+|---|---|
+| Changes in memory | flushed above 16 MiB or after 5 minutes; writes wait above 32 MiB; neither applies until a new primary's first write |
+| Cached table indexes | 250,000 rows, and 2 million more for tables above 31,250 rows; a larger index is cached alone |
+| Tables of one tenant | 500,000; one more answers 507 |
+| Open table files | none between requests |
+| Worker processes | half the cores, from 2 to 8; each exits after 60 idle seconds |
+
+### Transfers
+
+The receiver compares the sender's manifest with its own, and reads the tables whose LSN is lower,
+or only the end of a file if it has the start. It verifies each table against checksums that were
+computed when the rows were written, and saves its manifest every 10 seconds, so an interrupted
+transfer resumes. Moves, standby catch-up and repair all use this.
+
+Tables stream through a sliding window. The receiver reads up to 16 batches ahead of its writes, each
+256 KiB of small tables or up to 1 MiB of one, and syncs files while it writes the next ones. A worker
+has up to 1 MiB in flight from each sender, because tenants' requests queue on the network behind it.
+
+A move runs in rounds:
+
+1. Every in-sync member of the target pulls the files from a different member of the source, or
+   from its primary if that fails. `stream` copies them as they are. `dump` copies only the live
+   rows, into compact files.
+2. The source sends later changes from memory through the target's log. If they exceed 8 MiB, it
+   flushes them and step 1 repeats for the changed tables.
+3. When at most 128 KiB of changes remain, the cutover starts.
+
+Work on more than 32 files or 256 KiB runs in worker processes, one per core and at most 8. They use
+the same tokens and TLS as members, and listen on free ports, or on `--worker-ports`.
+
+The primary times its stationary tenants' requests, replication included, and keeps one window for
+all members: the number of batches of bulk work that each may have in flight, from 0.3 to 16. The
+oldest jobs get it first, and a window below 8 also slows the reads for other servers. A flush is
+never delayed. `tenantshift_pacing_window` shows the current value. A server without a row request in
+60 seconds, or with `[moves] pacing = false`, works at full speed.
+
+| Allowed delay | A batch of 5 KB files | Written with |
+|---|---|---|
+| Below 5 ms | 9 to 36 files | One device request for each file |
+| 5 ms or more, or no traffic | 130 to 1,000 files | One `syncfs`, which merges requests and halves the CPU time |

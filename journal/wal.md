@@ -93,3 +93,15 @@ The step is at least 2^32, so it passes all lost writes, unless those began with
 Two steps are equal once in two million cases. The first version drew any step, and a mutation test then
 stopped failing: the history checkers recognize a lost write by its reused LSN. Steps now leave the low
 16 bits counting the writes, and the checkers compare those.
+
+## The format
+
+| File | Contents |
+|---|---|
+| `wal` | 32 MiB, preallocated and overwritten as a ring. The header has the format version, the member's name and the incarnation. Each group commit is one checksummed frame and one `fdatasync`. A record is at most 4 MiB. |
+| `assignment` | The member's copy of its server's catalog record, from which a lost catalog is rebuilt. |
+
+A checkpoint starts when a quarter of the WAL is in use. Recovery ignores a torn last frame and
+treats any other unreadable frame as damage. A single member writes each frame twice in one sync, far
+apart, and recovers a damaged last frame from its duplicate. A failed sync ends the process, and a lock keeps a
+second process out of the directory.

@@ -1,6 +1,6 @@
 """Rebuilds one region repeatedly under checked traffic, while its machines may be failing.
 
-Run it on a host of the fleet that gets no faults. docs/fleet.md has the steps.
+Run it on a host of the fleet that gets no faults. See benchmarks/README.md.
 """
 
 import contextlib

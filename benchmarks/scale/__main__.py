@@ -1,4 +1,4 @@
-"""Measures one region's control plane at up to 1.5 million tenants. See docs/scale.md.
+"""Measures one region's control plane at up to 1.5 million tenants. See benchmarks/README.md.
 
 Prints one JSON object for each measurement.
 """

@@ -1,4 +1,4 @@
-"""One function for each figure of docs/scale.md."""
+"""One function for each figure that the scale benchmark prints."""
 
 import itertools
 import time

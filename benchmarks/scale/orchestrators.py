@@ -1,6 +1,6 @@
 """Measures the move rate of one orchestrator, and a catalog recovery.
 
-See docs/catalog.md. Prints one JSON object for each measurement.
+See benchmarks/README.md. Prints one JSON object for each measurement.
 """
 
 import argparse

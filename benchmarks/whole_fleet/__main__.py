@@ -1,4 +1,4 @@
-"""Rebuilds servers in every region of a fleet on many machines. docs/fleet.md has the steps."""
+"""Rebuilds servers in every region of a fleet on many machines. See benchmarks/README.md."""
 
 import json
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""Cutover failures reported against other migration tools. docs/testing.md lists the reports."""
+"""Cutover failures reported against other migration tools. See journal/history-checker.md."""
 
 import pytest
 

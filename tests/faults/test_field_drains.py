@@ -1,4 +1,4 @@
-"""Drain and rebalance failures reported against other tools. docs/testing.md lists the reports."""
+"""Drain and rebalance failures reported against other tools. See journal/history-checker.md."""
 
 import random
 
