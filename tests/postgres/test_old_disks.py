@@ -148,6 +148,28 @@ def test_pgbouncer_does_not_use_the_old_disk_of_a_quarantined_server(create_clus
         assert connection.execute("TABLE note").fetchall() == [("before",)]
 
 
+def test_old_disk_of_a_server_without_tenants_is_fenced_unattended(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0)
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    insert_note(cluster, tenant, "before")
+    instance = cluster.get_process("db-0-postgres-0")
+    instance.kill(signal.SIGTERM)
+    backup = instance.snapshot_disk()
+    cluster.start()
+    cluster.run_json("move", tenant, "--to=db-1")
+    insert_note(cluster, tenant, "after")
+
+    instance.restore_disk(backup)
+    instance.start()
+
+    wait_for_problems(cluster, ("kept_copy", tenant))
+    assert list_databases(cluster, "db-0") == [f"{tenant}.1.old"]
+    cluster.run_json("server", "delete-copy", "db-0", f"{tenant}.1", "--yes")
+    cluster.run_json("move", tenant, "--to=db-0")
+    assert list_notes(cluster, tenant) == ["after", "before"]
+    assert_nothing_leaked(cluster)
+
+
 def test_tenant_returns_to_its_source_if_the_target_lost_the_import(create_cluster):
     cluster = create_postgres_cluster(create_cluster, app_server_count=0)
     (tenant,) = cluster.create_tenants("db-0", file_count=0)

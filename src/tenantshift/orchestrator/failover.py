@@ -38,7 +38,7 @@ from tenantshift.protocol.membership import (
     RequestPromotion,
 )
 from tenantshift.protocol.network import Dispatcher
-from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition
+from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition, ServerState
 from tenantshift.replication import rules
 
 ReportedPositions = dict[str, tuple[int, LogPosition]]
@@ -103,13 +103,31 @@ def promote_member(
     is_empty = request.log_end == EMPTY_LOG_POSITION
     if request.log_end < reported or (is_empty and capacity.placement_count):
         is_accepted = server.accepted_workflow_ids is not None and not request.is_tentative
-        if not (is_accepted or (request.timeline_start > reported and not is_empty)):
+        is_repairable = request.timeline_start > reported or (
+            capacity.is_empty and _keeps_old_copies(transaction, server, request)
+        )
+        if not (is_accepted or (is_repairable and not is_empty)):
             return _refuse_old_log(transaction, server, request, reported, not capacity.is_empty)
         server = replace(server, repair_requested_at=transaction.wall_time)
     promoted = rules.apply_promotion(
         current, server.members, request.member, request.log_end, transaction.boot_id
     )
     return _put_server(transaction, _set_configuration(server, promoted)), None
+
+
+def _keeps_old_copies(
+    transaction: RecordTransaction, server: ServerRecord, request: RequestPromotion
+) -> bool:
+    """Return whether a server without tenants continues from its old disk, to fence its copies.
+
+    An agent erases no database, so it refuses a new incarnation while its ledger has a copy.
+    """
+    return (
+        DRIVERS[server.driver].repairs_tenants_after_rollback
+        and server.state is not ServerState.REBUILDING
+        and server.confirmed_boot_id == transaction.boot_id
+        and not request.is_tentative
+    )
 
 
 def _refuse_old_log(
