@@ -173,7 +173,7 @@ class ConnectionSlots:
 
     async def _add_connection(self, slots: _CopySlots, open_connection: OpenConnection) -> None:
         """A redirect or an error answers every waiter."""
-        await self._acquire_slot()
+        await self._acquire_slot(slots)
         slots.connection_count += 1
         try:
             result = await open_connection()
@@ -188,8 +188,14 @@ class ConnectionSlots:
                 waiter.result.set_result(result)
         self._release_slot(slots)
 
-    async def _acquire_slot(self) -> None:
-        if self._free_slots.locked() and self._idle:
+    async def _acquire_slot(self, slots: _CopySlots) -> None:
+        """An additional connection waits for a revoked one, instead of replacing an idle one."""
+        is_revoking = any(other.revoked_count for other in self._copies.values())
+        if (
+            self._free_slots.locked()
+            and self._idle
+            and not (slots.connection_count and is_revoking)
+        ):
             self._close_idle_connection(next(iter(self._idle)))
         self._blocked_copy_count += 1
         try:

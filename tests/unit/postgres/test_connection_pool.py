@@ -88,3 +88,18 @@ async def test_errors_timeouts_and_cancellations_leak_no_connection():
     await pool.run_request("last")
     pool.close()
     assert pool.count_open_connections() == 0
+
+
+async def test_connection_revoked_from_a_backlog_replaces_no_quiet_tenants_connection():
+    pool, quiet_tenants = RecordingPool(), [f"quiet-{index}" for index in range(27)]
+    await asyncio.gather(*map(pool.run_request, quiet_tenants))
+    early = [asyncio.create_task(pool.run_request(f"busy-{i % 4}", 0.5)) for i in range(320)]
+    while sum(connection.tenant.startswith("busy") for connection in pool.connections) < 32:
+        await asyncio.sleep(0.01)
+
+    await asyncio.gather(*early, *(pool.run_request("late", 0.5) for _ in range(30)))
+    await asyncio.gather(*map(pool.run_request, quiet_tenants))
+
+    opened_counts = Counter(connection.tenant for connection in pool.connections)
+    assert {opened_counts[tenant] for tenant in quiet_tenants} == {1}
+    assert opened_counts["late"] > 5
