@@ -1,6 +1,7 @@
 """The rebuild benchmark: python -m benchmarks.rebuild --help."""
 
 import argparse
+import os
 import shutil
 import signal
 import sys
@@ -38,6 +39,7 @@ def run_benchmark(
 
 def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
     options = parse_options()
     options.directory = Path(tempfile.mkdtemp(prefix="tenantshift-rebuild-", dir=options.directory))
     options.directory.chmod(0o755)
