@@ -10,6 +10,8 @@ as it is now, read [docs/](../docs).
 - [Write pause and the data path](write-pause.md)
 - [The commits in a cutover's pause](cutover-commits.md)
 - [Rebuild time: copying and deleting under live traffic](bulk-io.md)
+- [Streaming the first copy](streaming-copy.md)
+- [Pacing by the latency of requests](pacing.md)
 
 ## Control plane
 

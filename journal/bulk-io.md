@@ -4,6 +4,8 @@ Figures are from an otherwise idle 32-vCPU AMD EPYC VM whose one virtio disk has
 journal, mounted with `discard`. All servers share it. The host has other guests, so single runs
 differ by 20% or more. The current figures are in [docs/performance.md](../docs/performance.md).
 
+[streaming-copy.md](streaming-copy.md) and [pacing.md](pacing.md) replace the transfer window and the controller below.
+
 ## The problem
 
 The expectation was that the first version would be slow, and that tuning would halve its time. It
