@@ -72,6 +72,7 @@ def test_file_budget_refuses_tables_and_imports(cluster):
     (tenant,) = cluster.create_tenants("db-1", file_count=400)
     (other_tenant,) = cluster.create_tenants("db-0", file_count=0)
     assert 350 < cluster.get_tenants()[tenant]["file_count"] <= 408
+    original_budget = cluster.get_servers()["db-1"]["file_budget"]
     file_budget = count_files(cluster, "db-1") + 300
     cluster.run_json("server", "set", "db-1", f"--file-budget={file_budget}")
 
@@ -85,6 +86,7 @@ def test_file_budget_refuses_tables_and_imports(cluster):
     assert count_files(cluster, "db-1") <= file_budget
     cluster.run_json("tenant", "delete", tenant)
     assert_nothing_leaked(cluster)
+    cluster.run_json("server", "set", "db-1", f"--file-budget={original_budget}")
 
 
 def test_templates_leave_the_file_budget_to_imports(create_cluster):
