@@ -45,6 +45,10 @@ direct client can connect before any agent. `status` lists it until an operator 
 agent continues unattended. An old disk on the same timeline, or of a stand-in server, may be an
 accident with the right disk still available. It waits for `server accept-rollback`.
 
+After an accepted backup of an earlier timeline, generations stay in the later timeline's range. The
+next promotion then looked like a restart, and was served after 0.2 s instead of the 4 s lease. The
+agent now stores the timeline on which it served.
+
 **The repair compares state, and does not replay history.** Each pass reads the server's inventory
 and its placements, and takes one step for each copy that disagrees.
 

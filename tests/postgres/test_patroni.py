@@ -168,6 +168,32 @@ def test_operator_forces_the_promotion_of_a_restarted_standby(cluster, tenant):
     assert_instances_have_rows(cluster, tenant, 0)
 
 
+def test_operator_forces_the_promotion_of_a_restarted_asynchronous_standby(create_cluster):
+    """Its disk may be old by any amount, so it is not promoted unattended."""
+    postgres = {"parameters": {"synchronous_standby_names": ""}}
+    cluster = create_postgres_cluster(
+        create_cluster, 1, {"replica_count": 2}, app_server_count=1, postgres=postgres
+    )
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    wait_for_standbys(cluster, "db-0")
+    primary = get_primary_instance(cluster, "db-0")
+    (standby,) = set(list_instances(cluster, "db-0")) - {primary}
+    for instance in (standby, primary):
+        instance.kill()
+    expire_leader_lock(cluster, primary)
+    log_offset = standby.log_file.stat().st_size
+    standby.start()
+    wait_until(lambda: b"force-promotion" in standby.log_file.read_bytes()[log_offset:], "a hint")
+    assert not is_primary_instance(cluster, standby)
+
+    (standby.data_directory / "force-promotion").touch()
+
+    wait_until(lambda: is_primary_instance(cluster, standby), f"{standby} is promoted")
+    cluster.start()
+    cluster.wait_for_write(tenant, "db-0")
+    assert get_primary_instance(cluster, "db-0") == standby
+
+
 def test_diverged_primary_keeps_no_second_copy_in_its_data_directory(cluster, tenant):
     def count_files(instance):
         return sum("pg_wal" not in path.parts for path in instance.data_directory.rglob("*"))

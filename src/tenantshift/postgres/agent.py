@@ -271,7 +271,7 @@ class Agent:
             )
             notify_clients = partial(self._promotion.publish, assignment, host, generation)
             await takeover.wait_for_lease_expiry(host, stored, notify_clients)
-            await start_generation(session, stored, assignment, generation)
+            await start_generation(session, stored, assignment, generation, host.timeline)
             return PostgresServer(host.parameters, session.major_version, generation), host
 
     async def _yield_to_local_agent(self, session: SqlSession) -> bool:

@@ -48,6 +48,7 @@ _decode_record = msgspec.msgpack.Decoder(Record).decode
 class StoredIdentity(NamedTuple):
     assignment: ServerAssignment
     position: LogPosition
+    timeline: int | None = None  # on which that generation started; version 0.1.0 stored none
 
 
 def _quote_assignment(assignment: ServerAssignment) -> str:
@@ -69,8 +70,11 @@ async def read_identity(session: SqlSession) -> StoredIdentity | None:
         )
     query = "SELECT assignment::text, generation, log_index FROM tenantshift.server"
     ((assignment, *position),) = await session.fetch_rows(query)
+    timeline = None
+    if await session.fetch_value("SELECT to_regclass('tenantshift.timeline')"):
+        timeline = await session.fetch_value("SELECT timeline FROM tenantshift.timeline")
     return StoredIdentity(
-        msgspec.json.decode(assignment, type=ServerAssignment), LogPosition(*position)
+        msgspec.json.decode(assignment, type=ServerAssignment), LogPosition(*position), timeline
     )
 
 
@@ -79,6 +83,7 @@ async def start_generation(
     stored: StoredIdentity | None,
     assignment: ServerAssignment,
     generation: int,
+    timeline: int,
 ) -> None:
     """Compare and swap the generation. A new incarnation starts with an empty ledger."""
     statements = ["SET lock_timeout = '5s'"]
@@ -92,6 +97,12 @@ async def start_generation(
             _SCHEMA,
             f"INSERT INTO tenantshift.server VALUES ({FORMAT_VERSION}, "
             f"{_quote_assignment(assignment)}, {generation}, 0, {_quote_encoded(LedgerState())})",
+        ]
+    if not stored or stored.timeline != timeline:
+        statements += [
+            "CREATE TABLE IF NOT EXISTS tenantshift.timeline (timeline bigint NOT NULL)",
+            "DELETE FROM tenantshift.timeline",
+            f"INSERT INTO tenantshift.timeline VALUES ({timeline})",
         ]
     await session.commit_durably(*statements)
 

@@ -46,9 +46,14 @@ def choose_generation(stored_generation: int, assignment: ServerAssignment, time
 
 
 def _is_newly_promoted(host: PrimaryHost, stored: StoredIdentity | None) -> bool:
-    """Whether agents have served this server, but not on the timeline of `host`."""
+    """Whether agents have served this server, but not on the timeline of `host`.
+
+    After an accepted backup of an earlier timeline, the generation is above that timeline's range.
+    """
     if stored is None:
         return False
+    if stored.timeline is not None and stored.timeline < host.timeline:
+        return True
     floor = _compute_generation_floor(stored.assignment.incarnation, host.timeline)
     return stored.position.generation <= floor
 
