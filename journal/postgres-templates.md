@@ -50,3 +50,29 @@ Drain of 32 idle tenants with their own owners, both servers on one 8-core VM, c
 One run each, 12 moves at concurrency 2, with autovacuum off: 7.7 CPU-s per move alone, 7.4 with 2,000
 other tenants on the source, and 9.4 with 2,000 on the target. The target's agent, PgBouncer's reload
 and two role queries grew. 4,000 databases did not fit on the machine's disk.
+
+## Against the peer and 0.1.0
+
+The targets were missed. Drain of 32 idle tenants as above, in seconds, three runs each. The current code
+alternated with the peer, and 0.1.0 ran on the same VMs up to half an hour earlier.
+
+| Schemas | Current | 0.1.0 | `pg_dump \| pg_restore` |
+|---|---|---|---|
+| Identical | 39, 44, 48 | 41, 42, 48 | 65, 73, 80 |
+| Differing | 47, 48, 49 | 73, 74, 75 | 57, 59, 70 |
+
+Rebuild of 6 servers from 15 to 17, each with a synchronous standby, on 3-core VMs, with 36 tenants and
+600 requests/s. One run each. The peer repeated the current code's moves at concurrency 8.
+
+| Schema | Method | Seconds | Moves | Worst stationary p99 ratio |
+|---|---|---|---|---|
+| 600 tables | Current | 214 | 64 | 40 |
+| | 0.1.0 | 282 | 60 | 73 |
+| | Peer | 289 | 64 | 53 |
+| OpenStreetMap's, without rows | Current | 78 | 70 | 3.6 |
+| | Peer | 80 | 70 | 14 |
+
+No run held the latency guard, so none has a valid rebuild time. No request failed. The campaign makes
+1.8 moves per tenant, because its first drains go to servers that are not converted yet. The first
+attempt never ended: each agent session sent `SET transaction_timeout`, which a physical walsender
+rejects, so a new version 17 server could not be promoted.
