@@ -69,6 +69,7 @@ as it is now, read [docs/](../docs).
 
 - [Deterministic simulation](simulation.md)
 - [The history checker and the fault harness](history-checker.md)
+- [A differential test of PostgreSQL moves](postgres-differential.md)
 - [Assumption review](assumption-review.md)
 
 ## Measurements

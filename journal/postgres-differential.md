@@ -1,0 +1,38 @@
+# A differential test of PostgreSQL moves
+
+## Problem
+
+Over a thousand PostgreSQL tests passed while moves returned wrong answers. They compared dumps and
+digests, as the product does, so they shared [its blind spots](postgres-row-verification.md).
+
+## Design
+
+A seed gives a schema, database settings, roles, writes and a strategy. One copy of that database is
+moved under the writes, and another never moves. They are then compared by behaviour: the outcome of each
+write, queries with index scans forced on and off, statements that must fail, logins and `amcheck`.
+
+- Each writer owns its own objects. A serial replay on the reference is then equivalent, and needs no
+  record of the commit order.
+- The reference stays on the source's version, so a change between versions counts as a difference.
+- The tenant's functions write a marker file if they find themselves running as a superuser.
+- Writers keep their PgBouncer connections, and a type OID that changes under one is a difference.
+- Some seeds run DDL during the move. Such a move may be refused once, and is then repeated.
+
+## Results
+
+| Version | Seeds | Result |
+|---|---|---|
+| 0.1.0 | 90 | About a dozen kinds of wrong answer: stale type OIDs, statistics of parent tables, `tsquery`, `xml`, `citext` operators, indexes that read a table or a setting, `current_database()`, logins through `PUBLIC`, the order of foreign keys, updates lost through a tenant's cast, and tenant code run as a superuser |
+| `ef477de` | 5,338, over 15→15, 15→17 and 17→18 | Every tenant moved, 2,696 by `dump` and 2,642 by `stream`, under 1.4 million writes. No difference. |
+
+The second run had 432 refusals, all "the schema changed during the move" and all on seeds that run DDL:
+164 columns, 74 tables, 59 functions, 51 types, 43 default privileges and 41 sequences.
+
+## What it does not find
+
+It generates only the kinds of object that somebody thought of. After it had passed, a review with new
+inputs still found five wrong answers and three leaks of rights, which are now cases in
+`tests/postgres/objects/`.
+
+It did find what no one had listed: a client that reconnects right after the disconnection for new type
+OIDs can be told that its database "is disabled", for a few milliseconds.
