@@ -3,7 +3,7 @@
 ## Problem
 
 Draining and refilling each server separately moves most tenants twice. The target is 1.1 moves per
-tenant for 50 servers. Current figures are in [docs/planning.md](../docs/planning.md).
+tenant for 50 servers. The figures are in [the release's measurements](release-0.1.0-measurements.md#the-planner).
 
 With N servers out at once, the first N servers' tenants are moved to unconverted servers and move
 again, and the last N servers need a refill. That is about `1 + 2N/50` in volume: 1.12 for N = 3.

@@ -64,3 +64,10 @@ in the source, not reproduced.
 
 The disk is now the only limit, as with SQLite. In one run, 2,400 writes of 1 MB grew the file to
 2.8 GB, past the default quota. After a compaction, 1,000 more did not grow it.
+
+## Boot IDs
+
+A store that restarts may be old or empty, so each start of SQLite and each new etcd cluster has a new
+boot ID. Every read, watch and transaction names its boot, and fails in any other. Orchestrators then
+discard their caches. Key reads go through etcd's log, because most releases can otherwise return stale
+data. etcd requires mutual TLS, on loopback too. To pause a member in a test, signal its etcd child too.

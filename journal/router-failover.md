@@ -65,4 +65,5 @@ further behind, or whose revision is from before a catalog restart, keeps servin
 and looks its routes up again in the background.
 
 - Each router has at most 4 MiB in flight to a server, and a stand-in primary 8 MiB. A request counts
-  as 8 KiB plus its value. These windows shrink while most replies take more than 0.5 s.
+  as 8 KiB plus its value. These windows shrink while most replies take more than 0.5 s, or
+  60 ms on PostgreSQL.

@@ -1,1 +1,1 @@
-"""The server side of the move protocol, shared by both drivers and free of I/O."""
+"""The server side of the move protocol, shared by both drivers."""
