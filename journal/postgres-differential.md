@@ -30,9 +30,6 @@ The second run had 432 refusals, all "the schema changed during the move" and al
 
 ## What it does not find
 
-It generates only the kinds of object that somebody thought of. After it had passed, a review with new
-inputs still found five wrong answers and three leaks of rights, which are now cases in
+It generates only the kinds of object that somebody thought of. A review with new
+inputs found five wrong answers and three leaks of rights, which are now cases in
 `tests/postgres/objects/`.
-
-It did find what no one had listed: a client that reconnects right after the disconnection for new type
-OIDs can be told that its database "is disabled", for a few milliseconds.

@@ -141,20 +141,20 @@ class RoleRegistry:
                 await self._server.execute(
                     f"ALTER ROLE {name} INHERIT NOCREATEDB CONNECTION LIMIT -1",
                     f"ALTER ROLE {name} RESET ALL",
-                    *role_sql.build_role_statements("ALTER", role),
+                    *role_sql.build_role_statements(role, actual),
                     role_sql.build_tracking_statement([role.name]),
                 )
 
     async def _replace_passwords(self, copy: CopyId, roles: dict[str, DatabaseRole]) -> None:
         for role in await self._find_outdated_passwords(copy, roles):
-            clause = role_sql.build_password_clause(role)
+            clause = role_sql.build_password_clause(roles[role.name], role)
             await self._server.execute(f"ALTER ROLE {quote_identifier(role.name)} {clause}")
             logger.info("password_replaced", copy=str(copy), role=role.name)
 
     async def _find_outdated_passwords(
         self, copy: CopyId | None, roles: dict[str, DatabaseRole]
     ) -> list[DatabaseRole]:
-        """Return those of `roles` that have another password here. Refuse one that is in use."""
+        """Return this server's roles whose password differs from `roles`. Refuse one in use."""
         names = [name for name, role in roles.items() if role.needs_equal_password]
         existing = await role_sql.read_roles(self._server, names) if names else []
         outdated = [role for role in existing if not role.has_password_of(roles[role.name])]
@@ -165,7 +165,7 @@ class RoleRegistry:
                     actual, databases.get(actual.name)
                 )
                 role_sql.refuse_conflict(conflict)
-        return [roles[actual.name] for actual in outdated]
+        return outdated
 
     async def check_roles(self, required: DatabaseRoles) -> None:
         """Raise what `import_roles` would raise now, and change nothing."""

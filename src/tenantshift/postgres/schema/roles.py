@@ -225,9 +225,7 @@ async def provide_roles(server: PostgresServer, required: list[DatabaseRole]) ->
         await session.execute("BEGIN")
         for role in missing.values():
             try:
-                await session.execute(
-                    *build_role_statements("CREATE", role), *role.parameter_grants
-                )
+                await session.execute(*build_role_statements(role), *role.parameter_grants)
             except SqlError as error:
                 raise RefusedError(
                     f'the target cannot create role "{role.name}": {error}'
@@ -285,18 +283,20 @@ async def refuse_additional_members(server: PostgresServer, required: DatabaseRo
         )
 
 
-def build_password_clause(role: DatabaseRole) -> str:
-    return f"PASSWORD {quote_literal(role.verifier)} VALID UNTIL {quote_literal(role.valid_until)}"
+def build_password_clause(role: DatabaseRole, existing: DatabaseRole | None) -> str:
+    """Omit an unchanged expiry time, because no statement sets `rolvaliduntil` back to NULL."""
+    clause = f"PASSWORD {quote_literal(role.verifier)}"
+    if role.valid_until == (existing.valid_until if existing else "infinity"):
+        return clause
+    return f"{clause} VALID UNTIL {quote_literal(role.valid_until)}"
 
 
-def build_role_statements(verb: str, role: DatabaseRole) -> list[str]:
-    """`verb` is CREATE, or ALTER for a role that has the default attributes and no settings."""
+def build_role_statements(role: DatabaseRole, existing: DatabaseRole | None = None) -> list[str]:
+    """Create `role`, or alter `existing`, which must have default attributes and no settings."""
     name = quote_identifier(role.name)
-    password = build_password_clause(role)
-    if verb == "CREATE":
-        password = password.removesuffix(" VALID UNTIL 'infinity'")
+    verb = "ALTER" if existing else "CREATE"
     return [
-        f"{verb} ROLE {name} {role.attributes} {password}",
+        f"{verb} ROLE {name} {role.attributes} {build_password_clause(role, existing)}",
         *(f"ALTER ROLE {name} {build_set_clause(setting)}" for setting in role.settings),
         *build_annotation_statements(f"ROLE {name}", role.comment, role.security_labels),
     ]

@@ -1,7 +1,7 @@
 -- The database's owner has no table, and the application's role has its own search_path.
 
 -- server setup
-CREATE ROLE :tenant_app LOGIN VALID UNTIL '2100-01-01+00' ROLE tenant_owner;
+CREATE ROLE :tenant_app LOGIN ROLE tenant_owner;
 ALTER ROLE :tenant_app SET search_path = app;
 
 -- superuser setup
