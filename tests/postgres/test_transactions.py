@@ -47,6 +47,13 @@ def connect_to_source(cluster, tenant, user="tenant_owner"):
     return connect_to_server(cluster, "db-0", tenant, user)
 
 
+def open_source_server(cluster):
+    with connect_to_server(cluster, "db-0") as connection:
+        parameters = connection.info.get_parameters() | {"password": connection.info.password}
+        generation = fetch_value(connection, "SELECT generation FROM tenantshift.server")
+    return PostgresServer(parameters, 15, generation)
+
+
 def count_notes(cluster, tenant):
     with connect_to_tenant(cluster, tenant) as connection:
         return fetch_value(connection, "SELECT count(*) FROM note")
@@ -104,6 +111,21 @@ def test_fence_stops_a_superuser(cluster, tenant):
     operation.assert_ends_in("succeeded")
 
 
+@pytest.mark.parametrize(
+    ("application", "expected"),
+    [("", "(role tenant_owner)"), ("report %s", "(role tenant_owner, application 'report %s')")],
+)
+async def test_long_transaction_is_described_with_its_application(
+    cluster, tenant, application, expected
+):
+    with connect_to_source(cluster, tenant) as connection:
+        connection.execute("SELECT set_config('application_name', %s, false)", [application])
+        connection.execute(f"BEGIN; {INSERT}")
+        with contextlib.closing(open_source_server(cluster)) as server:
+            description = await Fence(server, tenant).find_long_transaction(min_age_seconds=0)
+        assert f"pid {connection.info.backend_pid} {expected} has been open" in description
+
+
 async def test_fence_stops_a_backend_that_is_still_starting(cluster, tenant):
     database = tenant
     arguments = (cluster, "db-0", database, "tenant_owner")
@@ -111,10 +133,8 @@ async def test_fence_stops_a_backend_that_is_still_starting(cluster, tenant):
         starting = executor.submit(connect_to_server, *arguments, options="-c post_auth_delay=30")
         query = "SELECT count(*) FROM pg_locks JOIN pg_database ON oid = objid WHERE datname = %s"
         wait_until(lambda: fetch_value(connection, query, database), "the backend is starting")
-        parameters = connection.info.get_parameters() | {"password": connection.info.password}
-        generation = fetch_value(connection, "SELECT generation FROM tenantshift.server")
 
-        with contextlib.closing(PostgresServer(parameters, 15, generation)) as server:
+        with contextlib.closing(open_source_server(cluster)) as server:
             await Fence(server, database).block_writes(grace_seconds=60)
             with pytest.raises(psycopg.OperationalError):
                 starting.result().execute(INSERT)

@@ -21,8 +21,9 @@ DECLARE target name := {database}; own_pids int[] := {own_pids}; pids int[]; blo
     blocked_at timestamptz;
 """
 _OPEN_TRANSACTIONS_QUERY = """
-SELECT format('the transaction of pid %s (role %I) has been open for %s s',
-              pid, usename, round(extract(epoch FROM clock_timestamp() - xact_start), 1))
+SELECT format('the transaction of pid %s (role %I%s) has been open for %s s',
+              pid, usename, ', application ' || quote_literal(nullif(application_name, '')),
+              round(extract(epoch FROM clock_timestamp() - xact_start), 1))
 FROM pg_stat_activity
 WHERE datname = {database} AND pid <> ALL({own_pids}) AND backend_type = 'client backend'
     AND xact_start < {started_before}
