@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import re
 import time
 from collections.abc import Callable, Iterator, Sequence
 from datetime import UTC, datetime
@@ -20,6 +21,7 @@ T = TypeVar("T")
 
 POLL_SECONDS = 0.25
 _IDLE_STEPS = ("pending", "done")
+_DURATION_PATTERN = re.compile(r"\b[\d.]+ s\b")
 
 
 def wait_for_operation(
@@ -40,15 +42,16 @@ def follow_operation(
     fleet: FleetClient, parts: list[OperationView], deadline: float
 ) -> list[OperationView]:
     """Show progress until every part is final or `deadline` passes. Return the last views."""
-    notices: dict[str, str | None] = {}
+    notice_keys: dict[str, str] = {}  # by region; without durations, which change every second
     parts = list(parts)
     with ProgressBar("moves") as bar:
         while time.monotonic() < deadline and not all(part.state.is_final for part in parts):
             for index, part in enumerate(parts):
                 parts[index], notice = _poll_part(fleet, part, POLL_SECONDS / len(parts))
-                if notice and notice != notices.get(part.region):
+                notice_key = _DURATION_PATTERN.sub("", notice or "")
+                if notice and notice_key != notice_keys.get(part.region):
                     bar.print_line(notice)
-                notices[part.region] = notice
+                notice_keys[part.region] = notice_key
             bar.set_progress(
                 sum(part.succeeded_move_count for part in parts),
                 sum(part.total_move_count for part in parts),

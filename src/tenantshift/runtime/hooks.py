@@ -51,7 +51,8 @@ class HookRunner:
                 )
             if failure is not None:
                 output.seek(max(0, output.seek(0, os.SEEK_END) - OUTPUT_TAIL_BYTES))
-                tail = output.read().decode(errors="replace").strip()
+                # One line, because the message appears in table cells and in lists of problems.
+                tail = " ".join(output.read().decode(errors="replace").split())
                 raise RefusedError(
                     f"hook {name!r} on server {server} {failure}" + (f": {tail}" if tail else "")
                 )

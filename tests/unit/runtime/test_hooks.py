@@ -18,6 +18,7 @@ async def test_hook_receives_server_and_incarnation(tmp_path):
         ({}, 60, "not configured"),
         ({"convert": ["/nonexistent"]}, 60, "could not start '/nonexistent'"),
         ({"convert": ["sh", "-c", "echo no image; exit 3"]}, 60, "status 3: no image"),
+        ({"convert": ["sh", "-c", "echo no; echo image; exit 3"]}, 60, "status 3: no image$"),
         ({"convert": ["sleep", "600"]}, 0.05, "timed out"),
     ],
 )
