@@ -90,6 +90,13 @@ second move gave the old copy a higher epoch. The intact copy was then the one t
 target does not answer when its source restarts, only that target can now confirm the abort. Asking
 it after every abort would let a dead target pin its tenants to a draining server.
 
+## Delayed commands
+
+An old disk also lacks the epoch floors that refuse the commands of ended workflows. One schedule in
+102,000 delivered a delayed `StartImport` after the repair had finished, and that import held a move slot
+for good. A delayed creation would have brought back a deleted tenant's copy. A repair now starts by making
+the server refuse every start that is older than the catalog's current record, as pruning does.
+
 ## Limits
 
 A tenant that arrived after a restored backup, and whose source was deleted, is reported as missing.

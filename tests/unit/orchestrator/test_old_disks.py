@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 
 from tenantshift.orchestrator.recovery import unexpected_copies
-from tenantshift.protocol import admin
+from tenantshift.protocol import admin, commands
 from tenantshift.protocol.data import RowRequest
 from tenantshift.protocol.errors import RefusedError, TenantshiftError, UnavailableError
 from tenantshift.protocol.types import CopyId
@@ -327,6 +327,36 @@ async def test_import_of_a_deleted_tenant_is_discarded_after_its_source_was_rebu
     await region.wait_for_recovery()
     await region.wait_until_consistent()
     assert get_roles(region, "db-1") == {}
+
+
+@pytest.mark.parametrize("request_type", [commands.StartImport, commands.CreateTenants])
+@simulate
+async def test_delayed_command_starts_nothing_on_a_disk_that_lost_its_floor(region, request_type):
+    network, send_request, calls = region.fleet.network, region.fleet.network.call, []
+
+    def record_request(address, request, timeout_seconds):
+        if isinstance(request, request_type):
+            calls.append((address, request, timeout_seconds))
+        return send_request(address, request, timeout_seconds)
+
+    backup = region.get_nodes("db-1")[0].snapshot_disk()
+    network.call = record_request
+    await region.create_tenant("deleted", server="db-1")
+    await region.call("tenants.delete_tenant", "deleted")
+    move = await region.kill_during_move("server.after_export_started", "db-1")
+    await region.call("moves.control_move", move.id, "cancel")
+    await region.wait_for_move(move, "aborted")
+    region.start("db-1")
+    await region.wait_for_move(move, "rolled_back")
+    await asyncio.sleep(2)
+    replace_disk(region, "db-1", backup)
+    await accept_rollback(region, "db-1")
+    await asyncio.sleep(10)
+
+    with pytest.raises(RefusedError, match="pruned_revision"):
+        await region.call_with_core(lambda _: send_request(*calls[0]))
+    await region.move_tenant()
+    await region.wait_until_consistent()
 
 
 async def move_with_retired_copy_left(region):

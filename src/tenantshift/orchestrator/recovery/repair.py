@@ -20,7 +20,13 @@ from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.engine import Workflow
 from tenantshift.orchestrator.recovery.live_copy import fetch_copy_status, fetch_placement
 from tenantshift.orchestrator.recovery.tenant_repair import repair_copy
-from tenantshift.protocol.commands import CopyEntry, GetInventory, ServerInventory, SetSuspended
+from tenantshift.protocol.commands import (
+    CopyEntry,
+    GetInventory,
+    PruneFloors,
+    ServerInventory,
+    SetSuspended,
+)
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import CopyId, CopyRole, ServerState
@@ -53,6 +59,10 @@ class RepairWorkflow(Workflow[ServerRecord]):
         core = self._core
         reason = record.quarantine_reason if record.has_diverged else None
         await core.commands.send(SetSuspended(reason, **core.commands.get_state_header(record)))
+        if not (record.quarantine_reason or record.tenant_problems):
+            # An old disk lacks the epoch floors that refuse delayed commands of ended workflows.
+            header = core.commands.get_header(record.name, record.incarnation)
+            await core.commands.send(PruneFloors({}, **header))
         inventory = await core.commands.send(GetInventory(**get_recipient(record)))
         repair_pass = _RepairPass(core, record)
         await repair_pass.run(inventory)
