@@ -7,6 +7,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+import pytest
 from psycopg.conninfo import make_conninfo
 
 from tests.postgres.objects.comparison import describe_database, format_difference
@@ -27,6 +28,7 @@ SELECT EXISTS (
     UNION ALL SELECT FROM pg_constraint WHERE conbin::text ~ ':varattno 0 ')
 """
 SECTION_NAMES = (
+    "last version",  # the newest major version on which the setup is valid
     "database options",  # of CREATE DATABASE
     "server setup",  # a script for the superuser, before the database exists
     "target setup",  # the same on the target, for roles with server-wide rights
@@ -43,6 +45,11 @@ def parse_case(text):
     _, *parts = re.split(rf"^-- ({'|'.join(SECTION_NAMES)})\n", text, flags=re.MULTILINE)
     sections = dict(zip(parts[::2], map(str.strip, parts[1::2]), strict=True))
     return dict.fromkeys(SECTION_NAMES, "") | sections
+
+
+def skip_if_unsupported(case, versions):
+    if case["last version"] and versions[SOURCE] > int(case["last version"]):
+        pytest.skip(f"the setup is invalid after PostgreSQL {case['last version']}")
 
 
 def open_connection(conninfo):

@@ -8,6 +8,7 @@ from tests.postgres.objects.databases import (
     DatabasePair,
     open_connection,
     parse_case,
+    skip_if_unsupported,
 )
 from tests.postgres.support import fetch_value
 
@@ -36,6 +37,9 @@ UPDATE {0} SET id = -id WHERE id IN (10, 11); UPDATE {0} SET id = 21 + id WHERE 
 INSERT INTO {0} VALUES (6000, 'temporary'); DELETE FROM {0} WHERE id = 6000
 """
 DERIVED_DATA_CASE = """
+-- last version
+16
+
 -- setup
 ALTER DATABASE :database SET timezone = 'Australia/Sydney';
 ALTER DATABASE :database SET bytea_output = 'escape';
@@ -132,8 +136,10 @@ def test_reused_and_swapped_unique_values_arrive(servers, versions, strategy):
     pair.assert_equal_on_source_version(versions)
 
 
-def test_derived_data_is_computed_under_the_settings_of_the_database(servers, strategy):
-    pair = DatabasePair(servers, parse_case(DERIVED_DATA_CASE))
+def test_derived_data_is_computed_under_the_settings_of_the_database(servers, versions, strategy):
+    case = parse_case(DERIVED_DATA_CASE)
+    skip_if_unsupported(case, versions)
+    pair = DatabasePair(servers, case)
     lines = DERIVED_DATA_CHANGES.strip().splitlines()
     # PgBouncer keeps the zone that it saw first.
     setting = "SET LOCAL timezone = 'Australia/Sydney'"

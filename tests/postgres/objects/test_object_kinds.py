@@ -5,7 +5,13 @@ from pathlib import Path
 
 import pytest
 
-from tests.postgres.objects.databases import SOURCE, TARGET, DatabasePair, parse_case
+from tests.postgres.objects.databases import (
+    SOURCE,
+    TARGET,
+    DatabasePair,
+    parse_case,
+    skip_if_unsupported,
+)
 
 CASE_FILES = sorted(Path(__file__).with_name("cases").glob("*.sql"))
 
@@ -14,6 +20,7 @@ CASE_FILES = sorted(Path(__file__).with_name("cases").glob("*.sql"))
 @pytest.mark.parametrize("case_file", CASE_FILES, ids=lambda path: path.stem)
 def test_database_equals_reference_after_move(servers, versions, case_file, strategy):
     case = parse_case(case_file.read_text())
+    skip_if_unsupported(case, versions)
     pair = DatabasePair(servers, case)
     if strategy == "dump":
         reason, expected_name = pair.get_blocked_reason(), case["must be refused"]

@@ -30,8 +30,9 @@ SELECT name, heap_bytes / current_setting('block_size')::int,
         THEN coalesce(pg_relation_size(reltoastrelid), 0) ELSE 0 END,
     relispopulated
 FROM unnest(%s::text[]) name JOIN pg_class c ON c.oid = name::regclass,
-    coalesce(pg_relation_size(c.oid), 0) heap_bytes
+    coalesce(CASE WHEN relispopulated THEN pg_relation_size(c.oid) END, 0) heap_bytes
 """
+"""An unpopulated view cannot be read, and has dead rows if it was emptied during an import."""
 
 BASE_TYPES = """
 domains(type_id, base_id) AS (

@@ -1,5 +1,8 @@
 -- The planner inlines an SQL function of an index, which then needs the application's search_path.
 
+-- last version
+16
+
 -- setup
 CREATE EXTENSION unaccent;
 CREATE FUNCTION remove_accents(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT unaccent($1)';
