@@ -96,6 +96,11 @@ Extra drains are not free. With 6 servers of 8 tenants, the simulated region mad
 drain and 80 with two, and a PostgreSQL fleet of that size made 104 with two. The default first
 allowed a third of any fleet; it now needs seven servers on machines of their own.
 
+They also deadlocked at first: two servers that a tenant's selector matched drained at once, and each
+waited for the other. Selectors are read only when a drain is planned, so an extra drain now needs capacity
+on the servers that have every label which it shares with a running one. Labels that the campaign replaces
+do not count, because `platform=old` would otherwise serialize its last drains.
+
 Simulated moves per tenant:
 
 | Fleet | Drains | Moves per tenant | Seconds |

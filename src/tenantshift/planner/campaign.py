@@ -5,7 +5,7 @@ again, so the next drain fills it. Only the servers converted last need moves of
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
 from enum import StrEnum
 
@@ -16,6 +16,7 @@ from tenantshift.planner.fleet import (
     MOVE_COST_WEIGHTS,
     SOFT_LIMIT_FRACTION,
     FleetArrays,
+    Mask,
     Server,
     describe_resources,
 )
@@ -108,14 +109,32 @@ def describe_excluded_targets(fleet: FleetArrays, source: str) -> str:
     )
 
 
+def _iterate_label_groups(
+    fleet: FleetArrays, name: str, is_draining: Mask, replaced_label_keys: Collection[str]
+) -> Iterator[Mask]:
+    """Yield the servers that have all labels which `name` shares with a draining server.
+
+    Tenants' selectors are not known here, and each may require exactly those labels.
+    """
+    labels = fleet.servers[fleet.indexes[name]].labels
+    kept_labels = frozenset(item for item in labels.items() if item[0] not in replaced_label_keys)
+    draining = (fleet.servers[index] for index in np.flatnonzero(is_draining))
+    for shared_labels in {kept_labels.intersection(server.labels.items()) for server in draining}:
+        yield fleet.match_selector(dict(shared_labels))
+
+
 def select_drains(
-    fleet: FleetArrays, stages: Stages, max_count: int, max_unavailable: int
+    fleet: FleetArrays,
+    stages: Stages,
+    max_count: int,
+    max_unavailable: int,
+    replaced_label_keys: Collection[str] = (),
 ) -> DrainSelection:
     """Select up to `max_count` pending servers whose drains start now.
 
     The free capacity of the remaining active servers must cover each new drain and what the
     running drains have not placed yet. A drain beyond `max_unavailable` must also leave capacity
-    for growth.
+    for growth, and on the servers with its labels, except those that the campaign replaces.
     """
     is_draining = fleet.build_mask(list_servers(stages, Stage.DRAINING))
     withdrawn_count = count_withdrawn(stages)
@@ -124,16 +143,20 @@ def select_drains(
     for name in list_servers(stages, Stage.PENDING):
         if len(selected) >= max_count:
             break
-        fraction = 1.0 if withdrawn_count + len(selected) < max_unavailable else SOFT_LIMIT_FRACTION
+        is_extra = withdrawn_count + len(selected) >= max_unavailable
+        fraction = SOFT_LIMIT_FRACTION if is_extra else 1.0
         free_capacity = np.maximum(fleet.capacity * fraction - fleet.usage, 0)
         would_drain = is_draining | fleet.build_mask([name])
         needed = fleet.usage[would_drain].sum(axis=0)
         targets = fleet.is_active & ~would_drain
         missing = needed - free_capacity[targets].sum(axis=0)
         # Only servers of at least its major version can take this server's tenants.
-        is_recent = fleet.match_version(fleet.indexes[name])
-        needed = fleet.usage[would_drain & is_recent].sum(axis=0)
-        missing = np.maximum(missing, needed - free_capacity[targets & is_recent].sum(axis=0))
+        groups = [fleet.match_version(fleet.indexes[name])]
+        if is_extra:
+            groups += _iterate_label_groups(fleet, name, is_draining, replaced_label_keys)
+        for group in groups:
+            needed = fleet.usage[would_drain & group].sum(axis=0)
+            missing = np.maximum(missing, needed - free_capacity[targets & group].sum(axis=0))
         if (missing[FILES:] <= 0).all():
             selected.append(name)
             is_draining = would_drain

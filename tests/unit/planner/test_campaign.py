@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 import pytest
 
 from tenantshift.planner.balance import REFILL_POLICY, CampaignServers, plan_balance
@@ -31,6 +33,14 @@ def test_drain_starts_only_if_capacity_covers_the_running_drains_too():
     assert select_drains(create_equal_fleet(40), stages, 3, 3).servers == ["a", "b"]
     selection = select_drains(create_equal_fleet(60), stages | {"a": Stage.DRAINING}, 2, 3)
     assert (selection.servers, selection.blocked_reason) == ([], None)
+
+
+def test_extra_drain_leaves_capacity_on_the_servers_with_its_labels():
+    servers = create_equal_fleet(10).servers
+    fleet = FleetArrays(replace(s, labels={"tier": "gold"}) if s.name < "c" else s for s in servers)
+    stages = dict.fromkeys("abcd", Stage.PENDING)
+    assert select_drains(fleet, stages, 2, 1).servers == ["a", "c"]
+    assert select_drains(fleet, stages, 2, 1, replaced_label_keys=["tier"]).servers == ["a", "b"]
 
 
 def test_campaign_without_capacity_reports_the_missing_files():

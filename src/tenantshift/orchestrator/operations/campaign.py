@@ -158,8 +158,9 @@ class CampaignWorkflow(OperationWorkflow):
         snapshot = await context.reader.take_snapshot(context.list_drivers(list(stages))[0])
         if record.allows_downgrade:
             snapshot.fleet.allow_downgrades()
+        spec = record.rebuild_spec
         selection = select_drains(
-            snapshot.fleet, stages, start_count, record.rebuild_spec.max_unavailable
+            snapshot.fleet, stages, start_count, spec.max_unavailable, spec.set_labels.keys()
         )
         context.blockers.set_blocker(record.id, "capacity", selection.blocked_reason)
         for name in selection.servers:
