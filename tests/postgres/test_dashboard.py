@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from playwright.sync_api import expect
 
+from tenantshift.verification.polling import wait_until
 from tests.operator.test_several_hosts import HOSTS, NETWORK_PREFIX, start_host
 from tests.postgres.support import connect_to_url, create_postgres_cluster, fetch_value
 from tests.support.dashboard import click_button, open_dashboard
@@ -43,6 +44,10 @@ def test_dashboard_names_the_transaction_that_holds_a_move(create_cluster):
             click_button(page, "Drain db-0")
             click_button(page, "Close")
             expect(page.get_by_role("alert")).to_contain_text(f"pid {pid}")
+            wait_until(lambda: cluster.run_json("operations", "--state", "blocked"), "blocked")
+            page.reload()
+            expect(page.get_by_role("alert")).to_have_count(1)
+            assert "degraded" not in page.locator("#summary").inner_text()
             click_button(page.get_by_label("Moves", exact=True), "acme")
             expect(page.get_by_label("Details")).to_contain_text(f"pid {pid}")
         expect(page.locator("#operations .badge")).to_have_text("succeeded")

@@ -67,8 +67,10 @@ class StallTracker:
             next_step = f"end that condition, or {cancellation}"
         elif (seconds := self.get_stalled_seconds()) >= REPORTED_STALL_SECONDS:
             state = f"has made no progress for {seconds:.0f} s"
-            state += f": {self.last_error}" if self.last_error else ""
             next_step = f"check {move.source.name} and {move.target.name}, or {cancellation}"
+            if self.last_error:
+                state += f": {self.last_error}"
+                next_step = f"remove that cause, or {cancellation}"
         else:
             return None
         message = f"{move.move_id} of tenant {move.tenant} to {move.target.name} {state}"

@@ -92,7 +92,9 @@ async def test_retry_loop_with_a_little_progress_is_reported_and_rolled_back(reg
     with mock.patch.object(StandinDriver, "copy_until_caught_up", copy_and_fail):
         operation_id = await region.submit_operation(DRAIN)
         await asyncio.sleep(15)
-        assert "injected failure" in (await get_problems(region))["move_stalled"].message
+        problem = (await get_problems(region))["move_stalled"]
+        assert "injected failure" in problem.message
+        assert problem.next_step.startswith("remove that cause")
         await asyncio.sleep(60)
         assert (await region.list_moves())[0].phase == "rolled_back"
     await region.wait_for_state(operation_id, "succeeded")

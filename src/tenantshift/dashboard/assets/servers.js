@@ -40,7 +40,8 @@ export function getHealth(server) {
   if (!isCurrent(findRegion(server.region))) return "unknown";
   if (!server.healthy) return server.state === "rebuilding" ? "rebuilding" : "unhealthy";
   const lacksMember = server.members.some((m) => !m.healthy || !server.in_sync.includes(m.name));
-  return lacksMember || listProblems(server).length ? "degraded" : "healthy";
+  const hasFault = listProblems(server).some((problem) => problem.kind !== "move_stalled");
+  return lacksMember || hasFault ? "degraded" : "healthy";
 }
 
 /** The more important of the server's health and its state. */
