@@ -74,4 +74,5 @@ as it is now, read [docs/](../docs).
 
 ## Measurements
 
+- [The rebuild benchmark, and what it showed](rebuild-benchmark.md)
 - [Release 0.1.0](release-0.1.0-measurements.md)
