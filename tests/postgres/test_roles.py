@@ -78,8 +78,8 @@ class AdoptedTenant:
     def get_move_error(self):
         return self._cluster.list_moves(tenant=self.name)[-1]["error"]
 
-    def assert_move_is_refused(self, expected_text):
-        assert self._cluster.run_command("move", self.name, f"--to={TARGET}").returncode == 1
+    def assert_move_is_refused(self, expected_text, server=TARGET):
+        assert self._cluster.run_command("move", self.name, f"--to={server}").returncode == 1
         assert expected_text.format(self.name) in self.get_move_error()
 
     def list_login_roles(self, server):
@@ -346,3 +346,27 @@ async def test_library_connections_do_not_outlive_their_type_oids(cluster):
                 assert await cursor.fetchone() == ({"a": "1"},)
             if server:
                 cluster.run_json("move", name, f"--to={server}")
+
+
+def test_return_is_refused_while_a_revoked_group_remains(tenant):
+    """A policy can test the membership with `pg_has_role`, which records no dependency."""
+    tenant.execute(SOURCE, "CREATE ROLE {0}_group ROLE {0}")
+    tenant.move()
+    wait_until(lambda: "" not in tenant.list_login_roles(SOURCE), "the source disabled the owner")
+    tenant.execute(TARGET, "REVOKE {0}_group FROM {0}")
+    tenant.assert_move_is_refused("REVOKE {0}_group FROM {0}", SOURCE)
+
+    tenant.execute(SOURCE, "REVOKE {0}_group FROM {0}")
+    tenant.move(SOURCE)
+
+
+def test_move_is_refused_if_a_role_would_gain_server_wide_rights(tenant):
+    ((verifier,),) = tenant.execute(
+        SOURCE, "SELECT rolpassword FROM pg_authid WHERE rolname = '{0}'"
+    )
+    tenant.execute(
+        TARGET,
+        f"CREATE ROLE {{0}} LOGIN PASSWORD '{verifier}'",
+        "CREATE ROLE {0}_group SUPERUSER LOGIN ROLE {0}",
+    )
+    tenant.assert_move_is_refused("would gain SUPERUSER")

@@ -256,6 +256,10 @@ class DatabaseRole(Struct, frozen=True):
         for grant in other.parameter_grants:
             if grant not in self.parameter_grants:
                 return RoleConflict(f"{subject} has an additional privilege", f"revoke {grant}")
+        if rights := {*other.server_rights} - {*self.server_rights}:
+            return RoleConflict(
+                f"{subject} would gain {', '.join(sorted(rights))}", "revoke the group with that"
+            )
         if self.security_labels != other.security_labels:
             return RoleConflict(
                 f"{subject} has the labels {other.security_labels}, not {self.security_labels}",

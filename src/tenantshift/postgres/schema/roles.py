@@ -126,13 +126,22 @@ FROM kinds, LATERAL (SELECT rolname, rolsuper FROM pg_authid WHERE oid = kinds.o
 WHERE rolname !~ '^pg_' GROUP BY oid, rolname, rolsuper
 """
 
+# Uncarried members of a privileged role, and uncarried groups of a carried one.
+# `DatabaseRole.find_conflict` reports the groups with server-wide rights.
 # A group that another database already uses is shared, and has other tenants' members too.
 # OFFSET, BETWEEN and ORDER BY force index probes: pg_shdepend has a row for each large object.
 _ADDITIONAL_MEMBERS_QUERY = f"""
 SELECT format('REVOKE %%I FROM %%I', g.rolname, m.rolname)
-FROM pg_auth_members JOIN pg_authid g ON g.oid = roleid JOIN pg_authid m ON m.oid = member
-WHERE g.rolname = ANY(%s::name[]) AND m.rolname <> ALL(%s::name[])
-    AND NOT (m.rolsuper OR m.rolcreaterole OR starts_with(m.rolname, '{INTERNAL_ROLE_PREFIX}'))
+FROM (SELECT roleid, member FROM pg_auth_members JOIN pg_authid g ON g.oid = roleid
+      WHERE rolname = ANY(%s::name[]) AND pg_get_userbyid(member) <> ALL(%s::name[])
+      UNION SELECT roleid, member FROM pg_auth_members JOIN pg_authid m ON m.oid = member,
+          LATERAL (SELECT * FROM pg_authid WHERE oid = roleid OFFSET 0) g
+      WHERE m.rolname = ANY(%s::name[]) AND g.rolname <> ALL(%s::name[]) AND NOT g.rolcanlogin
+          AND g.rolname !~ '^pg_'
+          AND NOT (g.rolsuper OR g.rolcreaterole OR g.rolreplication OR g.rolbypassrls)
+          AND NOT EXISTS (SELECT FROM tenantshift.roles WHERE role_oid = roleid AND is_disabled)
+    ) memberships JOIN pg_authid g ON g.oid = roleid JOIN pg_authid m ON m.oid = member
+WHERE NOT (m.rolsuper OR m.rolcreaterole OR starts_with(m.rolname, '{INTERNAL_ROLE_PREFIX}'))
     AND NOT EXISTS (
         SELECT FROM (VALUES (g.oid), (m.oid)) roles(oid), LATERAL (
             SELECT CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END
@@ -275,8 +284,9 @@ def _list_groups(role: DatabaseRole, options: str) -> list[str]:
 async def refuse_additional_members(server: PostgresServer, required: DatabaseRoles) -> None:
     """A server keeps a departed tenant's roles, with memberships that were revoked since."""
     names = [role.name for role in required.roles]
+    tenant_names = [role.name for role in required.roles if role.kind is RoleKind.TENANT]
     if fixes := await server.fetch_column(
-        _ADDITIONAL_MEMBERS_QUERY, required.privileged_names, names
+        _ADDITIONAL_MEMBERS_QUERY, required.privileged_names, names, tenant_names, names
     ):
         raise RefusedError(
             f"on the target, other roles would have access: run {'; '.join(fixes[:10])}"
