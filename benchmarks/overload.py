@@ -4,7 +4,6 @@ Run `python -m benchmarks.overload` with at least 8 CPUs. The server, the app se
 generator each get their own. The last tenant is quiet: its small writes should all succeed.
 """
 
-import argparse
 import contextlib
 import json
 import os
@@ -13,12 +12,14 @@ import statistics
 import subprocess
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import psutil
+from msgspec.structs import replace
 
 from benchmarks.common import create_parser, start_cluster
 from tenantshift.verification.cluster import LocalCluster, SeededTenant
+from tenantshift.verification.endpoints import Endpoints
 from tenantshift.verification.write_load import (
     LoadWrite,
     WriteLoad,
@@ -78,55 +79,60 @@ def summarize_writes(writes: list[LoadWrite], start: float, end: float) -> dict[
 
 
 class OverloadBenchmark:
-    def __init__(self, cluster: LocalCluster, arguments: argparse.Namespace, tenants: list[str]):
-        self._cluster = cluster
-        self._arguments = arguments
-        self._tenants = tenants
+    """`measure_memory` returns the highest resident size of any process so far, in MiB."""
+
+    def __init__(
+        self,
+        cluster: LocalCluster,
+        endpoints: Endpoints,
+        load: WriteLoad,
+        measure_memory: Callable[[], int],
+        idle_seconds: float = 0.0,
+    ) -> None:
+        self._cluster, self._endpoints, self._load = cluster, endpoints, load
+        self._measure_memory, self._idle_seconds = measure_memory, idle_seconds
         self.writes: list[LoadWrite] = []
 
-    def run_phase(self, name: str, *, connection_count: int = 0, rate: float = 0.0) -> float:
-        """Prints one line of JSON, and returns the successful writes per second."""
-        cluster, arguments = self._cluster, self._arguments
-        load = WriteLoad(
-            tenants=self._tenants,
-            value_bytes=arguments.value_bytes,
-            writes_per_second=rate,
-            connection_count=connection_count,
-            process_count=len(os.sched_getaffinity(0)),
-        )
+    def run_phase(
+        self, name: str, seconds: float, *, connection_count: int = 0, rate: float = 0.0
+    ) -> float:
+        """Prints one line of JSON, and returns the successful writes per second.
+
+        A phase whose name starts with `drain` drains the server, for at most `seconds`.
+        """
+        cluster = self._cluster
+        load = replace(self._load, writes_per_second=rate, connection_count=connection_count)
         generation = cluster.get_servers()[SERVER]["generation"]
         result: dict[str, object] = {"phase": name, "offered_per_second": round(rate)}
-        with run_write_load(cluster.get_endpoints(), QUIET_LOAD) as quiet_writes:
-            time.sleep(arguments.idle_seconds)
-            with run_write_load(cluster.get_endpoints(), load) as writes:
+        with run_write_load(self._endpoints, QUIET_LOAD) as quiet_writes:
+            time.sleep(self._idle_seconds)
+            with run_write_load(self._endpoints, load) as writes:
                 time.sleep(WARMUP_SECONDS)
                 start = time.monotonic()
                 if name.startswith("drain"):
-                    result |= self._drain_server()
+                    result |= self._drain_server(seconds)
                 else:
-                    time.sleep(arguments.seconds)
+                    time.sleep(seconds)
                 end = time.monotonic()
         self.writes += writes + quiet_writes
         summary = summarize_writes(writes, start, end)
         result |= summary | {
             "quiet": summarize_writes(quiet_writes, start, end),
-            "failover_count": cluster.get_servers()[SERVER]["generation"] - generation,
-            "peak_mib": {
-                role: measure_peak_memory(list_processes(cluster, role))
-                for role in ("app_server", "db_server")
-            },
+            "has_failover": cluster.get_servers()[SERVER]["generation"] != generation,
+            "peak_mib": self._measure_memory(),
         }
         print(json.dumps(result), flush=True)
         return float(str(summary["served_per_second"]))
 
-    def _drain_server(self) -> dict[str, object]:
-        start = time.monotonic()
+    def _drain_server(self, timeout_seconds: float) -> dict[str, object]:
+        start, tenant_count = time.monotonic(), self._cluster.get_servers()[SERVER]["tenant_count"]
         with self._cluster.start_command("drain", SERVER) as command:
             with contextlib.suppress(subprocess.TimeoutExpired):
-                command.communicate(timeout=DRAIN_TIMEOUT_SECONDS)
+                command.communicate(timeout=timeout_seconds)
             command.kill()
         return {
             "drain_seconds": round(time.monotonic() - start, 1),
+            "tenant_count": tenant_count,
             "remaining_tenant_count": self._cluster.get_servers()[SERVER]["tenant_count"],
         }
 
@@ -158,13 +164,27 @@ def main() -> None:
     with start_cluster(arguments, 2, seeded, server_defaults=defaults) as cluster:
         cluster.wait_until_in_sync()
         assign_cpus(cluster, arguments.server_cpu_count)
-        benchmark = OverloadBenchmark(cluster, arguments, tenants)
-        benchmark.run_phase("warmup", connection_count=arguments.connection_count)
-        capacity = benchmark.run_phase("capacity", connection_count=arguments.connection_count)
+        load = WriteLoad(
+            tenants=tenants,
+            value_bytes=arguments.value_bytes,
+            process_count=len(os.sched_getaffinity(0)),
+        )
+        benchmark = OverloadBenchmark(
+            cluster,
+            cluster.get_endpoints(),
+            load,
+            lambda: measure_peak_memory(list_processes(cluster, "app_server", "db_server")),
+            arguments.idle_seconds,
+        )
+        seconds, count = arguments.seconds, arguments.connection_count
+        benchmark.run_phase("warmup", seconds, connection_count=count)
+        capacity = benchmark.run_phase("capacity", seconds, connection_count=count)
         for multiple in arguments.multiples:
-            benchmark.run_phase(f"{multiple:g}x", rate=multiple * capacity)
+            benchmark.run_phase(f"{multiple:g}x", seconds, rate=multiple * capacity)
         if multiple := arguments.drain_multiple:
-            benchmark.run_phase(f"drain at {multiple:g}x", rate=multiple * capacity)
+            benchmark.run_phase(
+                f"drain at {multiple:g}x", DRAIN_TIMEOUT_SECONDS, rate=multiple * capacity
+            )
         if violations := check_final_values(cluster.get_endpoints(), benchmark.writes):
             raise AssertionError(f"the run has no result: {violations}")
         print(json.dumps({"phase": "check", "write_count": len(benchmark.writes)}))

@@ -40,6 +40,7 @@ as it is now, read [docs/](../docs).
 - [The background scrub](scrub.md)
 - [Failover](failover.md)
 - [Failover without the control plane](autonomy.md)
+- [The slowest requests at peak traffic](peak-traffic.md)
 - [What an idle member costs](idle-cost.md)
 
 ## Routing and tools
@@ -57,12 +58,16 @@ as it is now, read [docs/](../docs).
 - [Restoring a PostgreSQL schema exactly](postgres-schema-restore.md)
 - [Templates for schemas that differ](postgres-templates.md)
 - [Names, roles and type OIDs across a move](postgres-access.md)
+- [Differences between two servers' environments](postgres-environment.md)
 - [The speed of the PostgreSQL row copy](postgres-copy-speed.md)
 - [The speed of a PostgreSQL drain](postgres-drain-speed.md)
+- [The write pause and the CPU time of a PostgreSQL move](postgres-move-cost.md)
 - [PostgreSQL moves and the other tenants](postgres-interference.md)
+- [Rebuilding PostgreSQL servers without delaying other tenants](postgres-rebuild.md)
 - [Measuring a PostgreSQL tenant's load](postgres-load.md)
 - [Patroni, and primaries with an old disk](patroni.md)
 - [Reads on a superseded PostgreSQL primary](postgres-reads.md)
+- [A cancelled commit through PgBouncer](cancelled-commits.md)
 - [Assumptions about PostgreSQL, libpq and PgBouncer](postgres-assumptions.md)
 
 ## Verification

@@ -56,6 +56,28 @@ knows which members have every write. The row "outage and a standby's death toge
 One case got worse: the primary dies during an outage, the control plane returns without a restart, and a
 second member restarts before the next confirmation. That member now waits for the dead one.
 
+### A member on the control plane's host
+
+Two independent failures within seconds are rare. But if a member shares a host with the SQLite catalog, or with
+all orchestrators, then that host's failure is a single fault, and it stopped the server for the whole outage. The
+stalls of "always" each need two faults. The launcher therefore chooses "always" for exactly those servers. Its price is
+that `server force-start` refuses them after a regional power loss; the absent member must return, even if empty.
+
+Running that design in the whole fleet's simulation found two faults that the log's own tests had not:
+
+- In 1 of 6 schedules the catalog never learned of a self-promotion, because only a proposal carries it and the
+  primary had no reason to send one. It now withdraws autonomy after each change, confirms, and announces again.
+- A self-promoted standby withdrew autonomy at once if its own last heartbeat had succeeded, and could then not remove
+  the dead primary. That also affected outages in a large region, where a standby's heartbeats are 9 s apart.
+
+For other servers, a primary now suspects an outage after half a heartbeat interval instead of 2 s. That shortens
+the window from 1-3 s to 0.5-1.5 s in a partition. It cannot reach zero, by the argument above. Two ideas were not built:
+
+| Idea | Why not |
+|---|---|
+| Go on without a member whose port refuses connections, since it must restart before it votes | Safety would rest on an error code that a firewall also produces, and a dead host refuses nothing. |
+| "Always", and a marker in tmpfs proves that a restarted process has not acted without the catalog | It removes two of the three stalls, but not the power loss, and adds a second store to every safety rule. |
+
 ## Details that the model required
 
 `tests/model` has a counterexample for each.

@@ -156,3 +156,40 @@ count, which an 11 s `rebalance` corrected. The planner's simulation, with exact
 10% on nine seeds, so the probable cause is the load estimate of tenants that had just been probed.
 The refill had used both of its rounds. It now makes one more pass if files are still outside the band.
 That pass was not measured on real machines.
+
+## Fewer moves: spread drains, and uncovered ones
+
+`benchmarks.planner.campaign_model` runs the scheduler in a model that shares each machine between its moves. It gave
+119, 146 and 197 s for the real 124, 149 and 229 s above. A drain is uncovered if the converted servers lack less than
+it brings; each one moves about two servers' tenants again. The idea was to run two such drains instead of three, and to
+spread each over two targets. Modelled on 9 servers, mean of 16 or 40 seeds; the noise is about 2 s:
+
+| Version | Seconds | Moves per tenant |
+|---|---|---|
+| Before: three drains | 120 | 1.54 |
+| Two drains, with all changes | 116 | 1.40 |
+| Without spreading (quotas by each target's backlog, and no tenants for the next servers to drain) | 137 | 1.36 |
+| Without deferring the server of the 1 GB tenant, which then moves twice | 122 | 1.40 |
+| Without a refill's higher cost per move (10,000 files instead of 1,000; now 20,000) | 116 | 1.43 |
+| Without replanning at each conversion, and without the shortest drain first; both were removed | 115 | 1.40 |
+
+**Real machines disagreed.** With 9 two-core servers without standbys, at half size:
+
+| Seed | Before | Two spread drains | Three spread drains | Three drains, not spread (chosen) |
+|---|---|---|---|---|
+| 1 | 79 s, 1.54 | 220 s, 1.38 | 87 s, 1.50 | 77 s, 1.52 |
+| 2 | 87 s, 1.58 | 95 s, 1.42 | | 78 s, 1.54 |
+
+The model assumes that a source is 2.5 times as fast as a target. Real sources are paced too, and with few drains
+the write probes land on the same one: in the slow run, the last drain took 98 s with its workers at 7% CPU. So the
+default remains three drains, and only one or two drains are spread. In the model, that shortens `--max-draining 1`
+from 197 to 172 s, a fleet with 20% spare budget from 259 to 232 s, and three members per machine from 208 to 197 s.
+With 20% spare budget, the orchestrator's simulation made 1.21 moves per tenant and no relief moves.
+
+With 54 servers on 54 hosts and `--max-unavailable 18`, any moment with 18 servers out costs a third more moves before
+the last refill. Starting with 18 and ending with 4 gave 1.63 for equal tenants. Nine uncovered drains throughout give
+1.44 in 123 s, against 1.71 in 115 s; on 162 hosts they take 102 s against 70. Conversions that outlast their drains
+do not count, so a slow hook still overlaps 18 times, at 1.74.
+
+Also lost: starting no drain while an empty server waits for a 30 s hook (1.43 moves instead of 1.53, but 307 s instead of 299).
+Hiding underfilled servers from a spread drain left them underfilled, and raised 50 servers from 1.17 to 1.22.

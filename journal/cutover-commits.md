@@ -50,7 +50,7 @@ both versions had a probe write of 369 to 593 ms. Its cause was not found.
 ## Protocols with fewer commits
 
 `python -m experiments.cutover_protocols` explores every state with three writes and two failovers of
-the source. All four protocols keep a single writer and lose no write.
+the source. All five protocols keep a single writer and lose no write.
 
 | Protocol | At the commit point, the target has every acknowledged write | It is verified, and needs nothing more from the source |
 |---|---|---|
@@ -58,12 +58,26 @@ the source. All four protocols keep a single writer and lose no write.
 | **Overlapped, change 1** | Yes | Yes |
 | Two commits: the last writes travel with the token | No | No |
 | Synchronous: for a moment, acknowledgements wait for the target | Yes | No |
+| Staged: a revocable handoff commits while the target prepares, and the token needs both | Yes | Yes |
 
-The last two were not built. The last row of the first table has their timing without their recovery
+The last three were not built. The last row of the first table has their timing without their recovery
 (`experiments/cutover_protocols/sitecustomize.py`). It gains 8 ms in simulation and about 20 ms on the
 machines, where the guard's median was 44 ms against 56 ms. The synchronous protocol would give part of
 that back, because each write just before the handoff waits for a round trip and a second commit. Both
 let a source outage after the commit point block the tenant, so neither can be the default.
+
+The staged protocol has the same timing and keeps both properties. But only the primary that staged the handoff knows
+whether it has sent the token, so its successor cannot resume writes without the target; a mutation that lets it
+has two writers. A later run alternated that timing with the real one every 6 s, at low load and during a rebuild. The
+slowest write at the cutover had medians of 28 and 31 ms (14 and 11 moves) against 35 and 21 ms (9 and 12), and the
+same window without any move 31 ms. At 70% of capacity no gain was visible ([peak-traffic.md](peak-traffic.md)).
+That does not pay for a new way to block a tenant.
+
+A trace of the lightly loaded server in another such run gave these steps, as medians of 23 to 30 in ms. A sync took 1.7, and a round trip about 3:
+
+| Prepare commit | Handoff commit | Activation commit | An ordinary commit, which waits for the previous one |
+|---|---|---|---|
+| 7.7 | 8.9 | 8.3 | 12.2 |
 
 ## Wrong guess
 

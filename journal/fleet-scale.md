@@ -52,4 +52,49 @@ the ratio. Over 5 minutes, the larger catalog's leader then had 3,600 more sampl
 collector, and it had 1,800 in compaction. Removing the growth needs fewer keys, such as several
 placements in one, which would change the stored format and make unrelated moves conflict.
 
+## The rate after the release
+
+`benchmarks.scale --scale 0.1 --tenant-count 50000` on one slow 8-core VM, one run each:
+
+| Version | Moves/s | Orchestrator ms per move | etcd ms per move |
+|---|---|---|---|
+| Release | 472 | 2.7 | 2.4 |
+| With the confirmation before each deletion | 318 | 4.2 | 5.2 |
+| The target is asked before the placement is read | 391 | 3.4 | 2.5 |
+| With the changes below | 459 | 2.8 | 2.1 |
+
+The confirmation read the tenant's placement, and each read is one entry in etcd's log. The target's copy has every
+write of the retired one, so its confirmation suffices, and the catalog is needed only if the tenant has left it.
+Batching the reads was not built: it would still have held each outbound slot for a commit. No function has over 8% of the
+profile.
+
+## A campaign in 1,000 servers
+
+`benchmarks.scale.campaign` on the same VM, with 80 tenants per server and copies of 2 s. One run each.
+
+| Drains at once | Change | Moves/s until the end | Busy usable slots |
+|---|---|---|---|
+| 30 | Before | 77 | Not comparable |
+| 30 | No placement read; cached descriptions and heartbeat summaries; totals of queued moves | 88; 107 while draining, which is all that 240 inbound slots allow | 86% |
+| 80 | The same | 121 | 60% |
+| 80 | Descriptions invalidated by events; a waiting drain reads its source ahead | 152 | 85% |
+| 80 | The same, planning in a thread (`experiments/planning_thread`) | 151 | 67% |
+
+- The release blamed planning for 27%. The search itself was 4% to 8%. The rest was its input: each snapshot
+  described 1,000 servers and visited every queued move, and the drains' target check scanned the fleet again.
+- The first cache compared each server's inputs, which still took 9%, because visiting 1,000 scattered objects is
+  the cost. With events it takes 4%.
+- With 80 drains, only 30 had a plan. Plans take turns, and each waited for several round trips on a loop whose
+  iterations are long. That was latency, not CPU.
+- A thread shares the interpreter lock, and gained nothing. A process was not built: it could
+  save at most the search's share, and would be sent each snapshot and each inventory.
+
+Three faults appeared only at this size:
+
+| Symptom | Cause | Change |
+|---|---|---|
+| A campaign made no move for 45 s | The rebalancer read hundreds of inventories under the planning lock | A rebalance holds the lock for at most 1 s |
+| A third of the core went to inventories | An imbalance that no plan could correct was planned again and again | After an empty plan, the rebalancer waits 1 s per 5,000 tenants that it read |
+| 14 moves/s, with 5 s per plan | One large empty server put all others above their band, and each drain read all of them | It reads at most 32 |
+
 fleet-runs.md has the runs on many machines.

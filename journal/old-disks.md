@@ -96,6 +96,18 @@ An old disk also lacks the epoch floors that refuse the commands of ended workfl
 102,000 delivered a delayed `StartImport` after the repair had finished, and that import held a move slot
 for good. A delayed creation would have brought back a deleted tenant's copy. A repair now starts by making
 the server refuse every start that is older than the catalog's current record, as pruning does.
+Each pass repeats that, also while earlier problems wait for the operator, because the disk can be old
+again. The server skips the commit if its `pruned_revision` is current.
+
+## A kept copy whose name is reused
+
+A recovery takes any later epoch of a name for a successor, so it deleted a kept copy once a new tenant had
+that name. The recovery and the repair now store `is_kept` in the copy's ledger entry, and only
+`server delete-copy` deletes such a copy. The recovery does so before it accepts creations. Neither does it
+while a server is absent, since that one may hold the real successor.
+
+Refusing the name would not protect a backup that is restored after the reuse. A lineage in every copy and
+move would, but it must also be in the record of deletions, which grows with each reuse.
 
 ## Limits
 

@@ -86,3 +86,21 @@ A gzip body of 1.5 GiB without a token cost an orchestrator 4.1 s of CPU time, a
 - With 100-byte values at 21,000 requests/s, the server still served 5,300/s against a capacity of
   4,200, but 503s took 0.2 s at p99, and 8% of the quiet tenant's writes were refused. The two app
   servers were probably short of CPU time; that was not measured.
+
+## PostgreSQL during a rebuild
+
+`benchmarks.latency` on separate machines, with a 3-core primary, a synchronous standby and 16 KiB values. One run each:
+
+| | Closed-loop writes/s | Served at 1.5x and 5x | Drain of 32 tenants at 3x | Served during it |
+|---|---|---|---|---|
+| 0.1.0 | 1,260, 1,258 | 1,260, 1,154, with 504s | 33 s | 1,042/s |
+| Replies above 60 ms are slow | 714, 709 | 912, 802 | 23 in 120 s | 1,486/s |
+| Above 250 ms, and cutovers do not suspend other moves | 1,302, 1,105 | 1,489, 1,527 | 6 in 90 s | 2,005/s |
+
+A second run of the middle row had 1,221 and 1,065 closed-loop writes/s, so a part of its first figures is noise.
+
+The first guess for the slow drain was the import pacer, which charged the tenants' WAL to the imports. It no longer does, and
+a drain on six shared cores took 52 s instead of 59. The second was that cutovers wait for each other; the last row contradicts
+it. The logs show rounds and pauses of 1 to 7 s and failed freezes, so the moves' backends probably lack CPU time, which 0.1.0 leaves
+them by collapsing. No single threshold serves both throughput and the drain. Not tried: a smaller window only while
+the server is the source of a move, which the router would have to learn.

@@ -65,3 +65,115 @@ journal. That machine is too small for the guard, which every version missed.
 
 At scale 0.25, up to 8 workers without that bound had a ratio of 7.6, twice, against 3.5 and 3.6 before. The
 inferred cause is the start of processes, which pacing cannot slow. Merged discards still save about 14%, so they stay.
+
+## Second version: remove the interference, then loosen the limit
+
+The first version held the guard by filling at a quarter of the roofline. Unless stated, a figure below is one run of
+two of three servers, with 32 tenants each, one 4-core VM per member, direct-I/O loop devices and 300 requests/s.
+
+### What delays a request
+
+The guesses were the journal and the event loop. `experiments/request_trace` times each step in a real member, and
+`experiments/commit_interference.py` does it without the product. It was mostly **the wait for a core**. A commit wakes
+the member, a kernel thread for its sync, the loop device's thread and the tunnel, on three machines. Niceness gives a
+worker a small share, but once it runs it keeps its slice of 2 to 4 ms. Since Linux 6.12, a task that wakes up preempts
+one with a longer slice.
+
+| A filling primary without pacing, ms p50/p90/p99 | Idle | Niceness 10 | Plus a slice of 100 ms and `SCHED_BATCH` | Plus 4 times the bytes per `syncfs` |
+|---|---|---|---|---|
+| `pwrite` to the WAL, which can wait for the journal | 0.1/0.1/0.1 | 0.1/0.2/1.2 | 0.1/0.1/0.5 | 0.1/0.1/0.2 |
+| The same and its `fdatasync` | 1.2/1.6/2.5 | 2.2/6.1/10.1 | 1.3/3.2/6.1 | 1.3/3.0/6.1 |
+| A whole write | 4.9/6.0/9.0 | 9.8/18.6/29.5 | 8.5/16.9/25.7 | 6.2/10.3/13.9 |
+
+So the WAL needed no change. The controller had faults of its own:
+
+- Most reads were of missing rows, and were not samples. It saw 30 requests a second and 4 in a pause, and needed 19 s
+  to reach its full level.
+- It allowed twice the primary's own p90, about 13 ms. The client's p99 was 16 to 22 ms, so the guard allowed far more. The
+  limit now uses the p95, and adds two round trips for the hops that the primary does not see.
+
+### Each change
+
+| Version; each row adds to the previous one | Time, s | Filling, files/s | CPU per move, s | Worst p99 / idle |
+|---|---|---|---|---|
+| First version; the machines' first run | 79.0 | 7,500 | 5.8 | 2.65 |
+| Pacing off | 51.0 | 16,300 | 5.2 | 2.09 |
+| Long slices | 47.7 | 15,900 | 5.3 | 1.55 |
+| Larger sync batches | 45.7, 49.0 | 16,700, 16,900 | 4.9, 4.8 | 1.44, 1.62 |
+| Pacing on, with the new limit | 52.8 | 15,100 | 5.3 | 1.62 |
+| [Reads from every source member](streaming-copy.md#reading-from-every-source-member) | 39.4 | 17,200 | 5.0 | 1.75 |
+| Backoff from slow connections, senders paced by bytes, fewer page faults | 41.4 | 15,700 | 5.0 | 1.57 |
+
+`SCHED_IDLE` in the member's own group, instead of a niced group, gained nothing over the fourth row: 48.8 s and 1.63.
+
+Two later changes were measured alone only in the controller's unit tests:
+
+- One stall causes one decrease, but delays more requests at a higher request rate. Stalls delayed 3.7%, 4.5% and 6.3% of
+  125, 250 and 500 requests/s. Now each further request of that stall cancels 40 fast ones: 2.2%, 2.3% and 3.3%. Limiting the
+  growth per second instead collapsed under noise. Cancelling 70 for every slow request in the next 200 ms took 88 s on
+  one machine instead of 22, although that host was also short of CPU.
+- A source whose last tenants were all moving had only disk probes, which their writes delayed, and fell to the minimum.
+  Probes are now also compared with those in pauses.
+
+### All 9 servers on 27 machines
+
+These runs include the [campaign changes](campaigns.md) of the same time, and cancel growth for every slow request.
+
+| Run | Time, s | Filling, files/s | p99 / idle | Guards |
+|---|---|---|---|---|
+| Seed 1; the first run of 18 machines | 107 | 10,700 | 1.21-3.63 | p99 and write pause missed |
+| Seed 2 | 88 | 12,300 | up to 1.58 | Held |
+| Seed 2, at most one read in flight for each of eight pulls | 92 | 11,900 | 1.31-1.73 | Held |
+
+In the first run, draining servers' round trips had a p99 of 27 to 41 ms, with normal syncs, even at a tenth of the level.
+The inferred cause is other servers' copies on a shared network. The last row cuts the bytes in flight to a third for
+that reason, but the congestion did not recur, so its gain is not shown.
+
+### Beside a neighbour
+
+With the sixth row's version, against its 39.4 s. Both runs held every guard.
+
+| `--neighbour` | What it takes | Time, s | Worst p99 / idle |
+|---|---|---|---|
+| `disk` | 12% of the roofline | 53.0 | 1.85 |
+| `cpu` | Half of the cores, and 15% of the roofline | 83.9 | 1.83 |
+
+Both lose more than the roofline does. The roofline leaves 40% of the CPU idle, and a fill does not. Beside the CPU
+neighbour, the level also fell to a tenth, probably because requests then wake up on the neighbour's cores.
+
+### Three members on each machine
+
+All 9 servers on 9 machines, with 20 tenants each.
+
+| Version | Time, s | Worst p99 / idle | Servers above 2 |
+|---|---|---|---|
+| Long slices and the new limit | 233 | 5.69 | 4 |
+| Reads from every source member | 154 | 5.49 | 5 |
+| Backoff from slow connections | 155 | 2.67 | 3 |
+| Senders paced by bytes | 168 | 2.21 | 1 |
+
+The worst server's round trip to its standbys had a p99 of 99 ms, with no slow sync. Other servers' copies had queued
+megabytes on the same pair of machines. That server lowered its level, and those that caused the queue saw nothing. A
+sender's pace also covered only its file reads, under a third of its work. One controller for a whole machine was not
+tried: the members have no common directory or process.
+
+### On one machine
+
+`--scale 0.2 --replica-count 1` on 32 cores. Runs marked * waited for the host's CPUs.
+
+| Version | Time, s | p99 / idle of the servers |
+|---|---|---|
+| Baseline commit* | 33.3 | 3.7-6.4 |
+| 0.1.0 | 76.2 | 1.2-2.7 |
+| First version* | 70.1 | 1.6-2.4 |
+| Pacing off | 18.1 | 1.8-3.9 |
+| `pacing_delay_ms = 5`, large batches | 18.0 | 1.7-4.2 |
+| The same, and slices of 0.2 ms for members* | 19.9 | 2.9-6.1 |
+| 4.9, small batches* | 20.9 | 1.3-2.5 |
+| **3, small batches** | 21.8 | 1.8-2.4 |
+| 1.5, small batches | 36.6 | 1.6-2.5 |
+| 3, and a stall's further requests cancel growth (current)* | 33.6 | 1.8-3.3 |
+
+Large batches had a ratio of 7.1 on the shared disk, and small ones 3.2, at the same speed. So small batches stay, for
+servers that allow less than 7 ms. With the bold row's version, `--preset shared-disk --scale 0.25` took 18.3 s at a ratio
+of 3.0, and 0.1.0 took 25.6 s at 1.5. **Neither workload on one machine holds the latency guard.**

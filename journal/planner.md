@@ -89,3 +89,24 @@ was one cause.
   the temporary load imbalance, and the refill then undid it: 77 moves instead of 48 in one reference
   rebuild. The extra moves had been blamed on the narrower refill goal. A relief now only moves tenants
   off the full servers.
+
+## Load estimates that mislead
+
+Rebuilds ended 12% and 18% from the mean offered load. Three faults were found by reading, and fixed together:
+
+- A moved tenant's earlier rate was scaled at each snapshot by the median change of the other tenants. Over a short
+  interval most tenants have no request, so the median is a decay, and it compounded. The trend is now one ratio.
+- A burst, and a cutover's retries, counted as load. The meter now drops one burst and its first seconds.
+- A PostgreSQL tenant was measured as idle for as long as its import had lasted.
+
+Eight rebuilds on separate machines, with the write probe, then ended 4.4% to 6.0% from the mean load without a `rebalance`.
+
+## A second `rebalance`
+
+With independent measurements it moved tenants for 5 to 10 of 30 seeds. The guess was noise in the load, but a wider
+threshold changed nothing. The cause was the bytes beside a 1 GB tenant, which each run reduced a little; such gains
+are now ignored (0 of 30). Acting whenever the measured load is outside 10% brought it back, for half of the seeds at 22 requests/s.
+
+Eight hot tenants on servers at 90% of unequal budgets are spread in 12 moves, to a peak of 1.05. At 96% the peak stays
+at 1.86; letting a swap pass the soft limit gave 1.59, but 71 moves instead of 43 for three tenants hotter than a share.
+A price per move and a larger minimum gain per swap brought that back only to 54 and 58, so none of the three was kept.

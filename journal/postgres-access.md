@@ -18,6 +18,7 @@ target's rename commits with the activation. `tenantshift.databases` changes in 
 | An old epoch, after a tenant returns | A client asks the agent before and after it connects. A database with a session cannot be renamed, so two equal answers identify the copy. | The database's OID: a revived copy keeps it, and a restored tenant changes it. |
 | A stale PgBouncer route | `connect_query` compares the database's OID. PgBouncer ignores that query's errors, so `exit_on_error` ends the connection. | Trusting the name: a new database under a departed tenant's name answered that tenant's clients. |
 | The name is taken on the target | Refused at the start and at prepare. After the commit point, the copy serves under its import name until its next move. | Failing the activation leaves no live copy. |
+| Another database is called `acme.1.old` | The retired copy gets a random name. | The handoff failed at every attempt, because the source's epoch never changes. |
 | Deletion | Rename first, then drop. | After a crash, a repeated `DROP` of the original name could reach a new database. |
 
 The fence and an operator both use `ALLOW_CONNECTIONS false`, so a move reopened a suspended
@@ -47,9 +48,35 @@ the role, and cannot be undone if the role had a use that was never seen.
 
 ## pg_hba.conf
 
-The target evaluates `pg_hba_file_rules`. A real login from each PgBouncer would be exact, but costs a
-backend and a `FATAL` log line per role and host. Only the logins that the source admits are required,
-so a role for local maintenance blocks nothing. A rule with a host name can admit but not reject.
+The first check evaluated `pg_hba_file_rules`, because a real login seemed to cost a `FATAL` log line.
+That view reads the file rather than the loaded rules, drops the quotes of `"all"`, and cannot resolve
+a host name. Comparing the file's time with `pg_conf_load_time()` would fix only the first, to a second.
+
+Now each PgBouncer's sidecar sends a startup message, reads the authentication request and disconnects.
+That costs one backend per role and host, before the pause. The target repeats it in the pause only
+after a reload. Only the logins that the source admits are required, so a role for local maintenance
+blocks nothing. A test showed a fault that both versions had: the method `password` admits a role with a
+SCRAM hash, but PgBouncer has no password to send.
+
+## Roles that no catalog records
+
+| Use | Decision | Rejected |
+|---|---|---|
+| A group that can log in or owns objects, or a name in code | Created as `NOLOGIN` without a hash, and recorded as disabled, so its own tenant's move replaces it | Carrying it whole copies other customers' hashes. |
+| A name in a row | If any code uses roles, every role that belongs to no database is created in that form | Scanning the rows |
+| Short direct sessions through `PUBLIC` | If `PUBLIC` can use data, every login role that belongs to no database is created with its hash, and never changed | `pg_stat_database.sessions` shows that a session was missed, but not whose, and every backup is one. A login trigger needs version 17 and changes the schema. |
+| A parameter privilege of `PUBLIC` | Refused unless equal | A grant would reach every tenant. |
+| Server-wide defaults such as `TimeZone` | A different one becomes a setting of the database, which overrides only the server's | A refusal would block every tenant of a drain. |
+
+Another database's role that uses this one only through `PUBLIC`, in sessions that no sample sees, must
+still be listed. The first version found access through `PUBLIC` in every database, because the export's
+own temporary functions are granted to it.
+
+An independent check found three leaks. Another customer's role arrived with its hash if its name was any
+word in the code, or if it was only seen connecting to its own database. And two customers' groups called
+`readonly` were merged, because a group that the target used counted as shared. Refusing every additional
+member would stop a drain of servers with one group for all customers. So a group is shared if it has a
+common member, which the first move to a server without that group creates.
 
 ## Type OIDs
 
@@ -61,3 +88,8 @@ Every table has a row type. Counting those would disconnect every tenant, and ig
 that had registered one decode its rows as text, or as another table's. If nothing uses a row type, its
 OID is only in `pg_type`, `pg_class` and `pg_depend`, so one statement assigns the source's OIDs. A
 whole-row reference in a view or trigger stores the OID without a dependency, and counts as a use.
+So does a `regtype` value, which the first version [overlooked](postgres-assumptions.md#direct-catalog-writes-and-the-cutover).
+
+`pg_trgm` alone disconnected its tenant, because of `gtrgm`. Such a storage type of an index has no
+function that a statement can call, and its OID is in no row. Ignoring it was wrong, because a row type
+may need its OID, so it is assigned too, in `pg_proc`, `pg_opclass` and the index's `pg_attribute`.

@@ -27,6 +27,43 @@ primary](postgres-reads.md) have their own entries. Test paths are under
 | Database names fit 63 bytes | The retired name of a 48-character tenant did not from epoch 100,000 (read) | A shorter suffix | none |
 | Moves are the only users of slots and walsenders | Standbys use them too (read) | `doctor` counts them | none |
 
+## Direct catalog writes and the cutover
+
+Another model read the later code against the sources of PostgreSQL 15.20 and 18.7, and of etcd 3.4 to
+3.7. These faults were reproduced before their fixes. Their tests are in `objects/cases/`.
+
+| Assumption | What happens | Fix | Test |
+|---|---|---|---|
+| `pg_depend` shows every use of a row type's OID | A `regtype` value and a `regtype[]` constant have no dependency (`dependency.c`). They kept the OID from before the assignment, so a successful move left **wrong values**. | Such a database gets no assignment, and its clients reconnect | `stored_row_type_oids`, `row_type_oids_in_constants` |
+| Only a whole-row reference has a type without a dependency | So does `ARRAY[]::item[]`. After the move, `pg_dump` failed on its view. | Every type field of an expression counts as a use | `row_type_in_array_constructor` |
+| The list of catalogs with expressions is complete | It lacked partition keys. With a whole-row key, the move rolled back. | They are scanned too | `whole_row_partition_key` |
+| Only an operator class changes the type of an index's column | So does `amkeytype` (`index.c`). A hash index's text statistics were loaded as `int4`, and planning a query **crashed the backend**. | Only a B-tree's statistics are copied | `hash_index_statistics` |
+
+Assigning the OIDs before the rows would keep those clients connected, but would not repair constants.
+
+These held, by reading:
+
+| Assumption | Source |
+|---|---|
+| A login locks its database before it checks `datallowconn`, and until it is in `pg_stat_activity` | `postinit.c` |
+| A rename is transactional, and refuses sessions and prepared transactions | `dbcommands.c` |
+| Copying a template is logged in the WAL, so it needs no checkpoint | the same |
+| A commit's record precedes its visibility, so the barrier message follows each commit in a snapshot | `xact.c`, `decode.c` |
+| A transactional message makes its commit flush all earlier WAL | `message.c`, `xact.c` |
+| `SET LOCAL synchronous_commit` lasts through the commit, and `COMMIT` in a batch reports before the next statement | `xact.c`, `postgres.c` |
+| The old key is logged if it changed or is stored out of line | `heapam.c`, `test_decoding.c` |
+| A receiver without a flush position is no synchronous standby | `syncrep.c` |
+| Freezing does not change the `xmin` column | `heaptuple.c` |
+| Updates of `pg_class`, `pg_attribute`, `pg_index` and domain constraints invalidate their caches | `inval.c`, `typcache.c` |
+| `REINDEX` restores a suspended index, and a `relhasindex` that `VACUUM` has cleared | `index.c`, `vacuum.c` |
+| The value types of the five copied kinds of statistics (also run: `statistics_value_types`) | `analyze.c`, `*_typanalyze.c` |
+| `all` in a file that `pg_hba.conf` includes is the keyword | `hba.c` |
+| An etcd transaction with a write in either branch goes through the log | `IsTxnReadonly` |
+
+Two limits remain. A restored etcd snapshot keeps the cluster ID if the peer URLs and the token are the
+same, so a running orchestrator misses a restore with `--bump-revision`; the docs say to stop it first.
+Without a dependency, `pg_dump` can put an object before the row type that it names, and the move rolls back.
+
 ## PgBouncer
 
 | Assumption | What happens | Fix | Test |

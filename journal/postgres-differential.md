@@ -24,9 +24,15 @@ write, queries with index scans forced on and off, statements that must fail, lo
 |---|---|---|
 | 0.1.0 | 90 | About a dozen kinds of wrong answer: stale type OIDs, statistics of parent tables, `tsquery`, `xml`, `citext` operators, indexes that read a table or a setting, `current_database()`, logins through `PUBLIC`, the order of foreign keys, updates lost through a tenant's cast, and tenant code run as a superuser |
 | `ef477de` | 5,338, over 15→15, 15→17 and 17→18 | Every tenant moved, 2,696 by `dump` and 2,642 by `stream`, under 1.4 million writes. No difference. |
+| `fd194ab` | 5,393 new ones, over the same pairs | Every tenant moved, 2,665 by `dump` and 2,728 by `stream`, under 2 million writes. No difference. |
 
 The second run had 432 refusals, all "the schema changed during the move" and all on seeds that run DDL:
-164 columns, 74 tables, 59 functions, 51 types, 43 default privileges and 41 sequences.
+164 columns, 74 tables, 59 functions, 51 types, 43 default privileges and 41 sequences. The third had 537 of the same
+kind: 189 columns, 100 tables, 73 functions, 65 types, 56 sequences and 54 default privileges. Half of its fleets ran one seed
+at a time, because a small idle `stream` move scans instead of waiting for a slot while its source drops a database.
+
+A review after the third run [found two more faults](postgres-assumptions.md), in `regtype` values that name a table and in the statistics of
+hash indexes on expressions.
 
 ## What it does not find
 

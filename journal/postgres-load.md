@@ -41,7 +41,25 @@ At full size, seed 924 ran with, without and again with the change, at load aver
 | Without | 27% | 95% | 138 | 279 s | 7,396 |
 | With | 6.5% | 7.5% | 62 | 147 s | 0 |
 
-The failed requests are probably due to the overloaded machine. The 95% is unexplained. No logs were kept.
+The 95% is unexplained. No logs were kept.
+
+## The 2,589 failed requests
+
+Of those, 455 were 503s, and the load generator dropped the rest as "too many unanswered". We repeated that seed
+with version 0.1.0 on an 8-core VM, with all 160 tenants at 35% of their size, and read each app server's
+`/proc/PID/schedstat`. One run each:
+
+| App servers | Running, and waiting for a core, in a drain | 503 | Dropped | Lost writes |
+|---|---|---|---|---|
+| Normal priority | 25-32% and 55-74% of the time | 100,496 | 122,061 | 0 |
+| nice -15, nothing else changed | 31-44% and 12-22% | 0 | 0 | 0 |
+
+The same two errors appeared, from the first seconds of the drain, and higher priority alone removed both. The
+benchmark's pause probes, one for each of 16 moves, raise the offered load from 2,000 to 5,000 requests/s. An app
+server is one thread, and needed 0.4 cores for its share. With 30 to 40 runnable processes it got 0.3, so its queue
+grew, presumably until the router's deadline. Every dropped request was a probe's. So the cause was CPU
+starvation of app servers that shared a machine with eight database servers, and not a fault of a move. The
+original run had about half that overload, and this does not prove that it had no second cause.
 
 ## Wrong guesses
 

@@ -93,8 +93,10 @@ primary is no longer ordered against PgBouncer's reads, unless the promotion its
 - Before 1.26.2, `KILL` frees a pool that a client in mid-login still points to. `DISABLE` rejects that
   login before it touches the pool, so the tenant stays disabled until those clients are gone.
 - `server_fast_close` ends a session only if it is idle at one of three maintenance passes a second, which
-  a saturated client can outlast. A cutover therefore also switches the tenant to transaction pooling, and
-  disconnects the clients that lost their session that way.
+  a saturated client can outlast. A cutover first switched the tenant to transaction pooling, and
+  disconnected the clients that lost their session that way. From 1.24 on that also starts the tracking of
+  prepared statements, which aborted a transaction that used an earlier one. Now the supervisor raises
+  `SO_RCVLOWAT` on the client's socket while an agent finds its backend idle, until the next pass.
 - `auth_query` would give each database its own hashes, but in 1.18 it runs in the tenant's database: it
   needs a function there or a superuser, a `pg_hba.conf` rule and a second pool per tenant. The hashes
   stayed in `auth_file`, one per role name, taken from the servers where tenants use the role.

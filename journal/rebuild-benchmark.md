@@ -11,10 +11,13 @@ One command runs locally, with cores and a file system for each server, or on se
 any commit's executable. The idle p99 is the median of five windows. The roofline is measured on the same
 machines in the same run. Balance is judged by the offered load, and the clock includes a needed `rebalance`.
 
+The loop devices first had a page cache of their own. That cached every byte twice, and made each commit's flush wait
+for bulk data, so they now use direct I/O. The figures below predate that, and [the second pacing controller](pacing.md).
+
 ## The changes together
 
-Commit `e2308e2` against 0.1.0, on three sets of 29 machines with seeds 11, 12 and 13. The figures are in
-[docs/performance.md](../docs/performance.md). [campaigns.md](campaigns.md), [streaming-copy.md](streaming-copy.md)
+Commit `e2308e2` against 0.1.0, on three sets of 29 machines with seeds 11, 12 and 13. All 9 servers took 209, 225 and 199 s against 415, 438
+and 362, and two took 62, 92 and 65 s against 99, 111 and 68. [campaigns.md](campaigns.md), [streaming-copy.md](streaming-copy.md)
 and [pacing.md](pacing.md) have each change alone.
 
 - All 9 servers took 1.8 to 2.0 times less time, against a target of 3. Two servers took 1.0 to 1.6 times less, against 2.5.
@@ -32,6 +35,26 @@ planner counts them. Seeds 12 and 13 ended 18% and 12% from the mean offered loa
 worse. Without the probe they ended at 8% and 10%, in 174 and 193 s. The second of those runs had a p99 ratio of 5.95 on one
 server; the cause was not found.
 
+## With the second controller
+
+Against 0.1.0 again, with direct I/O, on two sets of 29 machines. The figures are in [docs/performance.md](../docs/performance.md).
+Seeds 41 and 42 ran at `4dcac00`, and seed 43 at `b314f16`, whose controller cancels less growth after a stall.
+
+- **The instrument had slowed 0.1.0.** With direct I/O it takes 257 to 287 s, not 362 to 438. Against the old figures the gain would
+  have read 4.2; it is 2.6, 2.9 and 3.3.
+- The fill rate and the CPU time of a move are within 25% of those of 0.1.0. So the gain still comes mostly from concurrent drains; the
+  new controller only stopped losing it. With 20% spare budget, which leaves 1.2 moves per tenant, the time was 211 s.
+- **Two of nine servers missed the latency guard in all three runs**, each time on `db-0`, where 0.1.0 held it. Its 39 small tenants
+  leave within 9 s, at 80% CPU, and it is refilled last, so nearly all of its samples probably fall into a first wave or a fill with few requests, before
+  the controller has reacted. That was not traced. Its 1 GB tenant then holds the drain for another 10 s. The third run of
+  0.1.0 took 130 s, but lost a machine and has no checked result.
+- With three members on each machine, the earlier controller took 438 s on new machines, at ratios below 1. The final one took 327 s.
+- The unmeasured first runs on new machines, of two servers, took 41 and 57 s and missed the latency guard.
+- A conversion hook of 30 s and `--max-draining 1` were not repeated. They took 376 and 363 s with the first controller.
+
+The earlier drain of 8 tenants on one machine (`peers.drain_comparison`, first controller) made 2.04 tenants/s at a p99 ratio of 2.2,
+against 1.44 and 3.9 for `rsync`, and 1.21 and 3.0 for `tar` over TCP.
+
 ## Wrong guesses
 
 - The streaming copy was expected to carry much of the gain, as its prototype had. With an early controller it
@@ -44,6 +67,4 @@ server; the cause was not found.
 
 ## Not tried
 
-- Pacing to the guard itself, the p99, instead of to twice the p90. The median server had a ratio of 1.3 where 2 is allowed.
 - One controller for all members of a machine.
-- Excluding the latency probe's writes from the load that the planner balances.

@@ -72,3 +72,24 @@ Ranges of four machines:
 
 Batches beyond 256 files gain little, so they have 130 to 1,000. The buffered device caches every byte
 twice. Its later cases are probably slow because the VM touches new memory, and not because of their size.
+
+## Reading from every source member
+
+Each target member read from one source member, so a move ran at the speed of the slowest of three pairs. Plain TCP
+showed that the limit is for each pair, and not for each machine. Six receivers got 34 to 230 MB/s from one sender, and
+220 to 410 MB/s from three at once.
+
+A pull now asks the sender's peers for their manifests, and reads a table from any member whose entry is identical. It
+still verifies against the one sender's manifest, and fetches a mismatch from that sender. Two servers took 39 s instead
+of 53, and the drain with the 1 GB tenant 17 s instead of 22 to 27.
+
+Sending each read to the emptiest window kept a slow connection full: eight pulls queue 60 ms at 34 MB/s. A connection
+whose read was more than 3 ms slower than the best now stays idle for ten times the excess. The difference omits the receiver's
+own delay. [pacing.md](pacing.md#three-members-on-each-machine) has its effect.
+
+## Where the CPU time goes
+
+A move costs 5.0 s: members 0.2, workers 1.1 user and 1.8 system, and kernel threads and the tunnel 1.9. Of a filling
+machine's busy time, `perf` gave 28% to kernel threads, 26% to user code, 23% to `openat`, 9% to `pwrite` and 6% to the
+tunnel's process. The interpreter's loop had 6%, so the per-file code was not rewritten. A fill keeps 80 to 90% of the
+cores busy, at 62% of the roofline, which has no network. **The targets of 80% and 3.5 s are still missed.**

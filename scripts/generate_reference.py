@@ -1,8 +1,12 @@
 """Writes the reference pages for the CLI, the fleet file and the admin API from the code."""
 
+import functools
 import inspect
+import itertools
 import json
+import re
 import typing
+from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
@@ -19,6 +23,9 @@ from tenantshift.orchestrator.api.openapi import build_openapi_document
 
 DOCS_DIRECTORY = Path(__file__).parent.parent / "docs"
 MARKER = "<!-- scripts/generate_reference.py writes the rest of this page. -->"
+MIN_SHARED_OPTION_COUNT = 3
+
+Option = tuple[str, str]  # its names and its help
 
 
 def format_table(headers: Sequence[str], rows: Iterable[Sequence[str]]) -> str:
@@ -32,32 +39,47 @@ def escape_cell(text: str) -> str:
     return " ".join(text.replace("|", "\\|").split())
 
 
-def format_options(command: Any, *, is_common: bool) -> str:
+def list_options(command: Any, *, is_common: bool) -> list[Option]:
     context = typer.Context(command)
     records = [
         parameter.get_help_record(context)
         for parameter in command.params
         if (parameter.name in COMMON_PARAMETERS) == is_common and parameter.help
     ]
-    rows = [(f"`{name.removesuffix(' <list[str]>')}`", text) for name, text in records]
-    return format_table(["Option", "Meaning"], rows)
+    return [(f"`{name.removesuffix(' <list[str]>')}`", text) for name, text in records]
+
+
+def format_options(options: Iterable[Option]) -> str:
+    return "\n".join(f"- {name}: {' '.join(text.split())}" for name, text in options)
 
 
 def generate_cli_blocks() -> Iterator[str]:
-    root = typer.main.get_command(build_application(COMMANDS))
+    """An option that several commands have is explained once, and only named under each."""
+    root: Any = typer.main.get_command(build_application(COMMANDS))
+    commands = {
+        entry.path: functools.reduce(
+            lambda group, word: group.commands[word], entry.path.split(), root
+        )
+        for entries in COMMAND_SECTIONS.values()
+        for entry in entries
+    }
+    options = {path: list_options(command, is_common=False) for path, command in commands.items()}
+    counts = Counter(itertools.chain(*options.values()))
+    shared = [option for option, count in counts.items() if count >= MIN_SHARED_OPTION_COUNT]
     yield "## Options of every command"
-    yield format_options(root, is_common=True)
+    yield format_options(list_options(root, is_common=True))
+    yield "## Options of several commands"
+    yield format_options(shared)
     for title, entries in COMMAND_SECTIONS.items():
         yield f"## {title}"
         for entry in entries:
-            command: Any = root
-            for word in entry.path.split():
-                command = command.commands[word]
+            command, own_options = commands[entry.path], options[entry.path]
             _, *arguments = command.collect_usage_pieces(typer.Context(command))
-            usage = " ".join([entry.path, *arguments]).replace("{", "").replace("}", "")
+            flags = [f"[{re.findall('--[a-z-]+', o[0])[0]}]" for o in own_options if o in shared]
+            usage = " ".join([entry.path, *arguments, *flags]).replace("{", "").replace("}", "")
             yield f"### `{usage}`"
             yield inspect.cleandoc(command.help)
-            yield format_options(command, is_common=False)
+            yield format_options(option for option in own_options if option not in shared)
 
 
 def describe_schema(schema: dict[str, Any], definitions: dict[str, Any]) -> str:
@@ -110,26 +132,36 @@ def generate_api_blocks() -> Iterator[str]:
             else ""
         )
 
-    routes = [
-        (
-            f"`{method.upper()} {path}`",
-            operation["summary"],
-            ", ".join(f"`{p['name']}`" for p in operation["parameters"] if p["in"] == "query"),
-            describe_body(operation.get("requestBody")),
-            describe_body(operation["responses"].get("200")),
+    def describe_route(method: str, path: str, operation: dict[str, Any]) -> str:
+        query = "&".join(p["name"] for p in operation["parameters"] if p["in"] == "query")
+        body = describe_body(operation.get("requestBody"))
+        reply = describe_body(operation["responses"].get("200"))
+        request = " ".join(
+            filter(None, [f"`{method.upper()} {path}{query and '?' + query}`", body])
         )
+        return f"- {request}{reply and ' → ' + reply}: {operation['summary']}"
+
+    def collect_type_names(schema: object, names: set[str]) -> set[str]:
+        for name in set(re.findall(r"schemas/(\w+)", json.dumps(schema))) - names:
+            names.add(name)
+            collect_type_names(definitions[name], names)
+        return names
+
+    routes = [
+        (method, path, operation)
         for path, operations in document["paths"].items()
         for method, operation in operations.items()
     ]
-    types = [
-        (name, ", ".join(f"`{key}`" for key in schema["properties"]), schema.get("description", ""))
-        for name, schema in sorted(definitions.items())
-        if "properties" in schema
-    ]
+    body_names = collect_type_names([route[2].get("requestBody") for route in routes], set())
     yield "## Routes"
-    yield format_table(["Route", "Effect", "Query", "Body", "Reply"], routes)
-    yield "## Types"
-    yield format_table(["Type", "Fields", "Meaning"], types)
+    yield "\n".join(describe_route(*route) for route in routes)
+    yield "## Request bodies"
+    yield "`/openapi.json` also has the fields of each reply."
+    yield format_options(
+        (f"{name} (`{'`, `'.join(schema['properties'])}`)", schema.get("description", ""))
+        for name, schema in sorted(definitions.items())
+        if name in body_names and "properties" in schema
+    )
 
 
 def generate_pages() -> dict[Path, str]:

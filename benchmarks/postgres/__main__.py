@@ -35,14 +35,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--differing-schemas", action="store_true", help="add plugin tables and a migration"
     )
-    for server in ("source", "target"):
-        parser.add_argument(
-            f"--{server}-neighbor-count",
-            type=int,
-            default=0,
-            help="empty tenants that stay; needs a fixed strategy, and turns autovacuum off",
-        )
     parser.add_argument("--idle", action="store_true", help="send no writes, as for a peer")
+    tenants.add_schema_argument(parser)
     return parser.parse_args()
 
 
@@ -54,7 +48,7 @@ def set_fsync(servers: PostgresServers, is_enabled: bool) -> None:
 
 
 def create_databases(
-    servers: PostgresServers, owners: dict[str, str], has_variations: bool
+    servers: PostgresServers, owners: dict[str, str], schema: tenants.Schema, has_variations: bool
 ) -> dict[str, object]:
     """Returns the contents of each database. Both servers then have no unwritten data."""
     source, target = servers.get_conninfo("source"), servers.get_conninfo("target")
@@ -65,7 +59,8 @@ def create_databases(
     tenants.execute_statements(target, f"CREATE ROLE {tenants.SHARED_OWNER} {options}")
     tenants.execute_statements(source, f"CREATE DATABASE {tenants.TEMPLATE} TEMPLATE template0")
     template = servers.get_conninfo("source", tenants.TEMPLATE)
-    tenants.execute_statements(template, *tenants.build_schema_statements())
+    tenants.execute_statements(template, *schema.build_statements())
+    migrated_tables = schema.list_migrated_tables(template)
 
     def create_database(name: str) -> object:
         creation = f"CREATE DATABASE {name} TEMPLATE {tenants.TEMPLATE} OWNER {owners[name]}"
@@ -73,33 +68,21 @@ def create_databases(
         url = servers.get_conninfo("source", name)
         reassignment = f"REASSIGN OWNED BY {tenants.TEMPLATE} TO {owners[name]}"
         tenants.execute_statements(url, reassignment)
-        variations = tenants.build_variation_statements(name, tenants.MIGRATED_TABLES)
+        variations = tenants.build_variation_statements(name, migrated_tables)
         if has_variations:
             tenants.execute_statements(url, f"SET ROLE {owners[name]}", *variations)
-        statements = *tenants.build_row_statements(), "ANALYZE"
+        statements = *schema.build_rows(), "VACUUM ANALYZE"
         tenants.execute_statements(url, *statements)
-        return tenants.read_contents(url)[0]
+        return schema.read_contents(url)[0]
 
     with ThreadPoolExecutor(SETUP_THREAD_COUNT) as executor:
         contents = dict(zip(owners, executor.map(create_database, owners), strict=True))
     tenants.execute_statements(source, f"DROP DATABASE {tenants.TEMPLATE}")
+    servers.cluster.stop()  # Otherwise the agents would take these transactions for traffic.
+    servers.cluster.start()
     set_fsync(servers, True)
     os.sync()
     return contents
-
-
-def create_neighbors(servers: PostgresServers, server: str, count: int) -> None:
-    """Autovacuum would visit each database once a minute, and that CPU time is no move's."""
-    conninfo = servers.get_conninfo(server)
-    tenants.execute_statements(conninfo, "ALTER SYSTEM SET autovacuum = off")
-    set_fsync(servers, False)
-
-    def create_neighbor(name: str) -> None:
-        creation = f"CREATE DATABASE {name} OWNER {name} TEMPLATE template0 STRATEGY FILE_COPY"
-        tenants.execute_statements(conninfo, f"CREATE ROLE {name} LOGIN PASSWORD 'x'", creation)
-
-    with ThreadPoolExecutor(SETUP_THREAD_COUNT) as executor:
-        list(executor.map(create_neighbor, (f"{server}_{index}" for index in range(count))))
 
 
 def drain_with_tenantshift(servers: PostgresServers, strategy: str, names: list[str]) -> None:
@@ -130,14 +113,10 @@ def measure_drain(servers: PostgresServers, method: str, arguments: argparse.Nam
         name: f"{name}_owner" if arguments.separate_owners else tenants.SHARED_OWNER
         for name in names
     }
-    neighbor_counts = arguments.source_neighbor_count, arguments.target_neighbor_count
-    for server, count in zip(("source", "target"), neighbor_counts, strict=True):
-        if any(neighbor_counts):
-            create_neighbors(servers, server, count)
-    expected, conninfos = create_databases(servers, owners, arguments.differing_schemas), {}
+    schema, conninfos = tenants.Schema(arguments.schema_file), {}
+    expected = create_databases(servers, owners, schema, arguments.differing_schemas)
     if method in STRATEGIES:
-        for server in ("source", "target")[: 1 + bool(arguments.target_neighbor_count)]:
-            servers.cluster.run_json("tenant", "adopt", "--server", server)
+        servers.cluster.run_json("tenant", "adopt", "--server", "source")
     if method in STRATEGIES and not arguments.idle:
         for name, owner in owners.items():
             conninfos[name] = make_conninfo(servers.wait_for_pooled_conninfo(name), user=owner)
@@ -162,7 +141,7 @@ def measure_drain(servers: PostgresServers, method: str, arguments: argparse.Nam
     def check_and_drop_database(name: str) -> None:
         database = databases.get(name, name)
         write_count = probes[name].result().write_count if conninfos else 0
-        actual = tenants.read_contents(servers.get_conninfo("target", database))
+        actual = schema.read_contents(servers.get_conninfo("target", database))
         assert actual == (expected[name], write_count), f"{name} differs on the target"
         # In parallel, this is much faster than removing the data directory afterwards.
         tenants.execute_statements(

@@ -11,6 +11,7 @@ from typing import NamedTuple
 import psycopg
 
 from benchmarks.postgres.tenants import PROBE_WRITE
+from benchmarks.threads import run_in_background
 from tenantshift.verification.postgres import PostgresServers
 
 WRITE_INTERVAL_SECONDS = 0.005
@@ -23,7 +24,7 @@ class ProbeResult(NamedTuple):
     longest_write_ms: float
 
 
-def _probe_tenant(conninfo: str, is_finished: threading.Event) -> ProbeResult:
+def probe_tenant(conninfo: str, is_finished: threading.Event) -> ProbeResult:
     """Latency counts from the due time. Overdue writes are sent together, as one transaction."""
     write_count, longest_seconds = 0, 0.0
     with psycopg.connect(conninfo, autocommit=True, prepare_threshold=None) as connection:
@@ -50,12 +51,11 @@ def probe_moving_tenants(
     admin = servers.cluster.create_admin_client()
     results: dict[str, Future[ProbeResult]] = {}
     finish_events: dict[str, threading.Event] = {}
-    is_stopped = threading.Event()
 
     def run_probe(tenant: str) -> ProbeResult:
-        return _probe_tenant(conninfos[tenant], finish_events[tenant])
+        return probe_tenant(conninfos[tenant], finish_events[tenant])
 
-    def follow_moves() -> None:
+    def follow_moves(is_stopped: threading.Event) -> None:
         try:
             while not is_stopped.wait(POLL_INTERVAL_SECONDS):
                 moves = admin.list_moves()
@@ -69,10 +69,5 @@ def probe_moving_tenants(
             for event in finish_events.values():
                 event.set()
 
-    with ThreadPoolExecutor(MAX_PROBE_COUNT) as executor:
-        follower = executor.submit(follow_moves)
-        try:
-            yield results
-        finally:
-            is_stopped.set()
-    follower.result()
+    with ThreadPoolExecutor(MAX_PROBE_COUNT) as executor, run_in_background(follow_moves):
+        yield results

@@ -1,6 +1,8 @@
 """The benchmark's databases: about 5,000 files each, with similar schemas and different rows."""
 
+import argparse
 import random
+from pathlib import Path
 
 import psycopg
 
@@ -67,15 +69,52 @@ def build_row_statements() -> list[str]:
     ]
 
 
-def read_contents(url: str) -> tuple[list[object], int]:
-    """Returns a checksum of each table's original rows, and the number of probe writes."""
-    checksums = ", ".join(
-        f"(SELECT md5(string_agg(t::text, '' ORDER BY id)) FROM table_{index} t WHERE owner_id > 0)"
-        for index in range(TABLE_COUNT)
+def add_schema_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--schema-file", type=Path, help="an application's SQL, instead of the 600 tables"
     )
-    with psycopg.connect(url, options="-c jit=off") as connection:
-        ((*contents, probe_count),) = connection.execute(
-            f"SELECT ARRAY[{checksums}], (SELECT count(*) FROM pg_index), "
-            "(SELECT count(*) FROM table_0 WHERE owner_id = 0)"
+
+
+class Schema:
+    """The generated tables and rows, or those of `path` and an empty table for the probe."""
+
+    def __init__(self, path: Path | None) -> None:
+        self._path = path
+
+    def build_statements(self) -> list[str]:
+        if not self._path:
+            return build_schema_statements()
+        return [
+            f"ALTER DATABASE {TEMPLATE} OWNER TO {TEMPLATE}; SET ROLE {TEMPLATE}",
+            "CREATE TABLE table_0 (id bigserial PRIMARY KEY, owner_id int, name text)",
+            self._path.read_text(),
+            f"RESET ROLE; ALTER DATABASE {TEMPLATE} OWNER TO postgres",
+        ]
+
+    def build_rows(self) -> list[str]:
+        return [] if self._path else build_row_statements()
+
+    def list_migrated_tables(self, url: str) -> list[str]:
+        return _list_tables(url)[: len(MIGRATED_TABLES)] if self._path else MIGRATED_TABLES
+
+    def read_contents(self, url: str) -> tuple[list[object], int]:
+        """Returns a checksum of each table's original rows, and the number of probe writes."""
+        sources = ["(SELECT * FROM table_0 WHERE owner_id > 0)", *_list_tables(url)]
+        checksums = ", ".join(
+            f"(SELECT md5(string_agg(t::text, '' ORDER BY t::text)) FROM {source} t)"
+            for source in sources
         )
-    return contents, probe_count
+        with psycopg.connect(url, options="-c jit=off") as connection:
+            ((*contents, probe_count),) = connection.execute(
+                f"SELECT ARRAY[{checksums}], (SELECT count(*) FROM pg_index), "
+                "(SELECT count(*) FROM table_0 WHERE owner_id = 0)"
+            )
+        return contents, probe_count
+
+
+def _list_tables(url: str) -> list[str]:
+    """Returns all but the probe's."""
+    query = """SELECT oid::regclass::text FROM pg_class
+        WHERE relkind = 'r' AND oid >= 16384 AND relname <> 'table_0' ORDER BY 1"""
+    with psycopg.connect(url) as connection:
+        return [name for (name,) in connection.execute(query)]

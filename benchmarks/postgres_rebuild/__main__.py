@@ -35,13 +35,27 @@ def build_postgres_parser() -> argparse.ArgumentParser:
         tenants_per_server=12,
         requests_per_second=600,
         idle_seconds=20,
-        scale=0.01,  # It applies only to the roofline.
+        probed_move_count=1,  # A probe raises the load that the planner sees.
+        scale=0.001,  # It applies only to the roofline.
     )
     add = parser.add_argument_group("PostgreSQL").add_argument
-    add("--schema-file", type=Path, help="an application's schema, instead of 600 tables with rows")
+    add("--schema-file", type=Path, help="SQL of an application, instead of the 600 tables")
+    add(
+        "--erasing-hook",
+        action=argparse.BooleanOptionalAction,
+        default=True,
+        help="list the hook in `erasing_hooks`, which version 0.1.0 lacks",
+    )
+    add("--sample-waits", action="store_true", help="record wait events, standby lag and pressure")
     add("--plan", type=Path, help="the result.json of a run with the same options, for the peer")
-    add("--peer-concurrency", type=int, default=8, help="databases at a time")
+    add("--peer-concurrency", type=int, default=8, help="databases into each target")
     add("--peer-bytes-per-second", type=float, default=math.inf, help="of each pipeline")
+    add(
+        "--peer-timeout-seconds",
+        type=float,
+        default=math.inf,
+        help="start no later move, and extrapolate the time; for the search for a throttle",
+    )
     return parser
 
 
@@ -60,6 +74,7 @@ def create_fleet(options: argparse.Namespace) -> dict[str, Any]:
     fleet = {
         "servers": [{"name": name} for name in options.servers],
         "hooks": {"upgrade": hook},
+        **({"erasing_hooks": ["upgrade"]} if options.erasing_hook else {}),
         "rebalancer": {"enabled": False},
         **options.fleet_settings,
         "server_defaults": defaults | options.fleet_settings.get("server_defaults", {}),

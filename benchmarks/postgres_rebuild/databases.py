@@ -107,7 +107,9 @@ def _create_database(
     execute_statements(
         servers.get_conninfo(tenant.server),
         f"CREATE ROLE {tenant.owner} LOGIN PASSWORD '{OWNER_PASSWORD}'",
-        f"CREATE DATABASE {tenant.name} TEMPLATE {TEMPLATE} OWNER {tenant.owner}",
+        # With the other strategy, the next checkpoint needs 7 s to sync the files.
+        f"CREATE DATABASE {tenant.name} TEMPLATE {TEMPLATE} OWNER {tenant.owner} "
+        "STRATEGY FILE_COPY",
     )
     conninfo = servers.get_conninfo(tenant.server, tenant.name)
     with psycopg.connect(conninfo) as connection:

@@ -12,13 +12,14 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from threading import Event
+from threading import Event, Semaphore
 
 import msgspec
 import psycopg
 
 from benchmarks.postgres.tenants import execute_statements
 from benchmarks.postgres_rebuild.databases import OWNER_PASSWORD, Tenant
+from benchmarks.postgres_rebuild.peer_pooler import run_pooler
 from benchmarks.postgres_rebuild.result import TimedMove
 from benchmarks.postgres_rebuild.servers import ServerDirectory
 from benchmarks.postgres_rebuild.traffic import Traffic
@@ -44,6 +45,7 @@ class Transfer(msgspec.Struct, frozen=True):
 class PeerStatus(msgspec.Struct):
     """The client publishes `transfers`. The other machines publish their errors, by transfer."""
 
+    is_running: bool = False
     transfers: list[Transfer] = []
     errors: dict[int, str | None] = {}
 
@@ -73,7 +75,7 @@ def run_pipeline(options: argparse.Namespace, servers: ServerDirectory, transfer
 def run_local_transfers(
     options: argparse.Namespace, get_servers: Callable[[], ServerDirectory]
 ) -> Iterator[None]:
-    """Runs the client's transfers to this machine."""
+    """Runs the client's transfers to this machine, and on the control plane's the PgBouncer."""
     futures: dict[int, Future[None]] = {}
     is_stopped = Event()
 
@@ -82,10 +84,18 @@ def run_local_transfers(
         return PeerStatus(errors={id_: error and repr(error) for id_, error in finished.items()})
 
     def follow_client() -> None:
-        while not is_stopped.wait(POLL_INTERVAL_SECONDS):
-            for item in _fetch_peer_status(options, options.addresses[0]).transfers:
-                if item.host == options.addresses[options.host_index] and item.id not in futures:
-                    futures[item.id] = executor.submit(run_pipeline, options, get_servers(), item)
+        address, needs_pooler = options.addresses[options.host_index], options.host_index == 1
+        with contextlib.ExitStack() as stack:
+            while not is_stopped.wait(POLL_INTERVAL_SECONDS):
+                status = _fetch_peer_status(options, options.addresses[0])
+                if status.is_running and needs_pooler:
+                    stack.enter_context(run_pooler(options, get_servers()))
+                    needs_pooler = False
+                for item in status.transfers:
+                    if item.host == address and item.id not in futures:
+                        futures[item.id] = executor.submit(
+                            run_pipeline, options, get_servers(), item
+                        )
 
     with (
         publish_status(options, get_status, options.status_port - 1),
@@ -113,34 +123,47 @@ class PeerRebuild:
         self._transfers: dict[int, Transfer] = {}
         self.placements = {tenant.name: tenant.server for tenant in tenants}
 
+    def start_services(self) -> contextlib.AbstractContextManager[None]:
+        """Runs the PgBouncer, or lets the other machines run it and the transfers."""
+        options = self._options
+        if not options.addresses:
+            return run_pooler(options, self._servers)
+        return publish_status(
+            options,
+            lambda: PeerStatus(True, list(self._transfers.copy().values())),
+            options.status_port - 1,
+        )
+
     def follow_plan(
         self, plan: list[TimedMove], traffic: Traffic, convert_server: Callable[[str], object]
     ) -> list[TimedMove]:
-        """Starts the moves in order. A server is converted when the plan first leaves it empty."""
+        """Starts the moves in order. A server is converted when the plan first leaves it empty.
+
+        Nothing starts after `peer_timeout_seconds`, so the result can have fewer moves than `plan`.
+        """
+        deadline = time.time() + self._options.peer_timeout_seconds
         placements, unconverted = dict(self.placements), set(self._options.rebuilt_servers)
         dependencies = defaultdict[str, list[Future]](list)  # of each tenant and server
         moves = defaultdict[str, list[Future]](list)  # by source
 
-        def run_after(futures: list[Future], function: Callable, *arguments: object) -> object:
+        slots = {name: Semaphore(self._options.peer_concurrency) for name in self._options.servers}
+
+        def run_after(
+            futures: list[Future], server: str, function: Callable, *arguments: object
+        ) -> object:
             for future in futures:
                 future.result()
-            return function(*arguments)
+            with slots[server]:
+                return function(*arguments) if time.time() < deadline else None
 
-        with contextlib.ExitStack() as stack:
-            if self._options.addresses:
-                stack.enter_context(
-                    publish_status(
-                        self._options,
-                        lambda: PeerStatus(list(self._transfers.copy().values())),
-                        self._options.status_port - 1,
-                    )
-                )
-            conversions = stack.enter_context(ThreadPoolExecutor(1))
-            executor = stack.enter_context(ThreadPoolExecutor(self._options.peer_concurrency))
+        with (
+            ThreadPoolExecutor(1) as conversions,
+            ThreadPoolExecutor(MAX_TRANSFER_COUNT) as executor,
+        ):
             for index, move in enumerate(plan):
                 earlier = dependencies[move.tenant] + dependencies[move.target]
                 future = executor.submit(
-                    run_after, earlier, self._move_tenant, index, move, traffic
+                    run_after, earlier, move.target, self._move_tenant, index, move, traffic
                 )
                 dependencies[move.tenant] = [future]
                 moves[move.source].append(future)
@@ -148,30 +171,30 @@ class PeerRebuild:
                 for server in unconverted - set(placements.values()):
                     unconverted.remove(server)
                     dependencies[server] = [
-                        conversions.submit(run_after, moves[server].copy(), convert_server, server)
+                        conversions.submit(
+                            run_after, moves[server].copy(), server, convert_server, server
+                        )
                     ]
         for future in (item for items in dependencies.values() for item in items):
             future.result()
-        return [future.result() for futures in moves.values() for future in futures]
+        return [move for futures in moves.values() for item in futures if (move := item.result())]
 
     def _move_tenant(self, index: int, move: TimedMove, traffic: Traffic) -> TimedMove:
         started_at, tenant = time.time(), self._tenants[move.tenant]
         source, target = map(self._servers.get_conninfo, (move.source, move.target))
-        traffic.offline_tenants.add(tenant.name)
-        with contextlib.suppress(psycopg.errors.DuplicateObject):
-            execute_statements(
-                target, f"CREATE ROLE {tenant.owner} LOGIN PASSWORD '{OWNER_PASSWORD}'"
-            )
-        execute_statements(target, f"CREATE DATABASE {tenant.name} OWNER {tenant.owner}")
-        with psycopg.connect(target) as connection:
-            transfer = Transfer(index, connection.info.host, move.source, move.target, tenant.name)
-        self._run_transfer(transfer)
-        execute_statements(source, f"DROP DATABASE {tenant.name} WITH (FORCE)")
-        self.placements[tenant.name] = move.target
-        traffic.offline_tenants.remove(tenant.name)
-        return msgspec.structs.replace(
-            move, started_at=started_at, finished_at=time.time(), write_pause_ms=None
-        )
+        with traffic.suspend_tenant(tenant):
+            with contextlib.suppress(psycopg.errors.DuplicateObject):
+                execute_statements(
+                    target, f"CREATE ROLE {tenant.owner} LOGIN PASSWORD '{OWNER_PASSWORD}'"
+                )
+            execute_statements(target, f"CREATE DATABASE {tenant.name} OWNER {tenant.owner}")
+            with psycopg.connect(target) as connection:
+                host = connection.info.host
+            self._run_transfer(Transfer(index, host, move.source, move.target, tenant.name))
+            execute_statements(source, f"DROP DATABASE {tenant.name} WITH (FORCE)")
+            self.placements[tenant.name] = move.target
+        now = time.time()
+        return TimedMove(tenant.name, move.source, move.target, started_at, now, now)
 
     def _run_transfer(self, transfer: Transfer) -> None:
         if not self._options.addresses:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import itertools
 import math
 import random
@@ -18,6 +19,7 @@ from benchmarks.postgres_rebuild.databases import Tenant
 from tenantshift.runtime.libpq import Connection, open_connection
 
 WRITE_FRACTION = 0.3
+POLL_INTERVAL_SECONDS = 0.005
 CONNECTION_SECONDS = 0.03
 """A tenant has two connections, and one more for each request that is due in this time."""
 _WRITE = "INSERT INTO public.traffic VALUES (%s, md5(random()::text)) ON CONFLICT DO NOTHING"
@@ -28,6 +30,7 @@ class Request(NamedTuple):
     tenant: str
     due_at: float
     latency_seconds: float  # infinite after an error
+    is_write: bool
 
 
 class Traffic:
@@ -43,11 +46,22 @@ class Traffic:
         self.acknowledged_ids = defaultdict[str, list[int]](list)
         self.errors: list[str] = []
         self.stale_read_count = 0
-        self.offline_tenants: set[str] = set()
-        """These get no requests, because the peer cannot serve a tenant that it moves."""
+        self._offline_tenants: set[str] = set()
+        self._open_request_counts = defaultdict[str, int](int)
+        self._total_weight = sum(tenant.load_weight for tenant in tenants)
+
+    @contextlib.contextmanager
+    def suspend_tenant(self, tenant: Tenant) -> Iterator[None]:
+        """The tenant gets no requests during the block, and has new connections after it."""
+        self._offline_tenants.add(tenant.name)
+        asyncio.run_coroutine_threadsafe(self._close_pool(tenant), self._loop).result()
+        yield
+        asyncio.run_coroutine_threadsafe(self._open_pool(tenant), self._loop).result()
+        self._offline_tenants.remove(tenant.name)
 
     @contextlib.contextmanager
     def keep_sending(self) -> Iterator[None]:
+        gc.set_threshold(*gc.get_threshold()[:2], 1 << 30)  # A full collection takes up to 0.3 s.
         is_started, is_stopped = threading.Event(), threading.Event()
         with ThreadPoolExecutor(1) as executor:
             sending = executor.submit(asyncio.run, self._send_requests(is_started, is_stopped))
@@ -59,10 +73,20 @@ class Traffic:
                 is_stopped.set()
         sending.result()
 
-    async def _open_pool(self, tenant: Tenant, rate: float) -> None:
+    def _get_pool_size(self, tenant: Tenant) -> int:
+        return 2 + int(self._rate * tenant.load_weight / self._total_weight * CONNECTION_SECONDS)
+
+    async def _open_pool(self, tenant: Tenant) -> None:
         pool = self._pools[tenant.name] = asyncio.Queue()
-        for _ in range(2 + int(rate * CONNECTION_SECONDS)):
+        for _ in range(self._get_pool_size(tenant)):
             pool.put_nowait(await self._connect(tenant))
+
+    async def _close_pool(self, tenant: Tenant) -> None:
+        """Waits for the requests in progress."""
+        while self._open_request_counts[tenant.name]:
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        for _ in range(self._get_pool_size(tenant)):
+            await (await self._pools[tenant.name].get()).close()
 
     async def _connect(self, tenant: Tenant) -> Connection:
         return await open_connection(conninfo=self._get_conninfo(tenant), prepare_threshold=None)
@@ -71,8 +95,8 @@ class Traffic:
         self, is_started: threading.Event, is_stopped: threading.Event
     ) -> None:
         weights = list(itertools.accumulate(tenant.load_weight for tenant in self._tenants))
-        for tenant in self._tenants:
-            await self._open_pool(tenant, self._rate * tenant.load_weight / weights[-1])
+        self._loop = asyncio.get_running_loop()
+        await asyncio.gather(*map(self._open_pool, self._tenants))
         is_started.set()
         due_at = time.time()
         async with asyncio.TaskGroup() as tasks:
@@ -81,7 +105,8 @@ class Traffic:
                 await asyncio.sleep(due_at - time.time())
                 (tenant,) = self._random.choices(self._tenants, cum_weights=weights)
                 is_write = self._random.random() < WRITE_FRACTION
-                if tenant.name not in self.offline_tenants:
+                if tenant.name not in self._offline_tenants:
+                    self._open_request_counts[tenant.name] += 1
                     tasks.create_task(
                         self._send_request(tenant, due_at, row_id if is_write else None)
                     )
@@ -104,7 +129,8 @@ class Traffic:
         except psycopg.Error as error:
             self.errors.append(f"{tenant.name}: {error}")
         pool.put_nowait(connection)
-        self.requests.append(Request(tenant.name, due_at, latency_seconds))
+        self._open_request_counts[tenant.name] -= 1
+        self.requests.append(Request(tenant.name, due_at, latency_seconds, new_id is not None))
 
     async def _execute_request(
         self, connection: Connection, tenant: str, new_id: int | None

@@ -1,11 +1,13 @@
 """The rebuild benchmark: python -m benchmarks.rebuild --help."""
 
 import argparse
+import contextlib
 import os
 import shutil
 import signal
 import sys
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -37,30 +39,37 @@ def run_benchmark(
         write_timeline(result, options.output_directory / "timeline.png")
 
 
-def main() -> None:
+@contextlib.contextmanager
+def use_temporary_directory(options: argparse.Namespace) -> Iterator[None]:
+    """Replaces `options.directory` with a new one, which is kept after a failure."""
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
-    options = parse_options()
     options.directory = Path(tempfile.mkdtemp(prefix="tenantshift-rebuild-", dir=options.directory))
     options.directory.chmod(0o755)
     if options.output_directory:
         options.output_directory.mkdir(parents=True, exist_ok=True)
+    try:
+        yield
+    finally:
+        logs = options.directory / "state/logs"
+        if options.output_directory and logs.exists():
+            shutil.copytree(logs, options.output_directory / "logs", dirs_exist_ok=True)
+    remove_cluster_directory(options.directory)
+
+
+def main() -> None:
+    options = parse_options()
     tenants = generate_tenants(options)
     fleet = create_fleet(options, tenants)
     if options.addresses:
         fleet = remote_fleet.add_hosts(options, fleet)
-    try:
+    with use_temporary_directory(options):
         if options.addresses and options.host_index is None:
             remote_fleet.issue_secrets(options, fleet)
         elif options.host_index:
             remote_fleet.run_server_host(options, fleet)
         else:
             run_benchmark(options, tenants, fleet)
-    finally:
-        logs = options.directory / "state/logs"
-        if options.output_directory and logs.exists():
-            shutil.copytree(logs, options.output_directory / "logs", dirs_exist_ok=True)
-    remove_cluster_directory(options.directory)
 
 
 if __name__ == "__main__":

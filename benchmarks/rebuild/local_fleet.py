@@ -49,7 +49,9 @@ def _run_isolated_fleet(
     cores_by_server, control_cores = _divide_cores(options)
     infix = "-postgres" if options.driver == "postgres" else ""
     monitors = {
-        server: MachineMonitor([server] * options.replica_count, cores, cluster.directory / server)
+        server: MachineMonitor(
+            [server] * options.replica_count, cores, cluster.directory / server, options.neighbour
+        )
         for server, cores in cores_by_server.items()
     }
     monitors[options.servers[0]].measure_roofline(options.scale)
@@ -81,7 +83,9 @@ def run_local_fleet(
         else:
             stack.enter_context(cluster)
             members, cores = options.servers * options.replica_count, os.sched_getaffinity(0)
-            monitors = [MachineMonitor(members, sorted(cores), cluster.state_directory / "data")]
+            directory = cluster.state_directory / "data"
+            monitors = [MachineMonitor(members, sorted(cores), directory, options.neighbour)]
         for monitor in monitors:
-            stack.enter_context(monitor.keep_sampling())
+            processes = [item for item in cluster.get_processes() if item.server in monitor.servers]
+            stack.enter_context(monitor.keep_sampling(processes))
         yield cluster, lambda: [monitor.build_report() for monitor in monitors]

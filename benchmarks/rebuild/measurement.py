@@ -15,6 +15,7 @@ import msgspec
 from benchmarks.rebuild.local_fleet import ReportReader
 from benchmarks.rebuild.result import MAX_IMBALANCE, RebuildResult, ServerSample
 from benchmarks.rebuild.tenants import ZIPF_EXPONENT, compute_load_weights, measure_imbalance
+from benchmarks.threads import run_in_background
 from tenantshift.verification.admin_client import ControlPlaneUnavailableError
 from tenantshift.verification.cluster import LocalCluster, SeededTenant
 from tenantshift.verification.contents import check_seeded_rows
@@ -65,7 +66,7 @@ class RebuildMeasurement:
         initial_epochs = self._read_tenant_field("epoch")
         print_progress("warming up")
         with self._record_traffic("warm-up"):
-            time.sleep(options.idle_seconds / 3)
+            time.sleep(options.idle_seconds / 4)
         with self._record_traffic("history") as recording, self._sample_servers() as samples:
             time.sleep(options.idle_seconds)
             print_progress(f"rebuilding {', '.join(options.rebuilt_servers)}")
@@ -75,10 +76,15 @@ class RebuildMeasurement:
         imbalances = self._measure_imbalances()
         machines = self._read_reports()
         print_progress(f"checking the run, which took {finished_at - started_at:.1f} s")
-        report = recording.verify()
-        report.violations.extend(check_seeded_rows(cluster.get_endpoints(), self._sample_tenants()))
+        with ThreadPoolExecutor(1) as executor:
+            endpoints = cluster.get_endpoints()
+            row_check = executor.submit(check_seeded_rows, endpoints, self._sample_tenants())
+            report = recording.verify()
+            report.violations.extend(row_check.result())
         self._check_servers_were_emptied(initial_epochs)
+        print_progress("auditing")
         cluster.run_json("audit")
+        print_progress("probing the idle fleet")
         impacts = measure_move_impacts(recording.history)
         return RebuildResult(
             driver=options.driver,
@@ -102,21 +108,15 @@ class RebuildMeasurement:
     @contextlib.contextmanager
     def _sample_servers(self) -> Iterator[list[ServerSample]]:
         samples: list[ServerSample] = []
-        is_stopped = Event()
 
-        def run_sampling() -> None:
+        def run_sampling(is_stopped: Event) -> None:
             while not is_stopped.wait(SERVER_SAMPLE_INTERVAL_SECONDS):
                 with contextlib.suppress(ControlPlaneUnavailableError):
                     views = [view | {"time": time.time()} for view in self._admin.list_servers()]
                     samples.extend(msgspec.convert(views, list[ServerSample]))
 
-        with ThreadPoolExecutor(1) as executor:
-            sampling = executor.submit(run_sampling)
-            try:
-                yield samples
-            finally:
-                is_stopped.set()
-        sampling.result()
+        with run_in_background(run_sampling):
+            yield samples
 
     def _rebuild_servers(self) -> None:
         """Returns when the fleet is balanced and the retired copies are deleted or erased."""
@@ -165,5 +165,5 @@ class RebuildMeasurement:
         """Follows the rebuild, because the probe would make its tenants look busy."""
         probed_tenants = self._workload.tenants[-IDLE_PROBE_TENANT_COUNT:]
         with self._record_traffic("idle", probed_tenants=probed_tenants):
-            time.sleep(self._options.idle_seconds / 2)
+            time.sleep(self._options.idle_seconds * 0.75)
         return measure_idle_pause(History(read_records(self._cluster.directory / "idle"))).p99_ms

@@ -6,6 +6,7 @@ import tomllib
 from collections.abc import Sequence
 from pathlib import Path
 
+from benchmarks.rebuild.neighbour import NEIGHBOUR_KINDS
 from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
 
 DESCRIPTION = """Times a rebuild under skewed traffic, and checks every answer and every guard.
@@ -54,7 +55,7 @@ def build_parser() -> argparse.ArgumentParser:
 
     add = parser.add_argument_group("traffic").add_argument
     add("--requests-per-second", type=float, default=900, help="30%% are writes")
-    add("--idle-seconds", type=float, default=30, help="traffic before the rebuild")
+    add("--idle-seconds", type=float, default=20, help="traffic before the rebuild")
     add("--probed-move-count", type=int, default=2, help="write pauses measured at a time")
     add("--checked-tenant-count", type=int, default=16, help="read every seeded row of these")
 
@@ -65,6 +66,7 @@ def build_parser() -> argparse.ArgumentParser:
         default=True,
         help="give each server or machine its own file system and cores; needs root",
     )
+    add("--neighbour", choices=NEIGHBOUR_KINDS, help="what another program keeps busy on each")
     add(
         "--addresses",
         type=lambda text: text.split(","),

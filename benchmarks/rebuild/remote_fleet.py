@@ -27,7 +27,7 @@ from tenantshift.verification.polling import wait_until
 
 START_TIMEOUT_SECONDS = 600
 STATUS_TIMEOUT_SECONDS = 10
-POLL_INTERVAL_SECONDS = 1.0
+POLL_INTERVAL_SECONDS = 0.5
 
 StatusT = TypeVar("StatusT")
 
@@ -146,7 +146,8 @@ def run_server_host(options: argparse.Namespace, fleet: dict[str, Any]) -> None:
     servers = [server["name"] for server in fleet["servers"] if address in server["hosts"]]
     cluster = HostCluster(options, fleet)
     cores = sorted(os.sched_getaffinity(0))
-    monitor = MachineMonitor(servers, cores, cluster.state_directory / "data")
+    neighbour = options.neighbour if servers else None
+    monitor = MachineMonitor(servers, cores, cluster.state_directory / "data", neighbour)
 
     def fetch_run_id() -> str | None:
         try:
@@ -165,6 +166,7 @@ def run_server_host(options: argparse.Namespace, fleet: dict[str, Any]) -> None:
             )
         )
         run_id = wait_until(fetch_run_id, "the client starts a run", START_TIMEOUT_SECONDS)
-        with cluster, monitor.keep_sampling():
+        stack.enter_context(cluster)
+        with monitor.keep_sampling([item for item in cluster.get_processes() if item.server]):
             while fetch_run_id() == run_id:
                 time.sleep(POLL_INTERVAL_SECONDS)

@@ -2,11 +2,12 @@
 
 import itertools
 import statistics
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
 
-from benchmarks.rebuild.machine import MachineReport
+from benchmarks.rebuild.machine import MachineReport, ProcessSample, UsageSample
 from tenantshift.verification.guards import Distribution, ServerLatency
 from tenantshift.verification.report import Report
 
@@ -68,18 +69,32 @@ class RebuildResult(msgspec.Struct, kw_only=True):
             f"balance within {MAX_IMBALANCE:.0%}": max(self.imbalances.values()) <= MAX_IMBALANCE,
         }
 
-    def compute_cpu_seconds_per_move(self) -> float:
-        """Sums the database machines' CPU time, less their rate under the same traffic before."""
-        total = 0.0
+    def _compute_cost_per_move(
+        self, samples: Sequence[UsageSample | ProcessSample], counter: str
+    ) -> float:
+        """Returns the growth of `counter`, less its rate under the same traffic before."""
         idle_start = self.server_samples[0].time
-        for machine in (item for item in self.machines if item.servers):
-            times, cpu_seconds, _ = zip(*map(msgspec.structs.astuple, machine.samples), strict=True)
-            before, start, end = np.interp(
-                [idle_start, self.started_at, self.finished_at], times, cpu_seconds
-            )
-            idle_rate = (start - before) / max(self.started_at - idle_start, 1e-3)
-            total += end - start - idle_rate * self.rebuild_seconds
-        return total / max(1, self.report.move_count)
+        before, start, end = np.interp(
+            [idle_start, self.started_at, self.finished_at],
+            [sample.time for sample in samples],
+            [getattr(sample, counter) for sample in samples],
+        )
+        idle_rate = (start - before) / max(self.started_at - idle_start, 1e-3)
+        return (end - start - idle_rate * self.rebuild_seconds) / max(1, self.report.move_count)
+
+    def format_cpu_per_move(self) -> str:
+        """Sums the database machines' CPU time."""
+        machines = [item for item in self.machines if item.servers]
+        total = sum(self._compute_cost_per_move(item.samples, "cpu_seconds") for item in machines)
+        members, user, system, steal = (
+            sum(self._compute_cost_per_move(item.process_samples, counter) for item in machines)
+            for counter in ProcessSample.__struct_fields__[1:]
+        )
+        return (
+            f"CPU per move: {total:.2f} s (members {members:.2f}, workers {user:.2f} user and "
+            f"{system:.2f} system, kernel threads and other programs "
+            f"{total - members - user - system:.2f}), and {steal:.2f} s of steal"
+        )
 
     def compute_fill_rate(self) -> float | None:
         """Returns the files/s on a file system while its one server is filling and not draining."""
@@ -102,22 +117,28 @@ class RebuildResult(msgspec.Struct, kw_only=True):
     def format_summary(self) -> str:
         """The last line has the rebuild time."""
         move_count, tenant_count = self.report.move_count, self.converted_tenant_count
-        ratios = sorted(round(item.p99_ratio, 2) for item in self.server_latencies)
+        ratios = ", ".join(
+            f"{item.during_moves.p99_ms:.1f}/{item.without_moves.p99_ms:.1f}={item.p99_ratio:.2f}"
+            for item in self.server_latencies
+        )
         lines = [
-            f"stationary p99 ratios: {ratios}",
+            f"stationary p99 of each server, ms with moves/without: {ratios}",
             f"write pause: {self.pause}; p99 of the same window when idle: "
             f"{self.idle_pause_p99_ms:.1f} ms",
             "largest deviation from the mean: "
             + ", ".join(f"{name} {value:.1%}" for name, value in self.imbalances.items()),
             f"moves per converted tenant: {move_count / tenant_count:.2f}",
-            f"CPU per move: {self.compute_cpu_seconds_per_move():.2f} s",
+            self.format_cpu_per_move(),
         ]
         if rooflines := [item.roofline for item in self.machines if item.roofline]:
             rate = statistics.median(item.files_per_second for item in rooflines)
             cost = statistics.median(item.cpu_seconds_per_file for item in rooflines)
             lines.append(f"roofline of a machine: {rate:,.0f} files/s, {cost * 1e6:.0f} µs each")
+            if reduced := [m.neighbour_roofline for m in self.machines if m.neighbour_roofline]:
+                fraction = statistics.median(item.files_per_second for item in reduced) / rate
+                lines.append(f"beside the neighbour, the roofline is {fraction:.0%} of that")
             if fill_rate := self.compute_fill_rate():
-                lines.append(f"filling: {fill_rate:,.0f} files/s, {fill_rate / rate:.0%} of that")
+                lines.append(f"filling: {fill_rate:,.0f} files/s, {fill_rate / rate:.0%} of it")
         lines += [
             f"guard {description}: {'held' if is_held else 'MISSED'}"
             for description, is_held in self.evaluate_guards().items()

@@ -15,7 +15,14 @@ HOSTS_PER_REGION = 3
 class ControlPlaneCluster(LocalCluster):
     """Commands use the state directory of the first host."""
 
-    def __init__(self, directory: Path, orchestrator_count: int, region_count: int = 1) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        orchestrator_count: int,
+        region_count: int = 1,
+        *,
+        has_rebalancer: bool = False,
+    ) -> None:
         self.regions = [f"region-{index}" for index in range(region_count)]
         network_prefix = f"127.{1 + os.getpid() // 256 % 250}.{os.getpid() % 256}"
         addresses = (f"{network_prefix}.{number}" for number in itertools.count(1))
@@ -32,9 +39,9 @@ class ControlPlaneCluster(LocalCluster):
         ]
         fleet = {
             "catalog": "etcd",
-            "rebalancer": {"enabled": False},
+            "rebalancer": {"enabled": has_rebalancer},
             "hosts": hosts,
-            "server_defaults": {"replica_count": 1, "max_tenants": 0},
+            "server_defaults": {"replica_count": 1, "max_tenants": 0, "file_budget": 100},
             "servers": [  # `up` needs one in each region.
                 {"name": f"{region}-unused", "region": region, "hosts": [f"{region}-0"]}
                 for region in self.regions

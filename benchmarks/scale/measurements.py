@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from benchmarks.scale.packet_filter import count_accepted_connections, isolate_control_plane
+from benchmarks.scale.servers import CountEpochFloors
 from benchmarks.scale.subscribers import RunTraffic, TakeRouteUpdates, WarmCaches
 from benchmarks.scale.testbed import Testbed
 from benchmarks.scale.workers import WorkerPool
@@ -194,6 +195,7 @@ def measure_resources(testbed: Testbed) -> Figures:
         "orchestrator_descriptors": max(process.num_fds() for process in orchestrators),
         "etcd_rss_mib": max(process.memory_info().rss for process in etcd_processes) / MEBIBYTE,
         "etcd_database_mib": max(path.stat().st_size for path in databases) / MEBIBYTE,
+        "server_epoch_floors": max(testbed.servers.call_all(CountEpochFloors())),
     }
 
 

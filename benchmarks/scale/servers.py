@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import random
 import time
 from typing import NamedTuple
 
@@ -17,6 +18,7 @@ from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import NotPrimaryError, StaleEpochError, TenantshiftError
 from tenantshift.protocol.membership import (
     AssignmentReply,
+    ConfigurationOrder,
     Heartbeat,
     MemberReport,
     ProposeInSync,
@@ -32,13 +34,20 @@ from tenantshift.protocol.types import (
     LogPosition,
     MoveParameters,
     Redirect,
+    ServerLimits,
     TenantUsage,
 )
 from tenantshift.replication.control_plane import ControlPlaneClient
 from tenantshift.runtime.hooks import HookRunner
 
-TENANT_FILE_COUNT = 1
-TENANT_SIZE_BYTES = 0
+
+class ServerProfile(NamedTuple):
+    """What each tenant of a server pretends to be. A `pool` is a label that they select."""
+
+    file_count: int = 1
+    copy_seconds: float = 0.0  # the mean
+    pool: str | None = None
+    file_budget: int = ServerLimits().file_budget
 
 
 class HandoffEvent(NamedTuple):
@@ -55,10 +64,17 @@ class ListActiveTenants(Request[list[str]], frozen=True):
     """Return the tenant of each active copy."""
 
 
+class CountEpochFloors(Request[int], frozen=True):
+    """Return the most floors, each with at most one redirect, that one server keeps."""
+
+
 class MemoryDriver:
     """Implements `Driver` for tenants without data."""
 
-    def __init__(self, members: list[str], handoffs: list[HandoffEvent]) -> None:
+    def __init__(
+        self, members: list[str], handoffs: list[HandoffEvent], profile: ServerProfile
+    ) -> None:
+        self._profile = profile
         self.ledger = LocalLedger()
         self.generation = self.commit_count = 0
         self._members = members
@@ -75,7 +91,7 @@ class MemoryDriver:
 
     def get_usage(self) -> Footprint:
         copy_count = len(self.ledger.state.copies) - self.ledger.state.reserved_copy_count
-        return Footprint(copy_count * TENANT_FILE_COUNT, copy_count * TENANT_SIZE_BYTES)
+        return Footprint(copy_count * self._profile.file_count)
 
     def get_committed_position(self) -> LogPosition:
         return LogPosition(self.generation, self.commit_count)
@@ -84,7 +100,7 @@ class MemoryDriver:
         return 0.0
 
     def get_tenant_usage(self, copy: CopyId) -> TenantUsage:
-        return TenantUsage(copy.tenant, copy.epoch, TENANT_FILE_COUNT, TENANT_SIZE_BYTES)
+        return TenantUsage(copy.tenant, copy.epoch, self._profile.file_count, 0)
 
     async def scan_disks(self) -> list[DiskScan]:
         copies = list(self.ledger.state.copies)
@@ -98,10 +114,14 @@ class MemoryDriver:
     async def freeze(self, move: MoveParameters) -> FreezePoint:
         return FreezePoint(lsn=0, digest=b"")
 
+    async def copy_until_caught_up(self, *_: object) -> None:
+        if self._profile.copy_seconds:
+            await asyncio.sleep(self._profile.copy_seconds * random.uniform(0.5, 1.5))
+
     async def _skip_data_step(self, *_: object) -> None:
         pass
 
-    confirm_primary = create_copy = delete_copy = copy_until_caught_up = _skip_data_step
+    confirm_primary = create_copy = delete_copy = _skip_data_step
     unfreeze = close_export = verify_import = confirm_redundancy = _skip_data_step
 
 
@@ -115,11 +135,12 @@ class LightweightServer:
         name: str,
         replica_count: int,
         handoffs: list[HandoffEvent],
+        profile: ServerProfile,
     ) -> None:
         self._region = region
         self._name = name
         self._members = [f"{name}-{index}" for index in range(replica_count)]
-        self.driver = MemoryDriver(self._members, handoffs)
+        self.driver = MemoryDriver(self._members, handoffs, profile)
         self._service = ServerService(name, environment, HookRunner({}, 1).run_hook)
         self._assignment: ServerAssignment | None = None
         self._assignments: asyncio.Queue[ServerAssignment] = asyncio.Queue()
@@ -134,16 +155,31 @@ class LightweightServer:
         dispatcher.register(ProbePrimary, self._probe_primary)
         dispatcher.register(RowRequest, self._execute_request)
         address = await self._region.serve_rpc(dispatcher)
-        return ControlPlaneClient(
+        client = ControlPlaneClient(
             self._region.create_network(),
             self._region.orchestrator_addresses,
             functools.partial(self._build_heartbeat, member, address),
             self._receive_assignment,
         )
+        client.register_handlers(dispatcher)
+        return client
 
     async def _run_primary(self, clients: list[ControlPlaneClient]) -> None:
-        """Starts with the requests that the members of a real server send when they start."""
-        assignment = await self._assignments.get()
+        incarnation = 0
+        while assignment := await self._assignments.get():
+            if assignment.incarnation > incarnation:
+                incarnation = assignment.incarnation
+                await self._start_incarnation(clients, assignment)
+            elif assignment.catalog:
+                with contextlib.suppress(TenantshiftError):
+                    await self._service.apply_assignment(assignment.limits, assignment.catalog)
+
+    async def _start_incarnation(
+        self, clients: list[ControlPlaneClient], assignment: ServerAssignment
+    ) -> None:
+        """Sends the requests that the members of a real server send when they start empty."""
+        for client in clients:
+            client.report_change()
         reads = (functools.partial(client.call, ReadAssignment(self._name)) for client in clients)
         await asyncio.gather(*map(retry_transient_errors, reads))
         promotion = RequestPromotion(
@@ -166,14 +202,14 @@ class LightweightServer:
         self._service.start_primary(self.driver, assignment.incarnation, self.driver.generation)
         for client in clients:
             client.report_change()
-        while assignment := await self._assignments.get():
-            if assignment.catalog:
-                with contextlib.suppress(TenantshiftError):
-                    await self._service.apply_assignment(assignment.limits, assignment.catalog)
 
     def _receive_assignment(self, reply: AssignmentReply) -> None:
         new, old = reply.assignment, self._assignment
-        if new != old and (old is None or new.configuration.order >= old.configuration.order):
+        if new != old and (old is None or _get_order(new) >= _get_order(old)):
+            if old and new.incarnation > old.incarnation:  # No heartbeat may report the old log.
+                self._service.stop_primary()
+                self.driver.ledger = LocalLedger()
+                self.driver.generation = self.driver.commit_count = 0
             self._assignment = new
             self._assignments.put_nowait(new)
 
@@ -206,6 +242,10 @@ class LightweightServer:
         raise StaleEpochError(f"{self._name} has no copy {request.tenant}.{request.epoch}")
 
 
+def _get_order(assignment: ServerAssignment) -> tuple[int, ConfigurationOrder]:
+    return assignment.incarnation, assignment.configuration.order
+
+
 class _StandbyDispatcher(Dispatcher):
     def dispatch(self, *_: object) -> None:
         raise NotPrimaryError("this member is a standby")
@@ -213,17 +253,25 @@ class _StandbyDispatcher(Dispatcher):
 
 class ServerHost:
     def __init__(
-        self, region: Region, names: list[str], dispatcher: Dispatcher, replica_count: int
+        self,
+        region: Region,
+        names: list[str],
+        dispatcher: Dispatcher,
+        replica_count: int,
+        profiles: dict[str, ServerProfile],
     ) -> None:
         self._handoffs: list[HandoffEvent] = []
         # The servers of one process share their connections to other servers.
         environment = Environment(region.create_network())
         self._servers = [
-            LightweightServer(region, environment, name, replica_count, self._handoffs)
+            LightweightServer(
+                region, environment, name, replica_count, self._handoffs, profiles[name]
+            )
             for name in names
         ]
         dispatcher.register(TakeHandoffs, self._take_handoffs)
         dispatcher.register(ListActiveTenants, self._list_active_tenants)
+        dispatcher.register(CountEpochFloors, self._count_epoch_floors)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -235,6 +283,9 @@ class ServerHost:
         handoffs = list(self._handoffs)
         self._handoffs.clear()
         return handoffs
+
+    async def _count_epoch_floors(self, _: CountEpochFloors) -> int:
+        return max(len(server.driver.ledger.state.epoch_floors) for server in self._servers)
 
     async def _list_active_tenants(self, _: ListActiveTenants) -> list[str]:
         return [

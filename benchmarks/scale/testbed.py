@@ -13,7 +13,13 @@ from msgspec.structs import replace
 
 from benchmarks.scale.control_plane import ControlPlaneCluster
 from benchmarks.scale.packet_filter import mark_control_plane
-from benchmarks.scale.servers import HandoffEvent, ListActiveTenants, ServerHost, TakeHandoffs
+from benchmarks.scale.servers import (
+    HandoffEvent,
+    ListActiveTenants,
+    ServerHost,
+    ServerProfile,
+    TakeHandoffs,
+)
 from benchmarks.scale.workers import Region, WorkerPool, start_workers
 from tenantshift.launcher.state import StateDirectory
 from tenantshift.runtime.credentials import read_credentials
@@ -37,6 +43,7 @@ class Testbed:
     endpoints: Endpoints
     servers: WorkerPool
     tenants_by_server: dict[str, list[str]]  # as created; the first server is the largest
+    profiles: dict[str, ServerProfile]
     start_seconds: float = 0.0  # from starting all members at once until all are healthy
 
     def list_tenants(self) -> list[str]:
@@ -54,12 +61,18 @@ class Testbed:
         """Takes the servers in turn, as concurrent requests for one conflict on its ledger."""
         batch_size = LARGEST_SERVER_TENANT_COUNT
         bodies = [
-            {"tenants": [{"name": name, "server": server} for name in batch]}
+            {
+                "tenants": [
+                    {"name": name, "server": server, "selector": get_labels(self.profiles[server])}
+                    for name in batch
+                ]
+            }
             for offset in range(0, max(map(len, self.tenants_by_server.values())), batch_size)
             for server, names in self.tenants_by_server.items()
             if (batch := names[offset : offset + batch_size])
         ]
-        post_concurrently(self.endpoints, "/v1/tenants", bodies)
+        with pause_moves(self.endpoints):
+            post_concurrently(self.endpoints, "/v1/tenants", bodies)
 
     def wait_until_healthy(self, *orchestrator_urls: str) -> None:
         """Waits until the given orchestrators, or else all, report every server as healthy."""
@@ -82,6 +95,10 @@ class Testbed:
         self.cluster.run_json("audit")
 
 
+def get_labels(profile: ServerProfile) -> dict[str, str]:
+    return {"pool": profile.pool} if profile.pool else {}
+
+
 def create_admin_client(endpoints: Endpoints, orchestrator_url: str) -> CheckerAdminClient:
     return CheckerAdminClient(
         replace(endpoints, orchestrator_urls=[orchestrator_url]), timeout_seconds=120
@@ -97,6 +114,15 @@ def post_concurrently(endpoints: Endpoints, path: str, bodies: list[object]) -> 
 
     with ThreadPoolExecutor(CONCURRENT_REQUESTS_PER_ORCHESTRATOR * len(clients)) as pool:
         list(pool.map(post_body, itertools.cycle(clients), bodies))
+
+
+@contextlib.contextmanager
+def pause_moves(endpoints: Endpoints) -> Iterator[None]:
+    """During a creation, the rebalancer would spread the first servers' tenants over the others."""
+    admin = CheckerAdminClient(endpoints)
+    admin.send_request("PATCH", "/v1/region", {"moves_paused": True})
+    yield
+    admin.send_request("PATCH", "/v1/region", {"moves_paused": False})
 
 
 def assign_tenants(
@@ -117,16 +143,25 @@ def start_testbed(
     orchestrator_count: int,
     *,
     allows_partition: bool = False,
+    has_rebalancer: bool = False,
+    profiles: dict[str, ServerProfile] | None = None,
 ) -> Iterator[Testbed]:
     """The cluster's directory is under TMPDIR, and is kept after a failure."""
     directory = create_cluster_directory("scale")
-    cluster = ControlPlaneCluster(directory, orchestrator_count)
+    cluster = ControlPlaneCluster(directory, orchestrator_count, has_rebalancer=has_rebalancer)
     with contextlib.ExitStack() as stack:
         with mark_control_plane() if allows_partition else contextlib.nullcontext():
             stack.enter_context(cluster)
         (region,) = cluster.regions
         yield stack.enter_context(
-            start_servers(cluster, region, tenants_by_server, replica_count, WORKER_PROCESS_COUNT)
+            start_servers(
+                cluster,
+                region,
+                tenants_by_server,
+                replica_count,
+                WORKER_PROCESS_COUNT,
+                profiles,
+            )
         )
     shutil.rmtree(directory)
 
@@ -138,15 +173,21 @@ def start_servers(
     tenants_by_server: dict[str, list[str]],
     replica_count: int,
     process_count: int,
+    profiles: dict[str, ServerProfile] | None = None,
 ) -> Iterator[Testbed]:
     region, endpoints = _read_region(cluster, region_name), cluster.get_endpoints(region_name)
     names, start_time = list(tenants_by_server), time.monotonic()
-    host_type = functools.partial(ServerHost, replica_count=replica_count)
+    profiles = profiles or dict.fromkeys(names, ServerProfile())
+    host_type = functools.partial(ServerHost, replica_count=replica_count, profiles=profiles)
     max_tenants = 2 * max(LARGEST_SERVER_TENANT_COUNT, *map(len, tenants_by_server.values()))
     spec = {"replica_count": replica_count, "max_tenants": max_tenants}
     with start_workers(host_type, region, names, process_count) as servers:
-        testbed = Testbed(cluster, region, endpoints, servers, tenants_by_server)
-        post_concurrently(endpoints, "/v1/servers", [{"name": name, **spec} for name in names])
+        testbed = Testbed(cluster, region, endpoints, servers, tenants_by_server, profiles)
+        bodies = [
+            {"name": name, "file_budget": item.file_budget, "labels": get_labels(item), **spec}
+            for name, item in profiles.items()
+        ]
+        post_concurrently(endpoints, "/v1/servers", bodies)
         testbed.wait_until_healthy()
         testbed.start_seconds = time.monotonic() - start_time
         yield testbed

@@ -5,12 +5,11 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
-import uvloop
 
 from benchmarks.region_campaign.timeline import Timeline, print_move_rates
 from benchmarks.whole_fleet.campaigns import run_campaigns
-from benchmarks.whole_fleet.tenants import RegionTenants
-from benchmarks.whole_fleet.topology import build_fleet
+from benchmarks.whole_fleet.tenants import RegionTenants, TenantMix
+from benchmarks.whole_fleet.topology import build_fleet, get_tenants_per_server
 from tenantshift.verification.cluster import write_fleet_file
 from tenantshift.verification.endpoints import read_cluster_file, read_endpoints
 
@@ -22,6 +21,10 @@ LargeCount = Annotated[
 ]
 
 app = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
+
+
+def build_mix(region: str, large_count: int) -> TenantMix:
+    return TenantMix(large_count, get_tenants_per_server(region))
 
 
 @app.command("generate")
@@ -48,7 +51,7 @@ def seed_region(
     state_dir: Path = DEFAULT_STATE_DIRECTORY,
 ) -> None:
     """Create the region's tenants, and print the seconds that each pool took."""
-    tenants = RegionTenants(read_endpoints(state_dir, region), region, large_count)
+    tenants = RegionTenants(read_endpoints(state_dir, region), build_mix(region, large_count))
     print(json.dumps(tenants.create_tenants()))
 
 
@@ -62,8 +65,8 @@ def cache_routes(
     urls = [
         item.url for item in read_cluster_file(state_dir).processes if item.role == "app_server"
     ]
-    tenants = RegionTenants(read_endpoints(state_dir, region), region, large_count)
-    uvloop.run(tenants.cache_routes(urls))
+    tenants = RegionTenants(read_endpoints(state_dir, region), build_mix(region, large_count))
+    tenants.cache_routes(urls)
 
 
 @app.command("rebuild")
@@ -77,7 +80,7 @@ def rebuild_region(
 ) -> None:
     """Run campaigns under traffic, and check the history."""
     endpoints = read_endpoints(state_dir, region)
-    tenants = RegionTenants(endpoints, region, large_count)
+    tenants = RegionTenants(endpoints, build_mix(region, large_count))
     report = run_campaigns(
         endpoints, tenants, unavailable_fraction, duration_seconds, history_directory
     )

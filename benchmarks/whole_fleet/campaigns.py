@@ -5,7 +5,7 @@ from pathlib import Path
 
 from benchmarks.region_campaign.campaign import Campaign, record_campaign
 from benchmarks.region_campaign.timeline import Timeline
-from benchmarks.whole_fleet.tenants import LARGE_CONTENTS, RegionTenants
+from benchmarks.whole_fleet.tenants import RegionTenants, TenantMix
 from tenantshift.verification.checks.violation import Violation
 from tenantshift.verification.cluster import SeededTenant
 from tenantshift.verification.contents import check_seeded_rows
@@ -46,18 +46,18 @@ def run_campaigns(
         admin_timeout_seconds=10,
         finishes_last_rebuild=False,
         # A refill may also move small tenants, which must not count toward the rate.
-        min_file_count=LARGE_CONTENTS["file_count"],
+        min_file_count=tenants.mix.file_count,
     )
-    check_fleet = functools.partial(_check_last_moves, endpoints)
+    check_fleet = functools.partial(check_last_moves, endpoints, tenants.mix)
     return record_campaign(campaign, endpoints, workload, history_directory, check_fleet)
 
 
-def _check_last_moves(endpoints: Endpoints, timeline: Timeline) -> list[Violation]:
+def check_last_moves(endpoints: Endpoints, mix: TenantMix, timeline: Timeline) -> list[Violation]:
     moves = sorted(timeline.moves, key=lambda move: move.finished_at)
     last_moves = [move for move in moves if move.phase == "succeeded"][-CHECKED_ROUTE_COUNT:]
     violations = check_cached_epochs(endpoints, {move.tenant: move.epoch for move in last_moves})
     checked_tenants = [
-        SeededTenant(move.tenant, move.target, **LARGE_CONTENTS)
+        SeededTenant(move.tenant, move.target, mix.file_count, mix.size_bytes)
         for move in last_moves[-CHECKED_TENANT_COUNT:]
     ]
     return violations + check_seeded_rows(endpoints, checked_tenants)

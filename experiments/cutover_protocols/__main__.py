@@ -1,7 +1,7 @@
-"""Explores every state of four cutover protocols, and prints the properties that each one keeps.
+"""Explores every state of five cutover protocols, and prints the properties that each one keeps.
 
 Run `python -m experiments.cutover_protocols`. The results are in journal/cutover-commits.md, and
-sitecustomize.py beside this file measures what the two faster protocols could gain.
+sitecustomize.py beside this file measures what the three faster protocols could gain.
 
 Each server is one log. A failover of the source keeps any prefix of its uncommitted records, and
 forgets its freeze. Messages are never removed, so each may be delayed, repeated or ignored.
@@ -17,6 +17,8 @@ PROTOCOLS = {
     "overlapped": "prepares while they commit, and appends the handoff behind them",
     "two_commit": "hands off at the freeze, and sends the last writes with the token",
     "synchronous": "like two_commit, but acknowledges a write only once the target has it",
+    "staged": "commits a revocable handoff while the target prepares; the token needs both",
+    "staged_any_revoker": "a mutation in which a later primary may revoke the staged handoff",
     "overlapped_unfenced": "a mutation that accepts the prepare of a deposed primary",
     "overlapped_any_reply": "a mutation that accepts the reply to an earlier prepare",
 }
@@ -33,6 +35,7 @@ class State(NamedTuple):
     target_writes: tuple = ()
     target_role: str = "importing"
     prepared_generation: int = 0
+    staged_generation: int = 0
     messages: frozenset = frozenset()  # (kind, writes, the source's generation)
 
     def send(self, kind, writes, generation=None):
@@ -42,6 +45,11 @@ class State(NamedTuple):
 
 def select_writes(records):
     return tuple(record for record in records if record != HANDOFF)
+
+
+def can_revoke(state):
+    """A later primary cannot know whether its predecessor has sent the token."""
+    return state.staged_generation == state.failover_count
 
 
 def list_source_steps(state, protocol):
@@ -67,7 +75,14 @@ def list_source_steps(state, protocol):
                 is_following=state.is_following and HANDOFF in log[:length],
                 failover_count=state.failover_count + 1,
             )
-    if HANDOFF in state.committed:
+    if HANDOFF in state.committed and protocol.startswith("staged"):
+        yield state.send("prepare", committed)
+        if committed in replies:
+            yield state.send("token", committed)
+        has_sent_token = ("token", committed, state.failover_count) in state.messages
+        if not has_sent_token and (can_revoke(state) or protocol == "staged_any_revoker"):
+            yield state._replace(committed=committed)
+    elif HANDOFF in state.committed:
         yield state.send("token", committed)
     if HANDOFF not in log:
         yield from list_export_steps(state, protocol, replies)
@@ -87,11 +102,16 @@ def list_export_steps(state, protocol, replies):
         yield state.send("prepare", writes)
     may_hand_off = {
         "two_commit": bool(replies),
+        "staged": True,
+        "staged_any_revoker": True,
         "overlapped_any_reply": bool(replies),
         "synchronous": state.is_following and any(state.acknowledged <= set(r) for r in replies),
     }.get(protocol, writes in replies)
     if state.is_frozen and may_hand_off:
-        yield state._replace(uncommitted=(*state.uncommitted, HANDOFF))
+        generation = state.failover_count if protocol.startswith("staged") else 0
+        yield state._replace(
+            uncommitted=(*state.uncommitted, HANDOFF), staged_generation=generation
+        )
 
 
 def list_target_steps(state, protocol):
@@ -112,8 +132,11 @@ def list_target_steps(state, protocol):
                 yield state._replace(target_writes=writes, target_role="active")
 
 
-def list_violations(state):
+def list_violations(state, protocol):
     is_handed_off, is_active = HANDOFF in state.committed, state.target_role == "active"
+    is_undecided = is_handed_off and protocol.startswith("staged")
+    is_undecided = is_undecided and all(kind != "token" for kind, *_ in state.messages)
+    is_handed_off = is_handed_off and not is_undecided
     has_acknowledged = state.acknowledged <= set(state.target_writes)
     is_equal = state.target_writes == select_writes(state.committed)
     checks = {
@@ -123,6 +146,7 @@ def list_violations(state):
         or not is_handed_off,
         "target verified, and independent of the source, at the commit point": is_equal
         or not is_handed_off,
+        "the source can resume alone until the commit point": can_revoke(state) or not is_undecided,
     }
     return [name for name, holds in checks.items() if not holds]
 
@@ -131,7 +155,7 @@ def explore_states(protocol):
     seen, pending, violations = {State()}, [State()], set()
     while pending:
         state = pending.pop()
-        violations.update(list_violations(state))
+        violations.update(list_violations(state, protocol))
         for successor in (*list_source_steps(state, protocol), *list_target_steps(state, protocol)):
             if successor not in seen:
                 seen.add(successor)

@@ -1,8 +1,8 @@
 """Commits the handoff while the target prepares, in every process with this on its PYTHONPATH.
 
-That has the timing of the protocols `two_commit` and `synchronous`, but not their recovery: after a
-failed prepare, the tenant returns to its source as if the target's disk were old. Use it only to
-measure, on stand-in servers and without faults.
+That has the timing of the protocols `two_commit`, `synchronous` and `staged`, but not their
+recovery: after a failed prepare, the tenant returns to its source as if the target's disk were
+old. Use it only to measure, on stand-in servers and without faults.
 """
 
 import asyncio

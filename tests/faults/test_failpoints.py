@@ -36,11 +36,13 @@ ROLLBACK_FAILPOINTS = {
 
 def list_cases(failpoints_by_owner):
     """By default a step crashes its owner, and the catalog too if the step is a transaction."""
-    victims = ["source", "target", "orchestrators", "catalog"]
-    for (owner, names), victim in itertools.product(failpoints_by_owner.items(), victims):
-        is_default = victim == owner or (owner, victim) == ("orchestrators", "catalog")
+    fault_targets = ["source", "target", "orchestrators", "catalog"]
+    for (owner, names), fault_target in itertools.product(
+        failpoints_by_owner.items(), fault_targets
+    ):
+        is_default = fault_target == owner or (owner, fault_target) == ("orchestrators", "catalog")
         for name in names:
-            yield pytest.param(name, victim, marks=() if is_default else pytest.mark.extended)
+            yield pytest.param(name, fault_target, marks=() if is_default else pytest.mark.extended)
 
 
 @pytest.fixture(scope="module")
@@ -48,13 +50,13 @@ def cluster(create_shared_cluster):
     return create_shared_cluster(2)
 
 
-def crash_and_restart(cluster, victim):
+def crash_and_restart(cluster, fault_target):
     processes = {
         "source": cluster.get_processes(server="db-0"),
         "target": cluster.get_processes(server="db-1"),
         "orchestrators": cluster.get_processes("orchestrator"),
         "catalog": cluster.get_processes("catalog"),
-    }[victim]
+    }[fault_target]
     for process in processes:
         process.kill()
     for process in processes:
@@ -62,13 +64,13 @@ def crash_and_restart(cluster, victim):
 
 
 @pytest.mark.parametrize("strategy", STRATEGIES)
-@pytest.mark.parametrize(("failpoint_name", "victim"), list(list_cases(MOVE_FAILPOINTS)))
-def test_move_succeeds_after_a_crash(cluster, failpoint_name, victim, strategy):
+@pytest.mark.parametrize(("failpoint_name", "fault_target"), list(list_cases(MOVE_FAILPOINTS)))
+def test_move_succeeds_after_a_crash(cluster, failpoint_name, fault_target, strategy):
     (tenant,) = cluster.create_tenants("db-0", file_count=BULK_FILE_COUNT)
     command = ("move", tenant, "--to", "db-1", "--strategy", strategy)
     with cluster.check_traffic([tenant], write_fraction=0.7):
         with cluster.pause_operation_at(failpoint_name, *command) as move:
-            crash_and_restart(cluster, victim)
+            crash_and_restart(cluster, fault_target)
         move.assert_ends_in("succeeded")
         cluster.wait_for_write(tenant, "db-1")
     assert cluster.list_moves(tenant=tenant)[-1]["strategy"] == strategy
@@ -76,8 +78,8 @@ def test_move_succeeds_after_a_crash(cluster, failpoint_name, victim, strategy):
 
 
 @pytest.mark.parametrize("strategy", STRATEGIES)
-@pytest.mark.parametrize(("failpoint_name", "victim"), list(list_cases(ROLLBACK_FAILPOINTS)))
-def test_rollback_finishes_after_a_crash(cluster, failpoint_name, victim, strategy):
+@pytest.mark.parametrize(("failpoint_name", "fault_target"), list(list_cases(ROLLBACK_FAILPOINTS)))
+def test_rollback_finishes_after_a_crash(cluster, failpoint_name, fault_target, strategy):
     (tenant,) = cluster.create_tenants("db-0", file_count=BULK_FILE_COUNT)
     command = ("move", tenant, "--to", "db-1", "--strategy", strategy)
     with cluster.check_traffic([tenant], write_fraction=0.7):
@@ -91,10 +93,10 @@ def test_rollback_finishes_after_a_crash(cluster, failpoint_name, victim, strate
             wait_until(lambda: failpoint.is_hit() or abort_marker.is_hit(), "the rollback started")
             is_hit_before_abort = failpoint.is_hit()
             if is_hit_before_abort:
-                crash_while_paused(cluster, failpoint, victim)
+                crash_while_paused(cluster, failpoint, fault_target)
                 abort_marker.wait_until_hit()
         if not is_hit_before_abort:
-            crash_while_paused(cluster, failpoint, victim)
+            crash_while_paused(cluster, failpoint, fault_target)
         cancellation.communicate()
         move.assert_ends_in("cancelled")
         cluster.wait_for_write(tenant, "db-0")
@@ -102,6 +104,6 @@ def test_rollback_finishes_after_a_crash(cluster, failpoint_name, victim, strate
     cluster.assert_converged()
 
 
-def crash_while_paused(cluster, failpoint, victim):
+def crash_while_paused(cluster, failpoint, fault_target):
     with failpoint.keep_paused():
-        crash_and_restart(cluster, victim)
+        crash_and_restart(cluster, fault_target)

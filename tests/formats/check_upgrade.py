@@ -16,6 +16,14 @@ SERVERS = ["db-0", "db-1", "db-2"]
 TENANTS = [SeededTenant(f"t{index}", SERVERS[index % 3], 400, 2_000_000) for index in range(18)]
 
 
+def build_fleet(driver, catalog):
+    return {
+        "catalog": catalog,
+        "server_defaults": {"driver": driver, "max_inbound_moves": 2},
+        "servers": [{"name": name} for name in SERVERS],
+    }
+
+
 def open_data_api(cluster):
     endpoints = cluster.get_endpoints()
     return DataApi(endpoints.app_server_urls[0], endpoints)
@@ -42,11 +50,7 @@ def interrupt_campaign(cluster):
 def main():
     executable, driver, catalog = sys.argv[1:]
     directory = create_cluster_directory("upgrade")
-    fleet = {
-        "catalog": catalog,
-        "server_defaults": {"driver": driver, "max_inbound_moves": 2},
-        "servers": [{"name": name} for name in SERVERS],
-    }
+    fleet = build_fleet(driver, catalog)
     with LocalCluster(directory, fleet, Path(executable)) as cluster:
         operation_id = interrupt_campaign(cluster)
     with LocalCluster(directory, fleet) as cluster:

@@ -194,3 +194,12 @@ def test_up_reports_a_process_that_exits(create_cluster):
     assert result.returncode == 1
     assert "db-0-0 exited" in result.stderr
     assert "Address already in use" in result.stderr
+
+
+def test_up_without_a_file_warns_that_the_fleet_file_was_edited(cluster):
+    assert "has changed" not in cluster.run_command("up").stderr
+    with cluster.fleet_file.open("a") as file:
+        file.write("# edited\n")
+    assert f"{cluster.fleet_file} has changed" in cluster.run_command("up").stderr
+    cluster.run_command("up", cluster.fleet_file)
+    assert "has changed" not in cluster.run_command("up").stderr

@@ -64,16 +64,25 @@ class ExternalInstance:
 
 
 @contextlib.contextmanager
-def run_external_server():
-    """Yields the primary and its asynchronous standby."""
+def run_external_server(standby_count=1):
+    """Yields the primary and its asynchronous standbys."""
     directory = create_cluster_directory("external")
-    primary, standby = (ExternalInstance(directory / name) for name in ("primary", "standby"))
+    primary, *standbys = (ExternalInstance(directory / str(i)) for i in range(1 + standby_count))
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(shutil.rmtree, directory)
-        cleanup.callback(primary.crash)
-        cleanup.callback(standby.crash)
+        for instance in (primary, *standbys):
+            cleanup.callback(instance.crash)
         run_program("initdb", "-D", primary.pgdata, "-U", "postgres", "-A", "trust", "-E", "UTF8")
         primary.start()
-        standby.clone(primary)
-        standby.start()
-        yield primary, standby
+        for standby in standbys:
+            standby.clone(primary)
+            standby.start()
+        yield primary, *standbys
+
+
+def add_external_server(create_cluster, instances):
+    """Returns a new cluster whose only server, db-0, has `instances`."""
+    cluster = create_cluster(0, app_server_count=0, orchestrator_count=1)
+    url = f"postgresql://postgres@{','.join(item.address for item in instances)}/postgres"
+    cluster.run_json("server", "add", "db-0", f"--connection-string={url}")
+    return cluster

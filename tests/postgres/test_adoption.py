@@ -200,3 +200,18 @@ def test_unusable_connection_strings_are_refused(existing, fleet):
         message = run_failing_command(fleet, *arguments, expected_status=expected_status)["message"]
         assert expected_text in message and "hunter2" not in message
     assert tuple(fleet.get_servers()) == SERVERS
+
+
+def test_removed_server_keeps_no_template(existing, fleet):
+    names = [f"customer_{index}" for index in range(3)]
+    for name in names:
+        create_database(existing, "db-0", name)
+    fleet.run_json("tenant", "adopt", "--server=db-0")
+    fleet.run_json("drain", "db-0")
+    assert any("template" in name for name in list_databases(existing, "db-1"))
+    for name in names:
+        fleet.run_json("tenant", "release", name)
+
+    fleet.run_json("server", "remove", "db-1", "--yes")
+
+    assert list_databases(existing, "db-1") == names

@@ -25,8 +25,14 @@ from tests.postgres.support import (
 )
 from tests.postgres.writers import Write, check_writers, find_violations
 
-REDUNDANT_VICTIMS = ["source-agent", "target-agent", "sidecar"]
-VICTIMS = [*REDUNDANT_VICTIMS, "source-postgres", "target-postgres", "pgbouncer", "orchestrators"]
+REDUNDANT_FAULT_TARGETS = ["source-agent", "target-agent", "sidecar"]
+FAULT_TARGETS = [
+    *REDUNDANT_FAULT_TARGETS,
+    "source-postgres",
+    "target-postgres",
+    "pgbouncer",
+    "orchestrators",
+]
 
 
 @pytest.fixture(scope="module")
@@ -42,8 +48,8 @@ def tenant(cluster):
     return cluster.create_tenants("db-0", file_count=0)[0]
 
 
-def find_victims(cluster, victim):
-    side, _, kind = victim.rpartition("-")
+def find_fault_targets(cluster, fault_target):
+    side, _, kind = fault_target.rpartition("-")
     if kind == "orchestrators":
         return cluster.get_processes("orchestrator")
     if kind == "agent":
@@ -53,11 +59,11 @@ def find_victims(cluster, victim):
     return [cluster.get_process("pgbouncer-default-0-0" + "-sidecar-0" * (kind == "sidecar"))]
 
 
-def inject_fault(cluster, tenant, step, victims, action, repairs):
-    """The process that has reached `step` continues, unless it is a victim itself."""
+def inject_fault(cluster, tenant, step, fault_targets, action, repairs):
+    """The process that has reached `step` continues, unless the fault applies to it."""
     with contextlib.ExitStack() as failpoint:
         operation = failpoint.enter_context(pause_move_at(cluster, tenant, step))
-        for process in victims:
+        for process in fault_targets:
             if process.find_process().status() == psutil.STATUS_STOPPED:
                 repairs.push(failpoint.pop_all())
             repairs.callback(process.start if action == "kill" else process.resume)
@@ -66,30 +72,32 @@ def inject_fault(cluster, tenant, step, victims, action, repairs):
 
 
 @pytest.mark.parametrize(
-    ("step", "victim", "action"), list_cases(itertools.product(VICTIMS, ["kill", "pause"]))
+    ("step", "fault_target", "action"),
+    list_cases(itertools.product(FAULT_TARGETS, ["kill", "pause"])),
 )
-def test_fault_during_cutover(cluster, tenant, step, victim, action):
-    victims = find_victims(cluster, victim)
+def test_fault_during_cutover(cluster, tenant, step, fault_target, action):
+    fault_targets = find_fault_targets(cluster, fault_target)
     # A crash of PostgreSQL may lose asynchronous commits with or without a move.
-    synchronous_commit = "on" if victim.endswith("postgres") and action == "kill" else "off"
+    synchronous_commit = "on" if fault_target.endswith("postgres") and action == "kill" else "off"
 
     with check_writers(cluster, tenant, synchronous_commit) as writers:
         with contextlib.ExitStack() as repairs:
-            operation = inject_fault(cluster, tenant, step, victims, action, repairs)
-            if victim.endswith("agent"):
-                (agent,) = victims
+            operation = inject_fault(cluster, tenant, step, fault_targets, action, repairs)
+            if fault_target.endswith("agent"):
+                (agent,) = fault_targets
                 wait_until(
                     lambda: cluster.get_primary(agent.server) != agent, "the other agent leads"
                 )
-            if victim in REDUNDANT_VICTIMS:
+            if fault_target in REDUNDANT_FAULT_TARGETS:
                 cluster.wait_for_operation(operation.id)
             elif action == "pause":
                 time.sleep(FAULT_SECONDS)
-            if victim in (*REDUNDANT_VICTIMS, "orchestrators"):
+            if fault_target in (*REDUNDANT_FAULT_TARGETS, "orchestrators"):
                 writers.wait_for_pooled_write()
         assert_move_ends(cluster, tenant, operation)
 
-    print(f"longest write gap: {writers.get_longest_gap_seconds():.2f} s {victim} {action} {step}")
+    gap_seconds = writers.get_longest_gap_seconds()
+    print(f"longest write gap: {gap_seconds:.2f} s {fault_target} {action} {step}")
 
 
 @pytest.mark.parametrize(("step", "side"), list_cases([["source"], ["target"]]))

@@ -96,6 +96,64 @@ def test_any_valid_tenant_name_moves(cluster, name):
         assert fetch_value(connection, "SELECT current_database()") == expected
 
 
+def adopt_new_database(cluster, name, server="db-0"):
+    quoted = '"' + name.replace('"', '""') + '"'
+    cluster.create_tenants(server, file_count=0)  # This creates the owner's role.
+    execute_on_server(cluster, server, f"CREATE DATABASE {quoted} OWNER tenant_owner")
+    with connect_to_server(cluster, server, name, "tenant_owner") as connection:
+        connection.execute("CREATE TABLE note AS SELECT current_database() AS name")
+    (view,) = cluster.run_json("tenant", "adopt", name, f"--server={server}")
+    return view["tenant"]
+
+
+def assert_has_name(cluster, tenant, name):
+    with connect_to_tenant(cluster, tenant) as connection:
+        assert connection.execute("SELECT current_database(), * FROM note").fetchall() == [
+            (name, name)
+        ]
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "L" * 63,
+        "x" + "ü" * 31,
+        """It's "quoted" \\ %s {0} $$""",
+        "host=other dbname=Ünïcode 顧客;#",
+        "legacy_e7",
+    ],
+    ids=["63 bytes", "63 bytes of UTF-8", "quotes", "conninfo", "epoch"],
+)
+def test_adopted_database_keeps_any_name(cluster, name):
+    tenant = adopt_new_database(cluster, name)
+    for server, strategy in (("db-1", "dump"), ("db-0", "stream")):
+        cluster.run_json("move", tenant, f"--to={server}", f"--strategy={strategy}")
+        assert_has_name(cluster, tenant, name)
+    assert cluster.run_json("tenant", "release", tenant)["database"] == name
+
+
+@pytest.mark.parametrize("command", ["move", "delete"])
+def test_database_with_the_name_of_a_retired_copy_is_kept(cluster, tenant, command):
+    name = f"{tenant}.1.old"
+    other = adopt_new_database(cluster, name)
+    if command == "move":
+        cluster.run_json("move", tenant, "--to=db-1")
+    else:
+        cluster.run_json("tenant", "delete", tenant)
+    wait_until(lambda: list_copies(cluster, "db-0", tenant) == [name], "only the copy is gone")
+    cluster.run_json("move", other, "--to=db-1")
+    assert_has_name(cluster, other, name)
+
+
+def test_database_with_the_name_of_an_import_is_kept(cluster, tenant):
+    name = f"{tenant}.2.new"
+    other = adopt_new_database(cluster, name, "db-1")
+    assert_move_is_refused(cluster, tenant, f'another database called "{name}"')
+    cluster.run_json("move", tenant, "--to=db-1")  # It has the next epoch.
+    cluster.run_json("move", other, "--to=db-0")
+    assert_has_name(cluster, other, name)
+
+
 @pytest.mark.parametrize("is_recreated", [False, True], ids=["returned", "recreated"])
 async def test_connection_for_an_old_epoch_is_refused(cluster, tenant, monkeypatch, is_recreated):
     """The next copy gets the name between the client's lookup and its login."""

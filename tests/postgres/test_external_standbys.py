@@ -8,7 +8,7 @@ import psycopg
 import pytest
 
 from tenantshift.verification.polling import wait_until
-from tests.postgres.external_server import run_external_server
+from tests.postgres.external_server import add_external_server, run_external_server
 from tests.postgres.support import (
     connect_to_tenant,
     connect_to_url,
@@ -30,9 +30,7 @@ def instances():
 
 @pytest.fixture
 def cluster(instances, create_cluster):
-    cluster = create_cluster(0, app_server_count=0, orchestrator_count=1)
-    url = f"postgresql://postgres@{','.join(item.address for item in instances)}/postgres"
-    cluster.run_json("server", "add", "db-0", f"--connection-string={url}")
+    cluster = add_external_server(create_cluster, instances)
     cluster.run_json("tenant", "create", TENANT)
     with instances[0].connect(TENANT) as connection:
         connection.execute("CREATE TABLE note (body text); GRANT SELECT ON note TO PUBLIC")
@@ -191,9 +189,7 @@ def test_intact_primary_serves_after_a_crash_with_or_without_its_standby(cluster
 
 def test_unlisted_standby_is_remembered_across_restarts(instances, create_cluster):
     primary, standby = instances
-    cluster = create_cluster(0, app_server_count=0, orchestrator_count=1)
-    url = f"postgresql://postgres@{primary.address}/postgres"
-    cluster.run_json("server", "add", "db-0", f"--connection-string={url}")
+    cluster = add_external_server(create_cluster, [primary])
     assert "standby" not in cluster.run_command("status").stdout
 
     cluster.stop()

@@ -71,7 +71,7 @@ def is_answered(connection, query="SELECT 1"):
     return True
 
 
-def find_victims(cluster, name):
+def find_fault_targets(cluster, name):
     supervisor, watchdog, pgbouncer = cluster.get_process(POOLER).list_process_tree()
     return {
         "nothing": [],
@@ -87,7 +87,7 @@ def find_victims(cluster, name):
 
 
 @pytest.mark.parametrize(
-    ("victim", "resumes_before_query"),
+    ("fault_target", "resumes_before_query"),
     [
         ("nothing", False),
         ("sidecars", False),
@@ -100,7 +100,7 @@ def find_victims(cluster, name):
         pytest.param("pgbouncer", True, marks=pytest.mark.extended),
     ],
 )
-def test_no_transaction_begins_after_the_lease(cluster, tenant, victim, resumes_before_query):
+def test_no_transaction_begins_after_the_lease(cluster, tenant, fault_target, resumes_before_query):
     url, password = cluster.get_tenants()[tenant]["connection_url"], get_password(cluster)
 
     def is_new_client_answered():
@@ -119,11 +119,11 @@ def test_no_transaction_begins_after_the_lease(cluster, tenant, victim, resumes_
         busy.execute("BEGIN")
         chained.execute("BEGIN")
         assert is_answered(idle)
-        victims = find_victims(cluster, victim)
+        fault_targets = find_fault_targets(cluster, fault_target)
         cleanup.enter_context(pause_standby(cluster))
         expiry_time = time.monotonic() + PRIMARY_LEASE_SECONDS
         pause = cleanup.enter_context(contextlib.ExitStack())
-        pause.enter_context(pause_processes(victims))
+        pause.enter_context(pause_processes(fault_targets))
         time.sleep(expiry_time - time.monotonic())
 
         with ThreadPoolExecutor() as executor:

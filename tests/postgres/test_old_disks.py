@@ -144,6 +144,10 @@ def test_pgbouncer_does_not_use_the_old_disk_of_a_quarantined_server(create_clus
         query = "INSERT INTO note VALUES ('lost') RETURNING body"
         assert execute_with_timeout(pooled, query, timeout_seconds=3) is None
 
+    with pytest.raises(psycopg.OperationalError, match="no pg_hba"):
+        connect_to_server(cluster, "db-0", tenant)
+    cluster.run_json("server", "accept-rollback", "db-0", "--yes")
+    cluster.wait_until_in_sync()
     with connect_to_server(cluster, "db-0", tenant) as connection:
         assert connection.execute("TABLE note").fetchall() == [("before",)]
 

@@ -225,6 +225,18 @@ def test_killed_patroni_and_empty_standby_do_not_interrupt_clients(cluster, tena
         assert not fetch_value(connection, "SELECT pg_is_in_recovery()")
 
 
+def test_status_reports_an_etcd_member_until_it_has_rejoined_with_an_empty_disk(cluster, tenant):
+    member = cluster.get_process("db-0-etcd-1")
+
+    def is_reported():
+        return f"{member.name} does not serve" in cluster.run_command("status").stdout
+
+    member.wipe_disk()
+    wait_until(is_reported, "status names the member")
+    cluster.start()
+    wait_until(lambda: not is_reported(), "the problem has ended")
+
+
 @pytest.mark.parametrize("seconds", [12, pytest.param(45, marks=pytest.mark.extended)])
 def test_etcd_outage_demotes_nobody(cluster, tenant, seconds):
     """Patroni gives up on etcd after 9 s, and the leader lock expires after 20 s."""

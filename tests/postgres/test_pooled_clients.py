@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import re
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -294,18 +295,22 @@ def create_session_tenant(cluster):
             )
 
     tenant = create_tenant(cluster)
+    assert cluster.run_json("tenant", "show", tenant)["pool_mode"] == "transaction"
     cluster.run_json("tenant", "pool-mode", tenant, "session")
     wait_until(has_sessions, f"{tenant} has session pooling")
     return tenant
 
 
-def write_in_sessions(url, password, is_finished):
+def write_in_sessions(url, password, is_finished, is_preparing=False):
     """Returns the count of acknowledged inserts, and of sessions."""
     insert_count = session_count = 0
     while not is_finished.is_set():
         with contextlib.suppress(psycopg.OperationalError):
             connection = psycopg.connect(
-                url, password=password, autocommit=True, prepare_threshold=None
+                url,
+                password=password,
+                autocommit=True,
+                prepare_threshold=0 if is_preparing else None,
             )
             with contextlib.closing(connection):
                 connection.execute("SET application.marker = 'set'")
@@ -313,8 +318,10 @@ def write_in_sessions(url, password, is_finished):
                 while not is_finished.is_set():
                     connection.execute("BEGIN")
                     try:
+                        if is_preparing:  # This client is also rarely idle.
+                            connection.execute("SELECT pg_sleep(0.02)")
                         marker = fetch_value(connection, "SHOW application.marker")
-                        connection.execute("INSERT INTO note DEFAULT VALUES; COMMIT")
+                        connection.execute("INSERT INTO note DEFAULT VALUES; COMMIT", prepare=False)
                     except psycopg.Error as error:
                         raise AssertionError(f"a transaction failed: {error}") from None
                     assert marker == "set"
@@ -322,7 +329,8 @@ def write_in_sessions(url, password, is_finished):
     return insert_count, session_count
 
 
-def test_sessions_end_between_transactions_at_each_cutover(cluster):
+@pytest.mark.parametrize("is_preparing", [False, True])
+def test_sessions_end_between_transactions_at_each_cutover(cluster, is_preparing):
     tenant, is_finished = create_session_tenant(cluster), threading.Event()
     arguments = cluster.get_tenants()[tenant]["connection_url"], get_password(cluster), is_finished
     with contextlib.ExitStack() as cleanup:
@@ -330,7 +338,7 @@ def test_sessions_end_between_transactions_at_each_cutover(cluster):
         listener.execute("SELECT pg_advisory_lock(1)")
         executor = cleanup.enter_context(ThreadPoolExecutor())
         cleanup.callback(is_finished.set)
-        writers = [executor.submit(write_in_sessions, *arguments) for _ in range(3)]
+        writers = [executor.submit(write_in_sessions, *arguments, is_preparing) for _ in range(3)]
         for server in ("db-1", "db-0"):
             cluster.run_json("move", tenant, f"--to={server}")
         with pytest.raises(psycopg.OperationalError):  # It must not continue without its lock.
@@ -339,6 +347,7 @@ def test_sessions_end_between_transactions_at_each_cutover(cluster):
     insert_counts, session_counts = zip(*(writer.result() for writer in writers), strict=True)
     assert count_notes(cluster, tenant) == sum(insert_counts)
     assert min(session_counts) >= 2
+    assert re.search("Pool mode:? +session", cluster.run_command("tenant", "show", tenant).stdout)
     with connect_to_tenant(cluster, tenant) as first, connect_to_tenant(cluster, tenant) as second:
         first.execute("LISTEN jobs")
         second.execute("NOTIFY jobs")

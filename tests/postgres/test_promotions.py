@@ -11,7 +11,7 @@ import psycopg
 import pytest
 
 from tenantshift.postgres.programs import find_client_program
-from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS
+from tenantshift.protocol.postgres import CONFIRM_PRIMARY, PRIMARY_LEASE_SECONDS
 from tenantshift.verification.polling import wait_until
 from tests.postgres.cutover_steps import pause_move_at
 from tests.postgres.support import (
@@ -116,11 +116,13 @@ def test_promoted_standby_is_served_only_after_the_leases_have_expired(create_cl
     cluster = create_postgres_cluster(create_cluster, 1, {"replica_count": 3}, app_server_count=1)
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     old_primary = get_primary_instance(cluster, "db-0")
-    old_primary.kill(signal.SIGTERM)
-    stop_time = time.monotonic()
+    with contextlib.closing(connect_to_server(cluster, "db-0")) as connection:
+        lease_start_time = time.monotonic()
+        connection.execute(CONFIRM_PRIMARY)
+        old_primary.kill()
     promote_standby(cluster, old_primary)
+    assert time.monotonic() - lease_start_time > PRIMARY_LEASE_SECONDS
     cluster.wait_for_write(tenant, "db-0")
-    assert time.monotonic() - stop_time > PRIMARY_LEASE_SECONDS
 
 
 def test_promoted_primary_keeps_its_data_if_it_restarts_beside_the_old_one(create_cluster):

@@ -1,5 +1,7 @@
 """The main job on real PostgreSQL servers."""
 
+from pathlib import Path
+
 import psutil
 import pytest
 
@@ -78,6 +80,24 @@ def test_erasing_hook_finds_the_moved_databases_fenced(create_cluster):
     (cluster.directory / "checked").touch()
     cluster.assert_operation_reaches(operation_id, "succeeded")
     assert_nothing_leaked(cluster)
+
+
+def test_reinstallation_waits_for_an_instance_that_restarts(create_cluster):
+    script = 'touch started; until [ -e stopped ]; do sleep 0.1; done; exec "$@"'
+    hooks = {"upgrade": ["sh", "-c", script, "sh", *UPGRADE]}
+    cluster = create_postgres_cluster(
+        create_cluster, 1, {"replica_count": 2}, app_server_count=0, hooks=hooks
+    )
+    operation_id = cluster.start_operation("rebuild", "db-0", "--hook=upgrade")
+    wait_until((cluster.directory / "started").exists, "the hook has started")
+    cluster.get_process("db-0-postgres-1").kill()
+    (cluster.directory / "stopped").touch()
+    path = Path(cluster.get_process("db-0-postgres-0").data_directory, "installation.json")
+    wait_until(lambda: path.exists() and '"ended_incarnation":1' in path.read_text(), "it erases")
+
+    cluster.get_process("db-0-postgres-1").start()
+
+    cluster.assert_operation_reaches(operation_id, "succeeded")
 
 
 def test_failed_hook_runs_again_while_postgres_is_down(create_cluster):

@@ -4,6 +4,9 @@ import contextlib
 import json
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
+
+from tenantshift.verification.polling import wait_until
 from tests.operator.test_several_hosts import NETWORK_PREFIX, start_host
 from tests.postgres.support import connect_to_url, create_postgres_cluster, fetch_value
 
@@ -54,3 +57,6 @@ def test_tenant_moves_over_tls_and_other_tenants_keep_their_connections(create_c
                 fetch_value(connection, "SELECT body || current_database() FROM note")
                 == "helloacme"
             )
+            query = executor.submit(other_connection.execute, "SELECT pg_sleep(600)")
+            wait_until(lambda: other_connection.cancel_safe() or query.done(), "it is cancelled")
+            assert isinstance(query.exception(), psycopg.errors.QueryCanceled)

@@ -2,10 +2,12 @@
 
 import time
 
+import psycopg
 import pytest
 
 from tenantshift.verification.polling import wait_until
 from tests.postgres.cutover_steps import pause_move_at
+from tests.postgres.patroni import expire_leader_lock
 from tests.postgres.support import (
     assert_nothing_leaked,
     connect_to_instance,
@@ -15,6 +17,7 @@ from tests.postgres.support import (
     get_primary_instance,
     list_databases,
     list_instances,
+    promote_standby,
 )
 
 WAIT_SECONDS = 6  # A move takes about 1 s, and the agent disconnects a silent standby after 2.5 s.
@@ -84,6 +87,68 @@ def test_target_is_not_activated_before_the_standby_of_the_source_has_the_handof
     with connect_to_instance(cluster, standby) as connection:
         query = "SELECT count(*) FROM pg_database WHERE datname = %s"
         wait_until(lambda: fetch_value(connection, query, tenant) == 0, "its copy is retired")
+
+
+@pytest.mark.parametrize("is_target_activated", [True, False])
+def test_standby_that_is_promoted_without_the_handoff_stays_frozen_until_the_target_answers(
+    create_cluster, is_target_activated
+):
+    """The catalog has not heard of the handoff, and the target is down at the promotion."""
+    servers = [{"name": "db-0", "replica_count": 2}, {"name": "db-1"}]
+    cluster = create_postgres_cluster(
+        create_cluster,
+        app_server_count=0,
+        servers=servers,
+        postgres={"parameters": {"synchronous_standby_names": ""}},
+    )
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    primary, standby = get_primary_instance(cluster, "db-0"), get_standby(cluster, "db-0")
+    target_agents = [cluster.get_process(f"db-1-{index}") for index in range(2)]
+    if is_target_activated:  # Like the end of the handoff's wait, which takes 2 minutes.
+        cluster.run_json("server", "set", "db-0", "--allow-degraded-evacuation")
+
+    with pause_move_at(cluster, tenant, "server.before_handoff_committed"):
+        with connect_to_instance(cluster, standby) as connection:
+            query = "SELECT count(*) FROM tenantshift.asynchronous_freezes"
+            wait_until(lambda: fetch_value(connection, query), "the standby has the freeze")
+        standby.kill()
+        for orchestrator in cluster.get_processes("orchestrator"):
+            orchestrator.kill()
+    server = "db-1" if is_target_activated else "db-0"
+    name = tenant if is_target_activated else f"{tenant}.1.old"
+    wait_until(lambda: name in list_databases(cluster, server), "the handoff has committed")
+    for process in (*target_agents, primary):
+        process.kill()
+    standby.start()
+    wait_until(
+        lambda: (
+            b"force-promotion" in standby.log_file.read_bytes()
+            or expire_leader_lock(cluster, primary)
+        ),
+        "a hint",
+    )
+    (standby.data_directory / "force-promotion").touch()
+    promote_standby(cluster, primary)
+    for orchestrator in cluster.get_processes("orchestrator"):
+        orchestrator.start()
+    cluster.create_tenants("db-0", file_count=0)  # An agent serves the standby.
+
+    with pytest.raises(psycopg.OperationalError, match="not currently accepting"):
+        connect_to_server(cluster, "db-0", tenant)
+
+    for agent in target_agents:
+        agent.start()
+
+    def has_one_open_copy():
+        query = "SELECT count(*) FROM pg_database WHERE datname = %s AND datallowconn"
+        counts = {}
+        for item in ("db-0", "db-1"):
+            with connect_to_server(cluster, item) as connection:
+                counts[item] = fetch_value(connection, query, tenant)
+        assert sum(counts.values()) < 2
+        return counts[server] and cluster.get_tenants()[tenant]["server"] == server
+
+    wait_until(has_one_open_copy, f"the tenant is live on {server}")
 
 
 @pytest.mark.parametrize(

@@ -5,11 +5,13 @@ import contextlib
 import json
 from concurrent.futures import ThreadPoolExecutor
 
+import psutil
 import psycopg
 import pytest
 
 from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import SessionLostError, SqlError
 from tenantshift.protocol.postgres import LocateDatabase
 from tenantshift.protocol.types import CopyId
 from tenantshift.runtime.rpc import TcpNetwork
@@ -139,6 +141,59 @@ async def test_fence_stops_a_backend_that_is_still_starting(cluster, tenant):
             with pytest.raises(psycopg.OperationalError):
                 starting.result().execute(INSERT)
             await Fence(server, database).unblock_writes()
+
+
+async def test_fence_lets_transactions_start_until_its_advisory_lock_is_granted(cluster, tenant):
+    with contextlib.closing(open_source_server(cluster)) as server:
+        session = await server.open_session(tenant)
+        fence = Fence(server, tenant, [session.pid])
+        fencing = asyncio.create_task(fence.block_writes(grace_seconds=60, awaits_lock=True))
+        query = "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query ~ 'advisory'"
+        while not await server.fetch_rows(query):
+            assert not fencing.done()
+        with connect_to_source(cluster, tenant) as connection:
+            connection.execute(INSERT)
+        await session.execute("SELECT pg_advisory_lock(1)")
+        await fencing
+        assert await fence.is_blocked()
+        await fence.unblock_writes()
+
+
+async def test_only_an_error_before_the_commit_is_a_refusal(cluster, tenant):
+    failing_query = "SELECT 1 / (random() * 0)::int"
+    with contextlib.closing(open_source_server(cluster)) as server:
+        session, insertion = (
+            await server.open_session(tenant),
+            "INSERT INTO public.note VALUES ({})",
+        )
+        with pytest.raises(SqlError):
+            await session.commit_and_query([insertion.format(1), failing_query], "SELECT 1")
+        with pytest.raises(SessionLostError):
+            await session.commit_and_query([insertion.format(2)], failing_query)
+        rows = await session.commit_and_query([insertion.format(3)], "TABLE public.note")
+    assert rows == [["2"], ["3"]]
+
+
+@pytest.mark.parametrize(
+    ("failpoint", "server"),
+    [("server.before_handoff_committed", "db-0"), ("server.before_import_activated", "db-1")],
+)
+@pytest.mark.usefixtures("single_agent")
+def test_cutover_waits_for_a_session_that_exits_slowly(cluster, tenant, failpoint, server):
+    pids_query = "SELECT max(pid) FROM pg_stat_activity WHERE starts_with(datname, %s)"
+    waiting_query = (
+        "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep' "
+        "AND query ~ 'target name' AND query_start < now() - interval '0.2 s'"
+    )
+    arguments = ("move", tenant, "--to=db-1", "--strategy=dump")
+    with connect_to_server(cluster, server) as connection, contextlib.ExitStack() as repairs:
+        with cluster.pause_operation_at(failpoint, *arguments) as operation:
+            backend = psutil.Process(fetch_value(connection, pids_query, tenant))
+            backend.suspend()
+            repairs.callback(backend.resume)
+        wait_until(lambda: fetch_value(connection, waiting_query), "the agent waits for the exit")
+    operation.assert_ends_in("succeeded")
+    assert count_notes(cluster, tenant) == 0
 
 
 @pytest.mark.usefixtures("single_agent")

@@ -12,6 +12,7 @@ from tests.simulation.scenario import run_random_schedule
 
 SCHEDULES = {
     "faults": (Fleet, run_random_schedule),
+    "autonomous": (partial(Fleet, replica_count=3, always_autonomous=True), run_random_schedule),
     "rollbacks": (create_rollback_fleet, run_rollback_schedule),
 }
 

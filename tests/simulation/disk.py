@@ -179,6 +179,10 @@ class VirtualDisk:
             await asyncio.sleep(self._get_sync_seconds())
         return [self._read_range(*item) for item in ranges]
 
+    def read_cached_range(self, path, offset, size):
+        is_cached = next(self._read_numbers) % CACHE_MISS_PERIOD != 0
+        return self._read_range(path, offset, size) if is_cached else None
+
     async def read_from_device(self, path, offset, size):
         await asyncio.sleep(self._get_sync_seconds())
         return self._read_range(path, offset, size)

@@ -28,7 +28,7 @@ LIVENESS_TIMEOUT_SECONDS = 180.0
 
 
 class Fleet:
-    def __init__(self, seed, replica_count=None):
+    def __init__(self, seed, replica_count=None, always_autonomous=False):
         self.random = random = Random(seed)
         self.loop = VirtualLoop()
         self.network = VirtualNetwork(self.loop, random, unrepeatable_requests=(RowRequest,))
@@ -40,6 +40,7 @@ class Fleet:
             scrub_interval_seconds=random.choice([1, 3600]),
             cached_row_count=random.choice([8, 1000]),
         )
+        self.always_autonomous = always_autonomous
         self.servers = [self._draw_server(name) for name in SERVER_NAMES]
         self.catalog = nodes.CatalogNode(self)
         self.orchestrators = [nodes.OrchestratorNode(self, n) for n in nodes.ORCHESTRATOR_NAMES]

@@ -141,6 +141,7 @@ class MemberNode(Node):
             server=self.server.name,
             data_directory="",
             orchestrator_addresses=ORCHESTRATOR_NAMES,
+            always_autonomous=self.fleet.always_autonomous,
         )
         disk = VirtualDisk(self.volume, self.process, self._get_sync_seconds, self._check_budget)
         self.member = Member(

@@ -60,7 +60,6 @@ class RollbackChecker(Checker):
         self.quarantined_servers = set()
         self._activated_copies = set()
         self._earlier_handoffs, self._later_handoffs = set(), set()  # (source, target) copies
-        self._deleted_copies = set()
 
     def check_ledger(self, server, state):
         for entry in state.copies.values():

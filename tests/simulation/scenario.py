@@ -173,7 +173,7 @@ async def _check_operations_ended(fleet):
             if not any("assignment" in volume.root.contents for volume in volumes):
                 await fleet.call_admin(lambda api, server=server: api.servers.add_server(server))
         await fleet.check_servers_ready()
-        update = admin.RegionUpdate(moves_paused=False)
+        update = admin.RegionUpdate(moves_paused=False, forget_absent_servers=True)
         await fleet.call_admin(lambda api: api.region_admin.update_region(update))
     unfinished = await _list_unfinished_operations(fleet)
     for view in unfinished:

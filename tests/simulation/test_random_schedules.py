@@ -17,6 +17,11 @@ def test_schedule_is_safe_and_converges(seed):
     assert fleet.checker.acknowledged_write_count > 0
 
 
+@pytest.mark.parametrize("seed", range(20))
+def test_schedule_of_always_autonomous_servers_is_safe_and_converges(seed):
+    Fleet(seed, replica_count=3, always_autonomous=True).run_scenario(run_random_schedule)
+
+
 def test_seed_reproduces_every_message(pytestconfig):
     def trace_schedule(hash_seed):
         argv = [sys.executable, "-m", "tests.simulation", "--seed=6", "--trace=messages"]

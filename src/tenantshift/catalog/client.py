@@ -28,7 +28,7 @@ def translate_read_errors() -> Iterator[None]:
 
 
 class Catalog:
-    """Reads are linearizable. Every method raises `UnavailableError` if the store is down."""
+    """Reads are linearizable. Every coroutine raises `UnavailableError` if the store is down."""
 
     def __init__(self, session: StoreSession, environment: Environment, process_name: str) -> None:
         self.session = session
@@ -91,6 +91,11 @@ class Catalog:
         """Delete any number of `keys`, unconditionally and not atomically."""
         for batch in split_batches(keys, MAX_KEYS_PER_TRANSACTION):
             await self.transact([], partial(RecordTransaction.delete_all, keys=batch))
+
+    def find_cached_record(self, key: Key[RecordT]) -> RecordT | None:
+        """Return the record that this process last read or wrote, which may be stale."""
+        records = self._cache.find_records([key])
+        return records[key].record if records else None
 
     async def read_record(self, key: Key[RecordT]) -> RecordT | None:
         with translate_read_errors():

@@ -45,7 +45,7 @@ def write_placement(transaction: RecordTransaction, tenant: str, placement: Plac
 def write_indexed_placement(
     transaction: RecordTransaction, tenant: str, placement: Placement
 ) -> None:
-    """Write the placement and its index entry. The caller maintains `Ledger.placement_count`."""
+    """Write the placement and its index entry. The caller maintains its `CapacityRecord`."""
     previous = read_placement(transaction, tenant)
     transaction.put(PLACEMENTS[tenant], placement)
     has_moved = previous.server != placement.server

@@ -73,6 +73,9 @@ OptionalServersArgument = Annotated[
 TenantArgument = Annotated[str, typer.Argument(metavar="TENANT", parser=parse_tenant_name)]
 IdArgument = Annotated[str, typer.Argument(metavar="ID", parser=parse_identifier)]
 
+SetLabelOption = Annotated[
+    list[str] | None, typer.Option(metavar="KEY=VALUE", help="Label each converted server.")
+]
 SelectorOption = Annotated[
     list[str] | None,
     typer.Option("--selector", "-l", metavar="KEY=VALUE", help="Servers with these labels."),

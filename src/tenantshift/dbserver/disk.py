@@ -27,6 +27,9 @@ class Disk(Protocol):
         A missing file reads as an empty one. The call does not suspend if all is cached.
         """
 
+    def read_cached_range(self, path: str, offset: int, size: int) -> bytes | None:
+        """Return None if the read would wait for the device."""
+
     async def read_from_device(self, path: str, offset: int, size: int) -> bytes:
         """Like `read_ranges`, after evicting the range's clean pages, which could hide damage."""
 

@@ -174,6 +174,7 @@ class Member:
             await self._store_assignment(assignment)
         own = Peer(self._settings.name, self._settings.rpc_address)
         replica = Replica(own, assignment, self._environment, self._control_plane)
+        replica.group.is_always_autonomous = self._settings.always_autonomous
         # Only the catalog can tell a member without peers that its disk is old.
         request_verdict = self._control_plane.call if len(assignment.members) == 1 else None
         service = ServerService(

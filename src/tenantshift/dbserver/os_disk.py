@@ -60,6 +60,9 @@ class OsDisk:
             )
         return cast(list[bytes], chunks)
 
+    def read_cached_range(self, path: str, offset: int, size: int) -> bytes | None:
+        return self._read_range(path, offset, size, may_block=False)
+
     def _read_range(self, path: str, offset: int, size: int, *, may_block: bool) -> bytes | None:
         try:
             descriptor = self.open_file(path)

@@ -9,7 +9,7 @@ from tenantshift.runtime.settings import ProcessSettings
 MAX_WORKER_COUNT = 8
 DEFAULT_SCRUB_INTERVAL_SECONDS = 3600.0
 DEFAULT_SCRUB_READS_PER_SECOND = 50.0
-DEFAULT_PACING_DELAY_MS = 1.5
+DEFAULT_PACING_DELAY_MS = 3.0
 
 
 class DbServerSettings(ProcessSettings, frozen=True, kw_only=True):
@@ -25,6 +25,9 @@ class DbServerSettings(ProcessSettings, frozen=True, kw_only=True):
         dict[str, tuple[str, ...]], Meta(description="JSON object of argv lists by hook name")
     ] = field(default_factory=dict)
     hook_timeout_seconds: Annotated[float, Meta(gt=0)] = 3600.0
+    always_autonomous: Annotated[
+        bool, Meta(description="the control plane can fail together with one member of the server")
+    ] = False
     pacing: Annotated[
         bool, Meta(description="false: copy and delete at full speed, whatever tenants' latency")
     ] = True

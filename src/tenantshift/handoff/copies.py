@@ -15,6 +15,7 @@ from tenantshift.protocol.commands import (
     CreationStatus,
     DeleteTenant,
     DropRetiredCopy,
+    KeepCopy,
     ReviveCopy,
     is_final_refusal,
 )
@@ -63,6 +64,9 @@ class CopyLifecycle:
         record = records.CopyRevived(command.copy, revived, catalog=command.catalog)
         await self._primary.commit(record)
         return self._primary.get_copy_status(revived)
+
+    async def keep_copy(self, command: KeepCopy) -> None:
+        await self._primary.commit(records.CopyKept(command.copy, catalog=command.catalog))
 
     async def delete_tenant(self, command: DeleteTenant) -> CopyStatus:
         record = records.TenantDeleted(command.copy, command.keep_data, catalog=command.catalog)

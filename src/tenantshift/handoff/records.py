@@ -32,6 +32,7 @@ from tenantshift.protocol.types import (
 
 IMPORT_ROLES = (CopyRole.IMPORTING, CopyRole.PREPARED)
 ACTIVATED_ROLES = (CopyRole.ACTIVE, CopyRole.RETIRED)
+COMPLETE_INACTIVE_ROLES = (CopyRole.RETIRED, CopyRole.PREPARED)
 REVIVABLE_ROLES = (CopyRole.RETIRED, CopyRole.FENCED, CopyRole.PREPARED)
 
 
@@ -411,11 +412,23 @@ class CopyRevived(BaseRecord, frozen=True):
         state.put_copy(CopyEntry(self.revived, CopyRole.ACTIVE))
 
 
+class CopyKept(BaseRecord, frozen=True):
+    copy: CopyId
+
+    def apply(self, state: LedgerState) -> None:
+        if state.get_role(self.copy) in COMPLETE_INACTIVE_ROLES:
+            state.put_copy(replace(state.copies[self.copy], is_kept=True))
+
+
 class FloorsPruned(BaseRecord, frozen=True):
     """Forgets tenants whose workflows on this server had all ended at `revision`."""
 
     floors: dict[str, int]
     revision: int
+
+    def check(self, state: LedgerState) -> None:
+        if not self.floors and self.revision <= state.pruned_revision:
+            raise AlreadyAppliedError(f"pruned_revision={state.pruned_revision} covers the record")
 
     def apply(self, state: LedgerState) -> None:
         state.pruned_revision = max(state.pruned_revision, self.revision)
@@ -494,6 +507,7 @@ Record = (
     | TenantDeleted
     | DeletionFinished
     | CopyRevived
+    | CopyKept
     | FloorsPruned
     | SealSet
     | ConversionStarted

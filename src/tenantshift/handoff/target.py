@@ -12,6 +12,7 @@ from tenantshift.protocol.commands import (
     CopyStatus,
     DiscardImport,
     PrepareImport,
+    RevokeImport,
     StartImport,
 )
 from tenantshift.protocol.errors import FailureCause, StaleEpochError, attribute_errors
@@ -77,6 +78,15 @@ class Target:
         record = records.ImportDiscarded(
             command.copy, source_aborted=command.source_aborted, catalog=command.catalog
         )
+        return await self._discard_import(record, command.wait_seconds)
+
+    async def revoke_import(self, request: RevokeImport) -> CopyStatus:
+        record = records.ImportDiscarded(request.copy, source_aborted=True)
+        return await self._discard_import(record, wait_seconds=0)
+
+    async def _discard_import(
+        self, record: records.ImportDiscarded, wait_seconds: float
+    ) -> CopyStatus:
         with contextlib.suppress(StaleEpochError):  # The reply's role says why the copy was kept.
             await self._primary.commit(record)
-        return await self._copies.wait_for_deletion(command.copy, command.wait_seconds)
+        return await self._copies.wait_for_deletion(record.copy, wait_seconds)

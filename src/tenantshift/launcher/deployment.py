@@ -1,5 +1,7 @@
 """Derives a state directory's next `Deployment` from a fleet file or a changed server list."""
 
+import contextlib
+import hashlib
 import tempfile
 from pathlib import Path
 
@@ -30,6 +32,7 @@ def install_fleet(
 ) -> Deployment:
     """Return the deployment of `fleet`, with its secrets stored in `state`."""
     deployment = apply_fleet(state, fleet, fleet_path, host)
+    deployment.fleet_file = str(fleet_path.absolute()), _compute_digest(fleet_path)
     if host is None:
         secret_files.create_local_secrets(state)
     else:
@@ -37,6 +40,20 @@ def install_fleet(
         secret_files.install_host_secrets(directory, host, state)
     secret_files.store_webhook_url(fleet, state)
     return deployment
+
+
+def find_edited_fleet_file(deployment: Deployment) -> str | None:
+    """Return the path of the installed fleet file if it is readable and has changed since."""
+    if deployment.fleet_file:
+        path, digest = deployment.fleet_file
+        with contextlib.suppress(OSError):
+            if _compute_digest(Path(path)) != digest:
+                return path
+    return None
+
+
+def _compute_digest(path: Path) -> str:
+    return hashlib.sha256(path.read_bytes()).hexdigest()
 
 
 def check_host(fleet: FleetConfig, fleet_path: Path, host: str | None) -> None:

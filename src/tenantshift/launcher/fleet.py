@@ -70,9 +70,7 @@ class MovesConfig(Section, frozen=True, kw_only=True):
     pacing_delay_ms: Annotated[
         float,
         Meta(gt=0, le=60_000),
-        describe_key(
-            "Moves may double a server's write latency, or add this much if that is more."
-        ),
+        describe_key("Moves may double a server's tail latency, or add this much if that is more."),
     ] = DEFAULT_PACING_DELAY_MS
 
 

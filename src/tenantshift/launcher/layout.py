@@ -36,6 +36,7 @@ class Deployment(msgspec.Struct, kw_only=True):
     fleet: FleetConfig
     host: str | None  # None: the fleet has no hosts
     working_directory: str
+    fleet_file: tuple[str, str] | None = None  # its path and SHA-256 at the last `up FLEET.toml`
     registered_servers: dict[str, ServerSpec] = {}  # as last sent to the catalog
     ports: dict[str, dict[str, int]] = {}  # by host address, then by PROCESS/PORT_NAME
 

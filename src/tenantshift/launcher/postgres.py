@@ -100,6 +100,10 @@ def _build_agent(
         connection_string=server.connection_string or instance_url,
         password_key=None if server.connection_string else SUPERUSER_ROLE,
         orchestrator_addresses=layout.get_orchestrator_addresses(server.region),
+        etcd_addresses={
+            member.name: layout.get_address(member, "rpc")
+            for member in _list_etcd_members(layout, server)
+        },
         max_retained_wal_bytes=fleet.postgres.max_retained_wal_bytes,
         hooks={name: (*hook_prefix, *argv) for name, argv in fleet.hooks.items()},
         hook_timeout_seconds=fleet.hook_timeout_s,

@@ -79,6 +79,15 @@ def _build_app_server(layout: Layout, identity: ProcessIdentity) -> ProcessSpec:
     return ProcessSpec(identity, "tenantshift.appserver", settings)
 
 
+def _shares_control_plane_host(layout: Layout, server: ServerConfig) -> bool:
+    """Return whether a member's host has the only catalog process, or all orchestrators."""
+    host_sets = (
+        {process.host for process in layout.list_processes(role, server.region)}
+        for role in (ProcessRole.CATALOG, ProcessRole.ORCHESTRATOR)
+    )
+    return any(len(hosts) == 1 and hosts <= set(server.hosts) for hosts in host_sets)
+
+
 def _build_standin_members(layout: Layout, server: ServerConfig) -> list[ProcessSpec]:
     return [
         ProcessSpec(
@@ -92,6 +101,7 @@ def _build_standin_members(layout: Layout, server: ServerConfig) -> list[Process
                 worker_ports=layout.get_worker_ports(identity, MAX_WORKER_COUNT),
                 hooks=layout.fleet.hooks,
                 hook_timeout_seconds=layout.fleet.hook_timeout_s,
+                always_autonomous=_shares_control_plane_host(layout, server),
                 pacing=layout.fleet.moves.pacing,
                 pacing_delay_ms=layout.fleet.moves.pacing_delay_ms,
             ),

@@ -2,19 +2,37 @@
 
 import asyncio
 import contextlib
+import time
+from functools import partial
 
+from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.launcher.deployment import read_deployment
 from tenantshift.launcher.layout import Layout
 from tenantshift.launcher.postgres import list_instances
 from tenantshift.launcher.state import StateDirectory
-from tenantshift.postgres.instance.settings import Installation, ReinstallInstance
-from tenantshift.protocol.errors import InvalidRequestError
+from tenantshift.postgres.instance.settings import Installation, InstanceStatus, ReinstallInstance
+from tenantshift.protocol.errors import InvalidRequestError, TenantshiftError
 from tenantshift.runtime.credentials import read_credentials
 from tenantshift.runtime.rpc import TcpNetwork
 from tenantshift.runtime.tls import create_client_context
 
 POLL_INTERVAL_SECONDS = 0.1
 REPLY_TIMEOUT_SECONDS = 30.0
+RESTART_TIMEOUT_SECONDS = 300.0
+"""An instance that does not answer for this long fails the hook."""
+
+
+async def _request_reinstallation(
+    network: TcpNetwork, address: str, request: ReinstallInstance
+) -> InstanceStatus:
+    deadline = time.monotonic() + RESTART_TIMEOUT_SECONDS
+
+    def raise_after_deadline(error: TenantshiftError) -> None:
+        if time.monotonic() > deadline:
+            raise error
+
+    send_request = partial(network.call, address, request, REPLY_TIMEOUT_SECONDS)
+    return await retry_transient_errors(send_request, raise_after_deadline)
 
 
 async def reinstall_instances(state: StateDirectory, name: str, installation: Installation) -> None:
@@ -33,7 +51,7 @@ async def reinstall_instances(state: StateDirectory, name: str, installation: In
     request = ReinstallInstance(installation)
     with contextlib.closing(TcpNetwork(lambda: token, tls)) as network:
         while True:
-            calls = (network.call(address, request, REPLY_TIMEOUT_SECONDS) for address in addresses)
+            calls = (_request_reinstallation(network, address, request) for address in addresses)
             statuses = await asyncio.gather(*calls)
             incarnations = {status.installation.ended_incarnation for status in statuses}
             if incarnations == {installation.ended_incarnation} and all(

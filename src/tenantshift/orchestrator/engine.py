@@ -8,7 +8,7 @@ so any orchestrator can continue after a crash. See journal/workflow-engine.md.
 import asyncio
 import contextlib
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
+from collections.abc import Collection
 from functools import partial
 from typing import Any, Generic, NamedTuple
 
@@ -53,7 +53,7 @@ class Workflow(ABC, Generic[RecordT]):
         """`None` stands for the first of `get_servers`, or else the name of the record."""
         return None
 
-    def get_servers(self, record: RecordT) -> Sequence[str]:
+    def get_servers(self, record: RecordT) -> Collection[str]:
         """Return the servers that the steps call."""
         return ()
 

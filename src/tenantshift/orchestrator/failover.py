@@ -229,11 +229,17 @@ class Failover:
         incarnation, reported = self._get_position(stored, request.server)
         if incarnation != request.incarnation:
             reported = EMPTY_LOG_POSITION
-        promote = partial(promote_member, request=request, reported=reported)
-        server, refusal = await self._catalog.transact(get_server_keys(request.server), promote)
+
+        def promote(transaction: RecordTransaction) -> tuple[ServerRecord, str | None, bool]:
+            previous = transaction.get(SERVERS[request.server])
+            server, refusal = promote_member(transaction, request, reported)
+            return server, refusal, not previous or server.configuration != previous.configuration
+
+        keys = get_server_keys(request.server)
+        server, refusal, is_applied = await self._catalog.transact(keys, promote)
         if refusal is not None:
             raise QuarantinedError(refusal)
-        reply = self._fleet.get_assignment_reply(server)
+        reply = replace(self._fleet.get_assignment_reply(server), is_applied=is_applied)
         reported = max(reported, self._fleet.get_capacity(server.name).committed)
         return replace(reply, accepted_position=reported) if request.log_end < reported else reply
 

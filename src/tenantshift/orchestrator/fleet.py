@@ -24,10 +24,11 @@ from tenantshift.catalog.servers import (
     check_not_recovering,
 )
 from tenantshift.orchestrator.heartbeats import HeartbeatTable, get_heartbeat_timeout
+from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.membership import AssignmentReply, ServerAssignment
 from tenantshift.protocol.problems import Problem
-from tenantshift.protocol.resources import ServerResources, combine_resources
+from tenantshift.protocol.resources import ServerResources
 from tenantshift.protocol.types import CatalogVersion, MovePhase, ServerEndpoint, ServerState
 
 
@@ -68,6 +69,14 @@ class FleetView:
     def get_capacity(self, name: str) -> CapacityRecord:
         return self._capacities.get(name) or CapacityRecord()
 
+    def has_poolers(self, name: str) -> bool:
+        """Return False also if no server is called `name`."""
+        server = self.servers.get(name)
+        return server is not None and DRIVERS[server.driver].has_poolers
+
+    def list_pooled_servers(self) -> list[ServerRecord]:
+        return [server for server in self.servers.values() if DRIVERS[server.driver].has_poolers]
+
     def is_lost(self, name: str) -> bool:
         return name in self.servers and self.servers[name].is_lost
 
@@ -92,8 +101,7 @@ class FleetView:
         return is_open and self.is_available(server)
 
     def get_resources(self, name: str) -> ServerResources:
-        heartbeats = self.heartbeats.get_recent_heartbeats(name)
-        return combine_resources(heartbeat.report.resources for heartbeat in heartbeats)
+        return self.heartbeats.summarize_heartbeats(name).resources
 
     def find_import_blocker(self, server: ServerRecord) -> Problem | None:
         """Return a reported problem that keeps the server from being the target of a move."""
@@ -161,17 +169,24 @@ class FleetView:
         totals = self._mirror.get_records(MOVE_TOTALS)
         return {name: totals[name] for name in totals if name.startswith(f"{operation_id}/")}
 
+    def describe_absent_servers(self, region: RegionRecord) -> str | None:
+        """Return None unless the last recovery lacked servers that the others remember."""
+        # A server that was only added again has not yet shown which tenants it holds.
+        known_count = sum(server.confirmed_boot_id is not None for server in self.servers.values())
+        if known_count >= region.expected_server_count:
+            return None
+        return (
+            f"the catalog was rebuilt from {known_count} of {region.expected_server_count} "
+            "servers; start the others, or give up their tenants with "
+            "`tenantshift region resume --forget-absent-servers`"
+        )
+
     def check_catalog_complete(self) -> None:
         """Raise `UnavailableError` unless a tenant without a placement certainly does not exist."""
         check_not_recovering(self.region)
         for server in self.servers.values():
             check_confirmed(server, self.boot_id)
-        # A server that was only added again has not yet shown which tenants it holds.
-        known_count = sum(server.confirmed_boot_id is not None for server in self.servers.values())
-        if known_count < (expected_count := self.region.expected_server_count):
-            raise UnavailableError(
-                f"the catalog was rebuilt from {known_count} of {expected_count} servers; "
-                "start the others, or continue without them with `tenantshift region resume`"
-            )
+        if absence := self.describe_absent_servers(self.region):
+            raise UnavailableError(absence)
         if not any(map(self.is_confirmed, self.servers.values())):
             raise UnavailableError("no server has registered with this catalog yet")

@@ -6,7 +6,7 @@ the catalog's transactions and the servers' fences make that harmless.
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection
 from functools import partial
 
 import structlog
@@ -59,7 +59,7 @@ class Leases:
         """Return whether this process has recently renewed its own lease."""
         return asyncio.get_running_loop().time() - self._own_renewed_at < CATALOG_TIMEOUT_SECONDS
 
-    def is_owner(self, shard: str, servers: Sequence[str] = ()) -> bool:
+    def is_owner(self, shard: str, servers: Collection[str] = ()) -> bool:
         """Whether this process should do the work of `shard`, which needs to reach `servers`.
 
         Rendezvous hashing among the orchestrators that reach those servers. A shard that has the
@@ -70,7 +70,8 @@ class Leases:
             unreachable = self._unreachable_servers[name]
             is_isolated = 2 * len(unreachable) > len(self._fleet.servers)
             weight = xxhash.xxh3_64_intdigest(f"{name}/{shard}".encode())
-            return len(unreachable.intersection(servers)), is_isolated, name != shard, weight
+            missed_count = len(unreachable.intersection(servers)) if unreachable else 0
+            return missed_count, is_isolated, name != shard, weight
 
         return min(self._unreachable_servers, key=get_rank) == self._process_name
 

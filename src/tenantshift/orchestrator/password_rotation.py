@@ -13,7 +13,6 @@ from tenantshift.orchestrator.command_sender import Recipient, get_recipient
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.poolers import GetVerifierHistory, ReplaceVerifier, VerifierHistory
-from tenantshift.protocol.types import DriverName
 
 REPLY_TIMEOUT_SECONDS = 2.0
 
@@ -45,8 +44,7 @@ async def complete_rotation(core: OrchestratorCore, role: str) -> None:
             return await core.commands.send(request, REPLY_TIMEOUT_SECONDS)
         return None
 
-    servers = (item for item in core.fleet.servers.values() if item.driver is DriverName.POSTGRES)
-    recipients = list(map(get_recipient, servers))
+    recipients = list(map(get_recipient, core.fleet.list_pooled_servers()))
     histories = await gather_all(map(fetch_history, recipients))
     if (verifier := choose_common_verifier(list(filter(None, histories)))) is None:
         return

@@ -29,6 +29,7 @@ class PoolerRegistry:
         self._shard_lists: dict[PoolerShards, float] = {}  # when each expires, the latest last
         self._stopped: set[str] = set()  # the addresses that refuse connections
         self._first_request_time: float | None = None
+        self.default_pool_mode: str | None = None
 
     def add_announcement(self, request: AnnouncePoolers) -> None:
         now = self._get_time()
@@ -39,6 +40,7 @@ class PoolerRegistry:
         self._shard_lists[request.shards] = expires_at
         if request.is_responsive:
             self._stopped.discard(request.address)
+            self.default_pool_mode = request.default_pool_mode
 
     def is_starting(self) -> bool:
         """Whether a PgBouncer's first announcement may still be on its way."""

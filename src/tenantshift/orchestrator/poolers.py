@@ -8,8 +8,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from tenantshift.catalog.records import Placement
-from tenantshift.concurrency.tasks import discard_future, gather_all
+from tenantshift.catalog.records import Placement, ServerRecord
+from tenantshift.concurrency.tasks import gather_all, get_first_result, map_concurrently
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.leases import MOVE_SHARD
@@ -18,17 +18,25 @@ from tenantshift.orchestrator.pooler_registry import NO_SIDECAR
 from tenantshift.protocol import postgres
 from tenantshift.protocol.admin import TenantView
 from tenantshift.protocol.errors import TenantshiftError
-from tenantshift.protocol.network import Dispatcher
-from tenantshift.protocol.poolers import AnnouncePoolers, GetPoolers, WaitForRoutes
+from tenantshift.protocol.network import Dispatcher, ReplyT, Request
+from tenantshift.protocol.poolers import (
+    AnnouncePoolers,
+    GetLeaseDatabase,
+    GetPoolers,
+    LoginMethod,
+    ProbeLogins,
+    WaitForRoutes,
+)
 from tenantshift.protocol.postgres import PoolerShards
 from tenantshift.protocol.problems import Problem
-from tenantshift.protocol.types import CopyId, DriverName
+from tenantshift.protocol.types import CopyId
 
 REPLY_TIMEOUT_SECONDS = 2.0
 ROUTE_TIMEOUT_SECONDS = 5.0
 ANNOUNCEMENT_POLL_SECONDS = 0.05
 PROBE_INTERVAL_SECONDS = 0.5
 ROTATION_INTERVAL_SECONDS = 1.0
+MAX_CONCURRENT_SERVER_CHECKS = 16
 
 
 class PoolerMonitor:
@@ -64,8 +72,7 @@ class PoolerMonitor:
 
 def find_pooler_hold(core: OrchestratorCore, server: str, tenant: str) -> str | None:
     """Return why a PgBouncer keeps the tenant from leaving `server` now."""
-    record = core.fleet.servers.get(server)
-    if record and record.driver is DriverName.POSTGRES:
+    if core.fleet.has_poolers(server):
         return core.fleet.heartbeats.poolers.get_hold_reason(tenant)
     return None
 
@@ -74,20 +81,21 @@ async def add_connection_urls(core: OrchestratorCore, views: list[TenantView]) -
     """A URL stays None if the tenant's server does not answer, or no sidecar is running."""
     copies = defaultdict(list)
     for view in views:
-        server = core.fleet.servers.get(view.server)
-        if server and server.driver is DriverName.POSTGRES:
+        if core.fleet.has_poolers(view.server):
             copies[view.server].append(CopyId(view.name, view.epoch))
     if not copies or not (shards := await _wait_for_shards(core)):
         return views
     urls = {}
-    for owners in await gather_all(_fetch_owners(core, *item) for item in copies.items()):
-        for tenant, owner in owners.items():
+    default_pool_mode = core.fleet.heartbeats.poolers.default_pool_mode
+    for replies in await gather_all(_fetch_details(core, *item) for item in copies.items()):
+        for tenant, details in replies.items():
             instances = shards[postgres.get_shard_index(tenant, len(shards))]
             addresses = [instance.address for instance in instances]
             urls[tenant] = {
-                "connection_url": postgres.format_connection_url(owner, addresses, tenant),
+                "connection_url": postgres.format_connection_url(details.owner, addresses, tenant),
+                "pool_mode": details.pool_mode or default_pool_mode,
                 "single_host_urls": [
-                    postgres.format_connection_url(owner, [address], tenant)
+                    postgres.format_connection_url(details.owner, [address], tenant)
                     for address in addresses
                 ],
             }
@@ -101,8 +109,7 @@ async def wait_for_pooler_routes(
     epochs = {
         tenant: placement.epoch
         for tenant, placement in placements.items()
-        if (server := core.fleet.servers.get(placement.server or ""))
-        and server.driver is DriverName.POSTGRES
+        if core.fleet.has_poolers(placement.server or "")
     }
     if not epochs or not (shards := await _wait_for_shards(core)):
         return
@@ -117,25 +124,19 @@ async def wait_for_pooler_routes(
 
 
 async def _call_any_sidecar(
-    core: OrchestratorCore, instance: postgres.PoolerInstance, request: WaitForRoutes
-) -> None:
-    calls = [
-        asyncio.ensure_future(
+    core: OrchestratorCore, instance: postgres.PoolerInstance, request: Request[ReplyT]
+) -> ReplyT | None:
+    """Return None if both fail."""
+    with contextlib.suppress(TenantshiftError):
+        return await get_first_result(
             core.environment.network.call(address, request, ROUTE_TIMEOUT_SECONDS)
+            for address in instance.sidecar_addresses
         )
-        for address in instance.sidecar_addresses
-    ]
-    try:
-        for call in asyncio.as_completed(calls):
-            with contextlib.suppress(TenantshiftError):
-                return await call
-    finally:
-        for pending_call in calls:
-            discard_future(pending_call)
+    return None
 
 
 async def list_pooler_problems(core: OrchestratorCore) -> list[Problem]:
-    if not any(server.driver is DriverName.POSTGRES for server in core.fleet.servers.values()):
+    if not core.fleet.list_pooled_servers():
         return []
     if await _wait_for_shards(core):
         return core.fleet.heartbeats.poolers.list_problems()
@@ -145,7 +146,36 @@ async def list_pooler_problems(core: OrchestratorCore) -> list[Problem]:
 
 async def diagnose_poolers(core: OrchestratorCore) -> list[postgres.Finding]:
     problems = await list_pooler_problems(core)
-    return [postgres.Finding("error", item.message, item.next_step) for item in problems]
+    findings = [postgres.Finding("error", item.message, item.next_step) for item in problems]
+    servers = core.fleet.list_pooled_servers()
+    check = partial(_check_lease_logins, core)
+    results = await map_concurrently(check, servers, MAX_CONCURRENT_SERVER_CHECKS)
+    return findings + [finding for result in results for finding in result]
+
+
+async def _check_lease_logins(
+    core: OrchestratorCore, server: ServerRecord
+) -> list[postgres.Finding]:
+    """Other findings name the agents and sidecars that do not answer."""
+    database, role = None, postgres.POOLER_ADMIN_ROLE
+    with contextlib.suppress(TenantshiftError):
+        query = GetLeaseDatabase(**get_recipient(server))
+        database = await core.commands.send(query, REPLY_TIMEOUT_SECONDS)
+    if database is None:
+        return []
+    request = ProbeLogins(core.fleet.get_endpoint(server), database, [role])
+    instances = [item for shard in core.fleet.heartbeats.poolers.get_shards() for item in shard]
+    replies = await gather_all(_call_any_sidecar(core, item, request) for item in instances)
+    return [
+        postgres.Finding(
+            "warning",
+            f'pg_hba.conf of {server.name} does not admit role "{role}" to database "{database}" '
+            f"from PgBouncer at {instance.address}, so queries wait whenever no agent answers",
+            "add a scram-sha-256 rule on each of its instances, and reload them",
+        )
+        for instance, methods in zip(instances, replies, strict=True)
+        if methods and methods[role] is LoginMethod.REJECTED
+    ]
 
 
 async def _wait_for_shards(core: OrchestratorCore) -> PoolerShards:
@@ -156,11 +186,12 @@ async def _wait_for_shards(core: OrchestratorCore) -> PoolerShards:
     return registry.get_shards()
 
 
-async def _fetch_owners(
+async def _fetch_details(
     core: OrchestratorCore, server: str, copies: list[CopyId]
-) -> dict[str, str]:
+) -> dict[str, postgres.ConnectionDetails]:
     try:
-        request = postgres.GetDatabaseOwners(copies, **get_recipient(core.fleet.get_server(server)))
+        recipient = get_recipient(core.fleet.get_server(server))
+        request = postgres.GetConnectionDetails(copies, **recipient)
         return await core.commands.send(request, REPLY_TIMEOUT_SECONDS)
     except TenantshiftError:
         return {}

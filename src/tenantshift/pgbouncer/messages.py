@@ -34,10 +34,15 @@ class PoolerReport(Struct, frozen=True):
     boot_id: str
     problems: list[Problem]
     conflicting_roles: list[str]
+    default_pool_mode: str
 
 
 class GetPoolerReport(Request[PoolerReport], frozen=True):
     """Fails unless PgBouncer's console answers."""
+
+
+class GetServerTlsParameters(Request[dict[str, str]], frozen=True):
+    """The reply has the libpq parameters that match PgBouncer's TLS settings toward servers."""
 
 
 class SupervisorClient:

@@ -1,7 +1,6 @@
 """Follows the route feed and the agents, and sends their routes to PgBouncer's supervisor."""
 
 import asyncio
-import contextlib
 from collections import Counter
 from collections.abc import Sequence
 from functools import partial
@@ -28,6 +27,8 @@ from tenantshift.router.orchestrators import OrchestratorClient
 
 DIRECTORY_INTERVAL_SECONDS = 1.0
 DIRECTORY_TIMEOUT_SECONDS = 2.0
+OUTAGE_INTERVAL_SECONDS = 0.2
+"""While none of a server's agents answers, so that clients follow a failover sooner."""
 ROUTE_POLL_SECONDS = 0.005
 
 
@@ -61,6 +62,7 @@ class RouteFollower:
         self._endpoints: dict[str, ServerEndpoint] = {}
         self._sent_versions: dict[_AgentAddress, bytes] = {}
         self._wakeups: dict[_AgentAddress, Wakeup] = {}
+        self._serving_agents: set[_AgentAddress] = set()
         self._loaded_epochs: dict[str, int] = {}  # by tenant
         self._tasks = asyncio.TaskGroup()
 
@@ -145,9 +147,16 @@ class RouteFollower:
 
     async def _follow_agent(self, agent: _AgentAddress) -> None:
         while self._tenant_counts[agent.server]:
-            await self._wakeups[agent].wait(DIRECTORY_INTERVAL_SECONDS)
-            with contextlib.suppress(TenantshiftError):
+            addresses = self._endpoints[agent.server].addresses
+            is_served = any((agent.server, item) in self._serving_agents for item in addresses)
+            interval_seconds = DIRECTORY_INTERVAL_SECONDS if is_served else OUTAGE_INTERVAL_SECONDS
+            await self._wakeups[agent].wait(interval_seconds)
+            try:
                 await self._forward_directory(agent)
+                self._serving_agents.add(agent)
+            except TenantshiftError:
+                self._serving_agents.discard(agent)
+        self._serving_agents.discard(agent)
         del self._wakeups[agent]
 
     async def _forward_directory(self, agent: _AgentAddress) -> None:

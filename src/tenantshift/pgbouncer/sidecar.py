@@ -2,23 +2,41 @@
 
 import asyncio
 import contextlib
+from collections.abc import AsyncIterator
 from pathlib import Path
 
-from tenantshift.pgbouncer.messages import GetPoolerReport, PoolerReport, SupervisorClient
+from tenantshift.concurrency.tasks import map_concurrently
+from tenantshift.pgbouncer.logins import create_tls_context, probe_login
+from tenantshift.pgbouncer.messages import (
+    GetPoolerReport,
+    GetServerTlsParameters,
+    PoolerReport,
+    SupervisorClient,
+)
 from tenantshift.pgbouncer.routes import RouteFollower
 from tenantshift.pgbouncer.settings import SidecarSettings
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import InvalidRequestError, TenantshiftError, UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.network import Dispatcher
-from tenantshift.protocol.poolers import AnnouncePoolers, PauseTenant, ProbeSidecar, WaitForRoutes
-from tenantshift.protocol.postgres import GetPrimaryAddress
+from tenantshift.protocol.poolers import (
+    AnnouncePoolers,
+    LoginMethod,
+    PauseTenant,
+    ProbeLogins,
+    ProbeSidecar,
+    WaitForRoutes,
+)
+from tenantshift.protocol.postgres import GetPrimaryAddress, PrimaryAddress
 from tenantshift.protocol.server_client import ServerClient
+from tenantshift.protocol.types import ServerEndpoint
 from tenantshift.runtime.addresses import find_local_address
 
 ANNOUNCEMENT_INTERVAL_SECONDS = 0.5
 REPORT_TIMEOUT_SECONDS = 2.0
 PROBE_TIMEOUT_SECONDS = 0.5
+LOGIN_TIMEOUT_SECONDS = 1.5
+MAX_CONCURRENT_LOGINS = 4
 
 
 def _find_own_instance(settings: SidecarSettings) -> tuple[int, str]:
@@ -47,6 +65,7 @@ class Sidecar:
         self._report: PoolerReport | None = None
         self.dispatcher = Dispatcher()
         self.dispatcher.register(ProbeSidecar, self._probe_target)
+        self.dispatcher.register(ProbeLogins, self._probe_logins)
         self.dispatcher.register(WaitForRoutes, self._routes.wait_for_routes)
         self.dispatcher.register(PauseTenant, self._pause_tenant)
 
@@ -70,30 +89,47 @@ class Sidecar:
 
     async def _announce_periodically(self, address: str) -> None:
         while True:
-            report = self._report or PoolerReport("", [], [])
+            report = self._report or PoolerReport("", [], [], "")
             request = AnnouncePoolers(
                 self._settings.shards,
                 self._address,
                 self._report is not None,
                 report.problems,
                 report.conflicting_roles,
+                report.default_pool_mode,
             )
             with contextlib.suppress(TenantshiftError):
                 await self._network.call(address, request, ANNOUNCEMENT_INTERVAL_SECONDS)
             await asyncio.sleep(ANNOUNCEMENT_INTERVAL_SECONDS)
 
-    async def _probe_target(self, request: ProbeSidecar) -> str:
-        await self._supervisor.call(GetPoolerReport(), REPORT_TIMEOUT_SECONDS)
-        target = request.target
-        query = GetPrimaryAddress(server=target.name, incarnation=target.incarnation)
+    @contextlib.asynccontextmanager
+    async def _locate_primary(self, server: ServerEndpoint) -> AsyncIterator[PrimaryAddress]:
+        """Convert a failure to reach the primary, also in the block, to `UnavailableError`."""
+        query = GetPrimaryAddress(server=server.name, incarnation=server.incarnation)
         try:
-            primary = await self._client.call(target, query, PROBE_TIMEOUT_SECONDS)
-            if primary.host.startswith(("/", "@")):  # a Unix socket
-                return primary.host
-            return await find_local_address(primary.host, primary.port, PROBE_TIMEOUT_SECONDS)
-        except (TenantshiftError, OSError) as error:
+            yield await self._client.call(server, query, PROBE_TIMEOUT_SECONDS)
+        except (TenantshiftError, OSError, EOFError) as error:
             cause = str(error) or "the connection timed out"
-            raise UnavailableError(f"its host cannot reach {target.name}: {cause}") from None
+            raise UnavailableError(f"its host cannot reach {server.name}: {cause}") from None
+
+    async def _probe_target(self, request: ProbeSidecar) -> bool:
+        await self._supervisor.call(GetPoolerReport(), REPORT_TIMEOUT_SECONDS)
+        async with self._locate_primary(request.target) as primary:
+            if is_tcp := not primary.host.startswith(("/", "@")):
+                await find_local_address(primary.host, primary.port, PROBE_TIMEOUT_SECONDS)
+            return is_tcp
+
+    async def _probe_logins(self, request: ProbeLogins) -> dict[str, LoginMethod]:
+        parameters = await self._supervisor.call(GetServerTlsParameters(), REPORT_TIMEOUT_SECONDS)
+        async with self._locate_primary(request.server) as primary:
+            host, port, context = primary.host, primary.port, create_tls_context(parameters)
+
+            async def probe_role(role: str) -> LoginMethod:
+                async with asyncio.timeout(LOGIN_TIMEOUT_SECONDS):
+                    return await probe_login(host, port, context, request.database, role)
+
+            methods = await map_concurrently(probe_role, request.roles, MAX_CONCURRENT_LOGINS)
+        return dict(zip(request.roles, methods, strict=True))
 
     async def _pause_tenant(self, request: PauseTenant) -> bool:
         timeout_seconds = request.timeout_seconds + REPORT_TIMEOUT_SECONDS

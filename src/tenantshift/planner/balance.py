@@ -9,9 +9,9 @@ import numpy as np
 from tenantshift.planner.assignment import Assignment
 from tenantshift.planner.bands import DEFAULT_OVERLOAD_WEIGHT, Bands, Tolerance
 from tenantshift.planner.fleet import (
+    BYTES,
     FILES,
     LOAD,
-    MOVE_COST_WEIGHTS,
     TENANTS,
     Constraints,
     FleetArrays,
@@ -29,9 +29,12 @@ _MAX_STEP_COUNT = 2_000
 SMALL_ROUND_MOVE_COUNT = 500
 MAX_SMALL_ROUNDS = 2
 _DONOR_COUNT = 32
+_MIN_SECONDARY_GAIN = 0.15  # of a server's mean bytes or tenant count
 _MAX_RESTART_TENANT_COUNT = 1_000
 # What an average tenant's files, bytes and write pause each add to the cost of its move.
 _DISRUPTION_COSTS = np.array([0.0, 0.1, 1.0, 3.0])
+# A refill must copy the same files whichever tenants it takes, so it prefers few moves and bytes.
+_REFILL_COSTS = np.array([0.0, 1.0, 1 / 8_192, 20_000.0])
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,6 +48,9 @@ class BalancePolicy:
     `load_error_factor` times the square root of a server's load is the error of that measurement. A
     plan whose gain lies within that error is discarded too.
 
+    So is one that leaves the fleet unbalanced, unless it removes `min_unbalanced_gain` of a mean
+    share from the deviations in load and files.
+
     With few tenants the search often ends in a local minimum. It then runs once for each of
     `overload_weights`, and the most balanced result wins, or among equals the cheapest.
     """
@@ -54,6 +60,7 @@ class BalancePolicy:
     min_gain: float = 0.0
     is_time_critical: bool = False
     load_error_factor: float = 0.0
+    min_unbalanced_gain: float = 0.0
     overload_weights: tuple[float, ...] = (DEFAULT_OVERLOAD_WEIGHT, 1.0, 3.0, 64.0)
 
 
@@ -64,8 +71,13 @@ REBALANCE_POLICY = BalancePolicy(
     trigger=Tolerance(above=(0.05, 0.1, 0.5, 0.5), below=(0.1, 0.1, inf, 0.5)),
     goal=Tolerance(above=(0.045, 0.095, 0.4, 0.4), below=(0.09, 0.095, inf, 0.4)),
 )
-# Three standard deviations of a Poisson rate that is averaged over 30 s.
-MEASURED_REBALANCE_POLICY = replace(REBALANCE_POLICY, load_error_factor=0.39)
+# The error is three standard deviations of a Poisson rate that is averaged over 60 s. The goal
+# leaves a margin for it, so that the offered load is balanced too.
+MEASURED_REBALANCE_POLICY = replace(
+    REBALANCE_POLICY,
+    goal=replace(REBALANCE_POLICY.goal, below=(0.06, 0.095, inf, 0.4)),
+    load_error_factor=0.39,
+)
 # A refill is on the critical path of a rebuild, so it corrects only load and files. Its load
 # band leaves a margin for the error of the measured request rates.
 REFILL_POLICY = BalancePolicy(
@@ -73,6 +85,8 @@ REFILL_POLICY = BalancePolicy(
     goal=Tolerance((0.08, 0.09, inf, inf), (0.08, 0.09, inf, inf), load_noise_factor=0.65),
     is_time_critical=True,
 )
+# Where whole tenants allow no balance, each further round would exchange some for a small gain.
+REPEATED_REFILL_POLICY = replace(REFILL_POLICY, min_unbalanced_gain=0.5)
 
 
 @dataclass(frozen=True, slots=True)
@@ -121,13 +135,25 @@ def plan_balance(
     best = _select_assignment(fleet, assignments, balanced, trigger, policy.min_gain)
     if best is None or _is_gain_within_error(fleet, best.usage, trigger, policy):
         return Plan([])
+    before, after = (_sum_deviations(fleet, balanced, item) for item in (fleet.usage, best.usage))
+    if policy.min_unbalanced_gain and after and before - after < policy.min_unbalanced_gain:
+        return Plan([])
     return Plan(best.build_moves())
+
+
+def _sum_deviations(fleet: FleetArrays, bands: Bands, usage: Floats) -> float:
+    """Return the active servers' distances from `bands`, in units of a mean share."""
+    distances = np.maximum(np.maximum(usage - bands.upper, bands.lower - usage), 0) / bands.scale
+    return float(distances[fleet.is_active].sum())
 
 
 def _is_gain_within_error(
     fleet: FleetArrays, usage: Floats, trigger: Bands, policy: BalancePolicy
 ) -> bool:
-    """Whether `usage` corrects only load, and no server's by more than its measurement's error."""
+    """Whether `usage` corrects no files, and load only within the error of its measurement.
+
+    Bytes and tenant counts have wide bands, so a small gain in them does not count either.
+    """
     if not policy.load_error_factor:
         return False
     before, after = (
@@ -136,14 +162,19 @@ def _is_gain_within_error(
     )
     gains = before.max(axis=0, initial=0) - after.max(axis=0, initial=0)
     error = policy.load_error_factor * np.sqrt(trigger.scale[LOAD])
-    return bool(gains[LOAD] <= error and (before.sum(axis=0) <= after.sum(axis=0))[FILES:].all())
+    total_gains = before.sum(axis=0) - after.sum(axis=0)
+    return bool(
+        gains[LOAD] <= error
+        and total_gains[FILES] <= 0
+        and (total_gains <= _MIN_SECONDARY_GAIN * trigger.scale)[BYTES:].all()
+    )
 
 
-def is_balanced(fleet: FleetArrays, resource: int | slice = slice(None)) -> bool:
-    """Whether every active server is inside its band of `resource`, by default of all."""
+def is_balanced(fleet: FleetArrays) -> bool:
+    """Whether every active server is inside its bands."""
     bands = Bands(fleet, fleet.is_active, BALANCED_TOLERANCE)
     is_outside = (fleet.usage > bands.upper) | (fleet.usage < bands.lower)
-    return not is_outside[fleet.is_active, resource].any()
+    return not is_outside[fleet.is_active].any()
 
 
 def find_missing_donor(fleet: FleetArrays, is_down: Mask) -> str | None:
@@ -178,7 +209,7 @@ def _select_assignment(
 
 def _compute_cost_weights(fleet: FleetArrays, policy: BalancePolicy) -> Floats:
     if policy.is_time_critical:
-        return MOVE_COST_WEIGHTS
+        return _REFILL_COSTS
     total = np.maximum(fleet.usage.sum(axis=0), 1)
     return np.asarray(_DISRUPTION_COSTS * total[TENANTS] / total)
 

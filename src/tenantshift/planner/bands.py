@@ -64,6 +64,14 @@ class Bands:
         attainable = shares * divisible_total / remaining_share
         self.lower = np.minimum(self.even_usage - below * unit, attainable - below * unit / 2)
 
+    def scale_to_file_counts(self, file_counts: Floats) -> None:
+        """Shift each server's bands to the fraction of its share that `file_counts` is."""
+        fractions = file_counts / np.maximum(self.even_usage[:, FILES], 1)
+        shift = self.even_usage * (fractions[:, None] - 1)
+        self.even_usage, self.upper, self.lower = (
+            bound + shift for bound in (self.even_usage, self.upper, self.lower)
+        )
+
     def compute_penalty(self, servers: int | Indexes, usage: Floats) -> Floats:
         """Score `usage`, whose last axis is the resource, against the bands of `servers`.
 

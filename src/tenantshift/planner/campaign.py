@@ -4,6 +4,7 @@ A converted server is not refilled by itself. It is the emptiest server that wil
 again, so the next drain fills it. Only the servers converted last need moves of their own.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
@@ -12,17 +13,29 @@ from enum import StrEnum
 import numpy as np
 
 from tenantshift.planner.fleet import (
+    BYTES,
     FILES,
+    MINIMUM_SCALE,
     MOVE_COST_WEIGHTS,
+    NO_LABELS,
     SOFT_LIMIT_FRACTION,
     FleetArrays,
+    Floats,
+    Labels,
     Mask,
     Server,
+    count_independent_servers,
     describe_resources,
 )
+from tenantshift.planner.spreading import compute_deficits
 
 EXTRA_DRAIN_COUNT = 2
 _RESERVED_SERVER_COUNT = 3
+_MIN_UNCOVERED_DRAIN_COUNT = 1 + EXTRA_DRAIN_COUNT
+_SERVERS_PER_UNCOVERED_DRAIN = 6
+# A server with this many times the median bytes probably has a tenant whose move is long.
+_LARGE_SERVER_FACTOR = 1.4
+_MAX_BALANCED_FRACTION = 1.1
 REPLANNED_DRAINS_PER_SERVER = 2
 """When no new drain will fill a converted server, this many running ones plan again."""
 
@@ -60,12 +73,19 @@ def choose_max_draining(max_unavailable: int, servers: Collection[Server]) -> in
     about one server's tenants in extra moves. That pays only while other machines would idle, so
     servers that share hosts count as fewer. See journal/campaigns.md.
     """
-    server_count = len(servers)
-    if hosts := {host for server in servers for host in server.hosts}:
-        hosts_per_server = max(len(server.hosts) for server in servers)
-        server_count = min(server_count, len(hosts) // hosts_per_server)
+    server_count = count_independent_servers(servers)
     max_count = (server_count - _RESERVED_SERVER_COUNT) // 2  # A drain also occupies a target.
     return max(max_unavailable, min(max_unavailable + EXTRA_DRAIN_COUNT, max_count))
+
+
+def choose_max_uncovered(max_unavailable: int, server_count: int) -> int:
+    """Return the default `max_uncovered_count` of `select_drains`, before delayed servers.
+
+    Each such drain moves a server's tenants once more at the start of the campaign, and again at
+    its end. This keeps those moves near a third of the fleet's tenants.
+    """
+    max_count = math.ceil(server_count / _SERVERS_PER_UNCOVERED_DRAIN)
+    return max(min(max_unavailable, max_count), _MIN_UNCOVERED_DRAIN_COUNT)
 
 
 def count_withdrawn(stages: Stages) -> int:
@@ -110,14 +130,15 @@ def describe_excluded_targets(fleet: FleetArrays, source: str) -> str:
 
 
 def _iterate_label_groups(
-    fleet: FleetArrays, name: str, is_draining: Mask, replaced_label_keys: Collection[str]
+    fleet: FleetArrays, name: str, is_draining: Mask, set_labels: Labels
 ) -> Iterator[Mask]:
     """Yield the servers that have all labels which `name` shares with a draining server.
 
     Tenants' selectors are not known here, and each may require exactly those labels.
     """
     labels = fleet.servers[fleet.indexes[name]].labels
-    kept_labels = frozenset(item for item in labels.items() if item[0] not in replaced_label_keys)
+    converted_labels = {**labels, **set_labels}.items()
+    kept_labels = frozenset(item for item in labels.items() if item in converted_labels)
     draining = (fleet.servers[index] for index in np.flatnonzero(is_draining))
     for shared_labels in {kept_labels.intersection(server.labels.items()) for server in draining}:
         yield fleet.match_selector(dict(shared_labels))
@@ -128,35 +149,37 @@ def select_drains(
     stages: Stages,
     max_count: int,
     max_unavailable: int,
-    replaced_label_keys: Collection[str] = (),
+    set_labels: Labels = NO_LABELS,
+    max_uncovered_count: float = math.inf,
 ) -> DrainSelection:
     """Select up to `max_count` pending servers whose drains start now.
 
     The free capacity of the remaining active servers must cover each new drain and what the
-    running drains have not placed yet. A drain beyond `max_unavailable` must also leave capacity
-    for growth, and on the servers with its labels, except those that the campaign replaces.
+    running drains have not placed yet. So must that of the servers with the labels which it shares
+    with any running drain, except the labels that `set_labels` changes. A drain beyond
+    `max_unavailable` must also leave capacity for growth.
+
+    A drain is uncovered if it brings more than the converted servers lack, so that tenants must
+    move twice. It starts only while fewer than `max_uncovered_count` servers are withdrawn.
     """
-    is_draining = fleet.build_mask(list_servers(stages, Stage.DRAINING))
-    withdrawn_count = count_withdrawn(stages)
+    is_draining = fleet.is_draining | fleet.build_mask(list_servers(stages, Stage.DRAINING))
+    withdrawn_count, pending = count_withdrawn(stages), list_servers(stages, Stage.PENDING)
+    is_permanent = fleet.is_active & ~fleet.build_mask(pending)
+    deficit = compute_deficits(fleet, _MAX_BALANCED_FRACTION)[is_permanent].sum()
+    if is_permanent.any() and len(stages) <= withdrawn_count + max_count:
+        max_uncovered_count = math.inf  # No tenant needs a pending server.
+    elif not is_permanent.any() and withdrawn_count + max_count > 1:
+        pending = _defer_large_servers(fleet, pending)
     selected: list[str] = []
     blocked_reason = None
-    for name in list_servers(stages, Stage.PENDING):
-        if len(selected) >= max_count:
-            break
-        is_extra = withdrawn_count + len(selected) >= max_unavailable
-        fraction = SOFT_LIMIT_FRACTION if is_extra else 1.0
-        free_capacity = np.maximum(fleet.capacity * fraction - fleet.usage, 0)
+    for name in pending:
+        running_count = withdrawn_count + len(selected)
         would_drain = is_draining | fleet.build_mask([name])
-        needed = fleet.usage[would_drain].sum(axis=0)
-        targets = fleet.is_active & ~would_drain
-        missing = needed - free_capacity[targets].sum(axis=0)
-        # Only servers of at least its major version can take this server's tenants.
-        groups = [fleet.match_version(fleet.indexes[name])]
-        if is_extra:
-            groups += _iterate_label_groups(fleet, name, is_draining, replaced_label_keys)
-        for group in groups:
-            needed = fleet.usage[would_drain & group].sum(axis=0)
-            missing = np.maximum(missing, needed - free_capacity[targets & group].sum(axis=0))
+        is_uncovered = fleet.usage[would_drain, FILES].sum() > deficit
+        if len(selected) >= max_count or (is_uncovered and running_count >= max_uncovered_count):
+            break
+        fraction = SOFT_LIMIT_FRACTION if running_count >= max_unavailable else 1.0
+        missing = _compute_missing_capacity(fleet, name, is_draining, fraction, set_labels)
         if (missing[FILES:] <= 0).all():
             selected.append(name)
             is_draining = would_drain
@@ -167,3 +190,30 @@ def select_drains(
                 f"{describe_excluded_targets(fleet, name)}"
             )
     return DrainSelection(selected, None if selected or withdrawn_count else blocked_reason)
+
+
+def _defer_large_servers(fleet: FleetArrays, names: list[str]) -> list[str]:
+    """Keep long moves out of the first drains, whose tenants all move twice."""
+    sizes = fleet.usage[:, BYTES]
+    is_large = sizes > _LARGE_SERVER_FACTOR * np.maximum(np.median(sizes), MINIMUM_SCALE[BYTES])
+    return sorted(names, key=lambda name: bool(is_large[fleet.indexes[name]]))
+
+
+def _compute_missing_capacity(
+    fleet: FleetArrays, name: str, is_draining: Mask, fraction: float, set_labels: Labels
+) -> Floats:
+    """Return by how much the drain of `name` would exceed `fraction` of the others' capacity."""
+    is_source = fleet.build_mask([name])
+    would_drain = is_draining | is_source
+    free_capacity = np.maximum(fleet.capacity * fraction - fleet.usage, 0)
+    targets = fleet.is_active & ~would_drain
+    groups = [
+        np.ones_like(targets),
+        fleet.match_version(fleet.indexes[name]),
+        *_iterate_label_groups(fleet, name, is_draining & ~is_source, set_labels),
+    ]
+    shortages = [
+        fleet.usage[would_drain & group].sum(axis=0) - free_capacity[targets & group].sum(axis=0)
+        for group in groups
+    ]
+    return np.asarray(np.max(shortages, axis=0))

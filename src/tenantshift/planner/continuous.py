@@ -79,14 +79,17 @@ def plan_continuous_round(
 ) -> Planning[Plan]:
     """Relieve file pressure, or else correct an imbalance that `is_sustained`.
 
-    The plan stays within the remaining allowance. Only a relief may add work to the campaigns in
-    `stages`, or ignore the cooldown to keep a server from reaching its budget.
+    The plan stays within the remaining allowance. Only to keep a server from reaching its budget
+    may it use the pending servers in `stages`, or ignore the cooldown.
     """
     policy, max_move_count = _build_policy(dead_band), daily_move_allowance - used_move_count
+    is_pending = fleet.build_mask(list_servers(stages, Stage.PENDING))
+    without_pending = copy.copy(fleet)
+    without_pending.has_inbound_slots = fleet.has_inbound_slots & ~is_pending
     if max_move_count > 0 and has_file_pressure(fleet, dead_band):
         is_pressured = _select_pressured_servers(fleet, dead_band)
         relief_policy = _build_relief_policy(policy)
-        relief = yield from plan_balance(fleet, relief_policy, constraints)
+        relief = yield from plan_balance(without_pending, relief_policy, constraints)
         is_critical = fleet.usage[:, FILES] > SOFT_LIMIT_FRACTION * fleet.capacity[:, FILES]
         if not relief.moves and (is_pressured & is_critical).any():
             without_cooldown = replace(constraints, cooling_down=set())
@@ -98,9 +101,6 @@ def plan_continuous_round(
     if max_move_count <= 0 or not is_sustained:
         return Plan([])
     is_filling = fleet.build_mask(list_servers(stages, Stage.FILLING))
-    is_pending = fleet.build_mask(list_servers(stages, Stage.PENDING))
-    fleet = copy.copy(fleet)
-    fleet.is_active = fleet.is_active & ~is_filling
-    fleet.has_inbound_slots = fleet.has_inbound_slots & ~is_pending
-    plan = yield from plan_balance(fleet, policy, constraints)
+    without_pending.is_active = fleet.is_active & ~is_filling
+    plan = yield from plan_balance(without_pending, policy, constraints)
     return Plan(plan.moves[:max_move_count])

@@ -1,5 +1,6 @@
 """Decides which queued moves start next, given the free move slots."""
 
+import operator
 import zlib
 from collections import deque
 from collections.abc import Iterable, Iterator
@@ -7,7 +8,9 @@ from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import Protocol, TypeVar
 
-from tenantshift.planner.fleet import Alternatives, PlannedMove
+import numpy as np
+
+from tenantshift.planner.fleet import TENANTS, Alternatives, Plan, PlannedMove
 
 # A queue that has started nothing for this long gets one slot ahead of higher priorities.
 STARVATION_TIMEOUT_SECONDS = 30.0
@@ -31,6 +34,12 @@ class ServerSlots:
     # After failures. These do not apply to manual moves.
     is_source_delayed: bool = False
     is_target_delayed: bool = False
+
+    def can_send(self) -> bool:
+        return self.free_outbound_count > 0 and not self.is_source_delayed
+
+    def can_receive(self) -> bool:
+        return self.free_inbound_count > 0 and not self.is_target_delayed
 
 
 class SlotTable(Protocol):
@@ -103,10 +112,8 @@ class MoveQueue:
             source_slots = slots[source]
             for target in self.alternatives.allowances:
                 while (
-                    source_slots.free_outbound_count > 0
-                    and not source_slots.is_source_delayed
-                    and slots[target].free_inbound_count > 0
-                    and not slots[target].is_target_delayed
+                    source_slots.can_send()
+                    and slots[target].can_receive()
                     and (move := self._remove_redirectable_move(source, target))
                 ):
                     self.alternatives.allowances[target] -= move.demand
@@ -117,14 +124,17 @@ class MoveQueue:
     def _remove_redirectable_move(self, source: str, new_target: str) -> PlannedMove | None:
         """Take a costly move from the target that has the most work left."""
         alternatives, pairs = self.alternatives, self._pairs.get(source, {})
-        allowance = alternatives.allowances[new_target]
+        allowance = alternatives.allowances[new_target].tolist()
+        if allowance[TENANTS] < 1:
+            return None
         for target in sorted(pairs, key=lambda name: -pairs[name].total_cost):
             if new_target in alternatives.preferred or target not in alternatives.preferred:
                 moves = pairs[target].moves
                 # They are sorted by cost, so this samples all sizes.
                 for index in range(0, len(moves), len(moves) // _MAX_COMPARED_MOVES + 1):
                     move = moves[index]
-                    if move.tenant not in alternatives.fixed and (allowance >= move.demand).all():
+                    is_fixed = move.tenant in alternatives.fixed
+                    if not is_fixed and all(map(operator.ge, allowance, move.demand)):
                         return self._remove_move(source, target, index)
         return None
 
@@ -166,6 +176,17 @@ def _select_target(
 
 
 Queue = TypeVar("Queue", bound=MoveQueue)
+
+
+def reduce_allowances(queues: Iterable[MoveQueue], plan: Plan) -> None:
+    """Limit the allowances of earlier `queues` to the capacity that `plan` leaves."""
+    targets, remaining = {move.target for move in plan.moves}, plan.alternatives.allowances
+    for allowances in (queue.alternatives.allowances for queue in queues):
+        for target in targets.intersection(allowances):
+            if target in remaining:
+                allowances[target] = np.minimum(allowances[target], remaining[target])
+            else:
+                del allowances[target]
 
 
 def dispatch_moves(

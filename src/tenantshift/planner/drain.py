@@ -33,12 +33,13 @@ from tenantshift.planner.fleet import (
 )
 from tenantshift.planner.placement import Placer
 from tenantshift.planner.search import BalanceSearch
+from tenantshift.planner.spreading import compute_fan_out, compute_quotas, select_spare_targets
 from tenantshift.planner.steps import Planning
 
 _TENANTS_PER_STEP = 128
 _MAX_EVICTION_CANDIDATES = 8
 _MAX_LISTED_TENANTS = 5
-_UNDERFILLED_FRACTION = 0.9
+_MAX_READ_SERVER_COUNT = 32
 # All drains together may redirect this much of a server's mean usage to it.
 _ALLOWED_SHARE = 0.3
 _MAX_ALTERNATIVE_COUNT = 16
@@ -66,18 +67,27 @@ def plan_drain(
     inventory = (yield [source]).get(source)
     if inventory is None:
         return Plan([], f"server {source} is unreachable")
-    eligible = fleet.is_active & ~fleet.build_mask([source])
-    eligible &= fleet.match_version(fleet.indexes[source])
+    source_index = fleet.indexes[source]
+    eligible = fleet.is_active & ~fleet.build_mask([source]) & fleet.match_version(source_index)
     eligible = _narrow_mask(eligible, fleet.has_inbound_slots)
-    permanent = (
-        eligible & ~fleet.is_avoided & ~fleet.build_mask(list_servers(stages, Stage.PENDING))
-    )
-    if stages:
-        permanent &= ~_select_spare_targets(fleet, fleet.indexes[source], permanent)
+    pending = list_servers(stages, Stage.PENDING)
+    permanent = eligible & ~fleet.is_avoided & ~fleet.build_mask(pending)
+    is_campaign_drain = stages.get(source) is Stage.DRAINING
+    drain_count = len(list_servers(stages, Stage.DRAINING))
+    fan_out = compute_fan_out(fleet, source_index, drain_count) if is_campaign_drain else 1.0
+    if stages and fan_out == 1:
+        permanent &= ~select_spare_targets(fleet, source_index, permanent)
     preferred = _narrow_mask(_narrow_mask(eligible, ~fleet.is_avoided), permanent)
+    quotas = None
+    if fan_out > 1:
+        # The next drains have the fewest targets, so they should have the least to move.
+        preferred = _narrow_mask(preferred, ~fleet.build_mask(pending[: drain_count + 1]))
+        quotas = compute_quotas(fleet, inventory.demand.sum(axis=0), preferred, fan_out)
     # Hot tenants go first too, unless capacity is so tight that only the packing matters.
     for divisor in (fleet.compute_scale(), _compute_free_capacity(fleet, eligible).sum(axis=0) + 1):
-        placer = Placer(fleet, eligible, None if (preferred == eligible).all() else preferred)
+        placer = Placer(
+            fleet, eligible, None if (preferred == eligible).all() else preferred, quotas
+        )
         order = np.argsort(-(inventory.demand / divisor).max(axis=1), kind="stable").tolist()
         moves, unplaced = yield from _place_tenants(
             fleet, placer, source, inventory, order, constraints
@@ -85,7 +95,9 @@ def plan_drain(
         if not unplaced:
             is_retry = any(move.tenant in constraints.failed_targets for move in moves)
             if 0 < len(moves) <= _MAX_REFINED_MOVE_COUNT and not is_retry:
-                moves = yield from _refine_targets(fleet, moves, permanent, constraints, stages)
+                moves = yield from _refine_targets(
+                    fleet, moves, permanent, constraints, stages, placer.has_reached_quota
+                )
             plan = Plan(moves, _describe_immovable_tenants(source, inventory, constraints))
             if stages and moves:  # A campaign's refill corrects what this does to the balance.
                 alternatives = _list_alternatives(fleet, moves, permanent, constraints, stages)
@@ -101,25 +113,6 @@ def plan_drain(
 def _narrow_mask(mask: Mask, condition: Mask) -> Mask:
     """Apply `condition` unless it excludes every server in `mask`."""
     return mask & condition if (mask & condition).any() else mask
-
-
-def _select_spare_targets(fleet: FleetArrays, source: int, targets: Mask) -> Mask:
-    """Select the underfilled `targets` that this drain leaves to the campaign's other drains.
-
-    It keeps enough of them for its tenants and its outbound slots. If every drain used every
-    converted server, all drains would wait for the slowest one.
-    """
-    file_counts = fleet.usage[:, FILES]
-    even_counts = fleet.compute_shares(np.ones_like(targets))[:, FILES] * file_counts.sum()
-    underfilled = np.flatnonzero(targets & (file_counts < _UNDERFILLED_FRACTION * even_counts))
-    deficits = even_counts - file_counts
-    file_count, slot_count = file_counts[source], fleet.servers[source].max_outbound_moves
-    is_spare = np.zeros_like(targets)
-    for index in underfilled[np.argsort(-deficits[underfilled], kind="stable")]:
-        is_spare[index] = file_count <= 0 and slot_count <= 0
-        file_count -= deficits[index]
-        slot_count -= fleet.servers[index].max_inbound_moves
-    return is_spare
 
 
 def _compute_free_capacity(fleet: FleetArrays, eligible: Mask) -> Floats:
@@ -175,8 +168,12 @@ def _refine_targets(
     targets: Mask,
     constraints: Constraints,
     stages: Stages,
+    keeps_file_counts: bool,
 ) -> Planning[list[PlannedMove]]:
-    """Exchange targets between `moves`, which costs nothing, so that less balancing follows."""
+    """Exchange targets between `moves`, which costs nothing, so that less balancing follows.
+
+    With `keeps_file_counts`, each target aims at a load in proportion to its planned files.
+    """
     matches = [fleet.match_selector(constraints.selectors.get(move.tenant, {})) for move in moves]
     targets = targets & np.any(matches, axis=0)
     returning = fleet.build_mask(list_servers(stages, Stage.DRAINING, Stage.CONVERTING))
@@ -184,7 +181,10 @@ def _refine_targets(
     projected = fleet.copy_with_usage(fleet.usage.copy())
     projected.apply_moves(moves)
     has_excess = (fleet.usage > Bands(projected, members, REFILL_POLICY.goal).upper).any(axis=1)
-    inventories = yield fleet.list_names(targets & has_excess)
+    is_read = targets & has_excess
+    if is_read.sum() > _MAX_READ_SERVER_COUNT:
+        is_read &= fleet.build_mask(move.target for move in moves)
+    inventories = yield fleet.list_names(is_read)[:_MAX_READ_SERVER_COUNT]
     drained = TenantInventory(
         [move.tenant for move in moves], np.array([move.demand for move in moves])
     )
@@ -197,6 +197,8 @@ def _refine_targets(
         assignment.assign_tenant(tenant, target)
         largest_demand[target] = np.maximum(largest_demand[target], move.demand)
     bands = Bands(projected, members, REFILL_POLICY.goal, largest_demand)
+    if keeps_file_counts:
+        bands.scale_to_file_counts(projected.usage[:, FILES])
     shared_count = _SHARED_REFINEMENT_STEP_COUNT // max(int(returning.sum()), 1)
     step_count = min(shared_count, _MAX_REFINEMENT_STEP_COUNT)
     search = BalanceSearch(assignment, bands, targets, targets, step_count)

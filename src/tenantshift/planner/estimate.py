@@ -11,6 +11,7 @@ from tenantshift.planner.fleet import (
     HEADROOM_THRESHOLD,
     Constraints,
     FleetArrays,
+    Labels,
     PlannedMove,
     Server,
     TenantInventory,
@@ -44,16 +45,18 @@ def estimate_campaign(
     rebuilt: Sequence[str],
     max_unavailable: int,
     max_draining: int | None,
+    set_labels: Labels,
     timing: Timing,
     on_move_started: Callable[[PlannedMove], object],
 ) -> CampaignEstimate:
     """Simulate rebuilding the servers named in `rebuilt`, in that order."""
     spares = _create_spare_servers(FleetArrays(servers), rebuilt, max_unavailable)
+    is_default = max_draining is None
     max_draining = max_draining or choose_max_draining(max_unavailable, servers)
     empty = TenantInventory.from_columns([], [], [], [])
     simulation = Simulation(FleetArrays([*servers, *spares]), constraints, timing, on_move_started)
     run_planning(
-        simulation.run_campaign(rebuilt, max_unavailable, max_draining),
+        simulation.run_campaign(rebuilt, max_unavailable, max_draining, set_labels, is_default),
         {**inventories, **{spare.name: empty for spare in spares}},
     )
     outcome = simulation.outcome

@@ -142,6 +142,9 @@ class FailurePolicy:
         """Whether `server` should receive only the tenants that fit on no other."""
         return server in self._targets and now < self._targets[server].avoided_until
 
+    def list_avoided_targets(self, now: float) -> list[str]:
+        return [server for server in self._targets if self.is_target_avoided(server, now)]
+
     def list_failed_targets(self, tenant: str) -> list[str]:
         """Return the targets that `tenant` should avoid, the most important last."""
         return self._tenants[tenant].failed_targets if tenant in self._tenants else []

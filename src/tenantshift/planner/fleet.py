@@ -6,6 +6,8 @@ Every quantity is a vector over four resources, indexed by LOAD, FILES, BYTES an
 import copy
 from collections.abc import Collection, Iterable, Mapping, MutableMapping, Sequence
 from dataclasses import dataclass, field, replace
+from functools import cached_property
+from types import MappingProxyType
 from typing import NamedTuple
 
 import numpy as np
@@ -15,6 +17,7 @@ Floats = NDArray[np.float64]
 Indexes = NDArray[np.intp]
 Mask = NDArray[np.bool_]
 Labels = Mapping[str, str]
+NO_LABELS: Labels = MappingProxyType({})
 
 LOAD, FILES, BYTES, TENANTS = range(4)
 RESOURCE_COUNT = 4
@@ -63,6 +66,14 @@ class Server:
     file_count: int = 0
     size_bytes: int = 0
     tenant_count: int = 0
+
+
+def count_independent_servers(servers: Collection[Server]) -> int:
+    """Return how many of `servers` can work at once without sharing a host."""
+    if hosts := {host for server in servers for host in server.hosts}:
+        hosts_per_server = max(len(server.hosts) for server in servers)
+        return min(len(servers), len(hosts) // hosts_per_server)
+    return len(servers)
 
 
 class PlannedMove(NamedTuple):
@@ -175,6 +186,8 @@ class FleetArrays:
             (np.inf, server.file_budget, server.byte_budget or np.inf, server.max_tenants)
             for server in self.servers
         )
+        self.inbound_costs: Floats = np.zeros(len(self.servers))
+        """The cost of each server's queued and running inbound moves."""
         self._selector_masks: dict[frozenset[tuple[str, str]], Mask] = {}
         self._weights = np.maximum(self.capacity, 1e-9)
         self._weights[:, LOAD] = [server.load_weight for server in self.servers]
@@ -185,8 +198,19 @@ class FleetArrays:
         disk_capacity = self.usage[:, BYTES] + free_bytes
         self.capacity[:, BYTES] = np.minimum(self.capacity[:, BYTES], disk_capacity)
 
+    @cached_property
+    def independent_server_count(self) -> int:
+        return count_independent_servers(self.servers)
+
     def allow_downgrades(self) -> None:
         self.major_versions = np.zeros_like(self.major_versions)
+
+    def add_labels(self, name: str, labels: Labels) -> None:
+        index = self.indexes[name]
+        merged = {**self.servers[index].labels, **labels}
+        self.servers[index] = replace(self.servers[index], labels=merged)
+        for key, mask in self._selector_masks.items():
+            mask[index] = key <= merged.items()
 
     def match_version(self, source: int) -> Mask:
         """Return the servers whose major version can receive the tenants of `source`."""

@@ -9,6 +9,7 @@ from tenantshift.planner.fleet import (
     FILES,
     HEADROOM_THRESHOLD,
     LOAD,
+    MOVE_COST_WEIGHTS,
     RESOURCE_COUNT,
     SOFT_LIMIT_FRACTION,
     TENANTS,
@@ -22,9 +23,10 @@ from tenantshift.planner.fleet import (
 _RESOURCE_WEIGHTS = np.array([1.0, 1.0, 0.02, 0.02])
 
 # A preferred server loses its preference at this multiple of its even share of load or files.
-_PREFERENCE_THRESHOLD = 1.5
+PREFERENCE_THRESHOLD = 1.5
 
 # Each tier outweighs any difference in balance.
+_OVER_QUOTA_PENALTY = 1e3
 _NOT_PREFERRED_PENALTY = 1e6
 _FULLNESS_THRESHOLDS = np.array([SOFT_LIMIT_FRACTION, HEADROOM_THRESHOLD, 1.0])
 _FULLNESS_PENALTIES = np.array([0.0, 1e4, 1e8, np.inf])
@@ -37,21 +39,32 @@ class Placer:
     is linear in `(d, d * d, 1)`, so one matrix-vector product scores every server.
     """
 
-    def __init__(self, fleet: FleetArrays, eligible: Mask, preferred: Mask | None = None) -> None:
+    def __init__(
+        self,
+        fleet: FleetArrays,
+        eligible: Mask,
+        preferred: Mask | None = None,
+        quotas: Floats | None = None,
+    ) -> None:
+        """A server is avoided once the cost of the tenants placed on it exceeds its quota."""
         self.usage = fleet.usage.copy()
         self.eligible = eligible
         self._capacity = fleet.capacity
         self._soft_capacity = fleet.capacity * SOFT_LIMIT_FRACTION
         scale = fleet.compute_scale()
         even_usage = fleet.compute_shares(fleet.is_active) * scale * fleet.is_active.sum()
-        self._preference_limit = even_usage * _PREFERENCE_THRESHOLD
+        self._preference_limit = even_usage * PREFERENCE_THRESHOLD
         curvature = _RESOURCE_WEIGHTS / (np.maximum(even_usage, 1e-9) * scale)
         self._slope = 2 * curvature
-        penalty = np.full(len(fleet.names), _NOT_PREFERRED_PENALTY)
+        penalty = np.full(len(fleet.names), 0.0 if preferred is None else _NOT_PREFERRED_PENALTY)
+        self._has_preference = preferred is not None
         if preferred is not None:
             is_below_limit = (self.usage < self._preference_limit)[:, [LOAD, FILES]].all(axis=1)
             penalty[preferred & is_below_limit] = 0.0
+        self._quotas = np.full(len(fleet.names), np.inf) if quotas is None else quotas.copy()
+        penalty[self._quotas <= 0] += _OVER_QUOTA_PENALTY
         penalty[~eligible] = np.inf
+        self.has_reached_quota = bool((self._quotas[eligible] <= 0).any())
         self._coefficients = np.asfortranarray(np.hstack([self._slope * self.usage, curvature]))
         self._penalty = penalty
 
@@ -71,7 +84,11 @@ class Placer:
         usage += demand
         self._coefficients[index, :RESOURCE_COUNT] = self._slope[index] * usage
         limit = self._preference_limit[index]
-        if usage[FILES] >= limit[FILES] or usage[LOAD] >= limit[LOAD]:
+        self._quotas[index] -= demand @ MOVE_COST_WEIGHTS
+        if self._quotas[index] <= 0:
+            self.has_reached_quota = True
+            self._penalty[index] = max(self._penalty[index], _OVER_QUOTA_PENALTY)
+        if self._has_preference and (usage[FILES] >= limit[FILES] or usage[LOAD] >= limit[LOAD]):
             self._penalty[index] = max(self._penalty[index], _NOT_PREFERRED_PENALTY)
 
     def _select_server(self, scores: Floats, demand: Floats) -> int | None:

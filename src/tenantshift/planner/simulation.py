@@ -21,14 +21,22 @@ from tenantshift.planner.campaign import (
     REPLANNED_DRAINS_PER_SERVER,
     Stage,
     Stages,
+    choose_max_uncovered,
     count_withdrawn,
     list_servers,
     select_drains,
 )
-from tenantshift.planner.dispatch import MoveQueue, Priority, ServerSlots, dispatch_moves
+from tenantshift.planner.dispatch import (
+    MoveQueue,
+    Priority,
+    ServerSlots,
+    dispatch_moves,
+    reduce_allowances,
+)
 from tenantshift.planner.drain import plan_drain
-from tenantshift.planner.fleet import Constraints, FleetArrays, Plan, PlannedMove
+from tenantshift.planner.fleet import NO_LABELS, Constraints, FleetArrays, Labels, Plan, PlannedMove
 from tenantshift.planner.inventory_model import InventoryModel
+from tenantshift.planner.spreading import SOURCE_SPEED_FACTOR
 from tenantshift.planner.steps import Planning
 
 
@@ -42,9 +50,9 @@ class Timing:
 
     move_overhead_seconds: float = 0.05
     move_files_per_second: float = 5_000.0
-    move_bytes_per_second: float = 200e6
+    move_bytes_per_second: float = 50e6
     server_files_per_second: float = 15_000.0
-    source_files_per_second: float | None = None  # None: `server_files_per_second`
+    source_files_per_second: float | None = None  # None: see `SOURCE_SPEED_FACTOR`
     fleet_files_per_second: float = inf
     conversion_seconds: float = 2.0
 
@@ -73,6 +81,38 @@ class _Job(MoveQueue):
         self.planned_targets: dict[str, str] = {}  # by tenant
         self.source = source
         self.running_count = 0
+
+
+class _Conversions:
+    """The empty servers of a campaign, of which `max_count` convert at once."""
+
+    def __init__(self, max_count: int, duration_seconds: float) -> None:
+        self._max_count = max_count
+        self._duration_seconds = duration_seconds
+        self._finish_times: dict[str, float] = {}
+        self._slow_times: dict[str, float] = {}  # when it has converted for as long as it drained
+
+    def __len__(self) -> int:
+        return len(self._finish_times)
+
+    def add_server(self, server: str, drain_start_time: float, now: float) -> None:
+        running = sorted(self._finish_times.values(), reverse=True)
+        start_time = max([now, *running[self._max_count - 1 :]])
+        self._finish_times[server] = start_time + self._duration_seconds
+        self._slow_times[server] = 2 * start_time - drain_start_time
+
+    def count_slow(self, now: float) -> int:
+        return sum(time <= now for time in self._slow_times.values())
+
+    def find_next_event(self, now: float) -> float:
+        slow_times = (time for time in self._slow_times.values() if time > now)
+        return min([*self._finish_times.values(), *slow_times], default=inf)
+
+    def remove_finished(self, now: float) -> list[str]:
+        finished = [name for name, time in self._finish_times.items() if time <= now]
+        for name in finished:
+            del self._finish_times[name], self._slow_times[name]
+        return finished
 
 
 class Simulation:
@@ -129,21 +169,35 @@ class Simulation:
             constraints = replace(constraints, cooling_down=constraints.cooling_down | moved)
 
     def run_campaign(
-        self, servers: Sequence[str], max_unavailable: int, max_draining: int | None = None
+        self,
+        servers: Sequence[str],
+        max_unavailable: int,
+        max_draining: int | None = None,
+        set_labels: Labels = NO_LABELS,
+        limits_uncovered_drains: bool = False,
     ) -> Planning[None]:
         """`max_draining` defaults to `max_unavailable`."""
         stages = dict.fromkeys(servers, Stage.PENDING)
-        conversion_deadlines: dict[str, float] = {}
+        conversions = _Conversions(max_unavailable, self._timing.conversion_seconds)
+        max_uncovered = inf
+        if limits_uncovered_drains:
+            max_uncovered = choose_max_uncovered(max_unavailable, len(self._fleet.names))
+        drain_starts: dict[str, float] = {}
+        blocked: list[str] = []
         unplanned: list[str] = []
         converted: list[str] = []
         while not self._is_stalled:
+            now = self.outcome.duration_seconds
             selection = select_drains(
                 self._fleet,
                 stages,
                 (max_draining or max_unavailable) - count_withdrawn(stages),
                 max_unavailable,
+                set_labels,
+                max_uncovered + conversions.count_slow(now) + len(blocked),
             )
             stages |= dict.fromkeys(selection.servers, Stage.DRAINING)
+            drain_starts |= dict.fromkeys(selection.servers, now)
             self._fleet.is_active &= ~self._fleet.build_mask(selection.servers)
             idle = (
                 [] if list_servers(stages, Stage.PENDING) else converted[len(selection.servers) :]
@@ -152,24 +206,21 @@ class Simulation:
             for server in unplanned + selection.servers:
                 if (yield from self._continue_drain(server, stages)):
                     stages[server] = Stage.CONVERTING
-                    running = sorted(conversion_deadlines.values(), reverse=True)
-                    start = max([self.outcome.duration_seconds, *running[max_unavailable - 1 :]])
-                    conversion_deadlines[server] = start + self._timing.conversion_seconds
+                    conversions.add_server(server, drain_starts[server], now)
             if idle and count_withdrawn(stages):
                 yield from self._start_early_refill(idle, stages)
-            if not (self._jobs or conversion_deadlines):
-                break
-            yield from self._run_moves(min(conversion_deadlines.values(), default=inf))
-            now = self.outcome.duration_seconds
-            converted = [name for name, time in conversion_deadlines.items() if time <= now]
+            previous_count, blocked = len(blocked), self._list_unplanned_drains(stages)
+            if len(blocked) <= previous_count:  # Otherwise another drain may start now.
+                if not (self._jobs or conversions):
+                    break
+                yield from self._run_moves(conversions.find_next_event(now))
+            converted = conversions.remove_finished(self.outcome.duration_seconds)
             for server in converted:
-                del conversion_deadlines[server]
                 stages[server] = Stage.DONE
+                self._fleet.add_labels(server, set_labels)
+                self._fleet.is_draining[self._fleet.indexes[server]] = False
                 self._fleet.is_active[self._fleet.indexes[server]] = True
-            planned = {job.source for job in self._jobs}
-            unplanned = [
-                name for name in list_servers(stages, Stage.DRAINING) if name not in planned
-            ]
+            unplanned = self._list_unplanned_drains(stages)
         if list_servers(stages, Stage.PENDING, Stage.DRAINING):
             self.outcome.blocked_reason = selection.blocked_reason or self.outcome.blocked_reason
         else:
@@ -188,6 +239,10 @@ class Simulation:
         is_running = any(job.source == server for job in self._jobs)
         return not (plan.blocked_reason or is_running)
 
+    def _list_unplanned_drains(self, stages: Stages) -> list[str]:
+        planned = {job.source for job in self._jobs}
+        return [name for name in list_servers(stages, Stage.DRAINING) if name not in planned]
+
     def _end_longest_drain_plans(self, count: int) -> list[str]:
         """Drop the queued moves of `count` drains, and return their sources."""
         drains = [job for job in self._jobs if job.source and len(job)]
@@ -195,6 +250,7 @@ class Simulation:
         for job in heapq.nlargest(count, drains, _Job.compute_total_cost):
             moves = job.remove_moves()
             self._apply_moves([m._replace(source=m.target, target=m.source) for m in moves])
+            self._add_inbound_costs(moves, -1)
             sources.append(moves[0].source)
             if not job.running_count:
                 self._jobs.remove(job)
@@ -213,11 +269,17 @@ class Simulation:
         self._fleet.apply_moves(moves)
         self._model.apply_moves(moves)
 
+    def _add_inbound_costs(self, moves: Sequence[PlannedMove], factor: int) -> None:
+        for move in moves:
+            self._fleet.inbound_costs[self._fleet.indexes[move.target]] += factor * move.cost
+
     def _start_job(self, source: str | None, plan: Plan) -> None:
         self._apply_moves(plan.moves)
+        self._add_inbound_costs(plan.moves, 1)
         job = _Job(source)
         job.add_moves(plan.moves, self.outcome.duration_seconds)
         job.alternatives = plan.alternatives
+        reduce_allowances(self._jobs, plan)
         job.planned_targets = {move.tenant: move.target for move in plan.moves}
         self._jobs.append(job)
 
@@ -250,6 +312,7 @@ class Simulation:
             _, _, _, job, move = heapq.heappop(self._running)
             self._slots[move.source].free_outbound_count += 1
             self._slots[move.target].free_inbound_count += 1
+            self._add_inbound_costs([move], -1)
             job.running_count -= 1
             if not (job.running_count or len(job)):
                 self._jobs.remove(job)
@@ -271,14 +334,11 @@ class Simulation:
         """Model each shared resource as a queue that serves moves in the order of their starts."""
         now, timing = self.outcome.duration_seconds, self._timing
         finish_time, rate_limit = now + timing.compute_move_seconds(move), ""
+        source_rate = timing.source_files_per_second or (
+            SOURCE_SPEED_FACTOR * timing.server_files_per_second
+        )
         for resource, rate, name in (
-            (
-                move.source,
-                timing.source_files_per_second or timing.server_files_per_second,
-                "source_files_per_second"
-                if timing.source_files_per_second
-                else "server_files_per_second",
-            ),
+            (move.source, source_rate, "source_files_per_second"),
             (move.target, timing.server_files_per_second, "server_files_per_second"),
             (None, timing.fleet_files_per_second, "fleet_files_per_second"),
         ):
@@ -288,6 +348,8 @@ class Simulation:
                 finish_time, rate_limit = time, name
         if (planned_target := job.planned_targets[move.tenant]) != move.target:
             self._apply_moves([move._replace(source=planned_target)])
+            self._add_inbound_costs([move._replace(target=planned_target)], -1)
+            self._add_inbound_costs([move], 1)
         self._on_move_started(move)
         self.outcome.move_count += 1
         self.outcome.file_count += move.file_count

@@ -17,7 +17,9 @@ from tenantshift.handoff.administration import RunHook
 from tenantshift.handoff.ledger_check import check_ledger
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres import takeover
+from tenantshift.postgres.closed_databases import admit_clients, close_old_disk
 from tenantshift.postgres.driver import PostgresDriver
+from tenantshift.postgres.etcd_monitor import PatroniEtcdMonitor
 from tenantshift.postgres.facts import collect_facts
 from tenantshift.postgres.hosts import (
     PrimaryHost,
@@ -29,11 +31,10 @@ from tenantshift.postgres.peers import AgentStatus, ProbeAgent, probe_agents
 from tenantshift.postgres.poolers import PoolerClient
 from tenantshift.postgres.primary import REQUEST_ROUTES, AgentPrimary
 from tenantshift.postgres.promotion_notice import PromotionNotice
-from tenantshift.postgres.resources import ResourceMonitor
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlSession
 from tenantshift.postgres.settings import AgentSettings
-from tenantshift.postgres.stale_primary import check_primary_is_current, monitor_absent_standbys
+from tenantshift.postgres.stale_primary import check_primary_is_current
 from tenantshift.postgres.standbys import StandbyMonitor
 from tenantshift.postgres.transfer.export import ExportContext
 from tenantshift.postgres.transfer.messages import ApplyBatch
@@ -44,7 +45,6 @@ from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotPrimaryError, Tenan
 from tenantshift.protocol.membership import ServerAssignment
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.protocol.postgres import (
-    ConfirmStandbys,
     GetServerFacts,
     ServerFacts,
     format_password_key,
@@ -89,7 +89,6 @@ class Agent:
         self._needs_ledger_check = False  # after a promotion or restore of PostgreSQL
         self._primary: AgentPrimary | None = None
         self._promotion = PromotionNotice()
-        self._resources: ResourceMonitor | None = None
         self._is_leading = self._is_peer_serving = self._is_peer_reachable = False
         self._problem: str | None = None
         self._yielded_incarnation: int | None = None
@@ -100,7 +99,6 @@ class Agent:
         self._control_plane.register_handlers(self.dispatcher)
         for request_type in REQUEST_ROUTES:
             self.dispatcher.register(request_type, self._handle_request)
-        self.dispatcher.register(ConfirmStandbys, self._confirm_standbys)
         self.dispatcher.register(GetServerFacts, self._collect_facts)
 
     async def run(self) -> None:
@@ -129,8 +127,7 @@ class Agent:
         )
 
     def _get_resources(self) -> ServerResources:
-        monitor = self._resources if self._primary else None
-        return monitor.get_resources() if monitor else ServerResources()
+        return self._primary.resources.get_resources() if self._primary else ServerResources()
 
     def _build_heartbeat(self) -> membership.Heartbeat:
         return membership.Heartbeat(
@@ -186,9 +183,6 @@ class Agent:
             self._get_resources().check_disk_space(0)
         return await REQUEST_ROUTES[type(request)](primary)(request)
 
-    async def _confirm_standbys(self, request: ConfirmStandbys) -> None:
-        await self._require_primary(request).driver.standbys.confirm_redundancy()
-
     async def _collect_facts(self, request: GetServerFacts) -> ServerFacts:
         driver = self._require_primary(request).driver
         return await collect_facts(driver, self._get_connection_parameters(), self._get_passwords())
@@ -229,7 +223,8 @@ class Agent:
 
     async def _probe_peers(self, assignment: ServerAssignment) -> bool:
         """Return whether another agent leads."""
-        statuses = await probe_agents(self._network, self._peer_addresses, assignment)
+        is_outage = self._problem is not None and not self._is_peer_reachable
+        statuses = await probe_agents(self._network, self._peer_addresses, assignment, is_outage)
         self._is_peer_reachable = bool(statuses)
         self._require_incarnation(assignment.incarnation)
         self._known_position = max([self._known_position, *(s.committed for s in statuses)])
@@ -254,14 +249,19 @@ class Agent:
             stored = await read_identity(session)
             takeover.check_single_primary(primaries, stored)
             stored_generation = stored.position.generation if stored else 0
-            log_end = await takeover.find_log_end(session, stored, assignment)
-            if await takeover.is_generation_active(session, stored_generation):
-                return None
-            if log_end == EMPTY_LOG_POSITION and await self._yield_to_local_agent(session):
-                return None
-            self._is_leading = True
             timeline_start = takeover.compute_timeline_start(assignment, host.timeline)
-            last_position = await self._request_approval(assignment, log_end, timeline_start)
+            try:
+                log_end = await takeover.find_log_end(session, stored, assignment)
+                if await takeover.is_generation_active(session, stored_generation):
+                    return None
+                if log_end == EMPTY_LOG_POSITION and await self._yield_to_local_agent(session):
+                    return None
+                self._is_leading = True
+                last_position = await self._request_approval(assignment, log_end, timeline_start)
+            except (membership.QuarantinedError, takeover.EndedIncarnationError):
+                if stored:
+                    await close_old_disk(session, host.timeline, stored.position)
+                raise
             if last_position is None:
                 return None
             if EMPTY_LOG_POSITION < log_end < max(last_position, timeline_start):
@@ -331,7 +331,8 @@ class Agent:
         )
         reply = await self._control_plane.call(request)
         promoted = (reply.assignment.incarnation, reply.assignment.configuration.primary)
-        return reply if promoted == (request.incarnation, request.member) else None
+        is_promoted = reply.is_applied and promoted == (request.incarnation, request.member)
+        return reply if is_promoted else None
 
     async def _serve_generation(
         self, server: PostgresServer, host: PrimaryHost, incarnation: int
@@ -357,32 +358,25 @@ class Agent:
                 name, request_verdict = self._settings.server, self._control_plane.call
                 await check_ledger(driver, name, incarnation, request_verdict)
                 self._needs_ledger_check = False
+        async with server.borrow_session() as session:
+            await admit_clients(session)
         await driver.undo_freezes()
-        self._resources = resources = ResourceMonitor(
-            driver, self._service.problems, self._get_connection_parameters
+        primary = AgentPrimary(
+            driver, self._service, incarnation, host, self._get_connection_parameters
         )
+        await primary.promotion_delay.start()
         self._require_incarnation(incarnation)
-        self._primary = primary = AgentPrimary(driver, self._service, incarnation)
+        self._primary = primary
         self._service.start_primary(driver, incarnation, server.generation)
         logger.info(
             "agent_serving", generation=server.generation, host=server.host, port=server.port
         )
         self._set_problem(None)
         self._control_plane.report_change()
-        actions = (
-            primary.run_maintenance,
-            resources.monitor_primary,
-            resources.monitor_standbys,
-            standbys.monitor_count,
-            lambda: monitor_absent_standbys(server, host, standbys),
-            lambda: self._follow_assignment(primary),
+        etcd = PatroniEtcdMonitor(
+            self._network, self._settings.etcd_addresses, self._service.problems
         )
-        tasks = [asyncio.create_task(primary.repeat_action(action)) for action in actions]
-        try:
-            await asyncio.gather(driver.committer.confirm_periodically(), *tasks)
-        finally:
-            for task in tasks:
-                task.cancel()
+        await primary.run_actions(etcd.monitor_members, lambda: self._follow_assignment(primary))
 
     async def _follow_assignment(self, primary: AgentPrimary) -> None:
         assignment = self._require_incarnation(primary.incarnation)

@@ -53,11 +53,29 @@ async def _read_rows(session: SqlSession, *statements: str) -> AsyncIterator[lis
     await session.start_copy(*statements)
     is_first = True
     while messages := await session.read_copy_messages():
-        if is_first:
-            messages[0] = messages[0][len(_HEADER) :]
-        if is_first := messages[-1] == _TRAILER:
-            messages.pop()
+        is_first = _remove_framing(messages, is_first)
         yield messages
+
+
+def _remove_framing(messages: list[memoryview], is_first: bool) -> bool:
+    """Leave only rows in `messages`, and return whether they were their statement's last."""
+    if is_first:
+        messages[0] = messages[0][len(_HEADER) :]
+    if is_last := messages[-1] == _TRAILER:
+        messages.pop()
+    return is_last
+
+
+async def run_next_copy(session: SqlSession, data: bytes) -> tuple[RowDigest, bytes]:
+    """Run the next sent statement, with the rows in `data` as its input.
+
+    Return the digest of its output, and the first row.
+    """
+    digest, first_row = RowDigest(), b""
+    async for rows in session.run_next_statement(data and _HEADER + data + _TRAILER):
+        _remove_framing(rows, is_first=not digest.row_count)
+        digest, first_row = digest.combine(_hash_rows(rows)), first_row or b"".join(rows[:1])
+    return digest, first_row
 
 
 def _hash_rows(rows: list[memoryview]) -> RowDigest:
@@ -96,7 +114,11 @@ async def fetch_fields(session: SqlSession, *statements: str) -> list[list[bytes
     return [row async for chunk in read_chunks(session, *statements) for row in chunk.parse_rows()]
 
 
-async def write_rows(session: SqlSession, destination: str, data: bytes) -> None:
-    """`destination` is a table with an optional column list, and `data` that of a `RowChunk`."""
-    statement = f"COPY {destination} FROM STDIN (FORMAT binary)"
+def format_copy_in(destination: str) -> str:
+    """`destination` is a table with an optional column list."""
+    return f"COPY {destination} FROM STDIN (FORMAT binary)"
+
+
+async def write_rows(session: SqlSession, statement: str, data: bytes) -> None:
+    """`statement` is from `format_copy_in`, and `data` that of a `RowChunk`."""
     await session.copy_in(statement, _HEADER + data + _TRAILER)

@@ -19,37 +19,36 @@ from tenantshift.protocol.membership import ServerAssignment
 CONFIRMATION_INTERVAL_SECONDS = 0.25
 CONFIRMATION_TIMEOUT_SECONDS = 5.0
 
+BuildEffects = Callable[[Record], Awaitable[list[str]]]
+"""Returns the statements that commit with a record."""
+
 
 class LedgerCommitter:
-    """`build_effects` returns the statements that commit with a record."""
-
     def __init__(
         self,
         server: PostgresServer,
         store: LedgerStore,
         standbys: StandbyMonitor,
-        build_effects: Callable[[Record], Awaitable[list[str]]],
         update_volatile_state: Callable[[Record], Awaitable[None]],
     ) -> None:
         self._server = server
         self._store = store
         self._standbys = standbys
         self._ledger = store.ledger
-        self._build_effects = build_effects
         self._update_volatile_state = update_volatile_state
         self.lock = asyncio.Lock()
 
-    async def commit_record(self, record: Record) -> None:
-        await asyncio.shield(self._commit_in_order(record))
+    async def commit_record(self, record: Record, build_effects: BuildEffects) -> None:
+        await asyncio.shield(self._commit_in_order(record, build_effects))
 
     async def store_assignment(self, assignment: ServerAssignment) -> None:
         async with self.lock:
             await self._store.store_assignment(assignment)
 
-    async def _commit_in_order(self, record: Record) -> None:
+    async def _commit_in_order(self, record: Record, build_effects: BuildEffects) -> None:
         async with self.lock:
             try:
-                await self._store_record(record)
+                await self._store_record(record, build_effects)
             except RefusedError:
                 await self.confirm_primary()  # A stale ledger proves nothing.
                 raise
@@ -59,10 +58,10 @@ class LedgerCommitter:
             self._ledger.apply_record(record)
             await self._update_volatile_state(record)
 
-    async def _store_record(self, record: Record) -> None:
+    async def _store_record(self, record: Record, build_effects: BuildEffects) -> None:
         self._ledger.check_record(record)
         try:
-            effects = await self._build_effects(record)
+            effects = await build_effects(record)
             standby_count = await self._store.append_record(record, effects)
         except (SessionLostError, SqlError):
             if not self._ledger.state.conversion_started:

@@ -5,6 +5,7 @@ which no tenant name contains. See journal/postgres-access.md.
 """
 
 import re
+import secrets
 from typing import NamedTuple
 
 from tenantshift.handoff.ledger import LocalLedger
@@ -139,6 +140,13 @@ class DatabaseNames:
     async def has_database(self, name: str) -> bool:
         query = "SELECT FROM pg_database WHERE datname = %s"
         return bool(await self._server.fetch_rows(query, name))
+
+    async def choose_retired_name(self, copy: CopyId) -> str:
+        """An adopted or unmanaged database can have the usual name."""
+        name = format_retired_name(copy)
+        if name != self.get_name(copy) and await self.has_database(name):
+            return f"{copy.tenant}.x{secrets.token_hex(4)}.old"
+        return name
 
     async def check_name_unused(self, name: str) -> None:
         if await self.has_database(name):

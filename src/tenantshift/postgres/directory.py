@@ -3,22 +3,28 @@
 import asyncio
 from typing import NamedTuple
 
+from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.driver import PostgresDriver
 from tenantshift.postgres.primary_lease import PrimaryConfirmer
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
-from tenantshift.postgres.shard_directories import ShardDirectories
+from tenantshift.postgres.shard_directories import ShardDirectories, read_pool_modes
 from tenantshift.protocol import postgres
 from tenantshift.protocol.errors import StaleEpochError, UnavailableError
 from tenantshift.protocol.names import validate_name
-from tenantshift.protocol.poolers import POOL_MODE_SETTING, SetPoolMode
+from tenantshift.protocol.poolers import (
+    POOL_MODE_SETTING,
+    GetLeaseDatabase,
+    ListIdleBackends,
+    SetPoolMode,
+)
 from tenantshift.protocol.types import CopyId, CopyRole, Redirect
 
 MAX_CONCURRENT_QUERIES = 2
 """Each query takes a connection, and every app server asks at once during a cutover."""
 
 _DATABASES_QUERY = """
-SELECT tenant, epoch, oid, pg_get_userbyid(datdba)
+SELECT tenant, epoch, oid, name, pg_get_userbyid(datdba)
 FROM unnest(%s::text[], %s::bigint[]) copies(tenant, epoch)
 JOIN tenantshift.databases USING (tenant, epoch) JOIN pg_database ON datname = name
 """
@@ -26,6 +32,7 @@ JOIN tenantshift.databases USING (tenant, epoch) JOIN pg_database ON datname = n
 
 class _Database(NamedTuple):
     oid: int
+    name: str
     owner: str
 
 
@@ -46,11 +53,12 @@ class Directory:
         self, request: postgres.LocateDatabase
     ) -> postgres.OwnedLocation | Redirect:
         copy = request.copy
-        if request.token and self._ledger.state.get_role(copy) is CopyRole.PREPARED:
-            await self._service.activate_copy(copy, request.token)
-        database = (await self._read_databases([copy])).get(copy)
-        if not self.confirmer.is_timeline_read:
-            await self._refresh_timeline()
+        # The OID and the owner are the same before and after the activation.
+        databases, *_ = await gather_all(
+            [self._read_databases([copy]), self._activate_copy(request), self._read_timeline()]
+        )
+        assert databases is not None
+        database = databases.get(copy)
         await self._driver.wait_for_cutover(copy)
         if redirect := self._ledger.find_redirect(copy.tenant, copy.epoch):
             return redirect
@@ -58,6 +66,14 @@ class Directory:
         if database is None:
             raise UnavailableError(f"the database of copy {copy} is missing")
         return postgres.OwnedLocation(self._get_location(copy, database.oid), database.owner)
+
+    async def _activate_copy(self, request: postgres.LocateDatabase) -> None:
+        if request.token and self._ledger.state.get_role(request.copy) is CopyRole.PREPARED:
+            await self._service.activate_copy(request.copy, request.token)
+
+    async def _read_timeline(self) -> None:
+        if not self.confirmer.is_timeline_read:
+            await self._refresh_timeline()
 
     async def get_primary_address(
         self, request: postgres.GetPrimaryAddress
@@ -99,9 +115,25 @@ class Directory:
             await session.commit_durably(f"ALTER DATABASE {database} SET {setting}")
         self.shards.invalidate()
 
-    async def get_owners(self, request: postgres.GetDatabaseOwners) -> dict[str, str]:
+    async def get_connection_details(
+        self, request: postgres.GetConnectionDetails
+    ) -> dict[str, postgres.ConnectionDetails]:
         databases = await self._read_databases(request.copies)
-        return {copy.tenant: database.owner for copy, database in databases.items()}
+        async with self._query_slots:
+            pool_modes = await read_pool_modes(self._server)
+        return {
+            copy.tenant: postgres.ConnectionDetails(database.owner, pool_modes.get(database.name))
+            for copy, database in databases.items()
+        }
+
+    async def get_lease_database(self, request: GetLeaseDatabase) -> str | None:
+        await self._refresh_timeline()
+        return self._server.maintenance_database if self.confirmer.timeline else None
+
+    async def list_idle_backends(self, request: ListIdleBackends) -> list[int]:
+        query = "SELECT pid FROM pg_stat_activity WHERE pid = ANY(%s::int[]) AND state = 'idle'"
+        async with self._query_slots:
+            return await self._server.fetch_column(query, request.pids)
 
     async def get_release_name(self, request: postgres.GetReleaseName) -> str:
         return await self._driver.lifecycle.get_release_name(request.copy)

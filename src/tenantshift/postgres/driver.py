@@ -1,14 +1,18 @@
 """`handoff.driver.Driver` for a PostgreSQL server, during one generation."""
 
 import asyncio
+import math
 from collections.abc import Callable, Mapping
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff import records
 from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.handoff.service import ServerService
+from tenantshift.postgres.access.hba import HbaCheck
 from tenantshift.postgres.access.transfer import AccessExport, AccessImport, ProvideAccess
+from tenantshift.postgres.asynchronous_handoff import AsynchronousFreezes
 from tenantshift.postgres.audit import list_unmanaged_data, scan_server
+from tenantshift.postgres.checkpoints import ImportCheckpointer
 from tenantshift.postgres.committer import LedgerCommitter
 from tenantshift.postgres.databases import (
     TEMPLATE_PREFIX,
@@ -18,7 +22,7 @@ from tenantshift.postgres.databases import (
     format_database_name,
     format_retired_name,
 )
-from tenantshift.postgres.fence import Fence
+from tenantshift.postgres.fence import BLOCKED_SQLSTATE, Fence
 from tenantshift.postgres.ledger_store import LedgerStore
 from tenantshift.postgres.lifecycle import DatabaseLifecycle, build_rename_effects
 from tenantshift.postgres.session import SqlError
@@ -27,9 +31,9 @@ from tenantshift.postgres.transfer.export import Export, ExportContext
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
 from tenantshift.postgres.transfer.imports import Import, ImportContext, build_interruption_error
 from tenantshift.postgres.transfer.messages import ApplyBatch
-from tenantshift.postgres.transfer.pacing import CopyPacer
 from tenantshift.postgres.transfer.templates import TemplateCache
-from tenantshift.postgres.usage import MIN_TRAFFIC_RATE, UsageTracker
+from tenantshift.postgres.transfer.work_gate import WorkGate
+from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.commands import CopyEntry, DiskScan, FreezePoint
 from tenantshift.protocol.errors import (
     StaleEpochError,
@@ -47,6 +51,12 @@ from tenantshift.protocol.types import (
 )
 
 CUTOVER_WAIT_SECONDS = 1.0
+TERMINATION_TIMEOUT_SECONDS = 0.05
+"""The server's other ledger records wait this long for a cutover's sessions to exit."""
+MAX_DUMP_COUNT = 1
+"""At once, on a source with traffic. Each keeps three processes busy."""
+
+_DUPLICATE_DATABASE_SQLSTATE = "42P04"
 
 
 class PostgresDriver:
@@ -70,9 +80,14 @@ class PostgresDriver:
         self.lifecycle = DatabaseLifecycle(
             server, service, self.ledger, self.names, self.usage, get_passwords
         )
-        self.templates = TemplateCache(server, self.ledger, self.usage)
+        pacer = ImportPacer(server, self.usage.has_traffic, context.poolers.measure_round_trip)
+        self.templates = TemplateCache(server, self.ledger, self.usage, pacer)
+        self._checkpointer = ImportCheckpointer(server, self.usage)
         self._export_context = context
-        self._pacer = CopyPacer(self.usage.has_traffic)
+        self._freezes = AsynchronousFreezes(server, standbys, ServerClient(context.network))
+        self._export_gate = WorkGate(
+            lambda: MAX_DUMP_COUNT if self.usage.has_traffic() else math.inf
+        )
         self._import_context = ImportContext(
             server,
             self.names,
@@ -80,7 +95,8 @@ class PostgresDriver:
             self.templates,
             self.lifecycle.roles.provide_roles,
             service.extend_reservation,
-            ImportPacer(server, lambda: self.usage.request_rate >= MIN_TRAFFIC_RATE),
+            pacer,
+            self._checkpointer,
         )
         self._exports: dict[CopyId, Export] = {}  # by the target's copy
         self._imports: dict[CopyId, Import] = {}
@@ -93,14 +109,14 @@ class PostgresDriver:
         }
         self._cutovers: dict[CopyId, asyncio.Event] = {}  # by the source's copy
         self._rename: Rename | None = None  # commits with the committer's current record
-        self.committer = LedgerCommitter(
-            server, store, standbys, self._build_effects, self._update_volatile_state
-        )
+        self.committer = LedgerCommitter(server, store, standbys, self._update_volatile_state)
         self.can_stream = False
 
     async def start(self) -> None:
         """Load what serving needs."""
         await self.names.load()
+        await self._freezes.start()
+        await self.server.configure_bulk_writes(has_standbys=self.standbys.required_count > 0)
         self.can_stream = await self.server.fetch_column("SHOW wal_level") == ["logical"]
         for copy in self.ledger.state.copies:
             self._track_reservation(copy)
@@ -109,13 +125,15 @@ class PostgresDriver:
         self.templates.discard_templates(await self.server.fetch_column(query, TEMPLATE_PREFIX))
 
     async def undo_freezes(self) -> None:
-        """End the freezes that the previous primary left."""
+        """End the freezes that the previous primary left, unless that needs their target."""
         for export in self.ledger.state.exports.values():
-            await self.unfreeze(export.move)
+            if export.move.source_copy not in self._freezes.inherited:
+                await self.unfreeze(export.move)
 
     async def run_maintenance(self) -> None:
         await self.lifecycle.roles.run_maintenance()
         await self.usage.refresh()
+        self._checkpointer.start_checkpoint()
         await self.templates.drop_idle_templates()
 
     async def wait_for_cutover(self, copy: CopyId) -> None:
@@ -131,32 +149,67 @@ class PostgresDriver:
             await self._get_fence(record.move).set_access(is_allowed=False)
         if isinstance(record, records.HandoffCommitted):
             await self._stop_export(record.move)
-            await self._get_fence(record.move).terminate_sessions()  # Autovacuum ignores the fence.
         try:
-            await self.committer.commit_record(record)
+            if await self._commit_cutover(record):
+                return
+            if isinstance(record, records.HandoffCommitted):  # Autovacuum ignores the fence.
+                await self._get_fence(record.move).terminate_sessions()
+            await self.committer.commit_record(record, self._build_effects)
         except SqlError as error:
             if isinstance(record, records.ImportActivated):  # The source has handed off.
                 raise UnavailableError(f"cannot activate copy {record.copy}: {error}") from None
             raise
 
+    async def _commit_cutover(self, record: records.Record) -> bool:
+        """Commit a record of the write pause in one round trip, with the end of its sessions.
+
+        Return False for another record, if the new name is taken, or if a session exits slowly.
+        """
+        if type(record) not in (records.HandoffCommitted, records.ImportActivated):
+            return False
+        try:
+            await self.committer.commit_record(record, self._build_cutover_effects)
+        except SqlError as error:
+            if error.sqlstate in (BLOCKED_SQLSTATE, _DUPLICATE_DATABASE_SQLSTATE):
+                return False
+            raise
+        return True
+
+    async def _build_cutover_effects(self, record: records.Record) -> list[str]:
+        if isinstance(record, records.HandoffCommitted):
+            copy = record.move.source_copy
+            effects = self._build_handoff_effects(record, format_retired_name(copy))
+        else:
+            assert isinstance(record, records.ImportActivated)
+            copy = record.copy
+            if self.names.has_original_name(copy):
+                return await self._build_effects(record)
+            await self._close_import(copy)
+            self._rename = self.names.plan_rename(copy, self.names.get_original_name(copy))
+            effects = build_rename_effects(self._rename, is_allowed=True)
+        fence = Fence(self.server, self.names.get_name(copy))
+        return [fence.build_termination(TERMINATION_TIMEOUT_SECONDS), *effects]
+
+    def _build_handoff_effects(self, record: records.HandoffCommitted, name: str) -> list[str]:
+        self._rename = self.names.plan_rename(record.move.source_copy, name)
+        effects = build_rename_effects(self._rename, is_allowed=False)
+        access = self._access_exports.get(record.move.target_copy)
+        if access and not isinstance(record, records.CopyFenced):
+            effects += access.build_password_check()
+        return effects
+
     async def _build_effects(self, record: records.Record) -> list[str]:
         self._rename = None
         match record:
             case records.HandoffCommitted(move=MoveParameters(source_copy=copy)):
-                self._rename = self.names.plan_rename(copy, format_retired_name(copy))
-                effects = build_rename_effects(self._rename, is_allowed=False)
-                access = self._access_exports.get(record.move.target_copy)
-                if access and not isinstance(record, records.CopyFenced):
-                    effects += access.build_password_check()
-                return effects
+                retired_name = await self.names.choose_retired_name(copy)
+                return self._build_handoff_effects(record, retired_name)
             case records.ImportActivated(copy=copy) | records.CreationFinished(copy=copy):
                 await self._close_import(copy)
                 self._rename = await self.lifecycle.plan_activation(copy)
             case records.CopyRevived(copy=copy, revived=revived):
                 await self._close_import(copy)
                 self._rename = await self.lifecycle.plan_activation(copy, revived)
-            case records.ImportPrepared(copy=copy):
-                await self.names.check_name_unused(self.names.get_original_name(copy))
             case (
                 records.ImportStarted(move=MoveParameters(target_copy=copy))
                 | records.CreationStarted(spec=InitialCopySpec(copy=copy))
@@ -177,6 +230,8 @@ class PostgresDriver:
                 | records.CreationStarted(spec=InitialCopySpec(copy=copy))
             ):
                 self._track_reservation(copy)
+                if isinstance(record, records.ImportStarted):
+                    self._import_context.unloaded_copies.add(copy)
 
     def _track_reservation(self, copy: CopyId) -> None:
         entry = self.ledger.state.copies[copy]
@@ -210,7 +265,9 @@ class PostgresDriver:
     async def list_unmanaged_databases(self) -> list[str]:
         if self.ledger.state.conversion_started:  # The hook may have stopped or erased the server.
             return []
-        await self.templates.drop_idle_templates(idle_seconds=0)  # The server is being sealed.
+        # The server is being sealed. If its hook will erase copies, it also erases the templates.
+        if not any(entry.is_deferred for entry in self.ledger.state.copies.values()):
+            await self.templates.drop_idle_templates(idle_seconds=0)
         return await list_unmanaged_data(self.server, self.names)
 
     async def create_copy(self, spec: InitialCopySpec) -> None:
@@ -242,8 +299,17 @@ class PostgresDriver:
             database = self.names.get_name(move.source_copy)
             footprint = await self.usage.measure_database(database)
             original_name = self.names.get_original_name(move.source_copy)
+            rate = self.usage.compute_request_rate(database)
+            self.usage.assume_request_rate(database, rate)
             self._exports[move.target_copy] = Export(
-                self._export_context, self._pacer, move, database, footprint, original_name
+                self._export_context,
+                self._export_gate,
+                move,
+                database,
+                footprint,
+                original_name,
+                rate,
+                lambda: self.lifecycle.drop_queue.is_running,
             )
         await self._exports[move.target_copy].catch_up(report_progress)
         await self.standbys.confirm_cutover(ServerClient(self._export_context.network), move.target)
@@ -256,12 +322,14 @@ class PostgresDriver:
             [self._exports[move.target_copy].freeze(), access.send_changes()]
         )
         assert point is not None
+        await self._freezes.replicate_freeze(self.names.get_name(move.source_copy))
         return point
 
     async def unfreeze(self, move: MoveParameters) -> None:
         if export := self._exports.get(move.target_copy):
             await export.wait_for_fence()
         if self.ledger.state.get_role(move.source_copy) is CopyRole.ACTIVE:
+            await self._freezes.exclude_handoff(move)
             await self._get_fence(move).unblock_writes()
         self._end_cutover(move)
 
@@ -269,6 +337,7 @@ class PostgresDriver:
         return Fence(self.server, self.names.get_name(move.source_copy))
 
     def _end_cutover(self, move: MoveParameters) -> None:
+        self._export_gate.end_cutover(move.target_copy)
         if cutover := self._cutovers.pop(move.source_copy, None):
             cutover.set()
 
@@ -291,7 +360,8 @@ class PostgresDriver:
 
     async def provide_access(self, request: ProvideAccess) -> None:
         self._require_import(request.copy)
-        access = AccessImport(self.server, self.names, self.lifecycle.roles, request.copy)
+        hba = HbaCheck(self.server, self._export_context.poolers, request.move)
+        access = AccessImport(self.server, self.names, self.lifecycle.roles, hba, request.copy)
         await self._access_imports.setdefault(request.copy, access).provide_access(request.access)
 
     async def apply_batch(self, request: ApplyBatch) -> list[str] | None:
@@ -305,9 +375,11 @@ class PostgresDriver:
         if copy not in self._imports:
             raise build_interruption_error(copy)
         self._imports[copy].check_freeze_point(point)
-        await self._access_imports[copy].verify_access()
+        name_check = self.names.check_name_unused(self.names.get_original_name(copy))
+        await gather_all([self._access_imports[copy].verify_access(), name_check])
 
     async def _close_import(self, copy: CopyId) -> None:
+        self._import_context.unloaded_copies.discard(copy)
         if access := self._access_imports.pop(copy, None):
             await access.close()
         if copy in self._imports:

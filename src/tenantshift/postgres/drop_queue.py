@@ -36,10 +36,14 @@ class DropQueue:
         self._worker: asyncio.Task[None] | None = None
         self._gap_ends_at = 0.0
 
+    @property
+    def is_running(self) -> bool:
+        return self._worker is not None and not self._worker.done()
+
     async def drop_database(self, name: str) -> None:
         result: asyncio.Future[None] = asyncio.Future()
         self._waiting.append((name, result))
-        if self._worker is None or self._worker.done():
+        if not self.is_running:
             self._worker = asyncio.create_task(self._run_batches())
         await asyncio.shield(result)
 

@@ -12,13 +12,14 @@ from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlError
 from tenantshift.protocol.errors import FailureCause, RefusedError, UnavailableError
 
-_BLOCKED_SQLSTATE = "TS001"
+BLOCKED_SQLSTATE = "TS001"
 _CLOSED_SQLSTATE = "TS002"
 
 # These run on the server, because each round trip would prolong the write pause.
 _DECLARATIONS = """
 DECLARE target name := {database}; own_pids int[] := {own_pids}; pids int[]; blocker text;
-    blocked_at timestamptz;
+    blocked_at timestamptz; deadline timestamptz := 'infinity';
+    target_oid oid := (SELECT oid FROM pg_database WHERE datname = target);
 """
 _OPEN_TRANSACTIONS_QUERY = """
 SELECT format('the transaction of pid %s (role %I%s) has been open for %s s',
@@ -36,19 +37,25 @@ WHERE database = {database} AND prepared < {started_before}
 _TRANSACTIONS_QUERY = f"{_OPEN_TRANSACTIONS_QUERY} UNION ALL {_PREPARED_TRANSACTIONS_QUERY} LIMIT 1"
 # A backend that has passed the access check is in `pg_locks` before `pg_stat_activity`. A signalled
 # backend can still commit, so this waits until each has exited.
-_TERMINATE_SESSIONS = """
+_TERMINATE_SESSIONS = f"""
 pids := ARRAY(
     SELECT pid FROM pg_locks
     WHERE locktype = 'object' AND classid = 'pg_database'::regclass AND mode = 'RowExclusiveLock'
-        AND objid = (SELECT oid FROM pg_database WHERE datname = target) AND pid IS NOT NULL);
+        AND objid = target_oid AND pid IS NOT NULL);
 PERFORM pg_stat_clear_snapshot();
-pids := pids || ARRAY(SELECT pid FROM pg_stat_activity WHERE datname = target);
+pids := pids || ARRAY(SELECT pid FROM pg_stat_get_activity(NULL) WHERE datid = target_oid);
 LOOP
     pids := ARRAY(SELECT pid FROM unnest(pids) pid
                   WHERE CASE WHEN pid <> ALL(own_pids) THEN pg_terminate_backend(pid) END);
     EXIT WHEN cardinality(pids) = 0;
+    IF clock_timestamp() > deadline THEN RAISE SQLSTATE '{BLOCKED_SQLSTATE}'; END IF;
     PERFORM pg_sleep(0.001);
 END LOOP;
+"""
+_AWAIT_ADVISORY_LOCK = """
+WHILE clock_timestamp() < statement_timestamp() + make_interval(secs => {}) AND NOT EXISTS (
+    SELECT FROM pg_locks WHERE locktype = 'advisory' AND granted AND pid = ANY(own_pids))
+LOOP PERFORM pg_sleep(0.001); END LOOP;
 """
 _BLOCK_WRITES = f"""
 IF NOT (SELECT datallowconn FROM pg_database WHERE datname = target) AND NOT EXISTS (
@@ -62,16 +69,16 @@ LOOP
     blocker := ({{transactions_query}});
     EXIT WHEN blocker IS NULL;
     IF clock_timestamp() - blocked_at > make_interval(secs => {{grace_seconds}}) THEN
-        RAISE SQLSTATE '{_BLOCKED_SQLSTATE}' USING MESSAGE = blocker;
+        RAISE SQLSTATE '{BLOCKED_SQLSTATE}' USING MESSAGE = blocker;
     END IF;
     PERFORM pg_sleep(0.001);
 END LOOP;
 IF (SELECT datallowconn FROM pg_database WHERE datname = target) THEN
-    RAISE SQLSTATE '{_BLOCKED_SQLSTATE}' USING MESSAGE = 'the database was opened again';
+    RAISE SQLSTATE '{BLOCKED_SQLSTATE}' USING MESSAGE = 'the database was opened again';
 END IF;
 {_TERMINATE_SESSIONS}
 blocker := ({{prepared_query}} LIMIT 1);
-IF blocker IS NOT NULL THEN RAISE SQLSTATE '{_BLOCKED_SQLSTATE}' USING MESSAGE = blocker; END IF;
+IF blocker IS NOT NULL THEN RAISE SQLSTATE '{BLOCKED_SQLSTATE}' USING MESSAGE = blocker; END IF;
 """
 _FROZEN_QUERY = "SELECT FROM tenantshift.databases WHERE name = %s AND is_frozen"
 
@@ -85,17 +92,18 @@ class Fence:
             "own_pids": f"ARRAY{list(own_pids)}::int[]",
         }
 
-    async def _run_block(self, statements: str) -> None:
+    def _build_block(self, statements: str) -> str:
         block = f"{_DECLARATIONS.format(**self._literals)} BEGIN {statements} END"
-        await self._server.execute(f"DO {quote_literal(block)}")
+        return f"DO {quote_literal(block)}"
 
     def _format_query(self, query: str, started_before: str) -> str:
         return query.format(started_before=started_before, **self._literals)
 
-    async def block_writes(self, grace_seconds: float) -> None:
+    async def block_writes(self, grace_seconds: float, awaits_lock: bool = False) -> None:
         """Return once nothing can write. Call `unblock_writes` after an error too.
 
         Transactions that are already open get `grace_seconds` to end, and are never terminated.
+        With `awaits_lock`, an own session first gets as long to acquire an advisory lock.
         """
         statements = _BLOCK_WRITES.format(
             access_statements=self._build_access_statements(is_allowed=False),
@@ -103,10 +111,12 @@ class Fence:
             prepared_query=self._format_query(_PREPARED_TRANSACTIONS_QUERY, "'infinity'"),
             grace_seconds=grace_seconds,
         )
+        if awaits_lock:
+            statements = _AWAIT_ADVISORY_LOCK.format(grace_seconds) + statements
         try:
-            await self._run_block(statements)
+            await self._server.execute(self._build_block(statements))
         except SqlError as error:
-            if error.sqlstate == _BLOCKED_SQLSTATE:
+            if error.sqlstate == BLOCKED_SQLSTATE:
                 raise UnavailableError(str(error)) from None
             if error.sqlstate == _CLOSED_SQLSTATE:
                 raise self._build_closed_error() from None
@@ -152,7 +162,12 @@ class Fence:
 
     async def terminate_sessions(self) -> None:
         """Return once every session but the fence's own has exited."""
-        await self._run_block(_TERMINATE_SESSIONS)
+        await self._server.execute(self._build_block(_TERMINATE_SESSIONS))
+
+    def build_termination(self, timeout_seconds: float) -> str:
+        """Return `terminate_sessions` as a statement that fails with `BLOCKED_SQLSTATE` if slow."""
+        deadline = f"deadline := clock_timestamp() + make_interval(secs => {timeout_seconds});"
+        return self._build_block(deadline + _TERMINATE_SESSIONS)
 
     async def find_long_transaction(self, min_age_seconds: float) -> str | None:
         """Describe a transaction that would probably make `block_writes` fail."""

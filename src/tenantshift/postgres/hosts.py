@@ -9,6 +9,7 @@ import psycopg
 from psycopg.conninfo import conninfo_attempts_async, conninfo_to_dict
 
 from tenantshift.concurrency.tasks import discard_future
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.postgres.session import SessionLostError, SqlSession
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.runtime.libpq import NETWORK_TIMEOUTS
@@ -17,6 +18,8 @@ MIN_MAJOR_VERSION = 15
 SEARCH_TIMEOUT_SECONDS = 15.0
 OTHER_HOSTS_TIMEOUT_SECONDS = 0.5
 """How long the other hosts have to answer, once one primary has."""
+OTHER_HOST_CONNECT_TIMEOUT_SECONDS = 2
+RETRY_INTERVAL_SECONDS = 0.25
 
 _DEFAULT_PARAMETERS = {**NETWORK_TIMEOUTS, "tcp_user_timeout": "10000", "dbname": "postgres"}
 # pg_control_checkpoint() shows a new timeline only after the next checkpoint.
@@ -51,6 +54,17 @@ def close_after_timeout(session: SqlSession, timeout_seconds: float) -> Iterator
         timer.cancel()
 
 
+@contextlib.asynccontextmanager
+async def connect_with_timeout(
+    parameters: Mapping[str, Any], timeout_seconds: float
+) -> AsyncIterator[SqlSession]:
+    """Yield a session on a host that may be down. It ends after `timeout_seconds`."""
+    timeout = {"connect_timeout": OTHER_HOST_CONNECT_TIMEOUT_SECONDS}
+    session = await SqlSession.connect({**parameters, **timeout})
+    with contextlib.closing(session), close_after_timeout(session, timeout_seconds):
+        yield session
+
+
 def build_connection_parameters(connection_string: str, password: str | None) -> dict[str, Any]:
     return {
         **_DEFAULT_PARAMETERS,
@@ -71,12 +85,7 @@ async def connect_to_primaries(parameters: Mapping[str, Any]) -> AsyncIterator[l
     except psycopg.Error as error:
         raise SessionLostError(f"cannot connect to PostgreSQL: {error}") from None
     with contextlib.ExitStack() as cleanup:
-        tasks = [
-            asyncio.create_task(_connect_to_host(item, attempts, cleanup)) for item in attempts
-        ]
-        for task in tasks:
-            cleanup.callback(discard_future, task)
-        first, *others = await _collect_primaries(tasks)
+        first, *others = await _collect_primaries(attempts, cleanup)
         for other in others:
             if other.system_identifier != first.system_identifier:
                 raise RefusedError(f"{first} and {other} are different servers: list only one")
@@ -84,25 +93,44 @@ async def connect_to_primaries(parameters: Mapping[str, Any]) -> AsyncIterator[l
         yield [by_timeline[timeline] for timeline in sorted(by_timeline, reverse=True)]
 
 
-async def _collect_primaries(tasks: list[asyncio.Task[PrimaryHost]]) -> list[PrimaryHost]:
+async def _collect_primaries(
+    attempts: list[dict[str, Any]], cleanup: contextlib.ExitStack
+) -> list[PrimaryHost]:
+    """While a host does not answer, try the others again: one of them may be promoted."""
     hosts: list[PrimaryHost] = []
-    failures, pending = [], set(tasks)
-    while pending:
-        done, pending = await asyncio.wait(
-            pending,
-            timeout=OTHER_HOSTS_TIMEOUT_SECONDS if hosts else SEARCH_TIMEOUT_SECONDS,
-            return_when=asyncio.FIRST_COMPLETED,
-        )
-        if not done:
-            break
-        for task in done:
+    failures: dict[int, str] = {}  # by the index of the attempt
+    progress = Wakeup()
+
+    async def search_host(index: int) -> None:
+        while True:
             try:
-                hosts.append(task.result())
+                return hosts.append(await _connect_to_host(attempts[index], attempts, cleanup))
             except SessionLostError as error:
-                failures.append(str(error))
+                failures[index] = str(error)
+            finally:
+                progress.notify()
+            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+
+    tasks = [asyncio.create_task(search_host(index)) for index in range(len(attempts))]
+    for task in tasks:
+        cleanup.callback(discard_future, task)
+    get_time = asyncio.get_running_loop().time
+    deadline = get_time() + SEARCH_TIMEOUT_SECONDS
+    try:
+        while get_time() < deadline and not all(
+            task.done() or index in failures for index, task in enumerate(tasks)
+        ):
+            await progress.wait(deadline - get_time())
+            for task in filter(asyncio.Task.done, tasks):
+                task.result()
+            if hosts:
+                deadline = min(deadline, get_time() + OTHER_HOSTS_TIMEOUT_SECONDS)
+    finally:
+        for index in failures:
+            tasks[index].cancel()
     if not hosts:
-        raise SessionLostError("; ".join(sorted(failures)) or "PostgreSQL does not answer")
-    return hosts
+        raise SessionLostError("; ".join(sorted(failures.values())) or "PostgreSQL does not answer")
+    return list(hosts)
 
 
 async def _connect_to_host(
@@ -112,10 +140,16 @@ async def _connect_to_host(
     cleanup.callback(session.close)
     _check_server_support(session)
     parameters = attempt | {"host": session.info.host, "port": session.info.port}
-    ((system_identifier, timeline),) = await session.fetch_rows(_HISTORY_QUERY)
+    system_identifier, timeline = await read_history(session)
     other_hosts = {_format_address(item): item for item in attempts}
     del other_hosts[_format_address(attempt)]
-    return PrimaryHost(session, parameters, system_identifier, int(timeline, 16), other_hosts)
+    return PrimaryHost(session, parameters, system_identifier, timeline, other_hosts)
+
+
+async def read_history(primary: SqlSession) -> tuple[int, int]:
+    """Return the system identifier and the timeline."""
+    ((system_identifier, timeline),) = await primary.fetch_rows(_HISTORY_QUERY)
+    return system_identifier, int(timeline, 16)
 
 
 def _check_server_support(session: SqlSession) -> None:

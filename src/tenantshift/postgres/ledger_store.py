@@ -37,8 +37,8 @@ SELECT pid FROM pg_stat_activity
 WHERE substring(application_name FROM '^{APPLICATION_NAME} (\d{{1,18}})$')::bigint < %s
 """
 _STANDBYS_QUERY = f"""
-SELECT lsn::text, pid, flush_lsn::text, flush_lsn >= lsn
-FROM pg_stat_get_wal_senders() w, coalesce(%s, pg_current_wal_flush_lsn()) lsn
+SELECT lsn::text, pid::text, flush_lsn::text, (flush_lsn >= lsn)::text
+FROM pg_stat_get_wal_senders() w, coalesce({{}}, pg_current_wal_flush_lsn()) lsn
 WHERE {STREAMING_STANDBY_CONDITION}
 """
 
@@ -149,7 +149,7 @@ class LedgerStore:
         ledger, log_index = await read_ledger(session)
         await migrate_schema(session, ledger.state)
         store = cls(session, ledger, LogPosition(server.generation, log_index))
-        await store._wait_for_standbys()
+        await store._wait_for_standbys(await store._fetch_rows(_STANDBYS_QUERY.format("NULL")))
         return store
 
     async def append_record(self, record: Record, effects: Sequence[str]) -> int:
@@ -162,12 +162,13 @@ class LedgerStore:
         if log_index % RECORDS_PER_SNAPSHOT == 0:
             assignments.append(f"snapshot = {_quote_encoded(self.ledger.state)}")
             statements.append("DELETE FROM tenantshift.log")
-        await self._session.commit_durably(
+        statements = [
             _build_fenced_update(generation, generation, *assignments),
             *statements,
             f"INSERT INTO tenantshift.log VALUES ({log_index}, {_quote_encoded(record)})",
-        )
-        standby_count = await self._wait_for_standbys()
+        ]
+        standbys = await self._session.commit_and_query(statements, _STANDBYS_QUERY.format("NULL"))
+        standby_count = await self._wait_for_standbys(standbys)
         self.position = LogPosition(generation, log_index)
         return standby_count
 
@@ -177,24 +178,25 @@ class LedgerStore:
             _build_fenced_update(generation, generation, f"assignment = {value}")
         )
 
-    async def _wait_for_standbys(self) -> int:
+    async def _fetch_rows(self, query: str) -> Sequence[Sequence[str]]:
+        try:
+            return await self._session.fetch_rows(query)
+        except SqlError as error:  # It must not look like a refusal of the committed record.
+            raise NotPrimaryError(f"cannot confirm the standbys: {error}") from None
+
+    async def _wait_for_standbys(self, rows: Sequence[Sequence[str]]) -> int:
         """Any streaming standby may be promoted, not only those of the synchronous quorum.
 
         One that makes no progress is disconnected, because `wal_sender_timeout` defaults to 60 s.
+        `rows` is the result of `_STANDBYS_QUERY` directly after the commit.
         """
-        lsn = None
-        first_seen_times: dict[tuple[int, str], float] = {}
-        try:
-            while True:
-                rows = await self._session.fetch_rows(_STANDBYS_QUERY, lsn)
-                lagging = [(pid, flush_lsn) for _, pid, flush_lsn, has_it in rows if not has_it]
-                if not lagging:
-                    return len(rows)
-                lsn, now = rows[0][0], asyncio.get_running_loop().time()
-                for pid, flush_lsn in lagging:
-                    stalled_seconds = now - first_seen_times.setdefault((pid, flush_lsn), now)
-                    if stalled_seconds > STANDBY_TIMEOUT_SECONDS:
-                        await self._session.fetch_value("SELECT pg_terminate_backend(%s)", pid)
-                await asyncio.sleep(POLL_INTERVAL_SECONDS)
-        except SqlError as error:  # It must not look like a refusal of the committed record.
-            raise NotPrimaryError(f"cannot confirm the standbys: {error}") from None
+        first_seen_times: dict[tuple[str, str], float] = {}
+        while lagging := [(pid, lsn) for _, pid, lsn, has_it in rows if has_it != "true"]:
+            now = asyncio.get_running_loop().time()
+            for pid, flush_lsn in lagging:
+                stalled_seconds = now - first_seen_times.setdefault((pid, flush_lsn), now)
+                if stalled_seconds > STANDBY_TIMEOUT_SECONDS:
+                    await self._fetch_rows(f"SELECT pg_terminate_backend({pid})")
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            rows = await self._fetch_rows(_STANDBYS_QUERY.format(quote_literal(rows[0][0])))
+        return len(rows)

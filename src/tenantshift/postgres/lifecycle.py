@@ -13,7 +13,6 @@ from tenantshift.postgres.databases import (
     DatabaseEntry,
     DatabaseNames,
     Rename,
-    format_retired_name,
 )
 from tenantshift.postgres.drop_queue import DropQueue
 from tenantshift.postgres.fence import Fence
@@ -63,7 +62,7 @@ class DatabaseLifecycle:
         self._get_passwords = get_passwords
         self._creation_slots = asyncio.Semaphore(MAX_CONCURRENT_CHANGES)
         self._deletion_slots = asyncio.Semaphore(MAX_CONCURRENT_CHANGES)
-        self._drop_queue = DropQueue(server, usage, lambda: bool(ledger.state.exports))
+        self.drop_queue = DropQueue(server, usage, lambda: bool(ledger.state.exports))
         self._adoption_lock = asyncio.Lock()
         self.roles = RoleRegistry(server, ledger, names)
         self._table_lock = asyncio.Lock()
@@ -118,8 +117,9 @@ class DatabaseLifecycle:
                 role_names = await self.roles.release_roles(copy, entry.reservation is None)
                 # A repeated DROP of the original name could reach somebody else's new database.
                 if names.has_original_name(copy) and await names.has_database(names.get_name(copy)):
-                    await self._rename_database(copy, format_retired_name(copy), is_allowed=False)
-                await self._drop_queue.drop_database(names.get_name(copy))
+                    retired_name = await names.choose_retired_name(copy)
+                    await self._rename_database(copy, retired_name, is_allowed=False)
+                await self.drop_queue.drop_database(names.get_name(copy))
                 await self.roles.disable_unused_roles(role_names)
             await names.delete_entry(copy)
 

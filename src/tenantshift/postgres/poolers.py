@@ -18,15 +18,24 @@ from tenantshift.protocol.errors import (
     UnavailableError,
 )
 from tenantshift.protocol.network import ReplyT, Request
-from tenantshift.protocol.poolers import GetPoolers, PauseTenant, ProbeSidecar
+from tenantshift.protocol.poolers import (
+    GetPoolers,
+    LoginMethod,
+    PauseTenant,
+    ProbeLogins,
+    ProbeSidecar,
+)
 from tenantshift.protocol.postgres import PoolerInstance, PoolerShards, get_shard_index
-from tenantshift.protocol.types import CopyId, MoveParameters
+from tenantshift.protocol.types import CopyId, MoveParameters, ServerEndpoint
 from tenantshift.router.orchestrators import OrchestratorClient
 from tenantshift.runtime.addresses import is_refusing_connections
 
 REQUEST_TIMEOUT_SECONDS = 1.0
 PROBE_TIMEOUT_SECONDS = 2.0
+ROLES_PER_PROBE = 16
 REFRESH_INTERVAL_SECONDS = 10.0
+ROUND_TRIP_SAMPLE_COUNT = 5
+MAX_MEASUREMENT_SECONDS = 0.1
 MAX_WAIT_SECONDS = 30.0
 """A move then rolls back, because its slots would hold the moves of other shards."""
 
@@ -41,8 +50,8 @@ class PoolerClient:
         self._preferred_sidecars: dict[PoolerInstance, str] = {}
         self._waiting_since: dict[CopyId, float] = {}  # by the target's copy
 
-    async def prepare_cutover(self, move: MoveParameters) -> list[str]:
-        """Return the IP address from which each serving PgBouncer reaches the target.
+    async def prepare_cutover(self, move: MoveParameters) -> list[PoolerInstance]:
+        """Return the serving PgBouncers that reach the target over TCP.
 
         Raises `MoveWaitingError` while one of them could not follow the cutover.
         """
@@ -59,12 +68,33 @@ class PoolerClient:
             del self._waiting_since[move.target_copy]
             raise RefusedError(str(error), cause=FailureCause.TENANT) from None
         self._waiting_since.pop(move.target_copy, None)
-        return replies
+        return [instance for instance, is_tcp in replies.items() if is_tcp]
+
+    async def probe_logins(
+        self, instance: PoolerInstance, server: ServerEndpoint, database: str, roles: list[str]
+    ) -> dict[str, LoginMethod]:
+        """The result is by role, and empty if the PgBouncer is not running."""
+        methods: dict[str, LoginMethod] = {}
+        for start in range(0, len(roles), ROLES_PER_PROBE):
+            request = ProbeLogins(server, database, roles[start : start + ROLES_PER_PROBE])
+            methods |= await self._call_pooler(instance, request, PROBE_TIMEOUT_SECONDS) or {}
+        return methods
+
+    async def measure_round_trip(self) -> float:
+        """Return the seconds to an orchestrator, whose hosts also run the PgBouncers, or else 0."""
+        durations = []
+        with contextlib.suppress(TenantshiftError, TimeoutError):
+            async with asyncio.timeout(MAX_MEASUREMENT_SECONDS):
+                for _ in range(ROUND_TRIP_SAMPLE_COUNT):
+                    started_at = self._get_time()
+                    await self._orchestrators.call(GetPoolers(), REQUEST_TIMEOUT_SECONDS)
+                    durations.append(self._get_time() - started_at)
+        return min(durations, default=0.0)
 
     async def pause_tenant(self, move: MoveParameters, grace_seconds: float) -> None:
         request = PauseTenant(move.source_copy, move.source, grace_seconds)
         timeout_seconds = grace_seconds + REQUEST_TIMEOUT_SECONDS
-        if not all(await self._call_poolers(move, request, timeout_seconds)):
+        if not all((await self._call_poolers(move, request, timeout_seconds)).values()):
             raise UnavailableError(
                 f"a transaction through PgBouncer stayed open for more than {grace_seconds:g} s"
             )
@@ -78,13 +108,14 @@ class PoolerClient:
 
     async def _call_poolers(
         self, move: MoveParameters, request: Request[ReplyT], timeout_seconds: float
-    ) -> list[ReplyT]:
+    ) -> dict[PoolerInstance, ReplyT]:
         """Return the reply for each PgBouncer of the tenant that is running."""
         if not self._shards:
             raise UnavailableError("no sidecar has announced the region's PgBouncers")
         instances = self._shards[get_shard_index(move.tenant, len(self._shards))]
         calls = (self._call_pooler(instance, request, timeout_seconds) for instance in instances)
-        return [reply for reply in await gather_all(calls) if reply is not None]
+        replies = zip(instances, await gather_all(calls), strict=True)
+        return {instance: reply for instance, reply in replies if reply is not None}
 
     async def _call_pooler(
         self, instance: PoolerInstance, request: Request[ReplyT], timeout_seconds: float

@@ -9,21 +9,28 @@ import msgspec
 from msgspec import Struct
 
 from tenantshift.concurrency.tasks import map_concurrently
+from tenantshift.postgres.access.indirect_roles import read_all_roles
 from tenantshift.postgres.driver import PostgresDriver
 from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.schema import unsupported
+from tenantshift.postgres.schema.environment import (
+    DIFFERENCE_PREFIXES,
+    DatabaseEnvironment,
+    check_environment,
+    read_environment,
+)
 from tenantshift.postgres.schema.features import read_features, read_required_features
 from tenantshift.postgres.schema.libraries import check_preloaded_libraries
 from tenantshift.postgres.schema.properties import read_properties
-from tenantshift.postgres.schema.roles import (
-    DatabaseRoles,
-    read_database_roles,
-)
+from tenantshift.postgres.schema.roles import DatabaseRoles
 from tenantshift.postgres.schema.tablespaces import read_used_tablespaces
+from tenantshift.postgres.schema.type_oids import find_changing_type
+from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.transfer.trial_restore import TrialRestorer
 from tenantshift.protocol import preflight
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
+from tenantshift.protocol.poolers import POOL_MODE_SETTING, PoolMode
 from tenantshift.protocol.postgres import Finding
 from tenantshift.protocol.types import CopyRole
 
@@ -41,6 +48,7 @@ class _Requirements(Struct, frozen=True):
     roles: DatabaseRoles
     settings: set[str]
     database: str
+    environment: DatabaseEnvironment
 
 
 class Preflight:
@@ -72,10 +80,13 @@ class Preflight:
             with contextlib.closing(await self._server.open_session(database)) as session:
                 features = await read_required_features(session)
                 findings = await self._find_source_problems(session, database)
+                cause = await _find_disconnection_cause(self._server, session, database)
                 if not include_requirements:
-                    return preflight.DatabaseFacts(findings, features)
+                    return preflight.DatabaseFacts(findings, features, disconnection_cause=cause)
                 requirements = await self._read_requirements(session, database, features)
-            return preflight.DatabaseFacts(findings, [], msgspec.msgpack.encode(requirements))
+            return preflight.DatabaseFacts(
+                findings, [], msgspec.msgpack.encode(requirements), cause
+            )
         except SessionLostError:
             check = Fence(self._server, database).check_open()
             return preflight.DatabaseFacts(await _convert_refusal(check))
@@ -84,7 +95,8 @@ class Preflight:
             return preflight.DatabaseFacts([finding])
 
     async def _find_source_problems(self, session: SqlSession, database: str) -> list[Finding]:
-        findings = [Finding("error", *item) for item in await unsupported.find_blockers(session)]
+        blockers = await unsupported.find_blockers(self._server, session)
+        findings = [Finding("error", *item) for item in blockers]
         findings = findings or await self._trials.find_restore_problems(session, database)
         if function := await session.fetch_value(_CONFIRMATION_FUNCTION_QUERY):
             fix = f"GRANT EXECUTE ON FUNCTION {function} TO each role that clients use"
@@ -94,11 +106,15 @@ class Preflight:
     async def _read_requirements(
         self, session: SqlSession, database: str, features: list[str]
     ) -> _Requirements:
-        roles = await read_database_roles(self._server, database)
-        settings = (await read_properties(self._server, database)).collect_settings(roles.roles)
+        roles = await read_all_roles(self._server, session, database)
+        properties = await read_properties(self._server, database)
+        settings = properties.collect_settings(roles.roles)
         tablespaces = await read_used_tablespaces(self._server, session, [], settings)
         features = [*{*features, *(f"tablespace {tablespace.name}" for tablespace in tablespaces)}]
-        return _Requirements(features, roles, settings, database)
+        environment = await read_environment(
+            self._server, session, properties, roles.roles, has_probes=False
+        )
+        return _Requirements(features, roles, settings, database, environment)
 
     async def check_requirements(self, request: preflight.CheckRequirements) -> list[list[Finding]]:
         server, features = self._server, set(await read_features(self._server))
@@ -109,6 +125,7 @@ class Preflight:
             findings = [
                 *preflight.find_missing_features(required.features, features),
                 *await _convert_refusal(check_preloaded_libraries(server, required.settings)),
+                *await _convert_refusal(check_environment(server, required.environment)),
                 *await _convert_refusal(self._driver.lifecycle.roles.check_roles(required.roles)),
             ]
             if required.database in unmanaged_databases:
@@ -121,6 +138,9 @@ class Preflight:
             find_target_problems, request.requirements, MAX_CONCURRENT_INSPECTIONS
         )
 
+    async def drop_templates(self, request: preflight.DropTemplates) -> None:
+        await self._driver.templates.drop_idle_templates(idle_seconds=0)
+
     async def set_difference_acceptance(
         self, request: preflight.SetDifferenceAcceptance
     ) -> list[str]:
@@ -130,8 +150,9 @@ class Preflight:
         async with self._acceptance_lock:
             with contextlib.closing(await self._server.open_session(database)) as session:
                 accepted = await unsupported.read_accepted_differences(session)
-                known = accepted.union(await unsupported.find_unavoidable_differences(session))
-                if name not in known:
+                differences = await unsupported.find_unavoidable_differences(self._server, session)
+                known = accepted.union(differences)
+                if name not in known and not name.startswith(DIFFERENCE_PREFIXES):
                     raise InvalidRequestError(
                         f"object={name!r} is not a difference that can be accepted; "
                         f"those of tenant {request.copy.tenant} are {sorted(known)}"
@@ -139,6 +160,15 @@ class Preflight:
                 accepted = accepted | {name} if request.is_accepted else accepted - {name}
                 await unsupported.store_accepted_differences(session, database, accepted)
         return sorted(accepted)
+
+
+async def _find_disconnection_cause(
+    server: PostgresServer, session: SqlSession, database: str
+) -> str | None:
+    settings = (await read_properties(server, database)).settings.get("", [])
+    if f"{POOL_MODE_SETTING}={PoolMode.SESSION}" in settings:
+        return "it has session pooling"
+    return await find_changing_type(session)
 
 
 async def _convert_refusal(check: Awaitable[object]) -> list[Finding]:

@@ -9,32 +9,72 @@ import structlog
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.access.commands import RoleCommands
 from tenantshift.postgres.access.transfer import ProvideAccess
+from tenantshift.postgres.cancellation import CancellationConfirmer
 from tenantshift.postgres.directory import Directory
 from tenantshift.postgres.driver import PostgresDriver
+from tenantshift.postgres.hosts import PrimaryHost
 from tenantshift.postgres.preflight import Preflight
+from tenantshift.postgres.promotion_delay import PromotionDelayMonitor
+from tenantshift.postgres.resources import ResourceMonitor
+from tenantshift.postgres.stale_primary import monitor_absent_standbys
 from tenantshift.postgres.transfer.messages import ApplyBatch
 from tenantshift.protocol import poolers, postgres, preflight
+from tenantshift.protocol.cancellation import ConfirmCancellation
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.membership import ServerAssignment
 
 MAINTENANCE_INTERVAL_SECONDS = 1.0
 
+Action = Callable[[], Awaitable[None]]
+
 logger = structlog.get_logger()
 
 
 class AgentPrimary:
-    def __init__(self, driver: PostgresDriver, service: ServerService, incarnation: int) -> None:
+    def __init__(
+        self,
+        driver: PostgresDriver,
+        service: ServerService,
+        incarnation: int,
+        host: PrimaryHost,
+        get_connection_parameters: Callable[[], dict[str, Any]],
+    ) -> None:
         self.driver = driver
         self.directory = Directory(driver, service)
+        self.cancellations = CancellationConfirmer(driver.server)
         self.preflight = Preflight(driver)
         self.roles = RoleCommands(
             driver.server, driver.ledger, driver.names, self.directory.shards.invalidate
         )
+        self.resources = ResourceMonitor(driver, service.problems, get_connection_parameters)
+        self.promotion_delay = PromotionDelayMonitor(
+            driver.server, host, self.directory.confirmer, service.problems
+        )
         self.incarnation = incarnation
+        self._host = host
         self._service = service
         self._stored_assignment: ServerAssignment | None = None
 
-    async def repeat_action(self, action: Callable[[], Awaitable[None]]) -> None:
+    async def run_actions(self, *other_actions: Action) -> None:
+        """Repeat the monitors, the maintenance and `other_actions` until the generation ends."""
+        driver = self.driver
+        actions = (
+            self._run_maintenance,
+            self.resources.monitor_primary,
+            self.resources.monitor_standbys,
+            driver.standbys.monitor_count,
+            self.promotion_delay.monitor_instances,
+            lambda: monitor_absent_standbys(driver.server, self._host, driver.standbys),
+            *other_actions,
+        )
+        tasks = [asyncio.create_task(self._repeat_action(action)) for action in actions]
+        try:
+            await asyncio.gather(driver.committer.confirm_periodically(), *tasks)
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def _repeat_action(self, action: Action) -> None:
         """Run `action` forever. It sets its own pace while it succeeds."""
         while True:
             try:
@@ -44,9 +84,12 @@ class AgentPrimary:
                     logger.warning("maintenance_failed", error=str(error))
                 await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
 
-    async def run_maintenance(self) -> None:
+    async def _run_maintenance(self) -> None:
         await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
         await self.driver.run_maintenance()
+
+    async def confirm_standbys(self, request: postgres.ConfirmStandbys) -> None:
+        await self.driver.standbys.confirm_redundancy()
 
     async def apply_assignment(self, assignment: ServerAssignment) -> None:
         if assignment.catalog:
@@ -58,18 +101,23 @@ class AgentPrimary:
 
 REQUEST_ROUTES: dict[type, Callable[[AgentPrimary], Callable[[Any], Awaitable[Any]]]] = {
     ApplyBatch: lambda primary: primary.driver.apply_batch,
+    postgres.ConfirmStandbys: lambda primary: primary.confirm_standbys,
     preflight.ListDatabases: lambda primary: primary.preflight.list_databases,
     preflight.InspectDatabases: lambda primary: primary.preflight.inspect_databases,
     preflight.CheckRequirements: lambda primary: primary.preflight.check_requirements,
+    preflight.DropTemplates: lambda primary: primary.preflight.drop_templates,
     preflight.SetDifferenceAcceptance: lambda primary: primary.preflight.set_difference_acceptance,
     postgres.LocateDatabase: lambda primary: primary.directory.locate_database,
     postgres.GetPrimaryAddress: lambda primary: primary.directory.get_primary_address,
     postgres.CreateRowTable: lambda primary: primary.directory.create_row_table,
     postgres.GetDatabaseDirectory: lambda primary: primary.directory.get_directory,
-    postgres.GetDatabaseOwners: lambda primary: primary.directory.get_owners,
+    postgres.GetConnectionDetails: lambda primary: primary.directory.get_connection_details,
     postgres.GetReleaseName: lambda primary: primary.directory.get_release_name,
     postgres.ListUnmanagedDatabases: lambda primary: primary.directory.list_unmanaged_databases,
     poolers.ConfirmPrimary: lambda primary: primary.directory.confirmer.confirm_primary,
+    ConfirmCancellation: lambda primary: primary.cancellations.confirm_cancellation,
+    poolers.GetLeaseDatabase: lambda primary: primary.directory.get_lease_database,
+    poolers.ListIdleBackends: lambda primary: primary.directory.list_idle_backends,
     poolers.SetPoolMode: lambda primary: primary.directory.set_pool_mode,
     poolers.GetVerifierHistory: lambda primary: primary.directory.shards.get_verifier_history,
     poolers.ReplaceVerifier: lambda primary: primary.directory.shards.replace_verifier,

@@ -36,7 +36,8 @@ class PrimaryConfirmer:
         self._get_time = asyncio.get_running_loop().time
         self._confirmed_at = -math.inf
         self._commit: asyncio.Task[None] | None = None
-        self._has_role = False
+        self._has_role = self._is_suspended = False
+        self._role_lock = asyncio.Lock()
         self.is_timeline_read = False
         self.timeline = 0
         """As in `DatabaseLocation`. Once it is not 0, it stays."""
@@ -49,7 +50,21 @@ class PrimaryConfirmer:
                 self.timeline = timeline
         self.is_timeline_read = True
 
+    async def set_suspension(self, is_suspended: bool) -> None:
+        """While suspended, no supervisor can renew its lease, not even directly."""
+        self._is_suspended = is_suspended
+        if is_suspended:
+            async with self._role_lock:
+                self._has_role = False
+                with contextlib.suppress(SqlError):  # The role does not exist yet.
+                    await self._server.execute(f"ALTER ROLE {POOLER_ADMIN_ROLE} NOLOGIN")
+                query = "SELECT pid FROM pg_stat_activity WHERE usename = %s"
+                pids = await self._server.fetch_column(query, POOLER_ADMIN_ROLE)
+                await self._server.terminate_backends(pids)
+
     async def confirm_primary(self, request: ConfirmPrimary) -> PrimaryConfirmation:
+        if self._is_suspended:
+            raise UnavailableError("a promotion of this server would not wait for a lease")
         if self._get_time() - self._confirmed_at > MAX_SHARED_AGE_SECONDS:
             if self._commit is None or self._commit.done():
                 self._commit = asyncio.create_task(self._commit_message())
@@ -71,9 +86,10 @@ class PrimaryConfirmer:
                 raise NotPrimaryError(f"{timeline=} has replaced {self.timeline}")
             await session.commit_durably(CONFIRM_PRIMARY)
             self._confirmed_at = start_time
-            if not self._has_role:
-                await self._provide_role(session)
-                self._has_role = True
+            async with self._role_lock:
+                if not (self._has_role or self._is_suspended):
+                    await self._provide_role(session)
+                    self._has_role = True
 
     async def _provide_role(self, session: SqlSession) -> None:
         """Create the role, without privileges, with which a supervisor renews its lease itself."""

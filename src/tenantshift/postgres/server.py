@@ -15,7 +15,7 @@ from tenantshift.protocol.errors import NotPrimaryError
 from tenantshift.protocol.postgres import START_TIME_EXPRESSION
 
 APPLICATION_NAME = "tenantshift-agent"
-MAX_IDLE_SESSIONS = 4
+MAX_IDLE_SESSIONS = 5
 POLL_INTERVAL_SECONDS = 0.002
 DEFAULTS_MAX_AGE_SECONDS = 1.0
 
@@ -25,6 +25,10 @@ SELECT name, CASE WHEN source NOT IN ('database', 'user', 'database user') THEN 
     ELSE coalesce((SELECT setting FROM pg_catalog.pg_file_settings f
                    WHERE lower(f.name) = lower(s.name) AND applied), boot_val) END
 FROM pg_catalog.pg_settings s WHERE context = 'user'
+"""
+_COMPRESSION_QUERY = """
+SELECT method FROM pg_settings, unnest('{zstd,lz4,pglz}'::text[]) WITH ORDINALITY m(method, rank)
+WHERE name = 'wal_compression' AND method = ANY(enumvals) ORDER BY rank LIMIT 1
 """
 
 
@@ -44,6 +48,7 @@ class PostgresServer:
         self.major_version = major_version
         self.generation = generation
         self.start_time = 0
+        self.has_standbys = False
         # A login event trigger would call a function of the tenant as superuser.
         self._options = SESSION_OPTIONS + (" -c event_triggers=off" if major_version >= 17 else "")
         self._sessions: weakref.WeakSet[SqlSession] = weakref.WeakSet()
@@ -51,6 +56,19 @@ class PostgresServer:
         self._is_closed = False
         self._default_settings: dict[str, str] = {}
         self._defaults_expiry_time = 0.0
+
+    async def configure_bulk_writes(self, has_standbys: bool) -> None:
+        """Apply to the sessions of `open_session` and `run_client_program` from now on.
+
+        Tenants' commits wait until the standbys have all earlier WAL, and most of a schema's WAL
+        is page images. See journal/postgres-rebuild.md.
+        """
+        # Zeroing a new segment would double its writes, and unflushed files slow the checkpoint.
+        self._options += " -c wal_init_zero=off -c backend_flush_after=32"
+        self.has_standbys = has_standbys
+        if has_standbys:
+            (method,) = await self.fetch_column(_COMPRESSION_QUERY)
+            self._options += f" -c wal_compression={method}"
 
     def close(self) -> None:
         self._is_closed = True

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 import psycopg
@@ -18,10 +18,12 @@ from tenantshift.runtime.libpq import (
     read_result,
     receive_input,
     require_replication,
+    send_copy_data,
     send_query,
 )
 
 COPY_CHUNK_BYTES = 256 << 10
+PACED_COPY_BYTES = 32 << 10
 
 # Python has no codec for this server encoding. Latin-1 returns any bytes to the server unchanged.
 psycopg._encodings.py_codecs.setdefault(b"EUCTW", "iso8859-1")
@@ -58,6 +60,7 @@ _SETTINGS = {
 }
 SESSION_OPTIONS = " ".join(f"-c {name}={value}" for name, value in _SETTINGS.items())
 """Start-up options take precedence over the settings of a tenant's database."""
+_DURABLE_SETTINGS = "SET LOCAL synchronous_commit = on", "SET LOCAL client_min_messages = warning"
 
 
 def embed_bytes(text: bytes) -> str:
@@ -87,6 +90,8 @@ class SqlSession:
         self._operation_count = 0
         self._is_aborted = False
         self._prepared_names: set[str] = set()
+        self.pace_copy: Callable[[int], Awaitable[None]] | None = None
+        """`copy_in` awaits this with the size of each piece of its data."""
         self.info = connection.info
         self.pid = connection.info.backend_pid
         self.major_version = connection.info.server_version // 10_000
@@ -155,9 +160,32 @@ class SqlSession:
 
     async def commit_durably(self, *statements: str) -> None:
         """Like `execute`, but return only once the disk and the synchronous standbys have it."""
-        settings = "SET LOCAL synchronous_commit = on", "SET LOCAL client_min_messages = warning"
         with self._run_operation(), require_replication(self._connection):
-            await self.execute(*settings, *statements)
+            await self.execute(*_DURABLE_SETTINGS, *statements)
+
+    async def commit_and_query(self, statements: Sequence[str], query: str) -> list[list[str]]:
+        """Like `commit_durably`, and then return the text of the rows of `query`.
+
+        This takes one round trip. `SqlError` still means that nothing was committed.
+        """
+        results: list[pq.abc.PGresult] = []
+        try:
+            with self._run_operation(), require_replication(self._connection):
+                # This BEGIN includes the earlier statements, whose errors then need no ROLLBACK.
+                await self.send_statements(
+                    *_DURABLE_SETTINGS, *statements, "BEGIN", "COMMIT", query
+                )
+                while result := await self._read_result():
+                    results.append(result)
+        except SqlError as error:
+            if any(result.command_status == b"COMMIT" for result in results):
+                raise SessionLostError(f"a query failed after its commit: {error}") from None
+            raise
+        rows = results[-1]
+        return [
+            [(rows.get_value(row, column) or b"").decode() for column in range(rows.nfields)]
+            for row in range(rows.ntuples)
+        ]
 
     async def fetch_rows(self, query: str, *parameters: object) -> list[tuple[Any, ...]]:
         with self._run_operation():
@@ -183,25 +211,57 @@ class SqlSession:
     async def copy_in(self, statement: str, data: bytes) -> None:
         with self._run_operation():
             async with self._connection.cursor().copy(statement) as copy:
-                await copy.write(data)
+                piece_bytes = PACED_COPY_BYTES if self.pace_copy else max(len(data), 1)
+                for start in range(0, len(data), piece_bytes):
+                    piece = data[start : start + piece_bytes]
+                    if self.pace_copy:
+                        await self.pace_copy(len(piece))
+                    await copy.write(piece)
 
     # psycopg's own COPY interface awaits once per row, and rejects the replication protocol.
+
+    async def send_statements(self, *statements: str) -> None:
+        """Start `statements`. Call `run_next_statement` for each of them, and once more."""
+        with self._run_operation():
+            await send_query(self._connection, self._encode_statements(statements))
+
+    async def run_next_statement(self, data: bytes = b"") -> AsyncIterator[list[memoryview]]:
+        """Give `data` to a `COPY ... FROM STDIN`, or yield the messages of one `TO STDOUT`."""
+        with self._run_operation():
+            result = await self._read_result()
+            if result and result.status == pq.ExecStatus.COPY_IN:
+                await send_copy_data(self._connection, data)
+                await self._read_result()
+            elif result and result.status == pq.ExecStatus.COPY_OUT:
+                is_finished = False
+                while not is_finished:
+                    messages: list[memoryview] = []
+                    is_finished = self._take_copy_messages(messages)
+                    if messages:
+                        yield messages
+                        await asyncio.sleep(0)  # as in `read_copy_messages`
+                    elif not is_finished:
+                        await receive_input(self._connection)
+                await self._read_result()
 
     async def start_copy(self, *statements: str) -> None:
         """Send `statements`, which include `COPY ... TO STDOUT` or `START_REPLICATION`."""
         with self._run_operation():
-            await send_query(self._connection, self._encode_statements(statements))
+            await self.send_statements(*statements)
             await self._skip_to_copy()
 
-    async def _skip_to_copy(self) -> None:
+    async def _read_result(self) -> pq.abc.PGresult | None:
         try:
-            while (result := await read_result(self._connection)) is not None:
-                if result.status in (pq.ExecStatus.COPY_OUT, pq.ExecStatus.COPY_BOTH):
-                    break
+            return await read_result(self._connection)
         except psycopg.Error as error:
             if error.diag.severity_nonlocalized == "ERROR":
                 await read_result(self._connection)  # The session is then usable again.
             raise
+
+    async def _skip_to_copy(self) -> None:
+        while (result := await self._read_result()) is not None:
+            if result.status in (pq.ExecStatus.COPY_OUT, pq.ExecStatus.COPY_BOTH):
+                break
         self._is_copy_finished = result is None
 
     async def read_copy_messages(self) -> list[memoryview]:

@@ -24,6 +24,10 @@ class AgentSettings(ProcessSettings, frozen=True, kw_only=True):
         tuple[str, ...],
         Meta(min_length=1, description="JSON list of the orchestrators' RPC addresses"),
     ]
+    etcd_addresses: Annotated[
+        dict[str, str],
+        Meta(description="JSON object of the RPC addresses of Patroni's etcd members, by name"),
+    ] = field(default_factory=dict)
     max_retained_wal_bytes: Annotated[
         int, Meta(gt=0, description="a move whose replication slot retains more rolls back")
     ] = DEFAULT_MAX_RETAINED_WAL_BYTES

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from tenantshift.postgres.server import APPLICATION_NAME, PostgresServer
+from tenantshift.postgres.session import SqlSession
 from tenantshift.protocol.postgres import Finding
 from tenantshift.protocol.types import ServerLimits
 
@@ -17,6 +18,8 @@ LAUNCHED_SETTING = "tenantshift.launched"
 """Set on the instances that `up` starts."""
 FENCED_TIMELINE_SETTING = "tenantshift.fenced_timeline"
 """Set by a supervisor before a promotion: no lease on this timeline is still usable."""
+ADMISSION_FILE_SETTING = "tenantshift.admission_file"
+"""The path of a list of databases that `pg_hba.conf` includes. See `closed_databases.py`."""
 PATRONI_DYNAMIC_PARAMETERS = frozenset(
     {
         "max_connections",
@@ -70,12 +73,33 @@ class SettingsManager(NamedTuple):
         restart = f", then `patronictl restart {scope} --pending`" if needs_restart else ""
         return f"run `patronictl edit-config {scope} --pg {name}={value}`{restart}"
 
+    def describe_recovery_change(self, name: str, value: str) -> str:
+        if self.patroni_scope is None:
+            return f"set {name} to `{value}` on all instances, and reload them"
+        setting = shlex.quote(f"postgresql.recovery_conf.{name}={value}")
+        return f"run `patronictl edit-config {shlex.quote(self.patroni_scope)} --set {setting}`"
+
+
+async def read_settings_manager(session: SqlSession) -> SettingsManager:
+    return SettingsManager(*(await session.fetch_rows(_MANAGER_QUERY))[0])
+
 
 async def check_settings(server: PostgresServer, limits: ServerLimits) -> list[Finding]:
     rows = await server.fetch_rows(_SETTINGS_QUERY)
     ((slot_count, sender_count),) = await server.fetch_rows(_OTHER_REPLICATION_QUERY)
-    manager = SettingsManager(*(await server.fetch_rows(_MANAGER_QUERY))[0])
-    return list(_compare_settings(rows, manager, limits, slot_count, sender_count))
+    async with server.borrow_session() as session:
+        manager = await read_settings_manager(session)
+        query = "SELECT current_setting(%s, true)"
+        admission_file = await session.fetch_value(query, ADMISSION_FILE_SETTING)
+    findings = list(_compare_settings(rows, manager, limits, slot_count, sender_count))
+    if not admission_file:
+        problem = (
+            f"{ADMISSION_FILE_SETTING} is not set, so direct clients can reach a restored old "
+            "disk before an agent has checked it"
+        )
+        fix = 'follow "Direct clients of an old disk" in docs/postgresql-standbys.md'
+        findings.append(Finding("warning", problem, fix))
+    return findings
 
 
 def _compare_settings(

@@ -55,6 +55,12 @@ WHERE setrole = 0 AND starts_with(setting, '{POOL_MODE_SETTING}=')
 """
 
 
+async def read_pool_modes(server: PostgresServer) -> dict[str, str]:
+    """Return the valid settings, by database."""
+    rows = await server.fetch_rows(_POOL_MODES_QUERY)
+    return {database: mode for database, mode in rows if mode in set(PoolMode)}
+
+
 class _LoginRole(NamedTuple):
     verifier: str
     only_database: str | None  # if it owns, or was granted, exactly one
@@ -135,7 +141,7 @@ class ShardDirectories:
             seen = (*known.earlier_verifiers, known.verifier) if known else ()
             earlier = tuple(item for item in seen if item != verifier)[-MAX_EARLIER_VERIFIERS:]
             roles[name] = _LoginRole(verifier, only_database, frozenset(used), earlier)
-        pool_modes = dict(await self._server.fetch_rows(_POOL_MODES_QUERY))
+        pool_modes = await read_pool_modes(self._server)
         self._read_at, self._read_version = read_at, version
         if (snapshot := _ServerSnapshot(locations, roles, pool_modes)) != self._snapshot:
             self._snapshot, self._directories = snapshot, {}
@@ -160,7 +166,7 @@ class ShardDirectories:
         pool_modes = {
             tenant: mode
             for tenant, location in locations.items()
-            if (mode := snapshot.pool_modes.get(location.database, "")) in set(PoolMode)
+            if (mode := snapshot.pool_modes.get(location.database))
         }
         contents = msgspec.msgpack.encode((locations, verifiers, used, pool_modes))
         sequence = (self._server.generation, self._snapshot_index)

@@ -7,11 +7,16 @@ same positions, so comparing positions is not enough.
 import asyncio
 import contextlib
 import struct
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import Mapping
 from typing import Any
 
-from tenantshift.postgres.hosts import PrimaryHost, close_after_timeout
-from tenantshift.postgres.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.closed_databases import OLD_LEDGER, STALE_PRIMARY
+from tenantshift.postgres.hosts import (
+    PrimaryHost,
+    close_after_timeout,
+    connect_with_timeout,
+    read_history,
+)
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SessionLostError, SqlSession
 from tenantshift.postgres.settings_check import LAUNCHED_SETTING
@@ -19,14 +24,10 @@ from tenantshift.postgres.standbys import StandbyMonitor
 from tenantshift.protocol.errors import RefusedError
 
 POLL_INTERVAL_SECONDS = 0.1
-STANDBY_TIMEOUT_SECONDS = 2
 REPLAY_TIMEOUT_SECONDS = 3.0
 CHECK_TIMEOUT_SECONDS = 8.0
 MONITOR_INTERVAL_SECONDS = 2.0
 
-_LOCAL_COMMIT = "SET LOCAL synchronous_commit = local"
-_TABLE = "public.tenantshift_stale_primary"
-"""Outside the agents' schema, which a disk can be too old to have."""
 _REPLAY_QUERY = """
 SELECT (pg_last_wal_replay_lsn() - '0/0')::int8, (pg_last_wal_receive_lsn() - '0/0')::int8, EXISTS (
     SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
@@ -38,14 +39,6 @@ _WAL_BYTES_QUERY = "SELECT pg_read_binary_file('pg_wal/' || %s, %s, %s, true)"
 _PAGE_BYTES = 8192
 _RECORD_HEADER = struct.Struct("<IIQ")  # xl_tot_len, xl_xid, xl_prev
 _MAX_RECORD_BYTES = 1 << 30
-_OPEN_DATABASES_QUERY = """
-SELECT datname FROM pg_database
-WHERE datallowconn AND NOT datistemplate AND datname NOT IN (current_database(), 'postgres')
-"""
-_CLIENTS_QUERY = """
-SELECT pg_terminate_backend(pid) FROM pg_stat_activity JOIN pg_database d ON d.oid = datid
-WHERE NOT datallowconn
-"""
 
 
 class StalePrimaryError(RefusedError):
@@ -75,6 +68,17 @@ async def monitor_absent_standbys(
         except StalePrimaryError:
             server.close()
             raise
+        for parameters in host.other_hosts.values():
+            await _close_superseded_primary(host, parameters)
+
+
+async def _close_superseded_primary(current: PrimaryHost, parameters: Mapping[str, Any]) -> None:
+    """Otherwise its direct clients would read old data until the operator stops it."""
+    with contextlib.suppress(SessionLostError):  # It is down, or a standby.
+        async with connect_with_timeout(parameters, CHECK_TIMEOUT_SECONDS) as session:
+            system_identifier, timeline = await read_history(session)
+            if system_identifier == current.system_identifier and timeline < current.timeline:
+                await OLD_LEDGER.close_databases(session, timeline)
 
 
 async def _compare_with_standbys(
@@ -82,63 +86,35 @@ async def _compare_with_standbys(
 ) -> None:
     if await primary.fetch_value("SELECT current_setting(%s, true)", LAUNCHED_SETTING) == "on":
         return  # Its supervisor has compared it with the standbys before its promotion.
-    closed = []
-    if await primary.fetch_value("SELECT to_regclass(%s)", _TABLE):
-        closed = await primary.fetch_rows(f"SELECT datname, standby, timeline FROM {_TABLE}")
-    witnesses = {standby for _, standby, closed_timeline in closed if closed_timeline == timeline}
+    witnesses = await STALE_PRIMARY.list_standbys(primary, timeline)
     for address, parameters in standbys.items():
         try:
             is_ahead = await _is_standby_ahead(primary, timeline, parameters)
         except SessionLostError:
             is_ahead = address in witnesses
         if is_ahead:
-            await _close_databases(primary, timeline, address)
+            await STALE_PRIMARY.close_databases(primary, timeline, address)
             raise StalePrimaryError(address)
-    if closed:
-        statements = [_build_access_statement(name, is_allowed=True) for name, *_ in closed]
-        await primary.execute(_LOCAL_COMMIT, *statements, f"DROP TABLE {_TABLE}")
-
-
-def _build_access_statement(database: str, is_allowed: bool) -> str:
-    return f"ALTER DATABASE {quote_identifier(database)} ALLOW_CONNECTIONS {is_allowed}"
-
-
-async def _close_databases(primary: SqlSession, timeline: int, standby: str) -> None:
-    if names := [name for (name,) in await primary.fetch_rows(_OPEN_DATABASES_QUERY)]:
-        await primary.execute(
-            _LOCAL_COMMIT,
-            f"CREATE TABLE IF NOT EXISTS {_TABLE} (datname name, standby text, timeline int)",
-            f"INSERT INTO {_TABLE} SELECT datname, {quote_literal(standby)}, {timeline} "
-            f"FROM ({_OPEN_DATABASES_QUERY}) open_databases",
-            *(_build_access_statement(name, is_allowed=False) for name in names),
-        )
-    await primary.execute(_CLIENTS_QUERY)
+    await STALE_PRIMARY.open_databases(primary)
 
 
 async def _is_standby_ahead(
     primary: SqlSession, timeline: int, parameters: Mapping[str, Any]
 ) -> bool:
-    overrides = {"target_session_attrs": "standby", "connect_timeout": STANDBY_TIMEOUT_SECONDS}
-    parameters = {**parameters, **overrides}
+    parameters = {**parameters, "target_session_attrs": "standby"}
+    replication = {**parameters, "replication": "database"}
     # No SQL function returns a standby's timeline.
-    async with _connect({**parameters, "replication": "database"}) as sender:
+    async with connect_with_timeout(replication, CHECK_TIMEOUT_SECONDS) as sender:
         ((_, standby_timeline, *_),) = await sender.fetch_rows("IDENTIFY_SYSTEM")
     if standby_timeline != timeline:
         return bool(standby_timeline > timeline)
-    async with _connect(parameters) as standby:
+    async with connect_with_timeout(parameters, CHECK_TIMEOUT_SECONDS) as standby:
         replay_lsn = await standby.fetch_value(_REPLAY_QUERY)
         return (
             replay_lsn > await primary.fetch_value(_FLUSH_QUERY)
             or await _has_different_wal(primary, standby, replay_lsn)
             or await _rejects_received_wal(primary, standby, replay_lsn)
         )
-
-
-@contextlib.asynccontextmanager
-async def _connect(parameters: Mapping[str, Any]) -> AsyncIterator[SqlSession]:
-    session = await SqlSession.connect(parameters)
-    with contextlib.closing(session), close_after_timeout(session, CHECK_TIMEOUT_SECONDS):
-        yield session
 
 
 async def _has_different_wal(primary: SqlSession, standby: SqlSession, end_lsn: int) -> bool:

@@ -15,7 +15,7 @@ from tenantshift.protocol.types import ServerEndpoint, ServerLimits
 CONFIRMATION_TIMEOUT_SECONDS = 2.0
 REFRESH_INTERVAL_SECONDS = 0.5
 HANDOFF_TIMEOUT_SECONDS = 120.0
-"""Keeps the write pause under 3 minutes. A copy that a promotion then revives is fenced."""
+"""Keeps the write pause under 3 minutes. A copy that a promotion then revives is still frozen."""
 HANDOFF_RETRY_INTERVAL_SECONDS = 0.25
 
 # A WAL archiver has no replay position, and a logical subscriber has a database.
@@ -89,10 +89,15 @@ class StandbyMonitor:
     async def confirm_cutover(self, client: ServerClient, target: ServerEndpoint) -> None:
         """Source: raise unless both servers have their standbys."""
         request = ConfirmStandbys(server=target.name, incarnation=target.incarnation)
-        checks = [client.call(target, request, 2 * CONFIRMATION_TIMEOUT_SECONDS)]
+        target_check = client.call(target, request, 2 * CONFIRMATION_TIMEOUT_SECONDS)
+        await gather_all([target_check, self.confirm_source_redundancy()])
+
+    async def confirm_source_redundancy(self) -> None:
         if not self._get_limits().allow_degraded_evacuation:
-            checks.append(self.confirm_redundancy())
-        await gather_all(checks)
+            await self.confirm_redundancy()
+
+    async def is_synchronous(self) -> bool:
+        return await self._server.fetch_column("SHOW synchronous_standby_names") != [""]
 
     async def wait_for_handoff(self, confirmed_count: int) -> None:
         """`confirmed_count` standbys have the handoff. If another one were promoted, the source's
@@ -103,8 +108,7 @@ class StandbyMonitor:
         get_time = asyncio.get_running_loop().time
         deadline = get_time() + HANDOFF_TIMEOUT_SECONDS
         while confirmed_count < self.required_count and get_time() < deadline:
-            (names,) = await self._server.fetch_column("SHOW synchronous_standby_names")
-            if names and confirmed_count:
+            if confirmed_count and await self.is_synchronous():
                 return
             await asyncio.sleep(HANDOFF_RETRY_INTERVAL_SECONDS)
             confirmed_count = await self._count_confirmations(self.required_count)

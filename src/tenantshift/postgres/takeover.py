@@ -11,7 +11,7 @@ from tenantshift.postgres.settings_check import FENCED_TIMELINE_SETTING
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.membership import ServerAssignment
 from tenantshift.protocol.postgres import CONFIRM_PRIMARY, PRIMARY_LEASE_SECONDS
-from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition
+from tenantshift.protocol.types import EMPTY_LOG_POSITION, CatalogVersion, LogPosition
 
 GENERATIONS_PER_TIMELINE = 10**6
 GENERATIONS_PER_INCARNATION = 10**10
@@ -24,6 +24,17 @@ SELECT pid, query_start FROM pg_stat_activity
 WHERE application_name = %s AND query_start > now() - make_interval(secs => %s)
     AND datname = current_database() AND usename = session_user AND state = 'idle'
 """
+
+
+class EndedIncarnationError(RefusedError):
+    """The server's disk has copies from before it was rebuilt, or lost."""
+
+    def __init__(self, session: SqlSession, stored: StoredIdentity, incarnation: int) -> None:
+        super().__init__(
+            f"this disk has tenants of incarnation={stored.assignment.incarnation}, but the server "
+            f"is at {incarnation=}, so its databases are closed. Put its latest disk back, or drop "
+            f"them and run DROP SCHEMA tenantshift CASCADE in {session.info.dbname}"
+        )
 
 
 def _compute_generation_floor(incarnation: int, timeline: int) -> int:
@@ -110,7 +121,17 @@ async def find_log_end(
         ledger, _ = await read_ledger(session)
         if not ledger.state.copies:
             return EMPTY_LOG_POSITION
+        if (
+            _is_same_fleet(ledger.state.catalog, assignment.catalog)
+            and stored.assignment.incarnation < assignment.incarnation
+        ):
+            raise EndedIncarnationError(session, stored, assignment.incarnation)
     raise build_ownership_error(session, stored)
+
+
+def _is_same_fleet(stored: CatalogVersion | None, current: CatalogVersion | None) -> bool:
+    """A server of another fleet can have the same name."""
+    return bool(stored and current and stored.identity == current.identity)
 
 
 def build_ownership_error(session: SqlSession, stored: StoredIdentity) -> RefusedError:

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import math
 from collections import deque
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from tenantshift.handoff.load import RateMeter
+from tenantshift.handoff.load import LoadMeter, RateMeter
 from tenantshift.postgres.catchup_counter import CatchupCounter
+from tenantshift.postgres.databases import TEMPLATE_PREFIX
 from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlSession
@@ -18,6 +20,9 @@ MARGIN_FILE_COUNT = 256
 MEASUREMENT_SECONDS_PER_REFRESH = 0.1
 MIN_TRAFFIC_RATE = 10.0
 """Moves are not paced on a server with fewer transactions per second."""
+MIN_TENANT_RATE = 1.0
+"""The cutover of a tenant with fewer transactions per second does not suspend other moves."""
+ASSUMED_RATE_SECONDS = 30.0
 
 # Sizes are stored, so that a new primary need not list millions of files before it can serve.
 _MEASURE_QUERY = """
@@ -37,7 +42,7 @@ _DATABASES_QUERY = """
 WITH dropped AS (
     DELETE FROM tenantshift.footprints WHERE database_oid NOT IN (SELECT oid FROM pg_database))
 SELECT datname, xact_commit + xact_rollback, tup_inserted + tup_updated + tup_deleted,
-    numbackends * %s::bigint, coalesce(file_count, 0), coalesce(size_bytes, 0)
+    session_time, numbackends * %s::bigint, coalesce(file_count, 0), coalesce(size_bytes, 0)
 FROM pg_stat_database LEFT JOIN tenantshift.footprints ON database_oid = datid
 WHERE datname IS NOT NULL
 """
@@ -49,11 +54,14 @@ SELECT (SELECT count(*) FROM pg_ls_dir('pg_wal')) + (SELECT count(*) FROM pg_ls_
 
 @dataclass
 class _DatabaseUsage:
-    requests: RateMeter
+    requests: LoadMeter
     writes: RateMeter
     footprint: Footprint
     counters: tuple[int, int] | None = None  # transactions and written rows
+    session_milliseconds: float = 0.0  # Only a client's backend adds to this, with its counters.
     catchup_count: int = 0  # not yet subtracted, because backends report their counters late
+    assumed_rate: float = 0.0
+    assumed_until: float = -math.inf
 
 
 class UsageTracker:
@@ -70,7 +78,7 @@ class UsageTracker:
         self._rotation: deque[str] = deque()
         self.reserved_databases: set[str] = set()
         """Databases that a reservation covers."""
-        self.request_rate = 0.0
+        self.request_rate = self.write_rate = self._traffic_rate = 0.0
 
     def get_usage(self) -> Footprint:
         reserved = sum(map(self.get_footprint, self.reserved_databases), Footprint())
@@ -94,25 +102,47 @@ class UsageTracker:
 
     def get_tenant_usage(self, copy: CopyId, name: str) -> TenantUsage:
         database, now = self._get_database(name), self._get_time()
+        request_rate, observed_seconds = database.requests.compute_sustained_rate(now)
         return TenantUsage(
             copy.tenant,
             copy.epoch,
             database.footprint.file_count,
             database.footprint.size_bytes,
-            database.requests.compute_rate(now),
+            request_rate,
             database.writes.compute_rate(now),
+            observed_seconds,
         )
 
-    def has_traffic(self, excluded_names: Collection[str] = ()) -> bool:
-        return self._compute_request_rate(excluded_names) >= MIN_TRAFFIC_RATE
+    def has_traffic(self) -> bool:
+        return self._traffic_rate >= MIN_TRAFFIC_RATE
 
-    def _compute_request_rate(self, excluded_names: Collection[str] = ()) -> float:
+    def compute_request_rate(self, name: str) -> float:
+        return self._get_database(name).requests.compute_rate(self._get_time())
+
+    def assume_request_rate(self, name: str, rate: float) -> None:
+        """Have `has_traffic` use `rate` for `ASSUMED_RATE_SECONDS`.
+
+        A source would count its export's own transactions. A target would see the traffic late.
+        """
+        database = self._get_database(name)
+        database.assumed_rate = rate
+        database.assumed_until = self._get_time() + ASSUMED_RATE_SECONDS
+
+    def _is_served(self, name: str) -> bool:
+        is_internal = name == self._server.maintenance_database or name.startswith(TEMPLATE_PREFIX)
+        return not is_internal and not name.endswith((".new", ".old"))
+
+    def _sum_rates(self) -> None:
         now = self._get_time()
-        return sum(
-            database.requests.compute_rate(now)
-            for name, database in self._databases.items()
-            if name != self._server.maintenance_database and name not in excluded_names
-        )
+        self.request_rate = self.write_rate = self._traffic_rate = 0.0
+        for name, database in self._databases.items():
+            rate = database.requests.compute_rate(now)
+            if name != self._server.maintenance_database:
+                self.request_rate += rate
+            if self._is_served(name):
+                is_assumed = now < database.assumed_until
+                self._traffic_rate += database.assumed_rate if is_assumed else rate
+                self.write_rate += 0 if is_assumed else database.writes.compute_rate(now)
 
     async def measure_database(self, name: str) -> Footprint:
         self._outdated.pop(name, None)
@@ -132,6 +162,8 @@ class UsageTracker:
             self._remove_database(new_name)  # A refresh may have seen the new name already.
             self._databases[new_name] = self._databases.pop(name)
             self._changed_during_refresh.update((name, new_name))
+            if self._is_served(new_name) and not self._is_served(name):
+                self._traffic_rate += self._databases[new_name].assumed_rate
 
     async def refresh(self) -> None:
         """Update the load, then measure new databases and some of those that were written to."""
@@ -143,7 +175,7 @@ class UsageTracker:
             self._remove_database(name)
         for name in rows.keys() - self._changed_during_refresh:
             self._update_database(name, *rows[name])
-        self.request_rate = self._compute_request_rate()
+        self._sum_rates()
         (file_count,) = await self._server.fetch_column(_OVERHEAD_QUERY)
         self._overhead = Footprint(file_count + MARGIN_FILE_COUNT)
         await self._measure_outdated_databases()
@@ -167,6 +199,7 @@ class UsageTracker:
         name: str,
         transaction_count: int,
         row_count: int,
+        session_milliseconds: float,
         catchup_count: int,
         file_count: int,
         size_bytes: int,
@@ -175,19 +208,24 @@ class UsageTracker:
         database = self._databases[name]
         if database.counters:
             new_count = max(0, transaction_count - database.counters[0])
+            if session_milliseconds == database.session_milliseconds:
+                new_count = 0  # Autovacuum uses a transaction for each table.
             request_count = new_count - catchup_count - database.catchup_count
             database.requests.count += max(0, request_count)
             database.catchup_count = max(0, -request_count)
             database.writes.count += max(0, row_count - database.counters[1])
             if row_count != database.counters[1]:
                 self._outdated[name] = None
+        database.session_milliseconds = session_milliseconds
         is_reserved = name in self.reserved_databases  # The copy's own writes are not load.
+        if is_reserved:
+            database.requests = LoadMeter(self._get_time())
         database.counters = None if is_reserved else (transaction_count, row_count)
 
     def _get_database(self, name: str) -> _DatabaseUsage:
         if name not in self._databases:
             now = self._get_time()
-            self._databases[name] = _DatabaseUsage(RateMeter(now), RateMeter(now), Footprint())
+            self._databases[name] = _DatabaseUsage(LoadMeter(now), RateMeter(now), Footprint())
         return self._databases[name]
 
     def _set_footprint(self, name: str, footprint: Footprint) -> None:

@@ -257,6 +257,7 @@ class TenantView(View, frozen=True, kw_only=True):
     pin_expires_at: datetime | None = None
     move_id: str | None = None
     connection_url: str | None = None
+    pool_mode: str | None = None
     single_host_urls: list[str] = []  # one per PgBouncer, for drivers that accept only one host
     copies: list[LiveCopyView] = []
 
@@ -408,6 +409,7 @@ class PlanView(View, frozen=True, kw_only=True):
     moves: list[QueuedMoveView]
     blocked_reason: str | None = None
     estimated_duration_seconds: float | None = None
+    disconnections: dict[str, str] = {}  # by tenant: why its move ends its client connections
 
 
 class OperationView(View, frozen=True, kw_only=True):
@@ -436,9 +438,13 @@ class OperationView(View, frozen=True, kw_only=True):
 
 
 class RegionUpdate(Input, frozen=True, kw_only=True):
-    """Pauses or resumes the admission of moves in a region."""
+    """Pauses or resumes the admission of moves in a region.
+
+    `forget_absent_servers` resumes although a rebuilt catalog lacks servers and their tenants.
+    """
 
     moves_paused: bool
+    forget_absent_servers: bool = False
     reason: Annotated[str, Meta(max_length=500)] = ""
 
 

@@ -137,6 +137,14 @@ class DiscardImport(Command[CopyStatus], frozen=True):
     wait_seconds: float
 
 
+class RevokeImport(ServerRequest[CopyStatus], frozen=True):
+    """Source to target: `DiscardImport` with `source_aborted`, by a source that may have lost its
+    handoff. It must not hand off before it has the reply.
+    """
+
+    copy: CopyId
+
+
 class DropRetiredCopy(Command[CopyStatus], frozen=True):
     """Source: delete a copy that was handed off. Send it only after `ConfirmCopy` of a successor.
 
@@ -163,6 +171,12 @@ class FenceCopy(Command[CopyStatus], frozen=True):
     """Make `move.source_copy` stop serving if it is active, although `move` has superseded it."""
 
     move: MoveParameters
+
+
+class KeepCopy(Command[None], frozen=True):
+    """Mark a retired or prepared copy with `CopyEntry.is_kept`. Any other copy is unchanged."""
+
+    copy: CopyId
 
 
 class SetSuspended(Command[None], frozen=True):
@@ -250,6 +264,7 @@ class CopyEntry(Struct, frozen=True, omit_defaults=True):
     source_generation: int = 0  # PREPARED only
     keep_data: bool = False  # DELETING only
     is_deferred: bool = False  # DELETING only: left to a conversion, unless the server is unsealed
+    is_kept: bool = False  # only an operator deletes it: a later copy may be another tenant's
 
 
 class DiskScan(Struct, frozen=True):

@@ -92,6 +92,8 @@ class AssignmentReply(Struct, frozen=True):
     boot_id: str  # of the catalog
     accepted_position: LogPosition | None = None
     """Only for a promotion: the committed position that the promoted log was allowed to lack."""
+    is_applied: bool = False
+    """Whether this `RequestPromotion` changed the configuration, and so had its log checked."""
     is_catalog_reachable: bool = True  # only in the reply to a heartbeat
 
 

@@ -29,19 +29,38 @@ class AnnouncePoolers(Request[None], frozen=True):
     is_responsive: bool
     problems: list[Problem]
     conflicting_roles: list[str]  # whose password hash differs between servers
+    default_pool_mode: str = PoolMode.TRANSACTION
 
 
 class GetPoolers(Request[PoolerShards], frozen=True):
     pass
 
 
-class ProbeSidecar(Request[str], frozen=True):
+class ProbeSidecar(Request[bool], frozen=True):
     """Fails unless the sidecar's PgBouncer answers, and its host reaches `target`.
 
-    The reply is the IP address from which that host connects to the target's primary.
+    The reply is whether that host connects to the target's primary over TCP.
     """
 
     target: ServerEndpoint
+
+
+class LoginMethod(StrEnum):
+    """What a server requests at the start of a login."""
+
+    NONE = "none"
+    CLEARTEXT = "cleartext"
+    MD5 = "md5"
+    SASL = "sasl"
+    REJECTED = "rejected"  # also for a method that PgBouncer does not support
+
+
+class ProbeLogins(Request[dict[str, LoginMethod]], frozen=True):
+    """Agent to sidecar: how `server` answers each of `roles` when that PgBouncer logs in."""
+
+    server: ServerEndpoint
+    database: str
+    roles: list[str]
 
 
 class WaitForRoutes(Request[None], frozen=True):
@@ -75,6 +94,16 @@ class PrimaryConfirmation(Struct, frozen=True):
 
 class ConfirmPrimary(ServerRequest[PrimaryConfirmation], frozen=True):
     """Renews a PgBouncer's lease. Concurrent requests share one commit."""
+
+
+class GetLeaseDatabase(ServerRequest[str | None], frozen=True):
+    """Where a supervisor logs in to renew its lease without agents. None: no lease is needed."""
+
+
+class ListIdleBackends(ServerRequest[list[int]], frozen=True):
+    """The reply has those of `pids` that are between two transactions."""
+
+    pids: list[int]
 
 
 class SetPoolMode(ServerRequest[None], frozen=True):

@@ -147,7 +147,12 @@ class GetDatabaseDirectory(ServerRequest[DatabaseDirectory | None], frozen=True)
     known_version: bytes = b""
 
 
-class GetDatabaseOwners(ServerRequest[dict[str, str]], frozen=True):
+class ConnectionDetails(Struct, frozen=True):
+    owner: str
+    pool_mode: str | None  # None: PgBouncer's default
+
+
+class GetConnectionDetails(ServerRequest[dict[str, ConnectionDetails]], frozen=True):
     """The reply is by tenant, and includes retired copies."""
 
     copies: list[CopyId]
@@ -182,6 +187,12 @@ class RoleKind(StrEnum):
     TENANT = "tenant"  # It is created there, or is equal.
     SERVER = "server"  # It reads, monitors or provisions all databases, and does so there too.
     ADMINISTRATOR = "administrator"  # It only manages the tenant's roles, and may be absent.
+    PUBLIC = "public"  # It could log in and use PUBLIC's privileges. It is created if missing.
+    REFERENCED = "referenced"  # It is only named, or a group. If missing, it gets no login there.
+
+    @property
+    def is_created(self) -> bool:
+        return self in (RoleKind.TENANT, RoleKind.PUBLIC, RoleKind.REFERENCED)
 
 
 class RoleConflict(NamedTuple):
@@ -235,7 +246,8 @@ class DatabaseRole(Struct, frozen=True):
                 f"({', '.join(self.server_rights)})",
                 "create it with those rights, or revoke them",
             )
-        if self.is_superuser and other.is_superuser:
+        is_indirect = self.kind in (RoleKind.PUBLIC, RoleKind.REFERENCED)
+        if is_indirect or (self.is_superuser and other.is_superuser):
             return None
         if self.can_log_in and not other.can_log_in:
             return RoleConflict(f"{subject} is NOLOGIN", "give it LOGIN with ALTER ROLE")

@@ -33,6 +33,7 @@ class DatabaseFacts(Struct, frozen=True):
     findings: list[Finding]  # An error makes every move of the database fail.
     required_features: list[str] = []
     requirements: bytes = b""  # for `CheckRequirements`
+    disconnection_cause: str | None = None  # why a move ends the connections through PgBouncer
 
 
 class InspectDatabases(ServerRequest[list[DatabaseFacts]], frozen=True):
@@ -46,6 +47,10 @@ class CheckRequirements(ServerRequest[list[list[Finding]]], frozen=True):
     """Runs the checks of a move's target, for each item of `requirements`."""
 
     requirements: list[bytes]
+
+
+class DropTemplates(ServerRequest[None], frozen=True):
+    """Drop the cached schemas of moves and trial restores. A removed server's agents cannot."""
 
 
 class SetDifferenceAcceptance(ServerRequest[list[str]], frozen=True):

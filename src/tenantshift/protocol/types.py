@@ -112,6 +112,9 @@ class Redirect(Struct, frozen=True, tag=True):
     token: bytes
 
 
+LOAD_WINDOW_SECONDS = 60.0
+
+
 class TenantUsage(Struct, frozen=True, array_like=True, gc=False):
     """Size and smoothed load of one copy. Rates are per second."""
 
@@ -121,6 +124,7 @@ class TenantUsage(Struct, frozen=True, array_like=True, gc=False):
     size_bytes: int
     request_rate: float = 0.0
     write_rate: float = 0.0
+    observed_seconds: float = LOAD_WINDOW_SECONDS  # that `request_rate` covers
 
 
 class LogPosition(Struct, frozen=True, order=True, array_like=True, gc=False):

@@ -4,7 +4,9 @@ A restarted member relies on the catalog's configuration, so nobody may change t
 unseen. The primary therefore first has every member store a revocation of the catalog's trust.
 They are then autonomous: they change `in_sync` and elect primaries among themselves, under the
 rules for an old catalog. The primary withdraws autonomy before it confirms `in_sync` again.
-See journal/autonomy.md.
+
+That takes all members, so it is too late if one fails together with the control plane. A server
+that shares a host with its control plane is therefore always autonomous. See journal/autonomy.md.
 """
 
 from collections.abc import Sequence
@@ -33,6 +35,7 @@ class Autonomy:
 
     def __init__(self, group: ReplicaGroup, log: LocalLog, links: Sequence[StandbyLink]) -> None:
         self.stage = AutonomyStage.GRANTED if group.is_autonomous else AutonomyStage.WITHDRAWN
+        self.has_unreported_change = group.is_autonomous  # of the primary or of `in_sync`
         self._group = group
         self._log = log
         self._links = links
@@ -47,7 +50,11 @@ class Autonomy:
         return is_informed and self.stage is AutonomyStage.WITHDRAWN
 
     def is_needed(self) -> bool:
-        return not self._group.is_control_plane_reachable()
+        """The catalog still confirms each change, so that a restart needs no absent member."""
+        group = self._group
+        is_full = len(group.configuration.in_sync) == len(group.members) > 2
+        is_precaution = group.is_always_autonomous and is_full and not self.has_unreported_change
+        return is_precaution or not group.is_control_plane_reachable()
 
     def can_announce(self) -> bool:
         """A revocation that some member cannot store would only slow the next restart."""

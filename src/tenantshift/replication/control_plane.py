@@ -23,6 +23,9 @@ from tenantshift.protocol.network import Dispatcher, Network, Request
 REQUEST_TIMEOUT_SECONDS = 2.0
 HEDGE_DELAY_SECONDS = 0.25
 FIRST_RETRY_SECONDS = 0.05
+SUSPICION_INTERVAL_FRACTION = 0.5
+"""An orchestrator counts as unreachable once a primary's heartbeat has waited this much of an
+interval. Until then, the failure of a member would stop the server's writes."""
 
 AssignmentReplyT = TypeVar("AssignmentReplyT", bound=AssignmentReply)
 
@@ -85,6 +88,11 @@ class ControlPlaneClient:
         """Return False if the last heartbeats found no orchestrator that reaches the catalog."""
         return len(self._failed_addresses) < len(self._addresses)
 
+    def presume_unreachable(self) -> None:
+        """Distrust the earlier heartbeats, of which a standby's can be seconds old."""
+        self._failed_addresses.update(self._addresses)
+        self.report_change()
+
     def _record_reachability(self, address: str, *, is_reachable: bool) -> None:
         was_reachable = self.is_reachable()
         (self._failed_addresses.discard if is_reachable else self._failed_addresses.add)(address)
@@ -132,6 +140,17 @@ class ControlPlaneClient:
             for call in calls:
                 call.cancel()
 
+    async def _send_heartbeat(self, address: str, heartbeat: Heartbeat) -> AssignmentReply:
+        seconds = heartbeat.interval_seconds * SUSPICION_INTERVAL_FRACTION
+        timer = asyncio.get_running_loop().call_later(
+            seconds if heartbeat.report.is_serving else REQUEST_TIMEOUT_SECONDS,
+            lambda: self._record_reachability(address, is_reachable=False),
+        )
+        try:
+            return await self._network.call(address, heartbeat, REQUEST_TIMEOUT_SECONDS)
+        finally:
+            timer.cancel()
+
     async def _send_heartbeats(self, address: str) -> None:
         """Retry quickly only before the first reply, so that a fleet floods no orchestrator."""
         # Slightly different intervals keep the members of a fleet out of phase.
@@ -143,7 +162,7 @@ class ControlPlaneClient:
             heartbeat = self._build_heartbeat()
             interval_seconds = heartbeat.interval_seconds * interval_fraction
             try:
-                reply = await self._network.call(address, heartbeat, REQUEST_TIMEOUT_SECONDS)
+                reply = await self._send_heartbeat(address, heartbeat)
             except TenantshiftError as error:
                 if error.code != last_error_code:
                     logger.warning("heartbeat_failed", orchestrator=address, error=str(error))

@@ -20,7 +20,7 @@ HEARTBEAT_TIMEOUT_SECONDS = 0.5
 """A standby that has heard nothing for this long probes the primary."""
 
 PROBE_TIMEOUT_SECONDS = 1.0
-STABLE_PROBE_TIMEOUT_SECONDS = 0.3
+STABLE_PROBE_TIMEOUT_SECONDS = 0.2
 """Of a primary whose requests have been regular for a while."""
 
 FIRST_RETRY_SECONDS = 0.02  # The other standby notices an exit at about the same time.

@@ -35,6 +35,7 @@ class ReplicaGroup:
     catalog_boot_id: str | None = None  # from the last reply of an orchestrator
     revoked_order: ConfigurationOrder = EMPTY_ORDER  # The catalog's earlier confirmations are void.
     is_autonomous: bool = False  # This member may take part in an election without the catalog.
+    is_always_autonomous: bool = False  # As a primary, it keeps the members so without an outage.
 
     def get_peer_names(self) -> list[str]:
         return [name for name in self.members if name != self.own.name]

@@ -98,6 +98,7 @@ class InSyncTracker:
         changed = rules.apply_in_sync_proposal(current, current, in_sync, None)
         self._group.observe_configuration(changed)
         self._proposals.append(in_sync)
+        self.autonomy.has_unreported_change = True
         self._adopt_configuration(changed)
 
     def _choose_in_sync(self) -> tuple[str, ...] | None:
@@ -163,6 +164,7 @@ class InSyncTracker:
             logger.warning("in_sync_proposal_failed", in_sync=in_sync, error=str(error))
         else:
             if assignment.incarnation == group.incarnation:
+                self.autonomy.has_unreported_change = False
                 self._adopt_configuration(assignment.configuration)
 
     def _adopt_configuration(self, configuration: ReplicaConfiguration) -> None:

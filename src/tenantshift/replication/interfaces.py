@@ -45,7 +45,7 @@ class ReplicatedLog(Protocol):
 
         Concurrent calls share one round trip. With replica_count=1 the call does not suspend.
         On return, every required peer has also applied all that this member had applied when
-        the call began. Raises UnavailableError if the member is not serving.
+        the call began. Raises NotPrimaryError if the member is not serving.
         """
 
     def get_required_peers(self) -> Sequence[Peer]:

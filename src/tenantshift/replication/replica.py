@@ -59,6 +59,7 @@ class Replica:
         control_plane.on_reachability_change = self._observe_reachability
         self._boot_id = environment.random.randrange(1, 1 << 63)
         self._report_change = control_plane.report_change
+        self._presume_outage = control_plane.presume_unreachable
         self._primary: LogPrimary | None = None
         self._is_validating_promotion = False
         self._wakeup = Wakeup()
@@ -183,6 +184,8 @@ class Replica:
         logger.info("promoted", generation=generation, unresponsive=self._election.suspects)
         standby.apply_event(SyncEvent.LOG_MATCHED)
         self.group.is_autonomous = is_self_promoted
+        if is_self_promoted:  # Autonomy that is withdrawn needs every member to be granted again.
+            self._presume_outage()
         self._primary = LogPrimary(
             self.group,
             self._log,

@@ -90,7 +90,7 @@ class StandbyLink:
         self.state: StandbyState | None = None
         self.matched_index = 0  # the standby's disk has the primary's log up to here
         self.acknowledged_index = 0  # the part of that which it held while caught up
-        self.confirmed_read_count = 0
+        self.confirmed_read_count = self.reply_count = 0
         self.confirmed_boot_id: str | None = None  # of the catalog
         self.confirmed_notice_sequence = -1
         self.entries_wakeup = Wakeup()
@@ -121,7 +121,9 @@ class StandbyLink:
         return self.acknowledged_index if is_current else 0
 
     def presume_failed(self) -> None:
-        """Treat the standby as failed until it replies."""
+        """Treat the standby as failed until it replies, and has the entries so far."""
+        if self._owner.is_serving:
+            self._due_index = self._log.durable.index
         self._failure_ticks[HealthCheckFailure.UNRESPONSIVE] = FAILURE_TICKS[
             HealthCheckFailure.UNRESPONSIVE
         ]
@@ -291,6 +293,7 @@ class StandbyLink:
         if not rules.keeps_acknowledgements(self._get_boot_id(), state.boot_id):
             self.acknowledged_index, self._confirmed_change_count = 0, -1
         self.state = state
+        self.reply_count += 1
         self._has_replied, self._is_unreachable = True, False
         if state.generation == primary.generation:
             self._confirmed_change_count = max(self._confirmed_change_count, change_count)

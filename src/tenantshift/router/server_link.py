@@ -66,7 +66,7 @@ class ServerLink:
         self._is_suspected = False
         self._is_connecting = True  # until a primary has answered
         self._silent_since = math.inf
-        self._probes_standbys = False
+        self._probes_standbys = self._has_probing_request = False
         self._next_preparation_time = -math.inf
         self._next_probe_times: dict[str, float] = {}
         self._probe_failures: dict[str, str] = {}
@@ -116,8 +116,11 @@ class ServerLink:
         return reply
 
     async def _confirm_primary(self, max_seconds: float) -> None:
+        """One request retries often, to repeat the probes. If all did, they would use the CPU."""
         self._send_probes()
-        seconds = PROBE_INTERVAL_SECONDS if self._probes_standbys else SLOW_REPLY_WAIT_SECONDS
+        repeats_probes = self._probes_standbys and not self._has_probing_request
+        self._has_probing_request |= repeats_probes
+        seconds = PROBE_INTERVAL_SECONDS if repeats_probes else SLOW_REPLY_WAIT_SECONDS
         start_time = self._loop.time()
         deadline = start_time + min(seconds, max_seconds)
         try:
@@ -127,6 +130,8 @@ class ServerLink:
             if self._loop.time() > self._confirmed_until:
                 self._suspect_slow_primary(start_time, deadline)
                 raise UnavailableError(self._describe_failure()) from None
+        finally:
+            self._has_probing_request &= not repeats_probes
 
     def _describe_failure(self) -> str:
         causes = "; ".join(

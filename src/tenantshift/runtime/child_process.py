@@ -29,6 +29,8 @@ class ServiceDirectory:
         self.child_path = Path(f"/proc/self/fd/{lock_descriptor}")
         """How a child names `path`. It works below a directory that only root may enter."""
         self._descriptor = lock_descriptor
+        self.stops_immediately = False
+        """Whether a cancellation begins with SIGQUIT, because the child's data is not needed."""
         self._user_flags: list[str] = []
         if os.geteuid() == 0:
             try:
@@ -67,7 +69,8 @@ class ServiceDirectory:
             if status := await process.wait():
                 raise RefusedError(f"{argv[0]} exited with status {status}: see the lines above")
         finally:
-            for signal_number in (stop_signal, signal.SIGQUIT, signal.SIGKILL):
+            first_signal = signal.SIGQUIT if self.stops_immediately else stop_signal
+            for signal_number in (first_signal, signal.SIGQUIT, signal.SIGKILL):
                 with contextlib.suppress(ProcessLookupError, TimeoutError):
                     if process.returncode is None:
                         process.send_signal(signal_number)

@@ -62,6 +62,17 @@ async def open_connection(**parameters: Any) -> Connection:
 
 async def send_query(connection: Connection, query: bytes) -> None:
     connection.pgconn.send_query(query)
+    await _flush_output(connection)
+
+
+async def send_copy_data(connection: Connection, data: bytes) -> None:
+    """Send all input of the current `COPY ... FROM STDIN`."""
+    connection.pgconn.put_copy_data(data)
+    connection.pgconn.put_copy_end()
+    await _flush_output(connection)
+
+
+async def _flush_output(connection: Connection) -> None:
     while connection.pgconn.flush():
         loop = asyncio.get_running_loop()
         await _wait_for_socket(connection, loop.add_writer, loop.remove_writer)

@@ -36,11 +36,17 @@ class LoadGenerator:
         self._latest_versions: dict[tuple[str, str], tuple[str, str]] = {}
 
     async def run(self) -> None:
+        for _ in range(client_count := self._workload.closed_loop_client_count):
+            self._session.tasks.create_task(self._run_closed_loop())
         due_at = time.monotonic()
-        while not self._session.is_stopping:
+        while not (client_count or self._session.is_stopping):
             self._session.tasks.create_task(self._execute_operation(self._draw_operation(due_at)))
             due_at += self._random.expovariate(self._workload.requests_per_second)
             await sleep_until(due_at)
+
+    async def _run_closed_loop(self) -> None:
+        while not self._session.is_stopping:
+            await self._execute_operation(self._draw_operation(time.monotonic()))
 
     def _draw_operation(self, due_at: float) -> Operation:
         workload = self._workload

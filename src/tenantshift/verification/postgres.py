@@ -31,14 +31,14 @@ class PostgresServers:
         query = "?target_session_attrs=primary" if "," in hosts else ""
         return f"postgresql://postgres:{self._superuser_password}@{hosts}/{database}{query}"
 
-    def wait_for_pooled_conninfo(self, tenant: str) -> str:
-        """Returns the owner's connection string through PgBouncer, once it works."""
+    def wait_for_pooled_conninfo(self, tenant: str, **login: str) -> str:
+        """Returns PgBouncer's connection string for `login` or the owner, once it works."""
         admin = self.cluster.create_admin_client()
 
         def find_conninfo() -> str | None:
             if not (url := admin.send_request("GET", f"/v1/tenants/{tenant}")["connection_url"]):
                 return None
-            conninfo = make_conninfo(url, **self.owner_login)
+            conninfo = make_conninfo(url, **(login or self.owner_login))
             try:
                 with psycopg.connect(conninfo, client_encoding="UTF8") as connection:
                     connection.execute("SELECT")

@@ -33,8 +33,6 @@ from tenantshift.verification.sampling import SamplingLoop
 from tenantshift.verification.session import SessionSettings, TrafficSession
 from tenantshift.verification.workload import Workload
 
-# Far below a process's capacity, so that queueing in the generator adds little latency.
-_REQUESTS_PER_SECOND_PER_PROCESS = 1000
 # Lets the first requests start, so that even an empty `with` block records some.
 _START_DELAY_SECONDS = 0.05
 _DESCRIPTOR_TABLE_SIZE = 4096
@@ -74,7 +72,7 @@ class Recording:
         if self._uses_postgres:  # There, a schema change during a move rolls the move back.
             create_tables(self._directory, self._settings)
         workload = self._settings.workload
-        process_count = math.ceil(workload.requests_per_second / _REQUESTS_PER_SECOND_PER_PROCESS)
+        process_count = math.ceil(workload.requests_per_second / workload.max_rate_per_process)
         for index in range(process_count):
             rate = workload.requests_per_second / process_count
             share = msgspec.structs.replace(workload, requests_per_second=rate)

@@ -14,10 +14,14 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     The sizes of the load's values are log-uniform from `MIN_VALUE_BYTES` to `max_value_bytes`.
     The response probe sends more of the same load, and waits for answers that come after
     `request_timeout_seconds`. The PostgreSQL tenants `sql_tenants` also get SQL clients.
+    With `closed_loop_client_count`, each load process has that many clients that never pause.
     """
 
     tenants: list[str]
     requests_per_second: float
+    # Far below a process's capacity, so that queueing in the generator adds little latency.
+    max_rate_per_process: float = 1000.0
+    closed_loop_client_count: int = 0
     write_fraction: float = 0.3
     conditional_fraction: float = 0.1
     delete_fraction: float = 0.02

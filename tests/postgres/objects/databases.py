@@ -10,6 +10,7 @@ import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
+from tenantshift.verification.polling import wait_until
 from tests.postgres.objects.comparison import describe_database, format_difference
 from tests.postgres.reconnection import reconnect_after_cutover
 
@@ -24,8 +25,13 @@ SELECT EXISTS (
         AND refobjid >= 16384
     UNION ALL SELECT FROM pg_rewrite WHERE ev_action::text ~ ':varattno 0 :vartype [0-9]{5}'
         AND oid >= 16384
+    UNION ALL SELECT FROM pg_rewrite WHERE ev_action::text ~ ':array_typeid [0-9]{5}'
+        AND oid >= 16384
     UNION ALL SELECT FROM pg_trigger WHERE tgqual::text ~ ':varattno 0 '
-    UNION ALL SELECT FROM pg_constraint WHERE conbin::text ~ ':varattno 0 ')
+    UNION ALL SELECT FROM pg_constraint WHERE conbin::text ~ ':varattno 0 '
+    UNION ALL SELECT FROM pg_partitioned_table WHERE partexprs::text ~ ':varattno 0 '
+    UNION ALL SELECT FROM pg_attribute WHERE attrelid >= 16384 AND atttypid = 'regtype'::regtype
+    UNION ALL SELECT FROM pg_rewrite WHERE oid >= 16384 AND ev_action::text ~ ':consttype 2211 ')
 """
 SECTION_NAMES = (
     "last version",  # the newest major version on which the setup is valid
@@ -56,6 +62,29 @@ def open_connection(conninfo):
     return psycopg.connect(
         conninfo, autocommit=True, prepare_threshold=None, client_encoding="UTF8"
     )
+
+
+def execute_statements(servers, names, *statements):
+    for name in names:
+        with open_connection(servers.get_conninfo(name)) as connection:
+            for statement in statements:
+                connection.execute(statement)
+
+
+@contextlib.contextmanager
+def override_setting(servers, server, name, value):
+    def is_applied():
+        with open_connection(servers.get_conninfo(server)) as connection:
+            return connection.execute(f"SHOW {name}").fetchone() == (value,)
+
+    reload = "SELECT pg_reload_conf()"
+    execute_statements(servers, [server], f"ALTER SYSTEM SET {name} = '{value}'", reload)
+    try:
+        wait_until(is_applied, f"{server} has {name}={value}")
+        yield
+    finally:
+        execute_statements(servers, [server], f"ALTER SYSTEM RESET {name}", reload)
+        wait_until(lambda: not is_applied(), f"{server} has reset {name}")
 
 
 class DatabasePair:

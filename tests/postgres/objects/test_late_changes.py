@@ -2,6 +2,7 @@
 
 import pytest
 
+from tenantshift.postgres.transfer.step_pipeline import MAX_STEP_COUNT
 from tests.postgres.objects.databases import (
     SOURCE,
     TARGET,
@@ -133,6 +134,22 @@ def test_reused_and_swapped_unique_values_arrive(servers, versions, strategy):
     lines = "\n".join(CONSTRAINT_CHANGES.strip().format(table) for table in tables)
     swap = "UPDATE deferred SET id = 41 - id WHERE id IN (20, 21)"
     move_with_late_changes(pair, strategy, f"{lines}\n{swap}")
+    pair.assert_equal_on_source_version(versions)
+
+
+def test_changes_to_more_tables_than_one_pipeline_holds_arrive(servers, versions, strategy):
+    names = [f"item_{index}" for index in range(MAX_STEP_COUNT // 2)]
+    setup = "".join(
+        f"CREATE TABLE {name} (id serial PRIMARY KEY, value int);"
+        f"INSERT INTO {name} (value) SELECT generate_series(1, 3000);\n"
+        for name in names
+    )
+    pair = DatabasePair(servers, parse_case(f"-- setup\n{setup}"))
+    lines = "\n".join(
+        f"UPDATE {name} SET value = 0 WHERE id <= {index + 1}; INSERT INTO {name} DEFAULT VALUES"
+        for index, name in enumerate(names)
+    )
+    move_with_late_changes(pair, strategy, lines)
     pair.assert_equal_on_source_version(versions)
 
 

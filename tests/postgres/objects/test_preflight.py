@@ -38,11 +38,14 @@ def test_drain_and_doctor_name_each_tenant_with_its_object_and_fix(servers):
     for pair, name, fix in ((altered, "lo_oid", "undo"), (disabled, "node_parent_fkey", "ENABLE")):
         (reason,) = [line for line in reasons if pair.tenant in line]
         assert name in reason and fix in reason
-        (finding,) = list_findings(servers, pair.tenant, "--server", SOURCE)
+        findings = list_findings(servers, pair.tenant, "--server", SOURCE)
+        (finding,) = [item for item in findings if "a move disconnects" not in item["problem"]]
         assert name in finding["problem"] and fix in finding["fix"]
         assert finding["severity"] == "error"
     assert not [line for line in reasons if movable.tenant in line]
-    assert not list_findings(servers, movable.tenant)
+    findings = list_findings(servers, movable.tenant)
+    assert findings and all(finding["severity"] == "warning" for finding in findings)
+    assert all("because extension lo has a type" in finding["problem"] for finding in findings)
     assert not list_findings(servers, altered.tenant, "--server", TARGET)
     with open_connection(servers.get_conninfo(SOURCE)) as connection:
         assert not connection.execute("SELECT FROM pg_database WHERE datname ~ 'trial'").fetchall()
@@ -120,3 +123,38 @@ def test_operator_accepts_one_difference_for_one_tenant(servers):
     pair.assert_move_is_refused("dump", "public.outbox.first")
     assert accept_difference("public.outbox.last", "--revoke") == []
     pair.assert_equal()
+
+
+@pytest.mark.parametrize(
+    ("script", "name"),
+    [
+        (
+            "CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS "
+            "'BEGIN NEW.id := TXID_CURRENT (); RETURN NEW; END'; "
+            "CREATE TRIGGER stamp BEFORE INSERT ON outbox FOR EACH ROW EXECUTE FUNCTION stamp()",
+            "public.stamp()",
+        ),
+        (
+            "CREATE FUNCTION get_id() RETURNS bigint RETURN pg_current_xact_id()::text::bigint; "
+            "ALTER TABLE outbox ALTER id SET DEFAULT get_id()",
+            "public.get_id()",
+        ),
+        ("CREATE DOMAIN position_id AS bigint DEFAULT txid_current()", "public.position_id"),
+        (
+            "CREATE RULE stamp AS ON DELETE TO outbox DO INSERT INTO outbox SELECT txid_current()",
+            "stamp on public.outbox",
+        ),
+        (
+            "CREATE VIEW ready AS SELECT id FROM outbox "
+            "WHERE id < txid_snapshot_xmin(txid_current_snapshot())",
+            '"_RETURN" on public.ready',
+        ),
+    ],
+    ids=["trigger", "function", "domain", "rule", "view"],
+)
+def test_code_that_uses_transaction_ids_is_refused_until_accepted(servers, script, name):
+    pair = create_pair(servers, f"CREATE TABLE outbox (id bigint); {script}")
+    assert name in pair.get_blocked_reason()
+    pair.assert_move_is_refused("dump", name)
+    servers.cluster.run_json("tenant", "accept-difference", pair.tenant, name)
+    pair.assert_move_succeeds("dump")

@@ -3,18 +3,22 @@
 import contextlib
 import subprocess
 import tempfile
+import time
 import uuid
 from pathlib import Path
 
 import pytest
+from psycopg.conninfo import make_conninfo
 
-from tenantshift.verification.polling import wait_until
+from tenantshift.postgres.server import DEFAULTS_MAX_AGE_SECONDS
 from tests.postgres.objects.databases import (
     REFERENCE,
     SOURCE,
     TARGET,
     DatabasePair,
+    execute_statements,
     open_connection,
+    override_setting,
     parse_case,
 )
 
@@ -71,34 +75,11 @@ SELECT last_value FROM job_id_seq;
 STRATEGIES = ["dump", "stream"]
 
 
-def execute_statements(servers, names, *statements):
-    for name in names:
-        with open_connection(servers.get_conninfo(name)) as connection:
-            for statement in statements:
-                connection.execute(statement)
-
-
 def create_tablespace(servers, names, tablespace=None):
     tablespace = tablespace or f"space_{uuid.uuid4().hex}"
     creation = f"CREATE TABLESPACE {tablespace} LOCATION ''"
     execute_statements(servers, names, "SET allow_in_place_tablespaces = on", creation)
     return tablespace
-
-
-@contextlib.contextmanager
-def override_setting(servers, server, name, value):
-    def is_applied():
-        with open_connection(servers.get_conninfo(server)) as connection:
-            return connection.execute(f"SHOW {name}").fetchone() == (value,)
-
-    reload = "SELECT pg_reload_conf()"
-    execute_statements(servers, [server], f"ALTER SYSTEM SET {name} = '{value}'", reload)
-    try:
-        wait_until(is_applied, f"{server} has {name}={value}")
-        yield
-    finally:
-        execute_statements(servers, [server], f"ALTER SYSTEM RESET {name}", reload)
-        wait_until(lambda: not is_applied(), f"{server} has reset {name}")
 
 
 @pytest.fixture
@@ -134,6 +115,79 @@ def test_relations_keep_their_tablespaces(servers, versions, strategy):
     with pair.write_continuously():
         pair.assert_move_succeeds(strategy)
     pair.assert_equal_on_source_version(versions)
+
+
+def create_pair_in_tablespace(servers, versions, grantee):
+    tablespace = create_tablespace(servers, versions)
+    case = f"""
+-- server setup
+CREATE ROLE :tenant_writer;
+GRANT CREATE ON TABLESPACE {tablespace} TO {grantee}
+-- superuser setup
+CREATE TABLE item () TABLESPACE {tablespace};
+GRANT SELECT ON item TO :tenant_writer
+"""
+    return DatabasePair(servers, parse_case(case)), tablespace
+
+
+def test_tablespace_grant_arrives_and_does_not_return_once_revoked(servers, versions):
+    pair, tablespace = create_pair_in_tablespace(servers, versions, ":tenant_writer")
+    role = f"{pair.role_prefix}_writer"
+    pair.assert_move_succeeds("dump")
+    with open_connection(servers.get_conninfo(TARGET)) as connection:
+        query = "SELECT has_tablespace_privilege(r, %s, 'CREATE') FROM unnest(%s::name[]) r"
+        rows = connection.execute(query, [tablespace, [role, "tenant_owner"]]).fetchall()
+    assert rows == [(True,), (False,)]
+
+    revocation = f'REVOKE CREATE ON TABLESPACE "{tablespace}" FROM "{role}"'
+    execute_statements(servers, [TARGET], revocation)
+    pair.assert_move_is_refused("dump", revocation, SOURCE)
+    execute_statements(servers, [SOURCE], revocation)
+    pair.assert_move_succeeds("dump", SOURCE)
+
+
+def test_tablespace_grant_to_public_must_exist_on_the_target(servers, versions):
+    pair, tablespace = create_pair_in_tablespace(servers, versions, "PUBLIC")
+    pair.assert_move_is_refused("dump", f'lacks CREATE on tablespace "{tablespace}"')
+    execute_statements(servers, [TARGET], f"GRANT CREATE ON TABLESPACE {tablespace} TO PUBLIC")
+    pair.assert_move_succeeds("dump")
+
+
+def test_sessions_start_with_the_defaults_of_the_source(servers):
+    case = """
+-- setup
+CREATE TABLE event AS SELECT timestamptz '2020-01-01 20:00+00' AS at;
+-- superuser setup
+ALTER DATABASE :database SET bytea_output = hex;
+ALTER ROLE tenant_owner IN DATABASE :database SET app.plan = 'own'
+"""
+    query = """SELECT at::date::text, current_setting('app.region'), current_setting('app.plan'),
+        current_setting('search_path'), 'a'::bytea::text, interval '1 day'::text FROM event"""
+    defaults = (
+        "app.region = 'eu'",
+        "app.plan = 'all'",
+        "bytea_output = escape",
+        "search_path = 'A', public",
+    )
+    pair = DatabasePair(servers, parse_case(case))
+
+    def read_row(server):
+        conninfo = servers.get_conninfo(server, pair.tenant)
+        with open_connection(make_conninfo(conninfo, **servers.owner_login)) as connection:
+            return connection.execute(query).fetchone()
+
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(time.sleep, DEFAULTS_MAX_AGE_SECONDS)  # Later tests need equal servers.
+        cleanup.enter_context(override_setting(servers, SOURCE, "TimeZone", "Asia/Tokyo"))
+        cleanup.enter_context(override_setting(servers, SOURCE, "DateStyle", "ISO, DMY"))
+        cleanup.enter_context(override_setting(servers, TARGET, "IntervalStyle", "iso_8601"))
+        cleanup.callback(execute_statements, servers, [SOURCE], "ALTER ROLE ALL RESET ALL")
+        execute_statements(servers, [SOURCE], *(f"ALTER ROLE ALL SET {item}" for item in defaults))
+        expected = ("2020-01-02", "eu", "own", '"A", public', "\\x61", "1 day")
+        assert read_row(SOURCE) == expected
+        time.sleep(DEFAULTS_MAX_AGE_SECONDS)
+        pair.assert_move_succeeds("dump")
+        assert read_row(TARGET) == expected
 
 
 def test_default_tablespace_of_target_is_ignored(servers, versions):

@@ -19,6 +19,8 @@ BUILT_IN_OBJECTS = {
     "REVOKE SELECT ON information_schema.tables FROM PUBLIC": "information_schema.tables",
     "CREATE COLLATION pg_catalog.plain (locale = 'C')": "plain",
     "COMMENT ON FUNCTION pg_sleep IS 'avoid'": "pg_sleep",
+    "DROP VIEW pg_stat_activity": "pg_stat_activity",
+    "DROP SCHEMA information_schema CASCADE": "information_schema",
 }
 EXTENSION_MEMBERS = {
     "CREATE EXTENSION dict_int; ALTER TEXT SEARCH DICTIONARY intdict (maxlen = 4)": "intdict",

@@ -54,11 +54,12 @@ class Region(Fleet):
         self.nodes = [self.catalog, *self.orchestrators, *self.app_servers, *self.members]
         self.hook_calls = []
         self.failing_hooks = set()
+        self.hook_durations = []
         self._operation_numbers = itertools.count()
 
     async def run_hook(self, name, server, incarnation):
         self.hook_calls.append((name, server))
-        await asyncio.sleep(0.5)
+        await asyncio.sleep(self.hook_durations.pop(0) if self.hook_durations else 0.5)
         if name in self.failing_hooks:
             raise RefusedError(f"hook {name} failed on {server}")
 

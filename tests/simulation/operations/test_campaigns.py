@@ -7,13 +7,20 @@ import pytest
 from msgspec.structs import replace
 
 from tenantshift.handoff.records import ImportStarted
-from tenantshift.orchestrator.operations import balancing
+from tenantshift.orchestrator.operations import balancing, reported_fleet
 from tenantshift.orchestrator.operations.campaign import CampaignWorkflow
 from tenantshift.orchestrator.operations.context import OperationContext
 from tenantshift.orchestrator.operations.server_states import claim_server
 from tenantshift.planner.campaign import Stage
-from tenantshift.planner.fleet import Plan
-from tenantshift.protocol.admin import DrainSpec, FillSpec, RebuildSpec
+from tenantshift.planner.fleet import Plan, Server
+from tenantshift.protocol.admin import (
+    DrainSpec,
+    FillSpec,
+    RebuildSpec,
+    ServerUpdate,
+    TenantSpec,
+    TenantUpdate,
+)
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
 from tests.simulation.operations.region import simulate_region
 
@@ -236,3 +243,62 @@ async def test_refill_continues_after_rounds_that_leave_a_server_underfilled(reg
     with mock.patch.object(balancing, "plan_balance", plan_too_few_moves):
         await region.run_operation(RebuildSpec(servers=["db-0"]))
     assert await region.get_server_fields("tenant_count") == pytest.approx([10] * 3, abs=1)
+
+
+@simulate_region([2] * 4)
+async def test_servers_that_tenants_selectors_need_do_not_drain_together(region):
+    gold = {"tier": "gold"}
+    for index in range(2):
+        update = ServerUpdate(set_labels=gold)
+        await region.call_admin(
+            lambda api, i=index, u=update: api.servers.update_server(f"db-{i}", u)
+        )
+    tenants = [TenantSpec(name=f"gold-{i}", server=f"db-{i}", selector=gold) for i in range(2)]
+    result = await region.call_admin(lambda api: api.tenants.create_tenants(tenants))
+    assert not result.errors
+    await region.run_operation(RebuildSpec(servers=["db-0", "db-1"], max_unavailable=2))
+    assert await region.get_server_fields("incarnation") == [2, 2, 1, 1]
+
+
+@pytest.fixture
+def separate_hosts(monkeypatch):
+    """The simulated addresses have no host part."""
+    monkeypatch.setattr(reported_fleet, "Server", lambda **fields: Server(**fields | {"hosts": ()}))
+
+
+@pytest.mark.usefixtures("separate_hosts")
+@simulate_region(
+    [24] * 9, file_count=49, file_budget=2180, orchestrator_settings={"rebalancer_enabled": True}
+)
+async def test_two_drains_fill_four_servers_at_once_with_few_moves(region):
+    for member in region.members:
+        member.max_sync_seconds = 0.2
+    operation_id = await region.submit_operation(replace(CAMPAIGN, max_draining=2))
+    filled_counts = []
+    while not (await region.get_operation(operation_id)).state.is_final:
+        servers = await region.retry_admin_call(lambda api: api.servers.list_servers())
+        assert sum(server.state != "active" for server in servers) <= 3
+        filled_counts.append(sum(s.labels == NEW and s.inbound_move_count > 0 for s in servers))
+        await asyncio.sleep(0.2)
+    assert max(filled_counts) >= 4
+    assert len(await region.list_moves()) <= 1.55 * 9 * 24
+    assert await region.get_server_fields("labels") == [NEW] * 9
+    assert await region.get_server_fields("tenant_count") == pytest.approx([24] * 9, rel=0.1)
+
+
+@simulate_region([2] * 18)
+async def test_slow_conversions_overlap_up_to_max_unavailable(region):
+    region.hook_durations = [60] * 6
+    await region.submit_operation(replace(CAMPAIGN, max_unavailable=6))
+    await asyncio.sleep(30)
+    assert (await region.get_server_fields("state")).count("rebuilding") == 6
+
+
+@simulate_region([2] * 9)
+async def test_blocked_drains_do_not_keep_the_others_from_starting(region):
+    for tenant in ("t0-0", "t1-0"):
+        update = TenantUpdate(pinned=True)
+        await region.call_admin(lambda api, t=tenant, u=update: api.tenants.update_tenant(t, u))
+    await region.submit_operation(replace(CAMPAIGN, max_unavailable=3))
+    await asyncio.sleep(60)
+    assert await region.get_server_fields("labels") == [OLD] * 2 + [NEW] * 7

@@ -6,6 +6,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from tenantshift.dbserver.serving.driver import StandinDriver
+from tenantshift.orchestrator.heartbeats import ReceivedHeartbeat
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import MoveWaitingError, UnavailableError
 from tenantshift.protocol.server_problems import iterate_server_problems
@@ -30,6 +31,7 @@ async def test_waiting_move_names_its_condition_and_never_times_out(region):
         assert "injected failure" in move.waiting_for
         view = await region.get_operation(operation_id)
         assert "injected failure" in view.blocked_reason
+        assert (await get_problems(region)).keys() == {"move_stalled"}
     await region.wait_for_state(operation_id, "succeeded")
     await asyncio.sleep(2)
     assert await get_problems(region) == {}
@@ -59,6 +61,48 @@ async def test_failed_hook_stays_a_problem_after_its_rebuild_is_cancelled(region
     region.failing_hooks.clear()
     await region.run_operation(spec)
     assert await get_problems(region) == {}
+
+
+@simulate_region([1, 1, 0])
+async def test_hook_that_runs_much_longer_than_the_earlier_ones_is_a_problem(region):
+    region.hook_durations = [30, 200]
+    spec = admin.RebuildSpec(servers=["db-0", "db-1"], hook="convert")
+    operation_id = await region.submit_operation(spec)
+    await asyncio.sleep(110)
+    assert len(region.hook_calls) == 2
+    assert await get_problems(region) == {}
+    await asyncio.sleep(40)
+    assert (await get_problems(region))["hook_slow"].server == region.hook_calls[1][1]
+    await asyncio.sleep(100)
+    await region.wait_for_state(operation_id, "succeeded")
+    assert await get_problems(region) == {}
+
+
+@simulate_region([1, 0])
+async def test_converting_server_is_a_problem_only_while_a_member_does_not_run(region):
+    region.hook_durations = [40]
+    await region.submit_operation(admin.RebuildSpec(servers=["db-0"], hook="convert"))
+    await asyncio.sleep(10)
+    assert len(region.hook_calls) == 1
+    with mock.patch.object(ReceivedHeartbeat, "is_ready", return_value=False):
+        view = await region.call_admin(lambda api: api.region_admin.get_region())
+    assert {problem.server for problem in view.problems} == {"db-1"}
+    region.members[0].kill()
+    await asyncio.sleep(10)
+    assert (await get_problems(region))["server_unavailable"].server == "db-0"
+    region.members[0].start()
+    await asyncio.sleep(100)
+
+
+@simulate_region([1, 0])
+async def test_first_hook_is_a_problem_after_ten_minutes(region):
+    region.hook_durations = [700]
+    await region.submit_operation(admin.RebuildSpec(servers=["db-0"], health_hook="health"))
+    await asyncio.sleep(590)
+    assert await get_problems(region) == {}
+    await asyncio.sleep(60)
+    assert "health hook of db-0" in (await get_problems(region))["hook_slow"].message
+    await asyncio.sleep(100)
 
 
 @simulate_region([1, 0])

@@ -1,7 +1,10 @@
 import asyncio
 import contextlib
+from unittest import mock
 
-from tenantshift.protocol.admin import MoveSpec, TenantQuery
+from tenantshift.orchestrator.operations import rebalancer
+from tenantshift.orchestrator.operations.snapshot import SnapshotReader
+from tenantshift.protocol.admin import DrainSpec, MoveSpec, RebalanceSpec, RegionUpdate, TenantQuery
 from tests.simulation.operations.region import simulate_region
 from tests.simulation.scenario import send_requests
 
@@ -83,3 +86,39 @@ async def test_cooldown_does_not_keep_tenants_on_a_server_that_is_about_to_fill(
         await region.write_row((f"t1-{index % 4}", f"table-{index}", b"key"))
         await asyncio.sleep(0.5)
     assert 0 not in await region.get_server_fields("tenant_count")
+
+
+@simulate_region([30, 0, 4], file_count=50)
+async def test_drain_does_not_wait_for_the_slow_plan_of_a_rebalance(region):
+    read_inventory = SnapshotReader._read_inventory
+    delays = [100]
+
+    async def read_first_inventory_slowly(*arguments):
+        await asyncio.sleep(delays.pop() if delays else 0)
+        return await read_inventory(*arguments)
+
+    with mock.patch.object(SnapshotReader, "_read_inventory", read_first_inventory_slowly):
+        rebalance_id = await region.submit_operation(RebalanceSpec())
+        await asyncio.sleep(2)
+        drain = await region.run_operation(DrainSpec(servers=["db-2"]))
+        assert (drain.finished_at - drain.created_at).total_seconds() < 10
+        await asyncio.sleep(100)
+        await region.wait_for_state(rebalance_id, "succeeded")
+    assert await region.get_server_fields("tenant_count") in ([17, 17, 0], [18, 16, 0], [16, 18, 0])
+
+
+@simulate_region([20, 0], file_count=50, file_budget=1200, orchestrator_settings=ENABLED)
+async def test_rebalancer_bounds_its_reads_while_no_plan_helps(region):
+    region_update = RegionUpdate(moves_paused=True)
+    await region.call_admin(lambda api: api.region_admin.update_region(region_update))
+    await region.update_server("db-1", max_tenants=0)
+    with (
+        mock.patch.object(rebalancer, "_FRUITLESS_READ_RATE", 0.5),
+        mock.patch.object(
+            SnapshotReader, "run_planning", autospec=True, side_effect=SnapshotReader.run_planning
+        ) as run_planning,
+    ):
+        region_update = RegionUpdate(moves_paused=False)
+        await region.call_admin(lambda api: api.region_admin.update_region(region_update))
+        await asyncio.sleep(200)
+    assert 2 <= run_planning.call_count <= 200 * 0.5 / 20 + 1

@@ -168,3 +168,29 @@ def test_level_still_adapts_after_the_clock_steps_back():
     machine.now = 0
     machine.run_requests(lambda level: 0.001, 10)
     assert machine.controllers[0].level == 1
+
+
+@pytest.mark.parametrize(("is_cause", "expected_level"), [(False, 1), (True, MIN_LEVEL)])
+def test_slow_probes_lower_the_level_only_if_they_are_fast_in_pauses(is_cause, expected_level):
+    machine = SimulatedMachine()
+    machine.run_requests(lambda level: 0.001, 20)
+    (controller,) = machine.controllers
+    for index in range(1000, 2000):
+        is_fast = is_cause and get_remaining_pause_seconds(index / 50)
+        controller.observe_probe(index / 50, 0.001 if is_fast else 0.01, weight=2)
+    assert controller.level == expected_level
+
+
+@pytest.mark.parametrize("requests_per_second", [125, 250, 500])
+def test_stalls_delay_few_requests_at_any_request_rate(requests_per_second):
+    random, controller = Random(0), PacingController(MIN_DELAY_SECONDS)
+    latencies, stall_ends_at = [], 0
+    for index in range(300 * requests_per_second):
+        now = index / requests_per_second
+        if get_remaining_pause_seconds(now):
+            stall_ends_at = 0
+        elif random.random() < 10 * controller.level / requests_per_second:
+            stall_ends_at = now + 0.012
+        latencies.append(0.001 + max(0, stall_ends_at - now))
+        controller.observe_request(now, latencies[-1], has_bulk_work=True)
+    assert statistics.fmean(latency > 0.001 + MIN_DELAY_SECONDS for latency in latencies) < 0.035

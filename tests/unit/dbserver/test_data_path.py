@@ -1,6 +1,8 @@
 import asyncio
+import gc
 import itertools
 import os
+import weakref
 from random import Random
 
 import pytest
@@ -13,6 +15,7 @@ from tenantshift.protocol.data import Precondition, RowOperation, RowRequest, Ro
 from tenantshift.protocol.errors import (
     BudgetExceededError,
     InvalidRequestError,
+    NotPrimaryError,
     PreconditionFailedError,
     RowNotFoundError,
     StaleEpochError,
@@ -70,6 +73,46 @@ async def test_uncommitted_write_is_revealed_by_neither_a_read_nor_a_refusal(cre
     server.release_commits()
     with pytest.raises(PreconditionFailedError):
         await refused
+
+
+async def test_read_needs_a_confirmation_that_began_after_its_arrival(create_server, monkeypatch):
+    server = await create_server()
+    await server.create_tenant()
+    await server.put_row("a", b"1", b"value")
+    confirmations = []
+
+    async def confirm_read():
+        confirmations.append(asyncio.Future())
+        await confirmations[-1]
+
+    monkeypatch.setattr(server.primary, "confirm_read", confirm_read)
+    early_reads = asyncio.gather(*(server.get_value("a", b"1") for _ in range(3)))
+    await wait_until(lambda: confirmations)
+    late_read = server.execute(RowOperation.GET, "a", b"1")
+    await wait_until(lambda: len(confirmations) == 2)
+    confirmations[0].set_result(None)
+    assert await early_reads == [b"value"] * 3
+    confirmations[1].set_exception(NotPrimaryError("another member was promoted"))
+    with pytest.raises(NotPrimaryError):
+        await late_read
+
+
+async def test_failed_reads_leave_no_reference_cycles(create_server):
+    """A full garbage collection of them blocked a busy primary for 400 ms."""
+    server = await create_server()
+    await server.create_tenant()
+    request = RowRequest(RowOperation.GET, TENANT, "a", b"absent", epoch=1)
+    gc.disable()
+    try:
+        replies = [server.primary.engine.execute_row_request(request) for _ in range(200)]
+        await asyncio.wait(replies)
+        assert {type(reply.exception()) for reply in replies} == {RowNotFoundError}
+        references = list(map(weakref.ref, replies))
+        del replies
+        await asyncio.sleep(0)
+        assert not any(reference() for reference in references)
+    finally:
+        gc.enable()
 
 
 async def test_held_write_is_refused_before_its_caller_times_out(create_server):

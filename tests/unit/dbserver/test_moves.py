@@ -8,7 +8,9 @@ from msgspec.structs import replace
 
 from tenantshift.dbserver.jobs import runner
 from tenantshift.dbserver.jobs.messages import ReadTables
+from tenantshift.dbserver.serving import exports
 from tenantshift.dbserver.serving.imports import ImportChanges, ImportFiles, LoadTables
+from tenantshift.dbserver.store import peer_service
 from tenantshift.dbserver.store.files import FileManager
 from tenantshift.dbserver.store.log_records import decode_log_record
 from tenantshift.handoff import records
@@ -210,6 +212,30 @@ async def test_tenant_that_outruns_the_stream_is_throttled_until_cutover(create_
     )
     assert status.state is ExportState.HANDED_OFF
     assert {key: await target.get_value("a", key, epoch=2) for key in rows} == rows
+
+
+async def test_overwrites_during_a_long_round_take_bounded_space(
+    create_server, network, monkeypatch
+):
+    """The first round lasts until the tenant has been throttled, or has written far too much."""
+    allowance_bytes = 500_000
+    monkeypatch.setattr(exports, "_MIN_WRITE_ALLOWANCE_BYTES", allowance_bytes, raising=False)
+    monkeypatch.setattr(peer_service, "POLL_SECONDS", 0.001)
+    source, target = await create_server(flush_threshold_bytes=0), await create_server()
+    await source.create_tenant(table_count=1, size_bytes=100)
+    write_state = source.primary.engine._driver.data_path.write_states.get_state(FIRST_COPY)
+    path, sizes = source.primary.get_path(FIRST_COPY, "seed-0"), []
+
+    async def overwrite_during_the_first_read(request):
+        if isinstance(request, ReadTables) and not sizes:
+            while not write_state.write_interval_seconds and len(sizes) < 100:
+                await source.put_row("seed-0", b"key", os.urandom(100_000))
+                await source.wait_until_flushed()
+                sizes.append(path.stat().st_size)
+
+    network.intercept = overwrite_during_the_first_read
+    assert (await move_tenant(source, target)).state is ExportState.HANDED_OFF
+    assert allowance_bytes * 0.9 < max(sizes) < 10 * allowance_bytes
 
 
 @pytest.mark.parametrize("strategy", [Strategy.DUMP, Strategy.STREAM])

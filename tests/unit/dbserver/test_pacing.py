@@ -1,22 +1,31 @@
 import asyncio
+import itertools
 import time
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from tenantshift.concurrency.pacing import (
-    INITIAL_LEVEL,
     MIN_LEVEL,
     PAUSE_PERIOD_SECONDS,
     PAUSE_SECONDS,
 )
-from tenantshift.dbserver.jobs.messages import DeleteJob, FlushJob, ReadTables, SeedJob, TableRange
+from tenantshift.dbserver.jobs.messages import (
+    DeleteJob,
+    FlushJob,
+    PullJob,
+    ReadTables,
+    SeedJob,
+    TableRange,
+)
 from tenantshift.dbserver.jobs.pacer import MAX_SHARE, Pace, Pacer
 from tenantshift.dbserver.jobs.read_limiter import WINDOW_BYTES_PER_SHARE, ReadLimiter
-from tenantshift.dbserver.jobs.traffic import PacingLevel, TrafficMonitor
+from tenantshift.dbserver.jobs.runner import JobRunner
+from tenantshift.dbserver.jobs.traffic import INITIAL_LEVEL, PacingLevel, TrafficMonitor
 from tenantshift.dbserver.workers.pacing import MAX_WINDOW, compute_job_pace, compute_read_pace
 from tenantshift.protocol.data import RowOperation, RowRequest, RowResult
-from tenantshift.protocol.types import CopyId
+from tenantshift.protocol.errors import RowNotFoundError, UnavailableError
+from tenantshift.protocol.types import CopyId, Footprint
 from tests.simulation.loop import VirtualLoop
 
 STATIONARY_RESULT = RowResult("db-0", 1, 1, 1)
@@ -81,6 +90,34 @@ def test_standby_follows_the_primary_level_while_its_jobs_outlast_the_primarys(l
     ]
 
 
+@pytest.mark.parametrize(
+    ("error_type", "is_sample"), [(RowNotFoundError, 1), (UnavailableError, 0)]
+)
+def test_read_of_a_missing_row_is_a_sample_and_a_failure_is_not(loop, error_type, is_sample):
+    async def count_samples():
+        traffic, request = TrafficMonitor(), RowRequest(RowOperation.GET, "acme", "table", b"key")
+        traffic.controller = Mock()
+        with pytest.raises(error_type):
+            await traffic.time_request(request, AsyncMock(side_effect=error_type("injected"))())
+        return traffic.controller.observe_request.call_count
+
+    assert loop.run_until_complete(count_samples()) == is_sample
+
+
+def test_allowed_delay_includes_two_of_the_shortest_round_trips_to_a_standby(loop):
+    round_trips = itertools.cycle([0.1, 0.01, 0.3])
+
+    async def measure_allowed_delay():
+        traffic = TrafficMonitor()
+        network = Mock(call=lambda *_: loop.create_task(asyncio.sleep(next(round_trips), False)))
+        publisher = asyncio.create_task(traffic.publish_levels(network, lambda: [Mock()]))
+        await serve_requests(traffic, 20)
+        publisher.cancel()
+        return traffic.get_pacing().allowed_delay_seconds
+
+    assert loop.run_until_complete(measure_allowed_delay()) == pytest.approx(0.025, abs=0.003)
+
+
 def list_shares(window, jobs):
     pacing = window and PacingLevel(window / MAX_WINDOW, 0.001)
     return [compute_job_pace(pacing, job, jobs).share for job in jobs]
@@ -105,6 +142,20 @@ def test_reads_slow_down_at_low_levels():
     assert compute_read_pace(None) == Pace()
     assert compute_read_pace(PacingLevel(1, 0.001)) == Pace(1, has_pauses=True)
     assert compute_read_pace(PacingLevel(0.05, 0.001)).share == pytest.approx(0.1)
+
+
+@pytest.mark.parametrize(("share", "expected_seconds"), [(1, 0), (0.1, 4.5)])
+def test_sender_is_paced_by_its_bytes_even_if_reading_takes_no_time(loop, share, expected_seconds):
+    request = ReadTables(CopyId("acme", 1), [TableRange("table", 0, 1_000_000)])
+    disk = Mock(read_ranges=AsyncMock(return_value=[bytes(1_000_000)]))
+
+    async def send_tables():
+        runner = JobRunner(disk, Mock(), "")
+        runner.read_pacer.set_pace(Pace(share))
+        await asyncio.gather(*(runner.read_tables(request) for _ in range(100)))
+        return time.time()
+
+    assert loop.run_until_complete(send_tables()) == pytest.approx(expected_seconds, abs=0.2)
 
 
 @pytest.mark.parametrize(("has_pauses", "expected_seconds"), [(False, 0), (True, PAUSE_SECONDS)])
@@ -161,3 +212,21 @@ def test_no_reply_is_in_flight_during_a_pause(loop):
     loop.run_until_complete(read_all())
     offsets = [(sent_at + 0.01) % PAUSE_PERIOD_SECONDS for sent_at in send_times]
     assert min(offsets) >= PAUSE_SECONDS and max(offsets) + 0.3 <= PAUSE_PERIOD_SECONDS + 0.02
+
+
+def test_repair_runs_at_full_speed_on_both_members(loop):
+    copy, pacing = CopyId("acme", 2), PacingLevel(MIN_LEVEL, 0.001)
+    repair = PullJob(copy, "sender", copy, 1, Footprint())
+    move = PullJob(copy, "sender", CopyId("acme", 1), 1, Footprint())
+    assert compute_job_pace(pacing, repair, [repair]) == compute_job_pace(None, move, [move])
+    assert compute_job_pace(pacing, move, [move]).share < 1
+    request = ReadTables(copy, [TableRange("table", 0, 1_000_000)], is_paced=False)
+    runner_disk = Mock(read_ranges=AsyncMock(return_value=[bytes(1_000_000)]))
+
+    async def send_tables():
+        runner = JobRunner(runner_disk, Mock(), "")
+        runner.read_pacer.set_pace(compute_read_pace(pacing))
+        await asyncio.gather(*(runner.read_tables(request) for _ in range(100)))
+        return time.time()
+
+    assert loop.run_until_complete(send_tables()) < 0.01

@@ -1,5 +1,6 @@
 import asyncio
 import os
+import re
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
@@ -15,7 +16,11 @@ from tenantshift.dbserver.os_disk import OsDisk
 from tenantshift.dbserver.settings import DbServerSettings
 from tenantshift.dbserver.workers.messages import SetReadPace
 from tenantshift.dbserver.workers.pool import ProcessPool
-from tenantshift.dbserver.workers.priority import AUTOGROUP_PATH, WORKER_NICENESS
+from tenantshift.dbserver.workers.priority import (
+    AUTOGROUP_PATH,
+    WORKER_NICENESS,
+    WORKER_SLICE_NANOSECONDS,
+)
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, InvalidRequestError, UnreachableError
 from tenantshift.protocol.types import CopyId
 from tenantshift.runtime.credentials import Credentials
@@ -92,6 +97,15 @@ async def test_worker_lowers_its_own_priority_and_not_its_members(pool, tmp_path
     if os.access(AUTOGROUP_PATH, os.W_OK):
         await wait_until(lambda: f"nice {WORKER_NICENESS}" in read_autogroup(worker.pid))
     assert (os.nice(0), read_autogroup(os.getpid())) == own_priority
+
+
+async def test_worker_has_a_longer_time_slice_than_its_member(pool, tmp_path):
+    await pool.get_read_address()
+    (worker,) = list_workers(tmp_path)
+    assert os.sched_getscheduler(worker.pid) == os.SCHED_BATCH != os.sched_getscheduler(0)
+    if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) >= (6, 12):
+        scheduling = Path(f"/proc/{worker.pid}/sched").read_text()
+        assert re.search(rf"se.slice +: +{WORKER_SLICE_NANOSECONDS}$", scheduling, re.MULTILINE)
 
 
 async def test_cancelled_job_creates_no_more_files(pool, tmp_path):

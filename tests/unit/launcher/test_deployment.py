@@ -5,7 +5,9 @@ import pytest
 from tenantshift.launcher.cluster import Cluster
 from tenantshift.launcher.deployment import apply_fleet
 from tenantshift.launcher.fleet import FleetConfig, HostConfig, ServerConfig
+from tenantshift.launcher.layout import Layout
 from tenantshift.launcher.ports import allocate_loopback_port
+from tenantshift.launcher.process_specs import build_process_specs
 from tenantshift.launcher.registration import build_server_update
 from tenantshift.launcher.secret_files import (
     RotationStep,
@@ -52,6 +54,32 @@ def test_every_host_computes_the_same_distinct_addresses(tmp_path):
     first, *others = (save_fleet(tmp_path / host.name, fleet, host.name) for host in HOSTS)
     assert others == [first, first]
     assert len({url for url, _ in first.values()}) == len(first) == 3 * (1 + 1 + 2 + 2)
+
+
+@pytest.mark.parametrize(
+    ("catalog_hosts", "orchestrator_hosts", "expected"),
+    [("a", "ab", True), ("abc", "b", True), ("abc", "ab", False), ("d", "d", False)],
+)
+def test_members_are_always_autonomous_if_one_host_takes_the_control_plane_with_it(
+    tmp_path, catalog_hosts, orchestrator_hosts, expected
+):
+    hosts = tuple(
+        HostConfig(
+            name=name,
+            catalog=name in catalog_hosts,
+            orchestrator_count=int(name in orchestrator_hosts),
+        )
+        for name in "abcd"
+    )
+    fleet = FleetConfig(
+        catalog="etcd" if len(catalog_hosts) > 1 else "sqlite",
+        hosts=hosts,
+        servers=(ServerConfig(name="db-0", hosts=("a", "b", "c")),),
+    )
+    state = StateDirectory(tmp_path)
+    specs = build_process_specs(Layout(apply_fleet(state, fleet, tmp_path / "f", "a"), state))
+    members = [spec.settings for spec in specs if spec.identity.server]
+    assert [settings.always_autonomous for settings in members] == [expected] * 3
 
 
 def test_editing_the_server_list_keeps_existing_addresses(tmp_path):

@@ -329,9 +329,21 @@ async def test_import_of_a_deleted_tenant_is_discarded_after_its_source_was_rebu
     assert get_roles(region, "db-1") == {}
 
 
+@pytest.mark.parametrize("has_kept_copy", [False, True])
 @pytest.mark.parametrize("request_type", [commands.StartImport, commands.CreateTenants])
 @simulate
-async def test_delayed_command_starts_nothing_on_a_disk_that_lost_its_floor(region, request_type):
+async def test_delayed_command_starts_nothing_on_a_disk_that_lost_its_floor(
+    region, request_type, has_kept_copy
+):
+    """With `has_kept_copy`, the repair of an earlier rollback still waits for the operator."""
+    if has_kept_copy:
+        await region.create_tenant("stationary", server="db-1")
+        first_backup = region.get_nodes("db-1")[0].snapshot_disk()
+        await region.move_tenant("t1", "db-1", "db-2")
+        await asyncio.sleep(2)
+        replace_disk(region, "db-1", first_backup)
+        await accept_rollback(region, "db-1")
+        await wait_for_problems(region, ("kept_copy", "t1"))
     network, send_request, calls = region.fleet.network, region.fleet.network.call, []
 
     def record_request(address, request, timeout_seconds):
@@ -355,6 +367,9 @@ async def test_delayed_command_starts_nothing_on_a_disk_that_lost_its_floor(regi
 
     with pytest.raises(RefusedError, match="pruned_revision"):
         await region.call_with_core(lambda _: send_request(*calls[0]))
+    if has_kept_copy:
+        copy = CopyId("t1", 1)
+        await region.call_with_core(unexpected_copies.delete_unexpected_copy, "db-1", copy)
     await region.move_tenant()
     await region.wait_until_consistent()
 
@@ -430,3 +445,54 @@ async def test_retired_copy_of_a_deleted_tenant_is_deleted_after_a_catalog_loss(
     await recover_empty_catalog(region)
     assert get_roles(region, "db-0") == {}
     await region.wait_until_consistent()
+
+
+async def reuse_name_and_lose_catalog(region, deletes_new_tenant):
+    """Create another tenant t0, optionally delete it, and recover an empty catalog."""
+    await region.fleet.wait_until_passing(lambda: region.create_tenant("t0", server="db-2"))
+    if deletes_new_tenant:
+        await region.call("tenants.delete_tenant", "t0")
+    await recover_empty_catalog(region)
+
+
+@pytest.mark.parametrize("deletes_new_tenant", [False, True])
+@simulate
+async def test_kept_copy_survives_the_reuse_of_its_name_and_a_catalog_loss(
+    region, deletes_new_tenant
+):
+    """The copy's server fails when the recovery ends, so no repair sees the copy before."""
+    backup = region.get_nodes("db-1")[0].snapshot_disk()
+    await move_with_retired_copy_left(region)
+    region.fleet.checker.ended_copies.add(CopyId("t0", 2))
+    replace_disk(region, "db-1", backup)
+    region.restart_catalog(None)
+    region.start("db-0")
+    await region.arm_failpoint("orchestrator.before_finish_recovery", lambda _: region.kill("db-0"))
+    await region.wait_for_recovery()
+
+    await reuse_name_and_lose_catalog(region, deletes_new_tenant)
+    assert get_roles(region, "db-0") == {1: "retired"}
+    await wait_for_problems(region, ("kept_copy", "t0"))
+    await region.call_with_core(unexpected_copies.delete_unexpected_copy, "db-0", RETIRED_COPY)
+    await wait_for_problems(region)
+
+
+@pytest.mark.parametrize("role", ["retired", "prepared"])
+@simulate
+async def test_restored_copy_of_a_reused_name_survives_a_catalog_loss(region, role):
+    server, epoch = ("db-0", 1) if role == "retired" else ("db-1", 2)
+    step = "after_handoff_committed" if role == "retired" else "after_import_prepared"
+    backups = []
+    reached = region.arm_failpoint(f"server.{step}", lambda n: backups.append(n.snapshot_disk()))
+    await region.move_tenant()
+    await reached
+    await region.call("tenants.delete_tenant", "t0")
+    await region.create_tenant("t0", server="db-2")
+    await asyncio.sleep(2)
+    replace_disk(region, server, backups[0])
+    await accept_rollback(region, server)
+    await wait_for_problems(region, ("kept_copy", "t0"))
+
+    await recover_empty_catalog(region)
+    assert get_roles(region, server) == {epoch: role}
+    await wait_for_problems(region, ("kept_copy", "t0"))

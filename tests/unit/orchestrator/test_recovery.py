@@ -164,7 +164,14 @@ async def test_server_that_missed_a_recovery_causes_another(region):
     await region.wait_for_tenant("t0")
     with pytest.raises(UnavailableError, match="2 of 3 servers"):
         await region.call("tenants.get_tenant", "t2")
-    await region.wait_for_recovery()
+    with pytest.raises(RefusedError, match=r"2 of 3 servers.*--forget-absent-servers"):
+        await region.call("region_admin.update_region", admin.RegionUpdate(moves_paused=False))
+    with pytest.raises(UnavailableError, match="2 of 3 servers"):
+        await region.call("tenants.get_tenant", "t2")
+    update = admin.RegionUpdate(moves_paused=False, forget_absent_servers=True)
+    await region.call("region_admin.update_region", update)
+    await region.create_tenant("created", server="db-0")
+    expected_routes["created"] = ("db-0", 1)
     region.start("db-2")
     await region.wait_for_recovery()
     assert await region.list_routes() == expected_routes

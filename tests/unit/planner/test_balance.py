@@ -5,11 +5,12 @@ from tenantshift.planner.balance import (
     MEASURED_REBALANCE_POLICY,
     REBALANCE_POLICY,
     REFILL_POLICY,
+    REPEATED_REFILL_POLICY,
     CampaignServers,
     plan_balance,
 )
 from tenantshift.planner.continuous import plan_continuous_round
-from tenantshift.planner.fleet import FILES, LOAD, Constraints, FleetArrays, TenantInventory
+from tenantshift.planner.fleet import FILES, LOAD, Constraints, FleetArrays, Server, TenantInventory
 from tenantshift.planner.steps import run_planning
 from tenantshift.planner.synthetic import generate_region
 from tests.unit.planner.fleets import create_fleet, create_server, simulate_operation
@@ -189,3 +190,61 @@ def test_rebalance_ignores_a_gain_within_the_error_of_the_load(excess_rate, expe
         fleet, inventories, lambda simulation: simulation.run_balance(MEASURED_REBALANCE_POLICY)
     )
     assert bool(moves) == expects_moves
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_second_rebalance_under_unchanged_traffic_makes_no_move(seed):
+    """One tenant has a server's share of the bytes, which other moves can only partly offset."""
+    random = np.random.default_rng(seed)
+    weights = np.arange(1, 361) ** -0.8
+    rates = random.permutation(900 * weights / weights.sum())
+    file_counts = random.lognormal(8.4, 0.5, 360).round()
+    sizes = file_counts * random.lognormal(8.4, 0.5, 360)
+    sizes[0] = 1e9
+    locations, move_counts = np.arange(360) % 9, []
+    for _ in range(2):
+        columns = np.array([random.poisson(60 * rates) / 60, file_counts, sizes])
+        inventories = {
+            str(index): TenantInventory.from_columns(
+                [str(row) for row in np.flatnonzero(locations == index)],
+                *columns[:, locations == index],
+            )
+            for index in range(9)
+        }
+        fleet = FleetArrays(
+            inventory.apply_totals(Server(name, 360_000, 4000))
+            for name, inventory in inventories.items()
+        )
+        moves, _ = simulate_operation(
+            fleet, inventories, lambda simulation: simulation.run_balance(MEASURED_REBALANCE_POLICY)
+        )
+        for move in moves:
+            locations[int(move.tenant)] = int(move.target)
+        move_counts.append(len(moves))
+    assert np.bincount(locations, rates) == pytest.approx([100] * 9, rel=0.1)
+    assert move_counts[0] > 0
+    assert move_counts[1] == 0
+
+
+@pytest.mark.parametrize(
+    ("rates_by_server", "is_repeated"),
+    [
+        ([[95, 9, 9], [14] * 7, [13] * 7], False),
+        ([[10] * 24, [10] * 18, [10] * 18], True),
+        ([[95, 5, 5], [14] * 14, []], True),
+    ],
+    ids=["small gain without balance", "ends balanced", "large gain without balance"],
+)
+def test_refill_is_repeated_only_for_balance_or_a_large_gain(rates_by_server, is_repeated):
+    fleet, inventories = create_fleet(
+        *(
+            create_server(f"db-{index}", [(rate, 5000) for rate in rates])
+            for index, rates in enumerate(rates_by_server)
+        )
+    )
+    first, repeated = (
+        run_planning(plan_balance(fleet, policy, Constraints()), inventories).moves
+        for policy in (REFILL_POLICY, REPEATED_REFILL_POLICY)
+    )
+    assert first
+    assert bool(repeated) == is_repeated

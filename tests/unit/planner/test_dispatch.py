@@ -9,8 +9,9 @@ from tenantshift.planner.dispatch import (
     Priority,
     ServerSlots,
     dispatch_moves,
+    reduce_allowances,
 )
-from tenantshift.planner.fleet import Alternatives, PlannedMove
+from tenantshift.planner.fleet import Alternatives, Plan, PlannedMove
 
 
 def create_queue(priority, targets, file_counts=None):
@@ -75,3 +76,13 @@ def test_idle_target_takes_the_moves_of_a_full_one(options, expected_targets):
 def test_planned_target_with_a_free_slot_comes_first():
     moves = start_moves([create_redirectable_queue(100)], 16)
     assert [move.target for move in moves] == ["a", "a", "b"]
+
+
+@pytest.mark.parametrize(("file_count", "expected_targets"), [(None, ""), (15, "b"), (500, "bb")])
+def test_later_plan_reduces_the_allowance_of_its_target(file_count, expected_targets):
+    queue = create_redirectable_queue(25)
+    allowances = {"b": np.array([0.0, file_count, 0, 100])} if file_count else {}
+    later_moves = [PlannedMove("later", "other", "b", 0, 10, 0)]
+    reduce_allowances([queue], Plan(later_moves, alternatives=Alternatives(allowances)))
+    moves = start_moves([queue], 16, full_targets="a")
+    assert "".join(move.target for move in moves) == expected_targets

@@ -164,3 +164,20 @@ def test_simulation_ends_if_no_move_can_start():
         create_server("a", [(0, 10)], max_outbound_moves=0), create_server("b")
     )
     assert (moves, outcome.blocked_reason) == ([], "a server's move limit is 0")
+
+
+def test_drain_reads_few_inventories_although_most_servers_are_above_their_share():
+    fleet, inventories = create_fleet(
+        create_server("source", [(1, 10)] * 4),
+        create_server("large", file_budget=10**9),
+        *(create_server(f"db-{index}", [(1, 10)] * 4) for index in range(200)),
+    )
+    read_names = []
+
+    class RecordedInventories(dict):
+        def __getitem__(self, name):
+            read_names.append(name)
+            return super().__getitem__(name)
+
+    run_planning(plan_drain(fleet, "source", Constraints(), {}), RecordedInventories(inventories))
+    assert len(read_names) <= 5

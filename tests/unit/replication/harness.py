@@ -135,6 +135,7 @@ class Member:
         )
         environment = Environment(network, self.server.random)
         replica = Replica(Peer(self.name, self.name), self.assignment, environment, control_plane)
+        replica.group.is_always_autonomous = self.server.is_always_autonomous
         dispatcher = Dispatcher()
         replica.attach(log, self.state_machine, dispatcher)
         network.listen(self.name, self.process, dispatcher)
@@ -164,8 +165,9 @@ class Member:
 class Server:
     """The members, their catalog record, and a checker of everything that they expose."""
 
-    def __init__(self, loop, seed, member_count):
+    def __init__(self, loop, seed, member_count, is_always_autonomous):
         self.loop = loop
+        self.is_always_autonomous = is_always_autonomous
         self.random = Random(seed)
         self.network = VirtualNetwork(loop, self.random)
         self.names = tuple(f"db-{index}" for index in range(member_count))
@@ -246,7 +248,7 @@ class Server:
     def get_roles(self):
         """Return the members, the primary first. The catalog may not know of a self-promotion."""
         known = [member.replica.group.configuration for member in self.members if member.replica]
-        self_promotions = [item for item in known if item.boot_id is None]
+        self_promotions = [x for x in known if x.boot_id is None or self.is_always_autonomous]
         newest = max([self.configuration, *self_promotions], key=lambda item: item.generation)
         return sorted(self.members, key=lambda member: member.name != newest.primary)
 
@@ -313,8 +315,12 @@ class Server:
             reports = [member.get_report() for member in self.get_roles()]
             is_ready = all(report.is_ready for report in reports)
             is_in_sync = self.configuration.in_sync == self.names
-            is_confirmed = len(self.names) == 1 or not self.may_be_stale()
-            return is_ready and reports[0].is_serving and is_in_sync and is_confirmed
+            is_settled = len(self.names) == 1 or not self.may_be_stale()
+            if self.is_always_autonomous and is_ready:
+                groups = [member.replica.group for member in self.members]
+                is_in_sync = all(group.configuration.in_sync == self.names for group in groups)
+                is_settled = all(group.is_autonomous for group in groups)
+            return is_ready and reports[0].is_serving and is_in_sync and is_settled
 
         await self.wait_until(is_healthy)
 
@@ -327,10 +333,10 @@ class Server:
         return self.loop.time() - start_time
 
 
-def run_scenario(scenario, seed=0, member_count=3):
+def run_scenario(scenario, seed=0, member_count=3, is_always_autonomous=False):
     """Run `await scenario(server)` on a healthy server."""
     loop = VirtualLoop()
-    server = Server(loop, seed, member_count)
+    server = Server(loop, seed, member_count, is_always_autonomous)
 
     async def run():
         for member in server.members:

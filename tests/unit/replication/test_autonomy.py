@@ -60,6 +60,45 @@ def test_member_restarts_as_the_control_plane_fails(fault, role_index, member_co
     assert max(run_scenario(scenario, seed, member_count) for seed in range(5)) < 5.0
 
 
+@pytest.mark.parametrize("role_index", range(3))
+def test_member_fails_soon_after_the_control_plane(role_index):
+    async def scenario(server):
+        await asyncio.sleep(server.random.random())
+        server.disconnect(CATALOG, server.names)
+        await asyncio.sleep(1.6)
+        server.get_roles()[role_index].cut_power()
+        return await server.measure_write_outage()
+
+    assert max(run_scenario(scenario, seed) for seed in range(5)) < 5.0
+
+
+@pytest.mark.parametrize("role_index", range(3))
+def test_always_autonomous_server_survives_the_host_of_its_control_plane(role_index):
+    async def scenario(server):
+        outage_seconds = []
+        for _ in range(2):
+            await write_records(server, 5)
+            server.disconnect(CATALOG, server.names)
+            server.get_roles()[role_index].cut_power()
+            outage_seconds.append(await server.measure_write_outage())
+            repair_members(server)
+            await server.wait_until_healthy()
+        return max(outage_seconds)
+
+    assert max(run_scenario(scenario, seed, is_always_autonomous=True) for seed in range(5)) < 5.0
+
+
+def test_always_autonomous_server_restarts_a_member_while_another_is_down():
+    async def scenario(server):
+        primary, standby, _ = server.get_roles()
+        standby.kill()
+        await asyncio.sleep(2)
+        primary.restart()
+        assert await server.measure_write_outage() < 2.0
+
+    run_scenario(scenario, is_always_autonomous=True)
+
+
 def test_rolling_restart_needs_no_control_plane():
     async def scenario(server):
         await isolate_catalog(server)

@@ -351,6 +351,33 @@ def test_server_without_jitter_resumes_quickly(fault, role_index, expected_secon
     assert max(run_scenario(scenario, seed) for seed in range(5)) < expected_seconds
 
 
+@pytest.mark.parametrize("fault", ["pause", "slow_disk"])
+def test_slow_syncs_of_a_move_keep_the_short_timeout(fault):
+    async def scenario(server):
+        expected, (_, standby, other) = server.configuration, server.get_roles()
+        for _ in range(6):
+            await write_steadily(server, 2)
+            other.sync_seconds = 0.13
+            await write_records(server, 1)
+            other.sync_seconds = 0.001
+        assert server.configuration == expected
+        if fault == "pause":
+            standby.process.pause()
+        standby.sync_seconds = 2.0
+        return await server.measure_write_outage()
+
+    assert max(run_scenario(scenario, seed) for seed in range(5)) < 0.25
+
+
+def test_standby_with_a_slow_disk_does_not_rejoin_at_the_next_tick():
+    async def scenario(server):
+        await write_steadily(server, STABLE_SECONDS + 1 + server.random.random())
+        server.get_roles()[1].sync_seconds = 2.0
+        return max([await server.measure_write_outage() for _ in range(1000)])
+
+    assert max(run_scenario(scenario, seed) for seed in range(10)) < 0.25
+
+
 def test_paused_standby_delays_reads_only_briefly():
     async def scenario(server):
         await asyncio.sleep(STABLE_SECONDS + 1)

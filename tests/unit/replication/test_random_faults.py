@@ -171,6 +171,14 @@ def test_log_stays_linearizable_and_recovers(seed, member_count, injector_type):
     run_scenario(partial(run_fault_schedule, injector_type), seed, member_count)
 
 
+@pytest.mark.parametrize("injector_type", INJECTOR_TYPES)
+@pytest.mark.parametrize("member_count", [3, 5])
+@pytest.mark.parametrize("seed", range(15))
+def test_always_autonomous_log_stays_linearizable_and_recovers(seed, member_count, injector_type):
+    schedule = partial(run_fault_schedule, injector_type)
+    run_scenario(schedule, seed, member_count, is_always_autonomous=True)
+
+
 @pytest.mark.extended
 @pytest.mark.parametrize("injector_type", INJECTOR_TYPES)
 @pytest.mark.parametrize("first_seed", range(0, 10_000, 100))

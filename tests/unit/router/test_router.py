@@ -168,6 +168,18 @@ async def test_failover_repeats_reads_and_held_writes_but_no_write_in_flight():
 
 
 @run_in_virtual_time
+async def test_held_writes_find_a_successor_soon_and_with_few_retries():
+    region = await create_warm_region()
+    region.source.generations.clear()
+    writes = asyncio.gather(*(region.put_row() for _ in range(100)))
+    await asyncio.sleep(0.2)
+    region.source.generations[2], promotion_time = 2, get_time()
+    await writes
+    assert get_time() - promotion_time < 0.1
+    assert region.router.retry_count < 120
+
+
+@run_in_virtual_time
 async def test_isolated_primary_holds_no_client_for_five_seconds():
     region = await create_warm_region()
     region.network.blocked_links.add(("source-0", "test"))

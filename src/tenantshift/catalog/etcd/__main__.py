@@ -6,9 +6,9 @@ from prometheus_client import Gauge
 
 from tenantshift.catalog.etcd.client import connect_members
 from tenantshift.catalog.etcd.directories import MemberDirectories
-from tenantshift.catalog.etcd.rules import MemberState
+from tenantshift.catalog.etcd.rules import GetEtcdMemberStatus, MemberState
 from tenantshift.catalog.etcd.settings import EtcdSettings
-from tenantshift.catalog.etcd.supervisor import EtcdSupervisor, GetEtcdMemberStatus
+from tenantshift.catalog.etcd.supervisor import EtcdSupervisor
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.runtime.data_directory import lock_data_directory
 from tenantshift.runtime.http_endpoints import serve_process_http

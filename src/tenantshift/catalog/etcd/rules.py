@@ -10,6 +10,7 @@ from enum import StrEnum
 from msgspec import Struct
 
 from tenantshift.catalog.etcd.settings import MEMBER_COUNT
+from tenantshift.protocol.network import Request
 
 QUORUM_TIMEOUT_SECONDS = 8.0
 ABSENT_MEMBER_TIMEOUT_SECONDS = 5.0
@@ -35,6 +36,10 @@ class MemberStatus(Struct, frozen=True):
     @property
     def rank(self) -> tuple[DataPosition, str]:
         return self.position or EMPTY_POSITION, self.name
+
+
+class GetEtcdMemberStatus(Request[MemberStatus], frozen=True):
+    pass
 
 
 def find_member_to_join(own: MemberStatus, peers: Sequence[MemberStatus]) -> str | None:

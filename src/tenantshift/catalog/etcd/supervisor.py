@@ -24,23 +24,26 @@ from tenantshift.catalog.etcd.boot_id import end_boot, has_boot_id, start_boot
 from tenantshift.catalog.etcd.client import EtcdClient
 from tenantshift.catalog.etcd.directories import MemberDirectories
 from tenantshift.catalog.etcd.process import EtcdExitedError, EtcdProcess, EtcdRunner
-from tenantshift.catalog.etcd.rules import DataPosition, MemberState, MemberStatus
+from tenantshift.catalog.etcd.rules import (
+    DataPosition,
+    GetEtcdMemberStatus,
+    MemberState,
+    MemberStatus,
+)
 from tenantshift.catalog.etcd.settings import EtcdSettings
 from tenantshift.catalog.etcd.wal import CorruptLogError, commit_whole_log
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, UnavailableError, UnreachableError
 from tenantshift.protocol.failpoints import reach_failpoint
-from tenantshift.protocol.network import Network, Request
+from tenantshift.protocol.network import Network
 
 POLL_INTERVAL_SECONDS = 0.1
 CHECK_INTERVAL_SECONDS = 0.25
 PEER_TIMEOUT_SECONDS = 1.0
 RESTART_DELAY_SECONDS = 0.25
+JOIN_OFFSET_SECONDS = 0.1
+"""Between members. If two add themselves at once, Raft drops one request, which then times out."""
 
 logger = structlog.get_logger()
-
-
-class GetEtcdMemberStatus(Request[MemberStatus], frozen=True):
-    pass
 
 
 class EtcdSupervisor:
@@ -137,6 +140,8 @@ class EtcdSupervisor:
 
     async def _join_cluster(self, voter: EtcdClient) -> None:
         await self._remove_dead_members(voter)
+        earlier_count = sum(peer.name < self._member.name for peer in self._peers)
+        await asyncio.sleep(earlier_count * JOIN_OFFSET_SECONDS)
         if any(member.isLearner for member in await membership.list_members(voter)):
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             return

@@ -12,8 +12,14 @@ from tenantshift.cli.formatting import format_count, format_names
 from tenantshift.cli.parameters import FleetArgument, TimeoutOption
 from tenantshift.cli.session import CommandSession
 from tenantshift.launcher.cluster import Cluster
-from tenantshift.launcher.deployment import check_host, install_fleet, read_deployment
+from tenantshift.launcher.deployment import (
+    check_host,
+    find_edited_fleet_file,
+    install_fleet,
+    read_deployment,
+)
 from tenantshift.launcher.fleet_file import read_fleet_file
+from tenantshift.launcher.layout import Deployment
 from tenantshift.launcher.processes import find_processes, stop_processes
 from tenantshift.launcher.supervisor_restart import replace_supervisor
 from tenantshift.launcher.version_check import check_running_version
@@ -64,6 +70,7 @@ def start_fleet(
             deployment = install_fleet(session.state, fleet, fleet_path, host, secrets_dir)
         else:
             deployment = read_deployment(session.state)
+            _warn_of_edited_fleet_file(session, deployment)
         cluster = Cluster(session.state, deployment)
         started_names = cluster.start_processes()
         if wait:
@@ -78,6 +85,14 @@ def start_fleet(
         f"Started {len(started_names)} of {format_count(len(cluster.file.processes), 'process')}"
         f"{'; all are healthy' if wait else ''}. State and logs are in {session.state.path}.",
     )
+
+
+def _warn_of_edited_fleet_file(session: CommandSession, deployment: Deployment) -> None:
+    if path := find_edited_fleet_file(deployment):
+        session.print_warning(
+            f"{path} has changed, and this command uses its earlier settings. "
+            "To apply the changes, run `tenantshift up` with that file."
+        )
 
 
 def supervise_fleet(
@@ -141,6 +156,7 @@ def restart_fleet(
     """
     names = _select_processes(session, selection or None)
     asyncio.run(check_running_version(session.state))
+    _warn_of_edited_fleet_file(session, read_deployment(session.state))
     running_names = find_processes(session.state).keys()
     # Together, because one stopped process may need another to become healthy.
     if stopped_names := [name for name in names if name not in running_names]:

@@ -137,9 +137,19 @@ def pause_region(
     _update_regions(session, admin.RegionUpdate(moves_paused=True, reason=reason), "Paused")
 
 
-def resume_region(session: CommandSession) -> None:
+def resume_region(
+    session: CommandSession,
+    forget_absent_servers: Annotated[
+        bool,
+        typer.Option(
+            "--forget-absent-servers",
+            help="Resume although a rebuilt catalog lacks servers. Their tenants become unknown.",
+        ),
+    ] = False,
+) -> None:
     """Start moves again in every region, or only in --region."""
-    _update_regions(session, admin.RegionUpdate(moves_paused=False), "Resumed")
+    update = admin.RegionUpdate(moves_paused=False, forget_absent_servers=forget_absent_servers)
+    _update_regions(session, update, "Resumed")
 
 
 def set_windows(

@@ -16,6 +16,7 @@ from tenantshift.cli.parameters import (
     OptionalServersArgument,
     SelectorOption,
     ServersArgument,
+    SetLabelOption,
     TenantArgument,
     TimeoutOption,
     WatchOption,
@@ -114,9 +115,7 @@ def rebuild_servers(
         str | None,
         typer.Option(metavar="NAME", help="Command under [hooks] that checks a refilled server."),
     ] = None,
-    set_label: Annotated[
-        list[str] | None, typer.Option(metavar="KEY=VALUE", help="Label each converted server.")
-    ] = None,
+    set_label: SetLabelOption = None,
     pause_after: Annotated[
         int | None, typer.Option(metavar="N", min=1, help="Pause after N servers, as a canary.")
     ] = None,
@@ -216,14 +215,19 @@ def _print_plan(session: CommandSession, specs: RegionalSpecs) -> None:
         formatting.format_count(sum(move.file_count for move in moves), "file"),
         formatting.format_bytes(sum(move.size_bytes for move in moves)),
     )
+    disconnections = dict(sorted(item for plan in plans for item in plan.disconnections.items()))
     text = formatting.join_sections(
         format_queued_moves(moves, ""),
+        "\n".join(
+            f"The clients of {tenant} would be disconnected, because {cause}."
+            for tenant, cause in disconnections.items()
+        ),
         f"Dry run: {', '.join(totals)}. Nothing was changed.",
         blocked_reason and f"The operation would be blocked: {blocked_reason}",
     )
     servers = [name for plan in plans for name in plan.servers]
     document = {"servers": servers, "moves": moves, "blocked_reason": blocked_reason or None}
-    session.print_result(document, text)
+    session.print_result({**document, "disconnections": disconnections}, text)
 
 
 def list_operations(

@@ -21,7 +21,12 @@ from tenantshift.cli.formatting import (
     join_sections,
 )
 from tenantshift.cli.inventory_files import RegionInventory, read_regions, write_regions
-from tenantshift.cli.parameters import MaxDrainingOption, SelectorOption, parse_labels
+from tenantshift.cli.parameters import (
+    MaxDrainingOption,
+    SelectorOption,
+    SetLabelOption,
+    parse_labels,
+)
 from tenantshift.cli.progress import ProgressBar
 from tenantshift.cli.session import CommandSession
 from tenantshift.planner.campaign import order_servers
@@ -59,6 +64,7 @@ def plan_campaign(
         int, typer.Option(min=1, help="Servers of one region that are sealed at once.")
     ] = 1,
     max_draining: MaxDrainingOption = None,
+    set_label: SetLabelOption = None,
     moves_file: Annotated[
         Path | None, typer.Option(help="Write every move to a new CSV file.")
     ] = None,
@@ -69,10 +75,11 @@ def plan_campaign(
         float, _build_timing_option("Bytes that one move copies.")
     ] = _DEFAULT_TIMING.move_bytes_per_second,
     server_files_per_second: Annotated[
-        float, _build_timing_option("Files that all moves of one server handle together.")
+        float, _build_timing_option("Files that all moves into one server create together.")
     ] = _DEFAULT_TIMING.server_files_per_second,
     source_files_per_second: Annotated[
-        float | None, _build_timing_option("The same for its outbound moves, if that differs.")
+        float | None,
+        _build_timing_option("The same for its outbound moves. Default: 2.5 times that."),
     ] = None,
     fleet_files_per_second: Annotated[
         float | None, _build_timing_option("The same for a region whose servers share one disk.")
@@ -99,7 +106,12 @@ def plan_campaign(
     regions = read_regions(servers_path, tenants_path)
     campaigns = _select_servers(regions, labels, server or [])
     estimate = partial(
-        _estimate_region, max_unavailable, max_draining, timing, moves_file is not None
+        _estimate_region,
+        max_unavailable,
+        max_draining,
+        parse_labels(set_label),
+        timing,
+        moves_file is not None,
     )
     estimates = {}
     with (
@@ -122,6 +134,7 @@ def plan_campaign(
 def _estimate_region(
     max_unavailable: int,
     max_draining: int | None,
+    set_labels: dict[str, str],
     timing: Timing,
     lists_moves: bool,
     campaign: tuple[RegionInventory, list[str]],
@@ -136,6 +149,7 @@ def _estimate_region(
         rebuilt=rebuilt,
         max_unavailable=max_unavailable,
         max_draining=max_draining,
+        set_labels=set_labels,
         timing=timing,
         on_move_started=csv.writer(move_rows).writerow if lists_moves else lambda _: None,
     )

@@ -114,7 +114,7 @@ def set_pool_mode(
 def accept_difference(
     session: CommandSession,
     name: TenantArgument,
-    object_name: Annotated[str, typer.Argument(metavar="OBJECT", help="As `doctor` names it.")],
+    object_name: Annotated[str, typer.Argument(metavar="OBJECT", help="As a refusal names it.")],
     revoke: Annotated[bool, typer.Option("--revoke", help="Refuse its moves again.")] = False,
 ) -> None:
     """Let a tenant move although one object will not keep its meaning, such as an xid8 column.

@@ -33,12 +33,7 @@ function createRegionNotices(region) {
     if (error) return createNotice("bad", `Region ${name} is unavailable, and ${figures}: ${error.message}`);
     return createNotice("warning", `Waiting for region ${name}: ${figures}.`);
   }
-  const stalls = view.problems.filter((problem) => problem.kind === "move_stalled");
-  const repeatsStall = ({ kind, message }) =>
-    kind === "operation_blocked" && stalls.some((stall) => message.includes(stall.subject));
-  const problems = view.problems
-    .filter((problem) => !repeatsStall(problem))
-    .toSorted((a, b) => !!b.is_critical - !!a.is_critical);
+  const problems = view.problems.toSorted((a, b) => !!b.is_critical - !!a.is_critical);
   const omittedCount = problems.length - MAX_LISTED_PROBLEMS;
   return [
     view.recovery_reason && createNotice("bad", `Region ${name}: ${view.recovery_reason}`),

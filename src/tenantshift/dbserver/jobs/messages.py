@@ -31,6 +31,11 @@ class PullJob(_CopyJob, frozen=True):
     corrupt_tables: tuple[str, ...] = ()  # fetched whatever their LSN
     standby_index: int | None = None  # of the sender's standby to try first
 
+    @property
+    def is_repair(self) -> bool:
+        """Whether the sender is a member of the same server, whose redundancy waits for this."""
+        return self.sender_copy == self.copy
+
 
 class SeedJob(_CopyJob, frozen=True):
     """Generate the tables of a new tenant."""
@@ -79,3 +84,4 @@ class ReadTables(Request[list[bytes]], frozen=True):
 
     copy: CopyId
     ranges: list[TableRange]
+    is_paced: bool = True

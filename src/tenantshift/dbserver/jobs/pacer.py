@@ -42,14 +42,23 @@ class Pacer:
     def reset_busy_time(self) -> None:
         self._resumed_at = self._batch_started_at = self._get_time()
 
+    def add_busy_time(self, seconds: float) -> None:
+        """Charge for work that follows the batch, outside the caller."""
+        self._resumed_at -= seconds
+
+    async def avoid_pause(self, batch_seconds: float) -> None:
+        """Sleep if work of `batch_seconds` would otherwise overlap a pause."""
+        if self.pace.has_pauses:
+            await asyncio.sleep(get_remaining_pause_seconds(time.time(), batch_seconds))
+
     async def finish_batch(self, background_seconds: float = 0.0) -> None:
         """Sleep in proportion to the time worked since the last sleep, and during a pause.
 
-        The next batch is assumed to last as long as this one, plus `background_seconds`.
+        The next batch is assumed to last as long as this one, or for `background_seconds`.
         """
         paused_at = self._get_time()
         busy_seconds = min(paused_at - self._resumed_at, _MAX_CHARGED_SECONDS)
-        batch_seconds = paused_at - self._batch_started_at + background_seconds
+        batch_seconds = max(paused_at - self._batch_started_at, background_seconds)
         while True:
             sleep_seconds = paused_at + busy_seconds * (1 / self.pace.share - 1) - self._get_time()
             if self.pace.has_pauses:

@@ -8,13 +8,14 @@ import asyncio
 import contextlib
 import zlib
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.tasks import discard_future
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.dbserver.envelope import CorruptDataError
 from tenantshift.dbserver.jobs.compaction import compact_tables, needs_compaction
 from tenantshift.dbserver.jobs.context import JobContext
@@ -25,6 +26,8 @@ from tenantshift.dbserver.jobs.messages import (
     ReadTables,
     TableRange,
 )
+from tenantshift.dbserver.jobs.mirrors import add_mirrors
+from tenantshift.dbserver.jobs.read_limiter import Mirrors
 from tenantshift.dbserver.jobs.send import MAX_READ_BYTES
 from tenantshift.dbserver.jobs.writer import TableWriter
 from tenantshift.dbserver.tables.index import TableIndex
@@ -46,6 +49,7 @@ _STANDBY_TIMEOUT_SECONDS = 3.0
 _READ_AHEAD_COUNT = 16  # batches that are requested, in flight, or received but not written
 _READ_BATCH_BYTES = 256 * 1024  # Tenants' requests queue on the network behind each reply.
 _MIN_RANGE_COST_BYTES = 2048  # Bounds the number of files in one read.
+_MIN_MIRRORED_BYTES = 4 * _READ_BATCH_BYTES
 
 
 class _TableTransfer(Struct, gc=False):
@@ -72,12 +76,14 @@ async def pull_tables(context: JobContext, job: PullJob) -> CopySummary:
             )
             if job.standby_index < len(standbys):
                 standby_job = replace(job, sender_address=standbys[job.standby_index])
-                return await _pull_from_sender(context, standby_job, timeout_seconds)
-    return await _pull_from_sender(context, job, _CALL_TIMEOUT_SECONDS)
+                return await _pull_from_sender(
+                    context, standby_job, job.sender_address, timeout_seconds
+                )
+    return await _pull_from_sender(context, job, job.sender_address, _CALL_TIMEOUT_SECONDS)
 
 
 async def _pull_from_sender(
-    context: JobContext, job: PullJob, timeout_seconds: float
+    context: JobContext, job: PullJob, primary_address: str, timeout_seconds: float
 ) -> CopySummary:
     try:
         manifest = read_manifest(context.disk, job.copy)
@@ -85,7 +91,7 @@ async def _pull_from_sender(
         manifest = Manifest()
     context.copied_bytes = sum(entry.size for entry in manifest.tables.values())
     with TableWriter(context, job.copy) as writer:
-        await _Pull(context, job, writer, manifest, timeout_seconds).run()
+        await _Pull(context, job, writer, manifest, timeout_seconds).run(primary_address)
     return manifest.summary
 
 
@@ -106,14 +112,17 @@ class _Pull:
         self._get_time = asyncio.get_running_loop().time
         self._committed_at = self._get_time()
         self._missing_tables: dict[str, None] = {}
+        self._mirrors: Mirrors = {}
+        self._read_queue, self._read_ended, self._read_count = asyncio.Lock(), Wakeup(), 0
         self._min_lsn = max(job.min_lsn, manifest.summary.lsn)
 
-    async def run(self) -> None:
+    async def run(self, primary_address: str) -> None:
         remote, read_address = await self._fetch_manifest()
         tables = self._find_outdated_tables(remote)
         self._missing_tables = dict.fromkeys(tables)
         try:
-            await self._receive_tables(remote, read_address, reuse_prefixes=True)
+            async with self._use_mirrors(primary_address, remote, tables):
+                await self._receive_tables(remote, read_address, reuse_prefixes=True)
             await self._receive_mismatched_tables()
         except TRANSIENT_ERRORS:
             await self._writer.commit_manifest(self._manifest)
@@ -122,6 +131,25 @@ class _Pull:
         await self._writer.commit_manifest(self._manifest)
         compacted_tables = list(filter(self._should_compact, tables))
         await compact_tables(self._writer, self._manifest, compacted_tables)
+
+    @contextlib.asynccontextmanager
+    async def _use_mirrors(
+        self, primary_address: str, remote: Manifest, tables: list[str]
+    ) -> AsyncIterator[None]:
+        """A repair uses none, because this member could be one of them."""
+        job, context = self._job, self._context
+        missing_bytes = remote.summary.size_bytes - self._manifest.summary.size_bytes
+        if job.is_repair or missing_bytes < _MIN_MIRRORED_BYTES:
+            yield
+            return
+        search = asyncio.create_task(
+            add_mirrors(self._mirrors, context.network, job, primary_address, remote, tables)
+        )
+        try:
+            yield
+        finally:
+            discard_future(search)
+            self._mirrors = {}
 
     async def _receive_mismatched_tables(self) -> None:
         """Fetch whole tables again. The first mismatch normally means that a side compacted."""
@@ -166,7 +194,7 @@ class _Pull:
         job, entry = self._job, self._manifest.tables[table]
         if job.live_rows_only:
             return entry.end > entry.live_size
-        return job.sender_copy == job.copy and needs_compaction(entry)
+        return job.is_repair and needs_compaction(entry)
 
     def _plan_transfer(self, table: str, remote: TableEntry, reuse_prefix: bool) -> _TableTransfer:
         """Extend the local records if they may be a prefix. Otherwise write anew after them."""
@@ -209,12 +237,27 @@ class _Pull:
                 discard_future(reply)
 
     async def _read_batch(self, read_address: str, batch: _Batch) -> list[bytes]:
-        context, request = (
-            self._context,
-            ReadTables(self._job.sender_copy, [item[1] for item in batch]),
-        )
+        """With mirrors, a job has one read in flight up to a share of 2, and four at 4.
+
+        A full window for each member would only lengthen the network's queues.
+        """
+        pacer = self._context.pacer
+        async with self._read_queue:
+            while self._mirrors and self._read_count >= (pacer.pace.share / 2) ** 2:
+                await self._read_ended.wait()
+        self._read_count += 1
+        try:
+            return await self._send_read(read_address, batch)
+        finally:
+            self._read_count -= 1
+            self._read_ended.notify()
+
+    async def _send_read(self, read_address: str, batch: _Batch) -> list[bytes]:
+        context, pace = self._context, self._context.pacer.pace
+        ranges = [item[1] for item in batch]
+        request = ReadTables(self._job.sender_copy, ranges, is_paced=not self._job.is_repair)
         return await context.read_limiter.read_tables(
-            context.network, read_address, request, context.pacer.pace, self._timeout_seconds
+            context.network, read_address, request, pace, self._timeout_seconds, self._mirrors
         )
 
     async def _store_batch(self, batch: _Batch, reply: asyncio.Future[list[bytes]]) -> None:

@@ -27,6 +27,8 @@ from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.network import Network
 from tenantshift.protocol.types import CopyId
 
+_SENT_BYTES_PER_CPU_SECOND = 200e6  # Encrypting and sending cost more than reading.
+
 
 class JobExecutor(Protocol):
     traffic: TrafficMonitor
@@ -59,6 +61,7 @@ class JobRunner:
         self._limiter = ReadLimiter()
         self.read_pacer = Pacer()
         self._read_lock = asyncio.Lock()  # Bounds the reads in flight with a cold page cache.
+        self._unpaced_read_lock = asyncio.Lock()
 
     async def run_job(self, job: Job, pace: Pace | None = None) -> CopySummary:
         context = JobContext(self._disk, self._network, Pacer(pace), self._limiter)
@@ -75,10 +78,14 @@ class JobRunner:
             context.pacer.set_pace(pace)
 
     async def read_tables(self, request: ReadTables) -> list[bytes]:
+        if not request.is_paced:
+            async with self._unpaced_read_lock:
+                return await read_tables(self._disk, request)
         if not self._read_lock.locked():
             self.read_pacer.reset_busy_time()
         async with self._read_lock:
             chunks = await read_tables(self._disk, request)
+            self.read_pacer.add_busy_time(sum(map(len, chunks)) / _SENT_BYTES_PER_CPU_SECOND)
             await self.read_pacer.finish_batch()
             return chunks
 

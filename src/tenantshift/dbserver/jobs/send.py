@@ -22,14 +22,15 @@ async def read_tables(disk: Disk, request: ReadTables) -> list[bytes]:
         raise InvalidRequestError(f"a read of {size} bytes exceeds limit={MAX_READ_BYTES}")
     directory = get_copy_directory(request.copy)
     chunks: list[bytes] = []
-    for group in split_batches(ranges, _CONCURRENT_READ_COUNT):
+    for group in split_batches((item for item in ranges if item.size), _CONCURRENT_READ_COUNT):
         file_ranges = [
             (f"{directory}/{validate_name('table', item.table)}", item.offset, item.size)
             for item in group
         ]
         for item, data in zip(group, await disk.read_ranges(file_ranges), strict=True):
             chunks.append(_select_live_records(item.table, data) if item.live_rows_only else data)
-    return chunks
+    nonempty_chunks = iter(chunks)
+    return [next(nonempty_chunks) if item.size else b"" for item in ranges]
 
 
 def _select_live_records(table: str, data: bytes) -> bytes:

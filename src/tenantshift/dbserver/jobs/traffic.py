@@ -4,6 +4,7 @@ import asyncio
 import functools
 import math
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
@@ -11,8 +12,10 @@ from msgspec import Struct
 
 from tenantshift.concurrency.pacing import PacingController
 from tenantshift.concurrency.wakeup import Wakeup
+from tenantshift.dbserver.jobs.saturation import SaturationGuard
 from tenantshift.dbserver.settings import DEFAULT_PACING_DELAY_MS
 from tenantshift.protocol.data import RowOperation, RowRequest, RowResult
+from tenantshift.protocol.errors import RowNotFoundError
 from tenantshift.protocol.network import Network, Request
 from tenantshift.protocol.types import Redirect
 from tenantshift.replication.interfaces import Peer
@@ -20,6 +23,10 @@ from tenantshift.replication.interfaces import Peer
 UPDATE_INTERVAL_SECONDS = 0.05
 """How often a changed level is passed on."""
 LEVEL_TOLERANCE = 0.1
+INITIAL_LEVEL = 0.25
+"""Keeps four cores busy."""
+_UNOBSERVED_ROUND_TRIP_COUNT = 2  # from the client to its app server, and from there to the primary
+_ROUND_TRIP_SAMPLE_COUNT = 32
 _TRAFFIC_TIMEOUT_SECONDS = 60.0
 _BULK_WORK_TIMEOUT_SECONDS = 1.0
 _REFRESH_INTERVAL_SECONDS = 0.5
@@ -43,12 +50,15 @@ class SetPacingLevel(Request[bool], frozen=True):
 
 class TrafficMonitor:
     def __init__(self, min_delay_seconds: float = DEFAULT_PACING_DELAY_MS / 1000) -> None:
-        self.controller = PacingController(min_delay_seconds)
+        self.controller = PacingController(min_delay_seconds, INITIAL_LEVEL)
+        self._saturation = SaturationGuard()
+        self._min_delay_seconds = min_delay_seconds
         self._get_time = asyncio.get_running_loop().time
         self._requested_at = self._sampled_at = self._worked_at = self._received_at = -math.inf
         self._timed_at = -math.inf
         self._received: PacingLevel | None = None
         self._work_observed = Wakeup()
+        self._round_trips: deque[float] = deque(maxlen=_ROUND_TRIP_SAMPLE_COUNT)
 
     def observe_request(self) -> None:
         self._requested_at = self._get_time()
@@ -81,12 +91,18 @@ class TrafficMonitor:
 
     def _add_sample(self, started_at: float, reply: asyncio.Future[Any]) -> None:
         """A moving tenant's request may have waited for its throttle or its cutover."""
-        if reply.cancelled() or reply.exception():
+        if reply.cancelled():
             return
-        if isinstance(result := reply.result(), RowResult) and not result.move_target:
+        result = reply.exception() or reply.result()
+        is_stationary = isinstance(result, RowResult) and not result.move_target
+        if is_stationary or isinstance(result, RowNotFoundError):
             self._sampled_at = self._get_time()
-            self.controller.observe_request(
-                started_at, time.time() - started_at, has_bulk_work=self.has_bulk_work()
+            controller, now = self.controller, time.time()
+            controller.observe_request(
+                started_at, now - started_at, has_bulk_work=self.has_bulk_work()
+            )
+            self._saturation.observe_request(
+                now, now - started_at, controller.level, self._min_delay_seconds
             )
 
     def needs_probe(self) -> bool:
@@ -94,10 +110,8 @@ class TrafficMonitor:
         return self._get_time() - self._sampled_at > _PROBE_GAP_SECONDS and not self._get_received()
 
     def get_pacing(self) -> PacingLevel:
-        controller = self.controller
-        return self._get_received() or PacingLevel(
-            controller.level, controller.allowed_delay_seconds
-        )
+        level = min(self.controller.level, self._saturation.level_cap)
+        return self._get_received() or PacingLevel(level, self.controller.allowed_delay_seconds)
 
     def _get_received(self) -> PacingLevel | None:
         is_current = self._get_time() - self._received_at < _RECEIVED_LEVEL_TIMEOUT_SECONDS
@@ -124,10 +138,14 @@ class TrafficMonitor:
                 for peer in list_standbys():
                     request = SetPacingLevel(pacing)
                     reply = network.call(peer.rpc_address, request, _REFRESH_INTERVAL_SECONDS)
-                    reply.add_done_callback(self._observe_standby)
+                    reply.add_done_callback(functools.partial(self._observe_standby, time.time()))
             await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
 
-    def _observe_standby(self, reply: asyncio.Future[bool]) -> None:
-        """A standby's jobs can outlast the primary's."""
-        if not reply.cancelled() and not reply.exception() and reply.result():
+    def _observe_standby(self, sent_at: float, reply: asyncio.Future[bool]) -> None:
+        """Estimate the network's round trip. A standby's jobs can also outlast the primary's."""
+        if reply.cancelled() or reply.exception():
+            return
+        self._round_trips.append(time.time() - sent_at)
+        self.controller.unobserved_seconds = _UNOBSERVED_ROUND_TRIP_COUNT * min(self._round_trips)
+        if reply.result():
             self.observe_bulk_work()

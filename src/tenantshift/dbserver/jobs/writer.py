@@ -22,8 +22,10 @@ _MAX_PREALLOCATED_BYTES = 64 * 1024
 # Sizes are those at a share of 1. Each file occupies the device as long as its file cost does.
 _SMALL_BATCH_BYTES = 256 * 1024  # one device request for each file
 _SMALL_BATCH_FILE_COST_BYTES = 24 * 1024
-_LARGE_BATCH_BYTES = 2048 * 1024  # one `syncfs`, which merges adjacent files
+_LARGE_BATCH_BYTES = 8192 * 1024  # one `syncfs`, which merges adjacent files
 _LARGE_BATCH_FILE_COST_BYTES = 3 * 1024
+_MIN_LARGE_BATCH_SHARE = 0.25
+_MAX_LARGE_BATCH_SHARE = 2.0
 _STEP_BYTES = 512 * 1024  # of a large batch, between two calls of the pacer
 
 
@@ -78,7 +80,8 @@ class TableWriter:
         self._close_files()
         self._large_batch_cost += self._step_cost
         self._step_cost = 0
-        if self._large_batch_cost < _LARGE_BATCH_BYTES * max(0.5, self._pacer.pace.share):
+        share = min(max(self._pacer.pace.share, _MIN_LARGE_BATCH_SHARE), _MAX_LARGE_BATCH_SHARE)
+        if self._large_batch_cost < _LARGE_BATCH_BYTES * share:
             await self._pacer.finish_batch()
             return
         await self._wait_for_sync()
@@ -120,6 +123,7 @@ class TableWriter:
         self._close_files()
         data = encode_manifest(manifest)
         await self._wait_for_sync()
+        await self._pacer.avoid_pause(self._sync_seconds)
         reach_failpoint("storage.before_manifest")
         await replace_file(
             self.disk,

@@ -35,7 +35,7 @@ class PrimaryAdmission:
             self._admission.release(permit, error)
             raise
         if not isinstance(reply, asyncio.Future):
-            return self._admission.run_request(request, lambda _: reply, permit)
+            reply = asyncio.ensure_future(reply)
         reply.add_done_callback(functools.partial(self._release_permit, permit))
         return reply
 

@@ -1,7 +1,6 @@
 """Reads and writes rows on the primary."""
 
 import asyncio
-import functools
 import math
 from collections import deque
 from collections.abc import Awaitable, Callable
@@ -10,7 +9,7 @@ from typing import NoReturn
 
 from msgspec import Struct
 
-from tenantshift.concurrency.tasks import discard_future
+from tenantshift.concurrency.tasks import discard_future, fail_future, forward_outcome
 from tenantshift.dbserver.serving.admission import PrimaryAdmission
 from tenantshift.dbserver.serving.write_states import (
     CopyWriteState,
@@ -53,6 +52,12 @@ class _PendingReply(Struct, gc=False):
     reply: asyncio.Future[RowResult]
 
 
+class _QueuedRead(Struct):
+    copy: CopyId
+    request: RowRequest
+    reply: asyncio.Future[RowResult | Redirect]
+
+
 class DataPath:
     """Serves one generation.
 
@@ -82,6 +87,8 @@ class DataPath:
         self._get_time = asyncio.get_running_loop().time
         self._create_future = asyncio.get_running_loop().create_future
         self._pending_replies: deque[_PendingReply] = deque()
+        self._queued_reads: list[_QueuedRead] = []
+        self._read_tasks: set[asyncio.Task[None]] = set()
 
     def close(self) -> None:
         self._is_closed = True
@@ -105,9 +112,11 @@ class DataPath:
         return self._admission.execute_request(request)
 
     def _execute_admitted(self, request: RowRequest) -> Awaitable[RowResult | Redirect]:
-        """A write that need not wait is appended at once, which saves the cost of a task."""
+        """A request that need not wait gets no task, which would cost as much as the rest."""
         copy_id = CopyId(request.tenant, request.epoch)
-        if request.operation is not RowOperation.GET and (copy := self.find_active_copy(copy_id)):
+        if copy := self.find_active_copy(copy_id):
+            if request.operation is RowOperation.GET:
+                return self._queue_read(copy_id, request)
             write_state = self.write_states.get_state(copy.id)
             must_wait = write_state.unfrozen or write_state.write_interval_seconds
             can_append = not must_wait and self._store.memory_available.is_set()
@@ -115,15 +124,71 @@ class DataPath:
                 return self._write_row(copy, write_state, loaded, request)
         return self._execute_with_waits(copy_id, request)
 
+    def _queue_read(self, copy_id: CopyId, request: RowRequest) -> Awaitable[RowResult | Redirect]:
+        if not self._queued_reads:
+            task = asyncio.create_task(self._serve_queued_reads())
+            self._read_tasks.add(task)
+            task.add_done_callback(self._read_tasks.discard)
+        self._queued_reads.append(read := _QueuedRead(copy_id, request, self._create_future()))
+        return read.reply
+
+    async def _serve_queued_reads(self) -> None:
+        """One confirmation serves the reads that arrived before it began."""
+        reads, self._queued_reads = self._queued_reads, []
+        refusal = None
+        try:
+            await self._log.confirm_read()
+        except NotPrimaryError as error:
+            refusal = str(error)
+        for read in reads:
+            if read.reply.done():
+                continue
+            try:
+                if refusal is not None:
+                    raise NotPrimaryError(refusal)
+                result = self._read_without_waiting(read.copy, read.request)
+            except Exception as error:
+                fail_future(read.reply, error)
+                continue
+            if result:
+                read.reply.set_result(result)
+            else:
+                slow_read = self._execute_with_waits(read.copy, read.request, is_confirmed=True)
+                forward_outcome(slow_read, read.reply)
+
+    def _read_without_waiting(self, copy_id: CopyId, request: RowRequest) -> RowResult | None:
+        if not (copy := self.find_active_copy(copy_id)):
+            return None
+        write_state, loaded = self.write_states.get_state(copy.id), self._find_table(copy, request)
+        if write_state.holds_reads or not loaded:
+            return None
+        row = _find_committed_row(copy, loaded, request)
+        if row is None:
+            write_state.requests.count += 1
+            raise _build_not_found_error(request)
+        value = (
+            row.value if isinstance(row, RowChange) else self._cache.read_cached_value(loaded, row)
+        )
+        if value is None:
+            return None
+        write_state.requests.count += 1
+        move_target = self._find_move_target(request.tenant)
+        return RowResult(self._server, copy.id.epoch, copy.summary.lsn, row.lsn, value, move_target)
+
     async def _execute_with_waits(
-        self, copy_id: CopyId, request: RowRequest
+        self, copy_id: CopyId, request: RowRequest, *, is_confirmed: bool = False
     ) -> RowResult | Redirect:
         deadline = self._get_time() + request.timeout_seconds * _MAX_WAIT_FRACTION
-        try_write = functools.partial(self._try_write, deadline=deadline)
-        attempt = self._try_read if request.operation is RowOperation.GET else try_write
         while True:
             if copy := self.find_active_copy(copy_id):
-                if result := await attempt(copy, self.write_states.get_state(copy.id), request):
+                write_state = self.write_states.get_state(copy.id)
+                if request.operation is not RowOperation.GET:
+                    result = await self._try_write(copy, write_state, request, deadline)
+                else:
+                    if not is_confirmed:
+                        await self._log.confirm_read()
+                    result, is_confirmed = await self._try_read(copy, write_state, request), False
+                if result:
                     return result
             elif request.token and self._store.ledger.state.get_role(copy_id) is CopyRole.PREPARED:
                 if result := await self._activate_and_write(copy_id, request, deadline):
@@ -167,7 +232,6 @@ class DataPath:
         self, copy: TenantCopy, write_state: CopyWriteState, request: RowRequest
     ) -> RowResult | None:
         """Return None if the request must start over."""
-        await self._log.confirm_read()
         loaded = self._find_table(copy, request) or await self._cache.load_table(
             copy, request.table
         )

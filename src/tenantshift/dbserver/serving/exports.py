@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import itertools
+import operator
+from typing import NamedTuple
 
 from tenantshift.dbserver.jobs.messages import PullJob
 from tenantshift.dbserver.serving.imports import (
@@ -14,7 +16,7 @@ from tenantshift.dbserver.serving.imports import (
 )
 from tenantshift.dbserver.serving.members import POLL_TIMEOUT_SECONDS
 from tenantshift.dbserver.serving.write_states import CopyWriteState
-from tenantshift.dbserver.store.copy import TenantCopy
+from tenantshift.dbserver.store.copy import TenantCopy, estimate_change_bytes
 from tenantshift.dbserver.store.files import FileManager
 from tenantshift.dbserver.store.table_cache import TableCache
 from tenantshift.dbserver.tables.records import RowChange
@@ -32,10 +34,79 @@ _MAX_STREAMED_BACKLOG_BYTES = 8 * 1024 * 1024  # More is flushed, and bypasses t
 _MAX_LAG_RATIO = 0.5
 _MAX_SLOWDOWN_PER_ROUND = 8
 _MAX_WRITE_INTERVAL_SECONDS = 0.5
+_MIN_WRITE_ALLOWANCE_BYTES = 64 * 1024 * 1024
+_WRITE_ALLOWANCE_FRACTION = 0.25  # of the copy's size
 
 
 def _build_divergence_error(lsn: int) -> RefusedError:
     return RefusedError(f"the import has lsn={lsn}, which the source never had or has lost")
+
+
+class _WriteTotals(NamedTuple):
+    seconds: float
+    byte_count: int
+    write_count: int
+
+
+class _ExportThrottle:
+    """Slows a tenant that writes more than `_MAX_LAG_RATIO` of what its export copies.
+
+    The lag of each round is judged at its end. A long round needs a limit meanwhile too: no file is
+    compacted during a move, so even a write that replaces a row takes space on both servers.
+    """
+
+    def __init__(self, write_state: CopyWriteState) -> None:
+        self._write_state = write_state
+        self._round_start = self._catch_up_start = self._read_totals()
+        self._round_interval_seconds = 0.0
+        self._allowance_bytes: float | None = None  # None while the export has caught up
+        self._copied_bytes = 0
+
+    def start_catch_up(self, lag_bytes: int) -> None:
+        """A retry after an error gets no new allowance."""
+        self._round_interval_seconds = 0.0
+        if self._allowance_bytes is None:
+            self._catch_up_start, self._copied_bytes = self._read_totals(), 0
+            allowance_bytes = lag_bytes * _WRITE_ALLOWANCE_FRACTION
+            self._allowance_bytes = max(_MIN_WRITE_ALLOWANCE_BYTES, allowance_bytes)
+
+    def finish_catch_up(self) -> None:
+        self._allowance_bytes = None
+
+    def release_writes(self) -> None:
+        self._write_state.write_interval_seconds = 0.0
+
+    def start_round(self) -> None:
+        self._round_start = self._read_totals()
+
+    def finish_round(self, round_number: int, previous_lag_bytes: int) -> int:
+        """Return the bytes that were written during the round."""
+        seconds, lag_bytes, write_count = self._measure_writes(self._round_start)
+        factor = lag_bytes / max(1, previous_lag_bytes) / _MAX_LAG_RATIO
+        is_urgent = lag_bytes > _MAX_STREAMED_BACKLOG_BYTES
+        if factor > 1 and (is_urgent or round_number >= _UNTHROTTLED_ROUND_COUNT):
+            factor = min(factor, _MAX_SLOWDOWN_PER_ROUND)
+            self._round_interval_seconds = factor * seconds / write_count
+            self.observe_progress(0)
+        return lag_bytes
+
+    def observe_progress(self, copied_bytes: int) -> None:
+        self._copied_bytes += copied_bytes
+        seconds, written_bytes, write_count = self._measure_writes(self._catch_up_start)
+        interval_seconds = self._round_interval_seconds
+        earned_bytes = max(1, self._copied_bytes * _MAX_LAG_RATIO)
+        if written_bytes > (self._allowance_bytes or 0) + earned_bytes:
+            allowed_count = write_count * earned_bytes / written_bytes
+            interval_seconds = max(interval_seconds, seconds / allowed_count)
+        interval_seconds = min(interval_seconds, _MAX_WRITE_INTERVAL_SECONDS)
+        self._write_state.write_interval_seconds = interval_seconds
+
+    def _read_totals(self) -> _WriteTotals:
+        state, now = self._write_state, asyncio.get_running_loop().time()
+        return _WriteTotals(now, state.written_bytes, state.write_count)
+
+    def _measure_writes(self, start: _WriteTotals) -> _WriteTotals:
+        return _WriteTotals._make(map(operator.sub, self._read_totals(), start))
 
 
 class CopyExport:
@@ -63,41 +134,28 @@ class CopyExport:
         self._target_lsn = -1  # unknown
         self._reported_bytes = 0
         self._has_flush_failed = False
+        self._throttle = _ExportThrottle(write_state)
 
     async def copy_until_caught_up(self, move: MoveParameters, report: ProgressCallback) -> None:
         """Each round sends what was committed when it began. The lag must halve in each round."""
-        copy, write_state, get_time = self._copy, self._write_state, asyncio.get_running_loop().time
+        copy, throttle = self._copy, self._throttle
         lag_bytes = copy.summary.size_bytes + copy.change_bytes
+        throttle.start_catch_up(lag_bytes)
         for round_number in range(1, _MAX_ROUND_COUNT + 1):
-            started_at, last_lsn = get_time(), copy.summary.lsn
-            write_state.written_bytes = write_state.write_count = 0
+            throttle.start_round()
             try:
-                await self._send_through(last_lsn, move, report)
+                await self._send_through(copy.summary.lsn, move, report)
             except TRANSIENT_ERRORS:
-                write_state.write_interval_seconds = (
-                    0.0  # A failed target must not slow the tenant.
-                )
+                throttle.release_writes()  # A failed target must not slow the tenant.
                 raise
             if self._is_nearly_caught_up():
+                throttle.finish_catch_up()
                 return
-            lag_ratio, lag_bytes = (
-                write_state.written_bytes / max(1, lag_bytes),
-                write_state.written_bytes,
-            )
-            is_urgent = lag_bytes > _MAX_STREAMED_BACKLOG_BYTES
-            if is_urgent or round_number >= _UNTHROTTLED_ROUND_COUNT:
-                write_count = max(1, write_state.write_count)
-                self._slow_writes((get_time() - started_at) / write_count, lag_ratio)
+            lag_bytes = throttle.finish_round(round_number, lag_bytes)
         raise RefusedError(
             f"the tenant writes faster than it can be copied, even throttled: "
             f"{lag_bytes=} after {_MAX_ROUND_COUNT} rounds"
         )
-
-    def _slow_writes(self, observed_interval_seconds: float, lag_ratio: float) -> None:
-        factor = min(lag_ratio / _MAX_LAG_RATIO, _MAX_SLOWDOWN_PER_ROUND)
-        if factor > 1:
-            interval_seconds = min(factor * observed_interval_seconds, _MAX_WRITE_INTERVAL_SECONDS)
-            self._write_state.write_interval_seconds = interval_seconds
 
     def freeze(self) -> FreezePoint:
         """Return the state after the writes in the log, which commit while the target prepares.
@@ -168,6 +226,7 @@ class CopyExport:
             new_bytes = max(0, progress.copied_bytes - self._reported_bytes)
             if new_bytes or progress.lsn > self._target_lsn:
                 report(new_bytes)
+            self._throttle.observe_progress(new_bytes)
             self._reported_bytes += new_bytes
             self._target_lsn = progress.lsn
 
@@ -190,3 +249,4 @@ class CopyExport:
         )
         self._target_lsn = await self._client.call(target, request, _CALL_TIMEOUT_SECONDS)
         report(sum(len(change.value or b"") for change in changes))
+        self._throttle.observe_progress(sum(map(estimate_change_bytes, changes)))

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from tenantshift.dbserver.store.copy import estimate_change_bytes
 from tenantshift.dbserver.tables.records import RowChange
-from tenantshift.handoff.load import RateMeter
+from tenantshift.handoff.load import LoadMeter, RateMeter
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.types import CopyId
 
@@ -41,8 +41,8 @@ class CopyWriteState:
         self.unfrozen: asyncio.Event | None = None  # None unless writes are frozen
         self.holds_reads = False
         self.write_interval_seconds = 0.0  # Above 0 while the tenant outruns its export.
-        self.written_bytes = self.write_count = 0  # in the export's current round
-        self.requests = RateMeter(observed_since)
+        self.written_bytes = self.write_count = 0
+        self.requests = LoadMeter(observed_since)
         self.writes = RateMeter(observed_since)
         self._next_write_at = 0.0
 
@@ -116,14 +116,13 @@ class CopyWriteStates:
         for copy in list(self._write_states):
             self.remove_state(copy)
 
-    def compute_rates(self, copy: CopyId) -> tuple[float, float]:
-        """Return the requests and the writes per second."""
+    def compute_rates(self, copy: CopyId) -> tuple[float, float, float]:
+        """Return the requests and the writes per second, and the seconds observed."""
         write_state, now = self._write_states.get(copy), self._get_time()
-        return (
-            (write_state.requests.compute_rate(now), write_state.writes.compute_rate(now))
-            if write_state
-            else (0, 0)
-        )
+        if write_state is None:
+            return 0.0, 0.0, now - self._activation_times.get(copy, self._started_at)
+        request_rate, observed_seconds = write_state.requests.compute_sustained_rate(now)
+        return request_rate, write_state.writes.compute_rate(now), observed_seconds
 
     def compute_total_rate(self) -> float:
         now = self._get_time()

@@ -181,6 +181,15 @@ class TableCache:
         self._tables.pop((copy.id, table))
         await self.load_table(copy, table)
 
+    def read_cached_value(self, loaded: LoadedTable, row: RowLocation) -> bytes | None:
+        """Return None if that takes a wait or finds any damage, and so needs `read_value`."""
+        offset = loaded.entry.offset + row.offset
+        try:
+            record = self._disk.read_cached_range(loaded.path, offset, row.size)
+        except OSError:
+            return None
+        return extract_value(loaded.table_index.table, record, row.checksum) if record else None
+
     async def read_value(
         self, copy: TenantCopy, loaded: LoadedTable, row: RowLocation
     ) -> bytes | None:
@@ -232,7 +241,7 @@ class TableCache:
         index = previous.table_index if is_extended else TableIndex(table)
         path = f"{get_copy_directory(copy.id)}/{table}"
         try:
-            await index.scan_file(self._disk, path, entry)
+            await index.scan_file(self._disk, path, entry, lambda: len(self._loads))
         except (CorruptDataError, OSError) as error:
             if not is_extended and self._read_entry(copy, table) == entry:
                 raise self.report_failure(copy, table, error) from error
@@ -246,6 +255,8 @@ class TableCache:
             raise self.report_failure(copy, MANIFEST_NAME, error) from error
 
     def report_failure(self, copy: TenantCopy, name: str, error: Exception) -> UnavailableError:
+        if self._store.copies.get(copy.id) is not copy:  # A request has outlasted its deletion.
+            return UnavailableError(f"copy {copy.id} has left this server")
         logger.error("file_unreadable", copy=str(copy.id), file=name, error=str(error))
         if isinstance(error, CorruptDataError):
             self._store.mark_corrupt(copy, name)

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 
-from tenantshift.dbserver.jobs.messages import DeleteJob, FlushJob, Job
+from tenantshift.dbserver.jobs.messages import DeleteJob, FlushJob, Job, PullJob
 from tenantshift.dbserver.jobs.pacer import MAX_SHARE, Pace
 from tenantshift.dbserver.jobs.traffic import PacingLevel
 
@@ -11,15 +11,19 @@ MAX_WINDOW = 16.0
 """The total of the jobs' shares at level 1."""
 _MAX_DELETION_WINDOW = 4.0  # Above it the kernel throttles discards, which then do not merge.
 _MIN_SHARE = 0.01  # A waiting transfer still advances, so that its move does not time out.
+_MIN_READ_SHARE = 0.1
 _FULL_READ_WINDOW = 8.0  # Below it, a worker serves reads for a fraction of the time.
-_LARGE_BATCH_DELAY_SECONDS = 0.005  # about what a large batch adds to a write
+_LARGE_BATCH_DELAY_SECONDS = 0.007  # about what a large batch adds to a write
 
 
 def compute_job_pace(pacing: PacingLevel | None, job: Job, jobs: Sequence[Job]) -> Pace:
     """`jobs` are the member's running jobs, oldest first. `pacing` is None for full speed.
 
     Writes wait for a flush, so it neither pauses nor sleeps. It takes nothing from the other jobs.
+    A repair runs at full speed: until it ends, the server lacks a member or cannot commit.
     """
+    if isinstance(job, PullJob) and job.is_repair:
+        return Pace(MAX_SHARE, uses_large_batches=True)
     window = pacing.level * MAX_WINDOW if pacing else math.inf
     uses_large_batches = not pacing or pacing.allowed_delay_seconds >= _LARGE_BATCH_DELAY_SECONDS
     if isinstance(job, FlushJob):
@@ -34,7 +38,8 @@ def compute_job_pace(pacing: PacingLevel | None, job: Job, jobs: Sequence[Job]) 
 def compute_read_pace(pacing: PacingLevel | None) -> Pace:
     if pacing is None:
         return Pace()
-    return Pace(min(1.0, pacing.level * MAX_WINDOW / _FULL_READ_WINDOW), has_pauses=True)
+    share = pacing.level * MAX_WINDOW / _FULL_READ_WINDOW
+    return Pace(min(1.0, max(share, _MIN_READ_SHARE)), has_pauses=True)
 
 
 def _divide_window(window: float, job: Job, jobs: Sequence[Job]) -> float:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import socket
 import subprocess
 import sys
@@ -13,6 +14,8 @@ from tenantshift.protocol.errors import UnavailableError
 from tenantshift.runtime.settings import build_flags
 
 _START_TIMEOUT_SECONDS = 30.0
+_MALLOC_SETTINGS = {"MALLOC_MMAP_THRESHOLD_": str(4 << 20), "MALLOC_TRIM_THRESHOLD_": str(16 << 20)}
+"""By default, glibc returns each batch's buffers to the kernel, and faults them in again."""
 
 
 class WorkerProcess:
@@ -74,4 +77,5 @@ def _start_process(
             stdin=worker_socket.fileno(),
             stdout=worker_socket.fileno(),
             pass_fds=[lock_descriptor],
+            env=_MALLOC_SETTINGS | os.environ,
         )

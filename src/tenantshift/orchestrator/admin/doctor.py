@@ -14,6 +14,7 @@ from tenantshift.orchestrator.admin.preflight import inspect_databases
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.poolers import diagnose_poolers
+from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.postgres import (
     DatabaseRole,
@@ -25,14 +26,13 @@ from tenantshift.protocol.postgres import (
 )
 from tenantshift.protocol.postgres_admin import FindingView
 from tenantshift.protocol.preflight import find_missing_features
-from tenantshift.protocol.types import DriverName
 
 FACTS_TIMEOUT_SECONDS = 300.0
 MAX_NAMED_DATABASE_COUNT = 20
 
 
 def _list_postgres_servers(core: OrchestratorCore) -> list[ServerRecord]:
-    return [s for s in core.fleet.servers.values() if s.driver is DriverName.POSTGRES]
+    return [s for s in core.fleet.servers.values() if DRIVERS[s.driver].has_named_databases]
 
 
 async def copy_role_verifier(core: OrchestratorCore, source: str, role: str) -> list[str]:
@@ -100,6 +100,7 @@ async def _check_databases(
     except TenantshiftError as error:
         return [(source, Finding("error", str(error), "run `tenantshift doctor` again"))]
     findings, users = [], defaultdict[str, list[str]](list)
+    disconnected = defaultdict[str, list[str]](list)
     for item in inspections:
         for finding in item.facts.findings:
             is_error = finding.severity == "error"
@@ -107,16 +108,26 @@ async def _check_databases(
             findings.append((source, replace(finding, problem=f"{prefix} {finding.problem}")))
         for feature in item.facts.required_features:
             users[feature].append(item.subject)
+        if item.facts.disconnection_cause:
+            disconnected[item.facts.disconnection_cause].append(item.subject)
+    for cause, subjects in disconnected.items():
+        problem = f"a move disconnects the clients of {_join_subjects(subjects)}, because {cause}"
+        findings.append((source, Finding("warning", problem, "make those clients reconnect")))
     for target in facts.keys() - {source}:
         available = set(facts[target].features)
         for feature, subjects in users.items():
             for finding in find_missing_features([feature], available):
-                names = ", ".join(subjects[:MAX_NAMED_DATABASE_COUNT])
-                if other_count := len(subjects[MAX_NAMED_DATABASE_COUNT:]):
-                    names += f" and {other_count} more"
-                problem = f"{finding.problem}, which on {source} is used by {names}"
+                problem = (
+                    f"{finding.problem}, which on {source} is used by {_join_subjects(subjects)}"
+                )
                 findings.append((target, replace(finding, problem=problem)))
     return findings
+
+
+def _join_subjects(subjects: list[str]) -> str:
+    other_count = len(subjects[MAX_NAMED_DATABASE_COUNT:])
+    suffix = f" and {other_count} more" if other_count else ""
+    return ", ".join(subjects[:MAX_NAMED_DATABASE_COUNT]) + suffix
 
 
 def _compare_roles(facts: Mapping[str, ServerFacts]) -> Iterator[tuple[str, Finding]]:

@@ -11,6 +11,7 @@ from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.admin.adoption import get_postgres_recipient
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.protocol.admin import PlanView
+from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.postgres import Finding
 from tenantshift.protocol.preflight import (
@@ -19,7 +20,6 @@ from tenantshift.protocol.preflight import (
     InspectDatabases,
     ListDatabases,
 )
-from tenantshift.protocol.types import DriverName
 
 REQUEST_TIMEOUT_SECONDS = 300.0
 DATABASES_PER_REQUEST = 128
@@ -59,24 +59,36 @@ async def inspect_databases(
 
 
 async def add_move_blockers(core: OrchestratorCore, plan: PlanView) -> PlanView:
-    """Add to `blocked_reason` each problem that would roll back a PostgreSQL move of `plan`."""
+    """Add to `blocked_reason` each problem that would roll back a PostgreSQL move of `plan`.
+
+    Also fills in `disconnections`.
+    """
     first_moves = {move.tenant: move for move in reversed(plan.moves)}
     targets = defaultdict[str, dict[str, str]](dict)
     for move in first_moves.values():
-        if core.fleet.get_server(move.source).driver is DriverName.POSTGRES:
+        if DRIVERS[core.fleet.get_server(move.source).driver].has_named_databases:
             targets[move.source][move.tenant] = move.target
-    results = await gather_all(_list_blockers(core, *item) for item in sorted(targets.items()))
+    disconnections: dict[str, str] = {}
+    results = await gather_all(
+        _list_blockers(core, *item, disconnections) for item in sorted(targets.items())
+    )
     reasons = filter(None, itertools.chain([plan.blocked_reason], *results))
-    return msgspec.structs.replace(plan, blocked_reason="\n".join(reasons) or None)
+    return msgspec.structs.replace(
+        plan, blocked_reason="\n".join(reasons) or None, disconnections=disconnections
+    )
 
 
-async def _list_blockers(core: OrchestratorCore, source: str, targets: dict[str, str]) -> list[str]:
-    """`targets` is by tenant."""
+async def _list_blockers(
+    core: OrchestratorCore, source: str, targets: dict[str, str], disconnections: dict[str, str]
+) -> list[str]:
+    """`targets` is by tenant. Adds to `disconnections`."""
     reasons: list[str] = []
     try:
         arrivals = defaultdict[str, list[Inspection]](list)
         for item in await inspect_databases(core, source, targets):
             reasons += _describe_errors(f"tenant {item.tenant} cannot move", item.facts.findings)
+            if item.tenant and item.facts.disconnection_cause:
+                disconnections[item.tenant] = item.facts.disconnection_cause
             if item.tenant and item.facts.requirements:
                 arrivals[targets[item.tenant]].append(item)
         for target, items in arrivals.items():

@@ -16,6 +16,7 @@ from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.routing import RoutingService
 from tenantshift.orchestrator.windows import list_region_windows, write_region_windows
 from tenantshift.protocol import admin
+from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.problems import Problem
 
 WRITE_PAUSE_SAMPLE_COUNT = 500
@@ -53,6 +54,9 @@ class RegionAdmin:
         def write_pause(transaction: RecordTransaction) -> None:
             region = check_not_recovering(read_region(transaction))
             if not update.moves_paused:
+                absence = self._core.fleet.describe_absent_servers(region)
+                if absence and not update.forget_absent_servers:
+                    raise RefusedError(absence)
                 region = replace(region, expected_server_count=0)
             transaction.put(REGION, replace(region, moves_paused_reason=reason))
 

@@ -1,6 +1,8 @@
 """Adds, changes, lists and removes servers."""
 
 import asyncio
+import contextlib
+import itertools
 from collections.abc import Callable
 from functools import partial
 
@@ -17,10 +19,14 @@ from tenantshift.catalog.server_lifecycle import (
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.orchestrator.admin.attempts import transact_unless_repeated
+from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import OrchestratorCore
+from tenantshift.orchestrator.operations.server_states import is_converting
 from tenantshift.orchestrator.workflows.server_removal import remove_server
 from tenantshift.protocol import admin
-from tenantshift.protocol.errors import OutcomeUnknownError, RefusedError
+from tenantshift.protocol.drivers import DRIVERS
+from tenantshift.protocol.errors import OutcomeUnknownError, RefusedError, TenantshiftError
+from tenantshift.protocol.preflight import DropTemplates
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.server_problems import iterate_server_problems
 from tenantshift.protocol.types import ServerState
@@ -36,8 +42,18 @@ class ServerAdmin:
         core.problems.register_reporter(self._list_problems)
 
     async def _list_problems(self) -> list[Problem]:
-        views = map(self._build_view, sorted(self._fleet.servers))
+        names = itertools.filterfalse(self._is_converting_normally, sorted(self._fleet.servers))
+        views = map(self._build_view, names)
         return [problem for view in views for problem in iterate_server_problems(view)]
+
+    def _is_converting_normally(self, name: str) -> bool:
+        """Return whether every member runs during a conversion, which leaves them unready."""
+        server = self._fleet.servers[name]
+        return (
+            is_converting(server)
+            and server.quarantine_reason is None
+            and len(self._fleet.heartbeats.get_recent_heartbeats(name)) == len(server.members)
+        )
 
     async def list_servers(self) -> list[admin.ServerView]:
         await self._core.catalog.synchronize_mirror()
@@ -68,7 +84,18 @@ class ServerAdmin:
     async def remove_server(self, name: str) -> None:
         await self._core.catalog.synchronize_mirror()
         if self._core.catalog.mirror.get_record(REMOVED_SERVERS[name]) is None:
-            await remove_server(self._core, name, self._fleet.get_server(name).incarnation)
+            server = self._fleet.get_server(name)
+            await self._drop_templates(server)
+            await remove_server(self._core, name, server.incarnation)
+
+    async def _drop_templates(self, server: ServerRecord) -> None:
+        """A server that is down can still be removed."""
+        is_empty = not self._fleet.get_capacity(server.name).placement_count
+        is_serving = self._fleet.heartbeats.get_primary_heartbeat(server)
+        if DRIVERS[server.driver].has_named_databases and is_empty and is_serving:
+            with contextlib.suppress(TenantshiftError):
+                request = DropTemplates(**get_recipient(server))
+                await self._core.commands.send(request, SERVER_TIMEOUT_SECONDS)
 
     async def cordon_servers(
         self, names: list[str], attempt: admin.RequestAttempt | None = None

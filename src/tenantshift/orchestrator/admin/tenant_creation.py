@@ -17,7 +17,7 @@ from tenantshift.catalog.tenants import MAX_TENANTS_PER_CREATION
 from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.operations.snapshot import choose_servers
+from tenantshift.orchestrator.operations.reported_fleet import choose_servers
 from tenantshift.orchestrator.poolers import wait_for_pooler_routes
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import (

@@ -16,6 +16,7 @@ from tenantshift.planner.balance import (
     MAX_SMALL_ROUNDS,
     MEASURED_REBALANCE_POLICY,
     REFILL_POLICY,
+    REPEATED_REFILL_POLICY,
     SMALL_ROUND_MOVE_COUNT,
     BalancePolicy,
     CampaignServers,
@@ -55,7 +56,9 @@ async def balance_servers(
         if filled and (donor := find_missing_donor(fleet, fleet.build_mask(down))):
             return Plan([], f"server {donor} is unavailable, and the fill needs its tenants")
         snapshot.constraints.cooling_down.update(moved_tenants)
-        plan = partial(plan_balance, fleet, policy, filled=targets, campaign=campaign)
+        is_repeated = round_count > 0 and campaign is not None
+        round_policy = REPEATED_REFILL_POLICY if is_repeated else policy
+        plan = partial(plan_balance, fleet, round_policy, filled=targets, campaign=campaign)
         return (yield from _plan_around_failures(fleet, snapshot.constraints, plan))
 
     for driver in context.list_drivers(list(filled)):

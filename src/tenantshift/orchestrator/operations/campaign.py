@@ -4,6 +4,8 @@ This workflow only decides. `ServerDrainWorkflow` and `ConversionWorkflow` do th
 decisions put into the servers' records.
 """
 
+import math
+
 from msgspec.structs import replace
 
 from tenantshift.catalog.records import ServerRecord
@@ -21,6 +23,7 @@ from tenantshift.orchestrator.operations.records import (
     OperationRecord,
     count_allowed_drains,
     count_remaining_starts,
+    count_slow_conversions,
     may_seal_server,
     read_running_operation,
     reserve_seal,
@@ -35,15 +38,14 @@ from tenantshift.orchestrator.operations.server_states import (
 )
 from tenantshift.orchestrator.operations.states import conclude_state
 from tenantshift.orchestrator.windows import describe_window_wait
-from tenantshift.planner.balance import REFILL_POLICY, is_balanced
-from tenantshift.planner.campaign import Stage, list_servers, select_drains
+from tenantshift.planner.balance import REFILL_POLICY, REPEATED_REFILL_POLICY, is_balanced
+from tenantshift.planner.campaign import Stage, choose_max_uncovered, list_servers, select_drains
 from tenantshift.planner.dispatch import Priority
-from tenantshift.planner.fleet import FILES
 from tenantshift.protocol.admin import OperationState, RebuildSpec
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.types import ServerState
 
-MAX_REFILL_PASSES = 2
+REFILL_PASS_POLICIES = (REFILL_POLICY, REPEATED_REFILL_POLICY)
 """A pass moves each tenant at most once, so a wrong load estimate can leave a deficit."""
 
 
@@ -135,7 +137,7 @@ class CampaignWorkflow(OperationWorkflow):
                 )
 
         await change_server(self._catalog, name, convert)
-        targets = {move.target for move in self._context.scheduler.list_queued_moves()}
+        targets = self._context.scheduler.queued.by_target
         capacities = {
             n: self._fleet.get_capacity(n) for n in list_servers(record.stages, Stage.FILLING)
         }
@@ -159,8 +161,14 @@ class CampaignWorkflow(OperationWorkflow):
         if record.allows_downgrade:
             snapshot.fleet.allow_downgrades()
         spec = record.rebuild_spec
+        max_uncovered = self._count_allowed_uncovered_drains(record, len(snapshot.fleet.names))
         selection = select_drains(
-            snapshot.fleet, stages, start_count, spec.max_unavailable, spec.set_labels.keys()
+            snapshot.fleet,
+            stages,
+            start_count,
+            spec.max_unavailable,
+            spec.set_labels,
+            max_uncovered,
         )
         context.blockers.set_blocker(record.id, "capacity", selection.blocked_reason)
         for name in selection.servers:
@@ -168,18 +176,31 @@ class CampaignWorkflow(OperationWorkflow):
                 await claim_server(self._catalog, name, record.id)
         return bool(selection.servers)
 
+    def _count_allowed_uncovered_drains(self, record: OperationRecord, server_count: int) -> float:
+        """Servers that are blocked or slow to convert do not count against the default limit."""
+        context, spec, view = self._context, record.rebuild_spec, self._fleet
+        if spec.max_draining:
+            return math.inf
+        blocked_count = sum(
+            context.blockers.has_blocker(record.id, name)
+            or not (name in view.servers and view.is_available(view.servers[name]))
+            for name in list_servers(record.stages, Stage.DRAINING)
+        )
+        slow_count = count_slow_conversions(record, context.core.environment.get_wall_time())
+        return choose_max_uncovered(spec.max_unavailable, server_count) + blocked_count + slow_count
+
     async def _refill_servers(self, record: OperationRecord, filling: list[str]) -> None:
         # Before a canary's pause, a move onto a pending server would have to be repeated.
         is_canary = bool(list_servers(record.stages, Stage.PENDING))
         targets = list_servers(record.stages, Stage.FILLING, Stage.DONE) if is_canary else None
         options = MoveOptions(record.id, Priority.DRAIN)
         campaign = describe_campaign(self._context, record)
-        for _ in range(MAX_REFILL_PASSES):
-            await balance_servers(self._context, options, REFILL_POLICY, filling, targets, campaign)
+        for policy in REFILL_PASS_POLICIES:
+            await balance_servers(self._context, options, policy, filling, targets, campaign)
             snapshot = await self._context.reader.take_snapshot(
                 self._context.list_drivers(filling)[0]
             )
-            if is_canary or is_balanced(snapshot.fleet, resource=FILES):
+            if is_canary or is_balanced(snapshot.fleet):
                 break
         await self._finish_refill(record, filling)
 

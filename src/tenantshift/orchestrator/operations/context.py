@@ -1,7 +1,7 @@
 """What the workflows of operations share."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from tenantshift.catalog.tables import RecordT
 from tenantshift.orchestrator.core import OrchestratorCore
@@ -13,6 +13,7 @@ from tenantshift.orchestrator.operations.records import (
     OPERATIONS,
     OperationRecord,
 )
+from tenantshift.orchestrator.operations.reported_fleet import ReportedFleet
 from tenantshift.orchestrator.operations.rounds import RoundRunner
 from tenantshift.orchestrator.operations.scheduler import (
     MoveScheduler,
@@ -34,15 +35,16 @@ class OperationContext:
         self.operations = core.catalog.mirror.get_records(OPERATIONS)
         self.history = MoveHistory(core.catalog.mirror)
         self.scheduler = MoveScheduler(core, self.history)
-        self.reader = SnapshotReader(core, self.history, self.scheduler.list_queued_moves)
-        targets = TargetCache(core, self.history.failures)
+        self.reported = ReportedFleet(core.fleet, core.catalog.mirror, self.history.failures)
+        self.reader = SnapshotReader(core, self.history, self.reported, self.scheduler.queued)
+        targets = TargetCache(core, self.reported)
         self.blockers = Blockers(core)
         self.rounds = RoundRunner(core, self.reader, self.scheduler, targets)
         self.waiter = OperationWaiter(core, self.history, targets, self.blockers)
 
     def is_scheduling(self) -> bool:
         """Whether this orchestrator runs the region's `SchedulingWorkflow`s."""
-        servers = list(self.core.fleet.servers)
+        servers = self.core.fleet.servers
         return bool(servers) and self.core.leases.is_owner(MOVE_SHARD, servers)
 
     def get_campaign_stages(self) -> dict[str, Stage]:
@@ -72,9 +74,9 @@ class SchedulingWorkflow(Workflow[RecordT]):
     def get_shard(self, record: RecordT) -> str:
         return MOVE_SHARD
 
-    def get_servers(self, record: RecordT) -> Sequence[str]:
+    def get_servers(self, record: RecordT) -> Collection[str]:
         """Every such workflow names all servers, so all of them have the same owner."""
-        return list(self._fleet.servers)
+        return self._fleet.servers
 
 
 class OperationWorkflow(SchedulingWorkflow[OperationRecord]):

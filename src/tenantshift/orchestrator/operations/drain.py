@@ -85,7 +85,9 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
             return plan_drain(fleet, server.name, snapshot.constraints, stages)
 
         options = MoveOptions(operation.id, Priority.DRAIN)
-        source = await context.reader.read_large_source(server.name)
+        source = await context.reader.read_source_ahead(
+            server.name, must_wait=context.rounds.is_planning()
+        )
         result = await context.rounds.run_round(server.driver, plan_moves, options, source=source)
         context.blockers.set_blocker(operation.id, server.name, result.blocked_reason)
         if result.blocked_reason or not result.planned_count:

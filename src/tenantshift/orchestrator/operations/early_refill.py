@@ -72,7 +72,7 @@ class EarlyRefillWorkflow(OperationWorkflow):
 
     def _is_planning(self, record: OperationRecord) -> bool:
         """Whether a drain has yet to choose its targets."""
-        sources = {move.source for move in self._context.scheduler.list_queued_moves()}
+        sources = self._context.scheduler.queued.by_source.keys()
         unplanned = set(list_servers(record.stages, Stage.DRAINING)) - sources
         return self._context.rounds.is_planning() or any(
             count_unmoved_tenants(self._fleet, name) > 0
@@ -83,7 +83,7 @@ class EarlyRefillWorkflow(OperationWorkflow):
     def _find_idle_servers(self, record: OperationRecord) -> set[str]:
         filling = list_servers(record.stages, Stage.FILLING)
         empty = {name for name in filling if self._fleet.get_capacity(name).is_empty}
-        return empty - {move.target for move in self._context.scheduler.list_queued_moves()}
+        return empty - self._context.scheduler.queued.by_target.keys()
 
     async def _fill_servers(self, record: OperationRecord, servers: list[str]) -> None:
         context = self._context

@@ -1,28 +1,21 @@
 """What recent moves say about tenants and servers. Lost on restart, which only costs efficiency."""
 
 import asyncio
-import statistics
-from collections import Counter, OrderedDict
-from collections.abc import Mapping
+from collections import Counter
 
 from tenantshift.catalog.keys import OPEN_MOVES, SERVERS
 from tenantshift.catalog.mirror import Mirror
 from tenantshift.catalog.records import MoveRecord, ServerRecord
+from tenantshift.orchestrator.operations.load_estimates import LoadEstimates
 from tenantshift.orchestrator.operations.records import OPERATIONS, OperationRecord
 from tenantshift.planner.failures import FailedMove, FailurePolicy
 from tenantshift.protocol.admin import MoveSpec, OperationState
 from tenantshift.protocol.types import MovePhase
 
-# A moved tenant's load average restarts on its target and includes the cutover's retries.
-RATE_SETTLING_SECONDS = 120.0
-_MIN_SAMPLED_RATE = 1.0
-_MIN_SAMPLE_COUNT = 10
-
 
 class MoveHistory:
     def __init__(self, mirror: Mirror) -> None:
-        self._rates: OrderedDict[str, tuple[float, float]] = OrderedDict()
-        self._stationary_rates: dict[str, float] = {}
+        self.loads = LoadEstimates()
         self._operations = mirror.get_records(OPERATIONS)
         self.failures = FailurePolicy()
         self.rollback_counts: Counter[str | None] = Counter()  # by operation
@@ -32,31 +25,6 @@ class MoveHistory:
         mirror.subscribe(OPERATIONS, self._observe_operation)
         mirror.subscribe(OPEN_MOVES, self._observe_move)
         mirror.subscribe(SERVERS, self._observe_server)
-
-    def remember_rate(self, tenant: str, request_rate: float) -> None:
-        now = self._loop.time()
-        self._rates[tenant] = (request_rate, now + RATE_SETTLING_SECONDS)
-        self._rates.move_to_end(tenant)
-        while next(iter(self._rates.values()))[1] < now:
-            self._rates.popitem(last=False)
-
-    def estimate_moved_rates(self, measured_rates: Mapping[str, float]) -> dict[str, float]:
-        """Return the rates of recently moved tenants, given a new sample of tenants' rates.
-
-        Each is the rate before the move, scaled by how the other tenants' load has changed since.
-        """
-        now, previous = self._loop.time(), self._stationary_rates
-        moved = {tenant: entry for tenant, entry in self._rates.items() if entry[1] > now}
-        current = {tenant: rate for tenant, rate in measured_rates.items() if tenant not in moved}
-        ratios = [rate / previous[tenant] for tenant, rate in current.items() if tenant in previous]
-        factor = statistics.median(ratios) if len(ratios) >= _MIN_SAMPLE_COUNT else 1.0
-        self._stationary_rates = {
-            t: rate for t, rate in current.items() if rate >= _MIN_SAMPLED_RATE
-        }
-        self._rates = OrderedDict(
-            (tenant, (rate * factor, expiry)) for tenant, (rate, expiry) in moved.items()
-        )
-        return {tenant: rate for tenant, (rate, _) in self._rates.items()}
 
     def _observe_server(
         self, name: str, previous: ServerRecord | None, server: ServerRecord | None

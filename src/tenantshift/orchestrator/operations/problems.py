@@ -1,7 +1,9 @@
 """The problems of operations and their moves."""
 
 import asyncio
+import math
 from collections.abc import Iterator
+from statistics import median
 
 from tenantshift.orchestrator.operations.context import OperationContext
 from tenantshift.orchestrator.operations.records import (
@@ -10,7 +12,7 @@ from tenantshift.orchestrator.operations.records import (
     OperationRecord,
 )
 from tenantshift.orchestrator.operations.server_states import is_converting
-from tenantshift.planner.campaign import Stage
+from tenantshift.planner.campaign import Stage, list_servers
 from tenantshift.protocol.admin import OperationState
 from tenantshift.protocol.problems import MOVE_STALLED, Problem
 from tenantshift.protocol.types import MovePhase, ServerState
@@ -18,21 +20,38 @@ from tenantshift.protocol.types import MovePhase, ServerState
 MAX_ROLLBACK_PROBLEMS = 10
 CLEANUP_TIMEOUT_SECONDS = 120.0
 """Deleting a large copy can take this long. A stalled copy is reported by its source."""
+SLOW_HOOK_FACTOR = 3
+MIN_SLOW_HOOK_SECONDS = 60.0
+FIRST_SLOW_HOOK_SECONDS = 600.0
+_HOOK_STAGES = {
+    Stage.CONVERTING: ("conversion", Stage.FILLING),
+    Stage.CHECKING: ("health hook", Stage.DONE),
+}
+"""The description and the successor of each stage that runs a hook."""
 
 
 async def list_operation_problems(context: OperationContext) -> list[Problem]:
-    problems = (_find_operation_problem(context, record) for record in context.operations.values())
+    """An operation that waits for a stalled move is omitted, because the move is listed."""
+    fleet = context.core.fleet
+    stalled_ids = {m.operation_id for m in fleet.open_moves.values() if fleet.describe_stall(m)}
+    records = context.operations.values()
+    now = context.core.environment.get_wall_time()
+    problems = (_find_operation_problem(context, r, r.id in stalled_ids) for r in records)
     return [
         *_iterate_stranded_servers(context),
         *filter(None, problems),
+        *(problem for record in records for problem in _iterate_slow_hooks(record, now)),
         *list(_iterate_rollback_problems(context))[:MAX_ROLLBACK_PROBLEMS],
         *_iterate_stalled_cleanups(context),
     ]
 
 
-def _find_operation_problem(context: OperationContext, record: OperationRecord) -> Problem | None:
+def _find_operation_problem(
+    context: OperationContext, record: OperationRecord, has_stalled_move: bool
+) -> Problem | None:
     progress = context.core.catalog.mirror.get_record(PROGRESS[record.id])
-    if record.state is OperationState.RUNNING and progress and progress.blocked_reason:
+    is_running = record.state is OperationState.RUNNING
+    if is_running and progress and progress.blocked_reason and not has_stalled_move:
         return Problem(
             kind="operation_blocked",
             message=f"{record.id} is blocked: {progress.blocked_reason}",
@@ -50,6 +69,32 @@ def _find_operation_problem(context: OperationContext, record: OperationRecord) 
             subject=record.id,
         )
     return None
+
+
+def _iterate_slow_hooks(record: OperationRecord, now: float) -> Iterator[Problem]:
+    """Compare each running hook with the median of those that the campaign has finished."""
+    if record.state is not OperationState.RUNNING:
+        return
+    for stage, (activity, next_stage) in _HOOK_STAGES.items():
+        if not (servers := list_servers(record.stages, stage)):
+            continue
+        durations = [
+            offsets[next_stage] - offsets[stage]
+            for offsets in record.stage_offsets.values()
+            if stage in offsets and next_stage in offsets
+        ]
+        limit = SLOW_HOOK_FACTOR * median(durations) if durations else FIRST_SLOW_HOOK_SECONDS
+        for server in servers:
+            offset = record.stage_offsets.get(server, {}).get(stage, math.inf)
+            if (seconds := now - record.created_at - offset) > max(limit, MIN_SLOW_HOOK_SECONDS):
+                yield Problem(
+                    kind="hook_slow",
+                    message=f"the {activity} of {server} began {seconds:.0f} s ago",
+                    next_step="check its process, and end it if it hangs; that pauses "
+                    f"{record.id}, as `hook_timeout_s` would",
+                    server=server,
+                    subject=record.id,
+                )
 
 
 def _iterate_stranded_servers(context: OperationContext) -> Iterator[Problem]:

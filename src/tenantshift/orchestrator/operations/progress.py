@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
@@ -76,7 +76,7 @@ class ProgressPublisher:
                 del self._rate_origins[operation_id]
             await asyncio.sleep(PUBLISH_INTERVAL_SECONDS)
             if context.is_scheduling():
-                work = self._group_work()
+                work = self._group_work(records)
                 current = filter(None, (context.operations.get(record.id) for record in records))
                 await asyncio.gather(
                     *(
@@ -97,12 +97,14 @@ class ProgressPublisher:
         others = [record for record in records if not isinstance(record.spec, MoveSpec)]
         return others + moves[start : self._next_move_index]
 
-    def _group_work(self) -> defaultdict[str | None, _Work]:
-        work: defaultdict[str | None, _Work] = defaultdict(_Work)
+    def _group_work(self, records: Sequence[OperationRecord]) -> dict[str, _Work]:
+        work = {record.id: _Work() for record in records}
         for queue in self._context.scheduler.queues:
-            work[queue.options.operation_id].queues.append(queue)
+            if queue.options.operation_id in work:
+                work[queue.options.operation_id].queues.append(queue)
         for move in self._core.fleet.open_moves.values():
-            work[move.operation_id].open_moves.append(move)
+            if move.operation_id in work:
+                work[move.operation_id].open_moves.append(move)
         return work
 
     async def _publish_progress(self, record: OperationRecord, work: _Work) -> None:

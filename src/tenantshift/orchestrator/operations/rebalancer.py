@@ -34,6 +34,8 @@ from tenantshift.protocol.types import DriverName
 CHECK_INTERVAL_SECONDS = 2.0
 # Other operations leave an imbalance while they run, and usually remove it themselves.
 BUSY_SUSTAIN_FACTOR = 20
+# While no plan helps, the attempts read at most this many tenants per second: a tenth of a core.
+_FRUITLESS_READ_RATE = 5_000
 _SECONDS_PER_HOUR = 3600
 _HOURS_PER_DAY = 24
 
@@ -59,6 +61,7 @@ class Rebalancer(OperationWorkflow):
         self._settings = context.core.settings
         self._imbalanced_since: dict[DriverName, dict[str, float]] = {}
         self._is_sustained: dict[DriverName, bool] = {}  # as of the last detection
+        self._next_plan_times: dict[DriverName, float] = {}
         self._catalog.mirror.subscribe(CREATIONS, self._observe_creation)
 
     def is_open(self, record: OperationRecord) -> bool:
@@ -104,7 +107,7 @@ class Rebalancer(OperationWorkflow):
     async def _needs_moves(self, driver: DriverName) -> bool:
         """Whether an imbalance has lasted long enough, and a plan can reduce it."""
         context, settings, now = self._context, self._settings, asyncio.get_running_loop().time()
-        fleet = context.reader.build_reported_fleet(driver)
+        fleet = context.reported.build_fleet(driver)
         previous = self._imbalanced_since.get(driver, {})
         names = list_imbalanced_servers(fleet, settings.rebalancer_dead_band)
         since = self._imbalanced_since[driver] = {name: previous.get(name, now) for name in names}
@@ -112,6 +115,8 @@ class Rebalancer(OperationWorkflow):
         if any(record.state is OperationState.RUNNING for record in context.operations.values()):
             sustain_seconds *= BUSY_SUSTAIN_FACTOR
         imbalance_seconds = now - min(since.values(), default=math.inf)
+        if now < self._next_plan_times.get(driver, now):
+            return False
         self._is_sustained[driver] = imbalance_seconds >= sustain_seconds
         if self._is_sustained[driver]:
             since.clear()
@@ -119,6 +124,9 @@ class Rebalancer(OperationWorkflow):
             return False
         snapshot = await context.reader.take_snapshot(driver, settings.rebalancer_cooldown_seconds)
         plan = await context.reader.run_planning(snapshot, self._plan_moves(driver, snapshot))
+        if not plan.moves:
+            delay_seconds = snapshot.read_tenant_count / _FRUITLESS_READ_RATE
+            self._next_plan_times[driver] = asyncio.get_running_loop().time() + delay_seconds
         return bool(plan.moves)
 
     def _plan_moves(self, driver: DriverName, snapshot: PlanningSnapshot) -> Planning[Plan]:

@@ -151,6 +151,16 @@ def count_allowed_drains(campaign: OperationRecord) -> int:
     return min(free_count, count_remaining_starts(campaign))
 
 
+def count_slow_conversions(campaign: OperationRecord, wall_time: float) -> int:
+    """Count the servers that have been converting for longer than they drained."""
+    now = wall_time - campaign.created_at
+    converting = list_servers(campaign.stages, Stage.CONVERTING)
+    return sum(
+        now >= 2 * offsets.get(Stage.CONVERTING, 0.0) - offsets.get(Stage.DRAINING, 0.0)
+        for offsets in (campaign.stage_offsets.get(name, {}) for name in converting)
+    )
+
+
 def list_unavailable_servers(campaign: OperationRecord) -> list[str]:
     sealing = [name for name in campaign.sealing_servers if campaign.stages[name] is Stage.DRAINING]
     return [*sealing, *list_servers(campaign.stages, Stage.CONVERTING)]

@@ -1,7 +1,8 @@
 """One round of an operation: take a snapshot, plan, and queue the moves until they start."""
 
 import asyncio
-from collections.abc import Callable
+import contextlib
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, replace
 
 from tenantshift.catalog.keys import PLACEMENTS
@@ -20,11 +21,14 @@ from tenantshift.orchestrator.operations.snapshot import (
     SourceTenants,
 )
 from tenantshift.orchestrator.operations.targets import TargetCache, Targets
+from tenantshift.planner.dispatch import reduce_allowances
 from tenantshift.planner.fleet import Plan
 from tenantshift.planner.steps import Planning
+from tenantshift.protocol.admin import RebalanceSpec
 from tenantshift.protocol.types import DriverName
 
 MIN_PLAN_LIFETIME_SECONDS = 60.0
+MAX_REBALANCE_LOCK_SECONDS = 1.0
 
 
 @dataclass(frozen=True)
@@ -62,9 +66,10 @@ class RoundRunner:
         source: SourceTenants | None = None,
     ) -> RoundResult:
         """Plan, then wait until the moves have started or the fleet has changed under the plan."""
-        async with self._planning_lock:
+        record = self._operations.get(options.operation_id)
+        is_rebalance = record is not None and isinstance(record.spec, RebalanceSpec)
+        async with self._hold_planning_lock(is_preemptible=is_rebalance):
             snapshot = await self._reader.take_snapshot(driver, cooldown_seconds, source)
-            record = self._operations.get(options.operation_id)
             if record and record.allows_downgrade:
                 snapshot.fleet.allow_downgrades()
             self._targets.invalidate()
@@ -73,12 +78,28 @@ class RoundRunner:
         options = replace(options, write_rates=snapshot.write_rates)
         del snapshot  # It holds many inventories, and the wait can be long.
         with self._scheduler.enqueue_moves(plan.moves, options) as queue:
+            reduce_allowances(self._scheduler.queues, plan)
             queue.alternatives = plan.alternatives
             await self._core.catalog.prefetch_records([PLACEMENTS[move.tenant] for move in queue])
             await self._wait_for_queue(queue, plan, targets)
         refusal = str(queue.last_refusal) if queue.last_refusal else None
         blocked_reason = None if queue.admitted_tenants else plan.blocked_reason or refusal
         return RoundResult(len(plan.moves), queue.admitted_tenants, blocked_reason, plan.is_delayed)
+
+    @contextlib.asynccontextmanager
+    async def _hold_planning_lock(self, *, is_preemptible: bool) -> AsyncIterator[None]:
+        """A preemptible holder continues without the lock after `MAX_REBALANCE_LOCK_SECONDS`.
+
+        The rebalance of a large region may read every tenant, and no drain could start meanwhile.
+        If both then count on the same capacity, admission refuses the excess.
+        """
+        await self._planning_lock.acquire()
+        with contextlib.ExitStack() as release:
+            release.callback(self._planning_lock.release)
+            if is_preemptible:
+                loop = asyncio.get_running_loop()
+                release.callback(loop.call_later(MAX_REBALANCE_LOCK_SECONDS, release.close).cancel)
+            yield
 
     def is_planning(self) -> bool:
         return self._planning_lock.locked()

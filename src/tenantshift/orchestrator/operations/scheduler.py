@@ -28,6 +28,7 @@ from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.moves import start_move
 from tenantshift.orchestrator.operations.move_gates import MoveGates
 from tenantshift.orchestrator.operations.move_history import MoveHistory
+from tenantshift.orchestrator.operations.queued_moves import QueuedMoves
 from tenantshift.orchestrator.operations.records import (
     OPERATIONS,
     OperationRecord,
@@ -143,6 +144,7 @@ class MoveScheduler:
         self.queues: dict[OperationQueue, None] = {}
         self._plan_queues: dict[OperationQueue, None] = {}
         self._manual_queues = _ManualQueues()
+        self.queued = QueuedMoves()
         tables: list[Table[Any]] = [CAPACITIES, SERVERS, OPERATIONS, REGION.table]
         for table in tables:
             core.catalog.mirror.subscribe(table, lambda *_: self._has_changes.notify())
@@ -158,6 +160,9 @@ class MoveScheduler:
         with contextlib.ExitStack() as cleanup:
             self.queues[queue] = None
             cleanup.callback(self.queues.pop, queue)
+            for planned in moves:
+                self.queued.put_move(queue, planned)
+            cleanup.callback(self.queued.remove_queue, queue)
             if options.priority is Priority.MANUAL:
                 (move,) = moves
                 cleanup.enter_context(
@@ -187,11 +192,6 @@ class MoveScheduler:
             queue.finished.set()
         return bool(queues)
 
-    def list_queued_moves(self) -> Iterator[PlannedMove]:
-        for queue in self.queues:
-            yield from queue.admitting
-            yield from queue
-
     def explain_wait(self, operation_id: str, source: str, target: str) -> str | None:
         """Name what keeps a queued move from starting."""
         view = self._core.fleet
@@ -207,6 +207,7 @@ class MoveScheduler:
                 await self._has_changes.wait(POLL_INTERVAL_SECONDS if self.queues else None)
                 for queue, move in self._select_moves():
                     queue.admitting.append(move)
+                    self.queued.put_move(queue, move)  # The dispatch may have changed its target.
                     self._admitting_outbound[move.source] += 1
                     self._admitting_inbound[move.target] += 1
                     tasks.create_task(self._start_move(queue, move))
@@ -250,9 +251,12 @@ class MoveScheduler:
                 queue.add_moves([move], asyncio.get_running_loop().time())
             else:
                 queue.last_refusal = error
+                self.queued.remove_move(queue, move.tenant)
         else:
+            self.queued.remove_move(queue, move.tenant)
             queue.admitted_tenants.append(move.tenant)
-            self._history.remember_rate(move.tenant, move.request_rate)
+            now = asyncio.get_running_loop().time()
+            self._history.loads.remember_rate(move.tenant, move.request_rate, now)
         queue.admitting.remove(move)
         self._admitting_outbound[move.source] -= 1
         self._admitting_inbound[move.target] -= 1

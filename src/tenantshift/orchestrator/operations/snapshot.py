@@ -2,28 +2,33 @@
 
 import asyncio
 import itertools
-import statistics
-from collections.abc import Callable, Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field, replace
 
 import numpy as np
 
-from tenantshift.catalog.admission import CreationRequest
 from tenantshift.catalog.keys import TENANT_INDEX
-from tenantshift.catalog.records import ServerRecord, TenantEntry
+from tenantshift.catalog.records import TenantEntry
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.orchestrator.fleet import FleetView
+from tenantshift.orchestrator.operations.load_estimates import LoadSample
 from tenantshift.orchestrator.operations.move_history import MoveHistory
+from tenantshift.orchestrator.operations.queued_moves import QueuedMoves
+from tenantshift.orchestrator.operations.reported_fleet import ReportedFleet
 from tenantshift.orchestrator.poolers import find_pooler_hold
-from tenantshift.planner.failures import FailurePolicy
-from tenantshift.planner.fleet import Constraints, FleetArrays, PlannedMove, Server, TenantInventory
-from tenantshift.planner.placement import place_new_tenants
+from tenantshift.planner.fleet import (
+    Constraints,
+    FleetArrays,
+    PlannedMove,
+    TenantInventory,
+    compute_cost,
+)
 from tenantshift.planner.steps import Planning, Result
 from tenantshift.protocol.commands import ListTenantUsage
 from tenantshift.protocol.errors import FailureCause, TenantshiftError
-from tenantshift.protocol.types import DriverName, Footprint, MovePhase, ServerState, TenantUsage
+from tenantshift.protocol.types import DriverName, MovePhase, TenantUsage
 
 # Ledgers and heartbeats lag behind moves, so a fleet up to this size is measured instead.
 MAX_MEASURED_SERVERS = 64
@@ -42,63 +47,6 @@ PLANNING_STEPS_PER_YIELD = 8
 UNPUBLISHED_PHASES = (MovePhase.COPYING, MovePhase.HANDED_OFF)
 
 
-def describe_server(
-    view: FleetView,
-    server: ServerRecord,
-    overhead: tuple[int, int] = (0, 0),
-    is_avoided: bool = False,
-) -> Server:
-    """Return the server's limits, and its reported usage including reservations.
-
-    `overhead` is the server's own files and bytes, such as its log. They reduce its budgets
-    instead of counting as usage, because no move changes them.
-    """
-    capacity, limits = view.get_capacity(server.name), server.limits
-    footprint = capacity.usage + capacity.reserved
-    tenant_count = capacity.tenant_count + capacity.reserved_tenant_count
-    moving_count = capacity.placement_count + len(capacity.outbound_move_ids)
-    if server.state is ServerState.DRAINING and tenant_count > moving_count:
-        # The other copies wait to be erased by the conversion, and need no capacity elsewhere.
-        sizes = footprint.file_count, footprint.size_bytes
-        footprint = Footprint(*(size * moving_count // tenant_count for size in sizes))
-        tenant_count = moving_count
-    own_file_count, own_bytes = overhead
-    resources = view.get_resources(server.name)
-    return Server(
-        name=server.name,
-        file_budget=limits.file_budget - own_file_count,
-        max_tenants=limits.max_tenants,
-        byte_budget=limits.byte_budget and max(limits.byte_budget - own_bytes, 1),
-        load_weight=limits.load_weight,
-        max_inbound_moves=limits.max_inbound_moves,
-        max_outbound_moves=limits.max_outbound_moves,
-        labels=server.labels,
-        hosts={address.rpartition(":")[0] for address in server.member_addresses.values()},
-        is_active=view.accepts_tenants(server),
-        is_avoided=is_avoided,
-        major_version=resources.major_version,
-        free_bytes=resources.free_bytes
-        and max(resources.free_bytes - capacity.reserved.size_bytes, 0),
-        is_draining=server.state is ServerState.DRAINING,
-        request_rate=view.get_load(server),
-        file_count=max(footprint.file_count - own_file_count, 0),
-        size_bytes=max(footprint.size_bytes - own_bytes, 0),
-        tenant_count=tenant_count,
-    )
-
-
-def is_target_avoided(view: FleetView, failures: FailurePolicy, server: ServerRecord) -> bool:
-    now = asyncio.get_running_loop().time()
-    return failures.is_target_avoided(server.name, now) or bool(view.find_import_blocker(server))
-
-
-def choose_servers(view: FleetView, requests: Sequence[CreationRequest]) -> list[str | None]:
-    """Choose a server for each new tenant; None means that no server has capacity for it."""
-    fleet = FleetArrays(describe_server(view, server) for server in view.servers.values())
-    tenants = [(r.footprint.file_count, r.footprint.size_bytes, r.selector) for r in requests]
-    return place_new_tenants(fleet, tenants)
-
-
 @dataclass(frozen=True)
 class SourceTenants:
     """The tenants of one server, as it and the catalog list them."""
@@ -112,23 +60,24 @@ class SourceTenants:
 class PlanningSnapshot:
     """The servers of one driver as they will be when all queued and open moves have finished.
 
-    `constraints` and `write_rates` cover the tenants of the inventories read so far.
+    The last three fields cover the tenants of the inventories read so far.
     """
 
     fleet: FleetArrays
     moving_tenants: set[str]
     usage_by_server: dict[str, list[TenantUsage]]
-    moved_rates: dict[str, float]
+    loads: LoadSample
     cooldown_start: float
     source: SourceTenants | None
     constraints: Constraints = field(default_factory=Constraints)
     write_rates: dict[str, float] = field(default_factory=dict)
+    read_tenant_count: int = 0
 
     def build_inventory(self, usages: Sequence[TenantUsage]) -> TenantInventory:
         usages = [usage for usage in usages if usage.tenant not in self.moving_tenants]
         return TenantInventory.from_columns(
             [usage.tenant for usage in usages],
-            [self.moved_rates.get(usage.tenant, usage.request_rate) for usage in usages],
+            [self.loads.estimate_rate(usage) for usage in usages],
             [usage.file_count for usage in usages],
             [usage.size_bytes for usage in usages],
         )
@@ -149,35 +98,25 @@ class SnapshotReader:
         self,
         core: OrchestratorCore,
         history: MoveHistory,
-        list_queued_moves: Callable[[], Iterable[PlannedMove]],
+        reported: ReportedFleet,
+        queued: QueuedMoves,
     ) -> None:
         self._core = core
         self._history = history
-        self._list_queued_moves = list_queued_moves
+        self._reported = reported
+        self._queued = queued
         self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_READS)
-        self._overheads: dict[str, tuple[int, int]] = {}
 
-    def build_reported_fleet(self, driver: DriverName) -> FleetArrays:
-        """Return the fleet from the catalog and the heartbeats, without contacting a server."""
+    async def read_source_ahead(self, name: str, *, must_wait: bool) -> SourceTenants | None:
+        """Read a draining server before its plan's turn, which then needs no round trip.
+
+        Return None unless it has many tenants, or its plan `must_wait` in a large region.
+        """
         view = self._core.fleet
-        known = list(self._overheads.values()) or [(0, 0)]
-        typical_overhead = statistics.median_low(known)
-        return FleetArrays(
-            describe_server(
-                view,
-                record,
-                self._overheads.get(record.name, typical_overhead),
-                is_target_avoided(view, self._history.failures, record),
-            )
-            for record in view.servers.values()
-            if record.driver is driver
-        )
-
-    async def read_large_source(self, name: str) -> SourceTenants | None:
-        """Read a draining server with many tenants ahead of its plan, as plans are made in turn."""
-        if self._core.fleet.get_capacity(name).placement_count < LARGE_SOURCE_TENANT_COUNT:
+        is_large = view.get_capacity(name).placement_count >= LARGE_SOURCE_TENANT_COUNT
+        if not (is_large or (must_wait and len(view.servers) > MAX_MEASURED_SERVERS)):
             return None
-        moving_tenants = self._list_unfinished_moves()
+        moving_tenants = self._list_moving_tenants()
         source = await self._read_source(name)
         if source is None:
             return None
@@ -187,26 +126,36 @@ class SnapshotReader:
         self, driver: DriverName, cooldown_seconds: float = 0.0, source: SourceTenants | None = None
     ) -> PlanningSnapshot:
         # A move that finishes during the reads may appear on both of its servers or on neither.
-        moves = self._list_unfinished_moves()
         names = self._select_measured_servers(driver, 0 if source else MAX_RECENT_SERVERS)
+        moving_tenants, moves = self._list_moving_tenants(), self._list_moves_to(names)
         usages = await asyncio.gather(*map(self._read_usage, names))
         usage_by_server = {
             n: usage for n, usage in zip(names, usages, strict=True) if usage is not None
         }
-        moves = self._list_unfinished_moves() | moves
-        measured_rates = {u.tenant: u.request_rate for usage in usages for u in usage or ()}
-        rates = self._history.estimate_moved_rates(measured_rates)
-        fleet = self.build_reported_fleet(driver)
+        moving_tenants |= self._list_moving_tenants()
+        moves = self._list_moves_to(names) | moves
+        measured = {usage.tenant: usage for usage in itertools.chain(*usage_by_server.values())}
+        open_tenants = {move.tenant for move in self._core.fleet.open_moves.values()}
+        loads = self._history.loads.add_sample(
+            measured.values(), open_tenants, asyncio.get_running_loop().time()
+        )
+        fleet = self._reported.build_fleet(driver)
         fleet.is_active &= ~fleet.build_mask(name for name in names if name not in usage_by_server)
         now = self._core.environment.get_wall_time()
         snapshot = PlanningSnapshot(
             fleet,
-            set(moves),
+            moving_tenants,
             usage_by_server,
-            rates,
+            loads,
             cooldown_start=now - cooldown_seconds if cooldown_seconds else float("inf"),
             source=source,
         )
+        for tenant, move in moves.items():
+            usage = measured.get(tenant)
+            rate = loads.estimate_rate(usage) if usage else move.request_rate
+            if tenant in open_tenants or usage is None:
+                rate = loads.estimate_moving_rate(tenant, rate)
+            moves[tenant] = move._replace(request_rate=rate)
         self._project_usage(snapshot, list(moves.values()))
         self._add_failures(snapshot.constraints)
         return snapshot
@@ -236,53 +185,61 @@ class SnapshotReader:
             return result
 
     def _project_usage(self, snapshot: PlanningSnapshot, moves: list[PlannedMove]) -> None:
+        """`moves` are the unfinished ones to the measured servers."""
         fleet, measured = snapshot.fleet, snapshot.usage_by_server
         known = fleet.indexes
-        fleet.apply_moves(
-            [
-                move
-                for move in self._list_queued_moves()
-                if move.source in known and move.target in known
-            ]
-        )
-        view = self._core.fleet
-        for open_move in view.open_moves.values():
-            source, footprint = open_move.source, open_move.footprint
-            is_counted = (
-                source in known and open_move.id in view.get_capacity(source).outbound_move_ids
-            )
-            if is_counted and open_move.phase is not MovePhase.ABORTED:
-                leaving = (0, footprint.file_count, footprint.size_bytes, 1)
-                fleet.usage[known[source]] = np.maximum(fleet.usage[known[source]] - leaving, 0)
+        self._queued.apply_to_fleet(fleet)
+        self._project_open_moves(fleet)
         for name, usages in measured.items():
             if name in known:
                 fleet.usage[known[name]] = snapshot.build_inventory(usages).demand.sum(axis=0)
         for move in moves:
             if move.target in measured and move.target in known:
-                rate = snapshot.moved_rates.get(move.tenant, move.request_rate)
-                fleet.usage[known[move.target]] += move._replace(request_rate=rate).demand
+                fleet.usage[known[move.target]] += move.demand
 
-    def _list_unfinished_moves(self) -> dict[str, PlannedMove]:
-        moves = {move.tenant: move for move in self._list_queued_moves()}
+    def _project_open_moves(self, fleet: FleetArrays) -> None:
+        view, known = self._core.fleet, fleet.indexes
+        sources, demands, inbound_costs = [], [], defaultdict[int, float](float)
+        for move in view.open_moves.values():
+            sizes = move.footprint.file_count, move.footprint.size_bytes
+            is_counted = move.id in view.get_capacity(move.source).outbound_move_ids
+            if move.source in known and is_counted and move.phase is not MovePhase.ABORTED:
+                sources.append(known[move.source])
+                demands.append((0, *sizes, 1))
+            if move.target in known and move.phase in UNPUBLISHED_PHASES:
+                inbound_costs[known[move.target]] += compute_cost(1, *sizes)
+        if sources:
+            np.subtract.at(fleet.usage, sources, demands)
+            fleet.usage[sources] = np.maximum(fleet.usage[sources], 0)
+        fleet.inbound_costs[list(inbound_costs)] += list(inbound_costs.values())
+
+    def _list_moving_tenants(self) -> set[str]:
+        moves = self._core.fleet.open_moves.values()
+        tenants = {move.tenant for move in moves if move.phase in UNPUBLISHED_PHASES}
+        return tenants.union(self._queued.tenants)
+
+    def _list_moves_to(self, targets: Collection[str]) -> dict[str, PlannedMove]:
+        """Return the unfinished moves to `targets`, by tenant."""
+        moves = {move.tenant: move for move in self._queued.iterate_moves_to(targets)}
         for move in self._core.fleet.open_moves.values():
-            if move.phase in UNPUBLISHED_PHASES:
+            if move.target in targets and move.phase in UNPUBLISHED_PHASES:
                 sizes = move.footprint.file_count, move.footprint.size_bytes
                 moves[move.tenant] = PlannedMove(move.tenant, move.source, move.target, 0.0, *sizes)
         return moves
 
     def _select_measured_servers(self, driver: DriverName, max_recent_count: int) -> list[str]:
         view, last_move_times = self._core.fleet, self._history.last_move_times
-        names = [
-            s.name for s in view.servers.values() if s.driver is driver and view.is_available(s)
-        ]
-        names.sort(key=lambda name: (-last_move_times.get(name, 0.0), name))
+        ordered = sorted(sorted(view.servers), key=lambda name: -last_move_times.get(name, 0.0))
+        names: list[str] = []
         tenant_count = 0
-        for server_count, name in enumerate(names):
-            tenant_count += view.get_capacity(name).placement_count
-            if server_count == MAX_MEASURED_SERVERS or tenant_count > MAX_MEASURED_TENANTS:
-                start = asyncio.get_running_loop().time() - RECENT_MOVE_SECONDS
-                names = names[: min(server_count, max_recent_count)]
-                return [name for name in names if last_move_times.get(name, start) > start]
+        for server in map(view.servers.__getitem__, ordered):
+            if server.driver is driver and view.is_available(server):
+                tenant_count += view.get_capacity(server.name).placement_count
+                if len(names) == MAX_MEASURED_SERVERS or tenant_count > MAX_MEASURED_TENANTS:
+                    start = asyncio.get_running_loop().time() - RECENT_MOVE_SECONDS
+                    recent = names[:max_recent_count]
+                    return [name for name in recent if last_move_times.get(name, start) > start]
+                names.append(server.name)
         return names
 
     async def _read_usage(self, name: str) -> list[TenantUsage] | None:
@@ -297,10 +254,11 @@ class SnapshotReader:
         if capacity is view.get_capacity(name) and not (
             capacity.reservations or capacity.outbound_move_ids
         ):
-            self._overheads[name] = (
+            overhead = (
                 max(capacity.usage.file_count - sum(usage.file_count for usage in usages), 0),
                 max(capacity.usage.size_bytes - sum(usage.size_bytes for usage in usages), 0),
             )
+            self._reported.set_overhead(name, overhead)
         return usages
 
     async def _read_source(
@@ -322,6 +280,7 @@ class SnapshotReader:
             source = await self._read_source(name, snapshot.usage_by_server.get(name))
         if source is None:
             return None
+        snapshot.read_tenant_count += len(source.usages)
         placed = []
         for usage in source.usages:
             if entry := source.entries.get(usage.tenant):

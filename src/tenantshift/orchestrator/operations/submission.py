@@ -52,7 +52,7 @@ def resolve_max_draining(
         return None
     if spec.max_draining or spec.health_hook:
         return spec.max_draining
-    fleets = map(context.reader.build_reported_fleet, context.list_drivers(servers))
+    fleets = map(context.reported.build_fleet, context.list_drivers(servers))
     active = [server for fleet in fleets for server in fleet.servers if server.is_active]
     return choose_max_draining(spec.max_unavailable, active)
 
@@ -71,7 +71,7 @@ def check_no_campaign(context: OperationContext, servers: list[str]) -> None:
 def _match_servers(context: OperationContext, selector: dict[str, str]) -> list[str]:
     names = []
     for driver in context.list_drivers():
-        fleet = context.reader.build_reported_fleet(driver)
+        fleet = context.reported.build_fleet(driver)
         names += order_servers(fleet, fleet.list_names(fleet.match_selector(selector)))
     return names
 
@@ -138,7 +138,9 @@ def _simulate(
         case admin.FillSpec():
             return simulation.run_balance(REFILL_POLICY, servers)
         case admin.RebuildSpec():
-            return simulation.run_campaign(servers, spec.max_unavailable, max_draining)
+            return simulation.run_campaign(
+                servers, spec.max_unavailable, max_draining, spec.set_labels, not spec.max_draining
+            )
         case _:
             return simulation.run_balance(MEASURED_REBALANCE_POLICY)
 

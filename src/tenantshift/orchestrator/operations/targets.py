@@ -5,9 +5,8 @@ from collections.abc import Mapping
 
 from tenantshift.catalog.keys import SERVERS
 from tenantshift.orchestrator.core import OrchestratorCore
+from tenantshift.orchestrator.operations.reported_fleet import ReportedFleet
 from tenantshift.orchestrator.operations.scheduler import POLL_INTERVAL_SECONDS
-from tenantshift.orchestrator.operations.snapshot import is_target_avoided
-from tenantshift.planner.failures import FailurePolicy
 from tenantshift.protocol.types import ServerLimits
 
 Targets = Mapping[str, tuple[ServerLimits, Mapping[str, str], bool]]
@@ -17,8 +16,8 @@ Targets = Mapping[str, tuple[ServerLimits, Mapping[str, str], bool]]
 class TargetCache:
     """Every running drain polls this, so one scan of the fleet serves all of them."""
 
-    def __init__(self, core: OrchestratorCore, failures: FailurePolicy) -> None:
-        self._failures = failures
+    def __init__(self, core: OrchestratorCore, reported: ReportedFleet) -> None:
+        self._reported = reported
         self._fleet = core.fleet
         self._targets: Targets = {}
         self._expires_at = 0.0
@@ -32,14 +31,11 @@ class TargetCache:
         now = asyncio.get_running_loop().time()
         if now >= self._expires_at:
             self._expires_at = now + POLL_INTERVAL_SECONDS
+            records = self._fleet.servers
             targets = {
-                server.name: (
-                    server.limits,
-                    server.labels,
-                    is_target_avoided(self._fleet, self._failures, server),
-                )
-                for server in self._fleet.servers.values()
-                if self._fleet.accepts_tenants(server)
+                server.name: (records[server.name].limits, server.labels, server.is_avoided)
+                for server in self._reported.list_servers()
+                if server.is_active
             }
             if targets != self._targets:
                 self._targets = targets

@@ -3,7 +3,7 @@
 The inventories must be taken after every server has fenced the previous catalog and ended its
 exports. No handoff can commit after that; a prepared copy can still be activated, and the
 workflows derived here allow for it. A copy is scheduled for deletion only on proof that it is
-obsolete. Any other copy is left alone, and `audit` reports it.
+obsolete. Any other copy is left alone, and `status` or `audit` reports it.
 """
 
 from collections import Counter, defaultdict
@@ -23,6 +23,7 @@ from tenantshift.catalog.records import (
 )
 from tenantshift.catalog.server_states import change_server_state
 from tenantshift.catalog.servers import ServerRecords, apply_report
+from tenantshift.handoff.records import COMPLETE_INACTIVE_ROLES
 from tenantshift.protocol.commands import CopyEntry, ServerInventory
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.types import (
@@ -66,6 +67,8 @@ class Reconstruction:
         self.last_epochs: dict[str, int] = {}
         self.moves: list[MoveRecord] = []
         self.creations: list[CreationRecord] = []
+        self.unresolved_copies: list[tuple[str, CopyId]] = []
+        """Each may be its tenant's last copy. The repair of its server reports it."""
 
     def add_inventory(self, server: str, inventory: ServerInventory) -> None:
         self._inventories[server] = replace(inventory, copies=[])
@@ -85,17 +88,23 @@ class Reconstruction:
         for (name, _), entry in self._inactive.items():
             if entry.role is CopyRole.CREATING:
                 self._discard_creation(self._servers[name], entry)
+            elif entry.role is CopyRole.FENCED or entry.is_kept:
+                self._servers_to_repair.add(name)
             elif entry.move and entry.role is CopyRole.RETIRED:
                 self._resolve_handoff(entry.move)
-            elif entry.role is CopyRole.FENCED:
-                self._servers_to_repair.add(name)
             elif entry.move and entry.role is not CopyRole.DELETING:
                 self._resolve_import(entry.move, entry.role)
         for spec in self._unresolved_handoffs:
             if self._has_successor(spec.source_copy):  # The loop above has reopened a later move.
                 self._open_move(spec, MovePhase.PUBLISHED)
-            else:  # The repair reports the retired copy, which may be the tenant's last.
-                self._servers_to_repair.add(spec.source.name)
+        resolved = {(move.source, move.source_copy) for move in self.moves}
+        resolved |= {(move.target, move.target_copy) for move in self.moves}
+        self.unresolved_copies = [
+            key
+            for key, entry in self._inactive.items()
+            if entry.role in COMPLETE_INACTIVE_ROLES and key not in resolved
+        ]
+        self._servers_to_repair.update(name for name, _ in self.unresolved_copies)
 
     def build_placement(self, tenant: str, previous: Placement) -> Placement:
         """Call this once for each tenant of the old catalog or of `last_epochs`."""

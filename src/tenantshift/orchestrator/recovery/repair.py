@@ -59,7 +59,7 @@ class RepairWorkflow(Workflow[ServerRecord]):
         core = self._core
         reason = record.quarantine_reason if record.has_diverged else None
         await core.commands.send(SetSuspended(reason, **core.commands.get_state_header(record)))
-        if not (record.quarantine_reason or record.tenant_problems):
+        if not record.quarantine_reason:
             # An old disk lacks the epoch floors that refuse delayed commands of ended workflows.
             header = core.commands.get_header(record.name, record.incarnation)
             await core.commands.send(PruneFloors({}, **header))

@@ -6,7 +6,7 @@ from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.catalog.records import Placement
 from tenantshift.catalog.rollbacks import issue_revival_epoch, publish_copy
 from tenantshift.catalog.servers import get_server_keys
-from tenantshift.handoff.records import ACTIVATED_ROLES
+from tenantshift.handoff.records import ACTIVATED_ROLES, COMPLETE_INACTIVE_ROLES
 from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS, CommandHeader
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.recovery.live_copy import (
@@ -49,16 +49,19 @@ async def repair_copy(
     if role is CopyRole.ACTIVE:
         await repair_active_copy(core, server, copy, placement)
         return True
+    if entry.is_kept:
+        return False
+    is_complete = role in COMPLETE_INACTIVE_ROLES
+    if is_complete and (placement.server is None or copy.epoch < placement.first_epoch):
+        core.fleet.check_catalog_complete()  # An absent server may hold the successor.
+        await core.commands.send(commands.KeepCopy(copy, **get_current_header(core, server)))
+        return False
     is_retired_here = role is CopyRole.RETIRED and placement.server == server
     if is_retired_here and not await _has_later_copy(core, copy, placement):
         return await _revive_retired_copy(core, server, entry, placement)
     if role is CopyRole.FENCED or (placement.server, placement.epoch) == (server, copy.epoch):
         return False
-    is_complete = role in (CopyRole.RETIRED, CopyRole.PREPARED)
-    is_same_tenant = placement.server is not None and placement.first_epoch <= copy.epoch
-    if is_complete and not (
-        is_same_tenant and await confirm_live_copy(core, copy.tenant, placement)
-    ):
+    if is_complete and not await confirm_live_copy(core, copy.tenant, placement):
         return False
     # An unfinished creation may be an adoption, whose database must stay.
     keep_data = DRIVERS[core.fleet.get_server(server).driver].has_named_databases
@@ -106,7 +109,7 @@ async def _revive_retired_copy(
 ) -> bool:
     """The route leads to `server`, which has handed off its last copy of the tenant."""
     move = entry.move
-    if move is None or entry.copy.epoch < placement.first_epoch:
+    if move is None:
         return False
     target = core.fleet.servers.get(move.target.name)
     if target and target.incarnation == move.target.incarnation and not target.is_lost:

@@ -37,10 +37,11 @@ from tenantshift.protocol.commands import (
     AdoptCatalog,
     GetCatalogVersion,
     GetInventory,
+    KeepCopy,
 )
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
-from tenantshift.protocol.types import CatalogVersion
+from tenantshift.protocol.types import CatalogVersion, CopyId
 
 MAX_CONCURRENT_CALLS = 32
 PLACEMENT_SCAN_PAGE_SIZE = 10_000  # etcd takes as long for a small page
@@ -75,6 +76,7 @@ class _Attempt:
         self._catalog = core.catalog
         self._send = core.commands.send
         self._id = core.generate_id("attempt")
+        self._adopted_versions: dict[str, CatalogVersion] = {}
 
     async def run(self) -> None:
         await self._catalog.transact([REGION], self._claim_recovery)
@@ -86,6 +88,8 @@ class _Attempt:
         add_inventory = partial(self._add_inventory, rebuilt)
         await map_concurrently(add_inventory, survivors.values(), MAX_CONCURRENT_CALLS)
         rebuilt.resolve_copies()
+        if len(servers) >= (await self._transact([], read_region)).expected_server_count:
+            await self._keep_copies(rebuilt.unresolved_copies, survivors)
         await self._replace_placements(rebuilt)
         reach_failpoint("orchestrator.after_recovery_placements")
         await self._replace_workflows(rebuilt)
@@ -130,6 +134,7 @@ class _Attempt:
         # This commit also proves that `seen` is not the identity of a later recovery.
         revision = await self._transact([CAPACITIES[server.name]], continue_versions)
         version = CatalogVersion(self._core.fleet.identity, revision)
+        self._adopted_versions[server.name] = version
         adoption = AdoptCatalog(seen.identity if seen else None, version, **recipient)
         await gather_all(
             self._send(
@@ -140,6 +145,17 @@ class _Attempt:
 
     async def _add_inventory(self, rebuilt: Reconstruction, server: ServerRecord) -> None:
         rebuilt.add_inventory(server.name, await self._send(GetInventory(**get_recipient(server))))
+
+    async def _keep_copies(
+        self, copies: Sequence[tuple[str, CopyId]], servers: Mapping[str, ServerRecord]
+    ) -> None:
+        """Mark `copies` before a new tenant can take their names, and appear to supersede them."""
+        await gather_all(
+            self._send(
+                KeepCopy(copy, catalog=self._adopted_versions[name], **get_recipient(servers[name]))
+            )
+            for name, copy in copies
+        )
 
     async def _replace_placements(self, rebuilt: Reconstruction) -> None:
         unseen = dict.fromkeys(rebuilt.last_epochs, Placement())

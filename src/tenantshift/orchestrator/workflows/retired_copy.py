@@ -1,5 +1,6 @@
 """The end of a move after its handoff: the source's copy is deleted, or else revived."""
 
+from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.catalog.moves import MoveTransitions, is_latest_move
 from tenantshift.catalog.records import MoveRecord
 from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS
@@ -23,7 +24,19 @@ _DELETED_ROLES = (CopyRole.DELETING, None)
 
 
 async def confirm_successor(core: OrchestratorCore, move: MoveRecord) -> bool:
-    """Return whether the retired copy of the published `move` may be deleted now."""
+    """Return whether the retired copy of the published `move` may be deleted now.
+
+    The target's own confirmation suffices even if the tenant has moved on, because its copy has
+    every write of the retired one. So the catalog is read only if that confirmation fails.
+    """
+    cached = core.catalog.find_cached_record(PLACEMENTS[move.tenant])
+    if cached and (cached.server, cached.epoch) == (move.target, move.epoch):
+        try:
+            if await confirm_live_copy(core, move.tenant, cached):
+                return True
+        except TenantshiftError:
+            if await fetch_placement(core, move.tenant) == cached:
+                raise
     placement = await fetch_placement(core, move.tenant)
     if placement.server and placement.epoch > move.epoch and core.fleet.is_lost(placement.server):
         return placement.workflow_id is None  # The operator has given up the tenant.

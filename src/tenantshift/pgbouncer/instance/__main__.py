@@ -11,6 +11,7 @@ import structlog
 
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.pgbouncer.instance import configuration, files, handover, program
+from tenantshift.pgbouncer.instance.cancellation import CancelForwarder
 from tenantshift.pgbouncer.instance.child import WatchdogProcess
 from tenantshift.pgbouncer.instance.console import Console
 from tenantshift.pgbouncer.instance.leases import PrimaryLeases
@@ -21,7 +22,7 @@ from tenantshift.pgbouncer.instance.settings import (
     RESTART_SIGNAL,
     PoolerSettings,
 )
-from tenantshift.pgbouncer.messages import ADDRESS_FILE_NAME
+from tenantshift.pgbouncer.messages import ADDRESS_FILE_NAME, GetServerTlsParameters
 from tenantshift.protocol.errors import RefusedError, TenantshiftError, UnavailableError
 from tenantshift.protocol.postgres import POOLER_ADMIN_ROLE
 from tenantshift.runtime.child_process import (
@@ -67,6 +68,8 @@ class PoolerSupervisor:
             parameters["pool_mode"],
             self._get_passwords,
         )
+        self._service.dispatcher.register(GetServerTlsParameters, self._get_tls_parameters)
+        self._cancels = CancelForwarder(network, self._console, self._pooler, self._leases)
         self._fingerprint = self._compute_fingerprint()
         self._watchdog: WatchdogProcess | None = None
         self._is_ready = asyncio.Event()
@@ -77,6 +80,9 @@ class PoolerSupervisor:
     def _get_server_parameters(self) -> dict[str, str]:
         login = {"user": POOLER_ADMIN_ROLE, "password": self._get_passwords()[POOLER_ADMIN_ROLE]}
         return login | configuration.build_server_parameters(self._parameters, self._directory)
+
+    async def _get_tls_parameters(self, request: GetServerTlsParameters) -> dict[str, str]:
+        return configuration.build_server_parameters(self._parameters, self._directory)
 
     def _compute_fingerprint(self) -> bytes:
         """Hash the program, the parameters and the TLS files."""
@@ -152,7 +158,7 @@ class PoolerSupervisor:
         """Return once the watchdog has been killed."""
         async with asyncio.TaskGroup() as tasks:
             starting = tasks.create_task(self._connect_watchdog(watchdog, is_running))
-            was_killed = await watchdog.wait_for_exit()
+            was_killed = await watchdog.wait_for_exit(self._cancels.start_forwarding)
             starting.cancel()
         self._is_ready.clear()
         if not was_killed:
@@ -180,7 +186,9 @@ class PoolerSupervisor:
 
     async def _hand_over(self) -> None:
         argv = handover.read_requested_argv(self._directory)
+        await self._cancels.wait_for_requests()
         async with self._pooler.stop_changes():
+            await self._cancels.abort_requests()
             assert self._watchdog is not None
             self._store_table()
             loaded = self._pooler.loaded

@@ -6,11 +6,17 @@ import os
 import signal
 import socket
 import sys
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from pathlib import Path
 
+import tenantshift
+from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.pgbouncer.instance import watchdog
+from tenantshift.pgbouncer.instance.cancel_trap import TRAPPED_REQUEST, TrappedCancel
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.runtime.child_process import ServiceDirectory
+
+MAX_MESSAGE_BYTES = 1024
 
 
 class WatchdogProcess:
@@ -21,6 +27,8 @@ class WatchdogProcess:
         self.channel = channel
         self._replies = asyncio.Semaphore(0)
         self._status: int | None = None
+        self.interception_failure = ""
+        """Why cancel requests reach the servers directly. Empty if they do not."""
         channel.setblocking(False)
 
     @classmethod
@@ -31,10 +39,13 @@ class WatchdogProcess:
             peer.set_inheritable(True)
             command = [
                 *("setpriv", "--pdeathsig=KILL", "env", f"--chdir={directory.path.absolute()}"),
-                *(sys.executable, "-I", "-S", watchdog.__file__, str(peer.fileno())),
+                *(sys.executable, "-P", "-S", "-m", watchdog.__name__, str(peer.fileno())),
                 *directory.build_argv(argv, signal.SIGKILL),
             ]
-            variables = {"PATH": os.environ.get("PATH", os.defpath)}
+            variables = {
+                "PATH": os.environ.get("PATH", os.defpath),
+                "PYTHONPATH": str(Path(tenantshift.__file__).parent.parent),
+            }
             return cls(os.posix_spawnp(command[0], command, variables), channel)
 
     async def set_deadline(self, boot_time: float | None) -> None:
@@ -47,12 +58,36 @@ class WatchdogProcess:
         if self._status is not None:
             raise UnavailableError(f"PgBouncer's watchdog, pid={self.pid}, has exited")
 
-    async def wait_for_exit(self) -> bool:
+    async def wait_for_exit(self, forward_cancel: Callable[[TrappedCancel], None]) -> bool:
         """Return whether the watchdog was killed. Otherwise PgBouncer exited by itself."""
-        with contextlib.suppress(ConnectionResetError):
-            while await asyncio.get_running_loop().sock_recv(self.channel, 1):
-                self._replies.release()
+        loop, readable = asyncio.get_running_loop(), Wakeup()
+        loop.add_reader(descriptor := self.channel.fileno(), readable.notify)
+        try:
+            with contextlib.suppress(ConnectionResetError):
+                while self._receive_messages(forward_cancel):
+                    await readable.wait()
+        finally:
+            loop.remove_reader(descriptor)
         return os.WIFSIGNALED(self.kill())
+
+    def _receive_messages(self, forward_cancel: Callable[[TrappedCancel], None]) -> bool:
+        """Return False at the end of the channel."""
+        while True:
+            try:
+                message, descriptors, flags, _ = socket.recv_fds(self.channel, MAX_MESSAGE_BYTES, 1)
+            except BlockingIOError:
+                return True
+            if not message:
+                return False
+            if descriptors:
+                connection = socket.socket(fileno=descriptors[0])
+                connection.set_inheritable(False)
+                connection.setblocking(False)
+                pid, packet = TRAPPED_REQUEST.unpack(message)
+                forward_cancel(TrappedCancel(pid, packet, connection))
+            elif not flags & socket.MSG_CTRUNC:  # Otherwise this process has no free descriptor.
+                self.interception_failure = message[1:].decode()
+                self._replies.release()
 
     def kill(self) -> int:
         """Return the wait status."""

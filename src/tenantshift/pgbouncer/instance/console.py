@@ -36,6 +36,8 @@ class Console:
         self._url = format_connection_url(POOLER_ADMIN_ROLE, [address], CONSOLE_DATABASE)
         self._get_passwords = get_passwords
         self._socket_directory = format_socket_directory(address)
+        self.pgbouncer_pid = 0
+        """As of the latest login."""
         self._idle: list[Streams] = []
         self._idle_after_pause: list[Streams] = []  # These can receive a late reply.
 
@@ -99,4 +101,5 @@ class Console:
         with open(os.devnull) as replacement:  # Otherwise `finish` would end the session.
             os.dup2(replacement.fileno(), pgconn.socket, inheritable=False)
         pgconn.finish()
+        self.pgbouncer_pid = duplicate.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED)
         return await asyncio.open_unix_connection(sock=duplicate)

@@ -4,10 +4,9 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
 
-from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.pgbouncer.instance.console import Console
-from tenantshift.pgbouncer.instance.disconnection import identify_socket
 from tenantshift.pgbouncer.instance.pooler import CutoverPause, Pooler
+from tenantshift.pgbouncer.instance.sessions import SessionCloser
 from tenantshift.protocol.errors import RefusedError, TenantshiftError, UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.network import Network
@@ -18,10 +17,8 @@ from tenantshift.protocol.types import Redirect, ServerEndpoint
 from tenantshift.router.postgres_pool import locate_database
 from tenantshift.router.route_cache import Destination
 
-POLL_INTERVAL_SECONDS = 0.003
+POLL_INTERVAL_SECONDS = 0.001
 LOCATE_RETRY_SECONDS = 0.05
-IDLE_SESSION_SECONDS = 0.7
-"""Two of the maintenance passes in which PgBouncer ends idle sessions."""
 MAX_PAUSE_SECONDS = 30.0
 """After this, queued clients get the server's error rather than no answer."""
 
@@ -39,6 +36,7 @@ class CutoverFollower:
     ) -> None:
         self._client = ServerClient(network)
         self._console = console
+        self._sessions = SessionCloser(self._client, console)
         self._pooler = pooler
         self._default_pool_mode = default_pool_mode
         self._acquire_lease = acquire_lease
@@ -76,7 +74,7 @@ class CutoverFollower:
             pauses[tenant].is_paused = True
             await self._pooler.apply_changes()
             if self._pooler.table.pool_modes.get(tenant, self._default_pool_mode) == "session":
-                await self._end_sessions(tenant, deadline, is_idle)
+                is_idle.set_result(await self._sessions.end_sessions(request, deadline))
             else:
                 is_idle.set_result(await self._wait_for_connections(tenant, "active", deadline))
         except TenantshiftError as error:
@@ -109,55 +107,6 @@ class CutoverFollower:
                 return False
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
         return True
-
-    async def _end_sessions(
-        self, tenant: str, deadline: float, is_idle: "asyncio.Future[bool]"
-    ) -> None:
-        """Disconnect each client that has a session, between two of its transactions.
-
-        `server_fast_close` ends the idle ones. Under transaction pooling, a busy one loses its
-        session when its transaction ends, and must be disconnected before the tenant resumes.
-        """
-        options = self._pooler.pauses[tenant].options
-        sessions = await self._list_clients(tenant, has_server=True)
-        has_ended = not sessions
-        try:
-            if sessions:
-                await self._console.run_command(f'RECONNECT "{tenant}"')
-                if await self._is_tracking_statements():
-                    idle_deadline = min(deadline, self._get_time() + IDLE_SESSION_SECONDS)
-                    await self._wait_for_connections(tenant, "active", idle_deadline)
-                options["pool_mode"] = "transaction"
-                await self._pooler.apply_changes()
-                has_ended = await self._wait_for_connections(tenant, "active", deadline)
-            if not has_ended:
-                is_idle.set_result(False)
-                del options["pool_mode"]
-                await self._pooler.apply_changes()
-            if sessions & await self._list_clients(tenant, has_server=False):
-                options["pool_mode"] = "transaction"
-                await self._pooler.apply_changes()
-                await self._wait_for_connections(tenant, "active", deadline + MAX_PAUSE_SECONDS)
-                await self._pooler.apply_changes(disconnected=[tenant])
-        except TenantshiftError:
-            await retry_transient_errors(lambda: self._pooler.apply_changes([tenant]))
-            raise
-        finally:
-            options.pop("pool_mode", None)
-        if has_ended:
-            is_idle.set_result(True)
-
-    async def _is_tracking_statements(self) -> bool:
-        """If so, transaction pooling disconnects a client that uses an earlier statement."""
-        rows = await self._console.run_command("SHOW CONFIG")
-        return any(row["key"] == "max_prepared_statements" and row["value"] != "0" for row in rows)
-
-    async def _list_clients(self, tenant: str, has_server: bool) -> set[tuple[str, str, str]]:
-        return {
-            identify_socket(row)
-            for row in await self._console.run_command("SHOW CLIENTS")
-            if row["database"] == tenant and bool(row["link"]) == has_server
-        }
 
     async def _follow_cutover(self, request: PauseTenant) -> None:
         """Return once the tenant is no longer frozen, and the table has its location."""

@@ -5,7 +5,9 @@ import contextlib
 from collections.abc import Collection
 
 from tenantshift.pgbouncer.instance.batches import Rows
+from tenantshift.pgbouncer.instance.cancel_trap import end_connection
 from tenantshift.pgbouncer.instance.console import Console, split_commands
+from tenantshift.pgbouncer.instance.sockets import SocketAddresses, find_sockets
 from tenantshift.protocol.errors import TenantshiftError
 
 POLL_INTERVAL_SECONDS = 0.005
@@ -43,6 +45,7 @@ class ClientDisconnector:
         if not tenants:
             return
         async with self._lock:
+            await self._end_cancel_requests(tenants)
             earlier = {tenant: self._logins.get(tenant, set()) for tenant in tenants}
             self._logins |= dict.fromkeys(tenants)
             if self._enabling is None or self._enabling.done():
@@ -56,6 +59,19 @@ class ClientDisconnector:
                     if known is not None:
                         self._logins[tenant] = known | {s for s in logins if logins[s] == tenant}
                 await self._enable_tenants(logins)
+
+    async def _end_cancel_requests(self, tenants: Collection[str]) -> None:
+        """PgBouncer 1.18 exits if KILL finds a cancel request whose connection is open."""
+        if addresses := {
+            SocketAddresses.from_row(row)
+            for row in await self._console.run_command("SHOW SERVERS")
+            if row["state"] == "active_cancel" and row["database"] in tenants
+        }:
+            sockets = await asyncio.to_thread(find_sockets, self._console.pgbouncer_pid, addresses)
+            for connection in sockets.values():
+                with connection:
+                    end_connection(connection)
+            await self._console.run_command("SHOW VERSION")  # PgBouncer has then noticed.
 
     async def _enable_after_logins(self) -> None:
         while self._logins:

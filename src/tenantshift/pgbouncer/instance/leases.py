@@ -162,6 +162,13 @@ class PrimaryLeases:
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self._leases[key].is_granted.wait(), timeout_seconds)
 
+    async def wait_for_commit(self, key: PrimaryKey) -> bool:
+        """Return whether a renewal starts after this call, and commits within one lease."""
+        deadline = get_boot_time() + PRIMARY_LEASE_SECONDS
+        while self.get_expiry(key) <= deadline and get_boot_time() < deadline:
+            await asyncio.sleep(DIRECT_RENEWAL_INTERVAL_SECONDS)
+        return self.get_expiry(key) > deadline
+
     def release_others(self, retained: Container[PrimaryKey]) -> None:
         oldest_time = get_boot_time() - RETENTION_SECONDS
         for key, lease in list(self._leases.items()):

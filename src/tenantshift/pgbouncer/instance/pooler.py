@@ -79,9 +79,16 @@ class Pooler:
         self._required: dict[PrimaryKey, set[str]] = {}  # the tenants of each primary
         self._loaded_files: dict[str, str] = {}
         self._loaded_passwords: Mapping[str, str] = {}
+        # Each cutover rewrites the files, and formatting every line would take most of its time.
+        self._entries: dict[str, tuple[DatabaseLocation, dict[str, str], str]] = {}
+        self._users: tuple[dict[str, str], dict[str, str], str] = ({}, {}, "")
         self._removed: set[str] = set()  # disabled, until a RELOAD succeeds
         self._is_outdated = True
         self.last_error: str | None = None
+
+    def get_interception_failure(self) -> str:
+        """Return why cancel requests reach a primary with standbys directly, if they do."""
+        return self._watchdog.interception_failure if self._watchdog and self._required else ""
 
     def request_leases(self) -> Collection[PrimaryKey]:
         required = defaultdict(set)
@@ -185,9 +192,11 @@ class Pooler:
         }
         state.paused_tenants |= state.fenced_tenants
         entries = {tenant: self._format_entry(tenant, state) for tenant in state.locations}
+        for tenant in self._entries.keys() - entries.keys():
+            del self._entries[tenant]
         self._loaded_passwords = self._get_passwords()
         contents = {
-            files.USERS_FILE_NAME: files.format_users(self.table.verifiers, self._loaded_passwords),
+            files.USERS_FILE_NAME: self._format_users(),
             files.DATABASES_FILE_NAME: files.format_databases(entries),
         }
         await self._update_deadline()  # before any RELOAD can read the new routes
@@ -208,7 +217,17 @@ class Pooler:
                 state.paused_tenants.add(tenant)
         if tenant in state.fenced_tenants:
             location = replace(location, host=FENCED_HOST)
-        return files.format_database(location, options)
+        cached = self._entries.get(tenant)
+        if cached is None or cached[:2] != (location, options):
+            cached = location, options, files.format_database(location, options)
+            self._entries[tenant] = cached
+        return cached[2]
+
+    def _format_users(self) -> str:
+        secrets = dict(self.table.verifiers), dict(self._loaded_passwords)
+        if self._users[:2] != secrets:
+            self._users = *secrets, files.format_users(*secrets)
+        return self._users[2]
 
     async def _load_state(self, disconnected: Collection[str]) -> None:
         state, contents = await self._write_files()

@@ -44,6 +44,7 @@ class PoolerService:
         self._pooler = pooler
         self._table = pooler.table
         self._leases = leases
+        self._default_pool_mode = default_pool_mode
         self._get_passwords = get_passwords
         self._pool_roles: set[str] = set()
         self._pools_read_at = -math.inf
@@ -92,7 +93,8 @@ class PoolerService:
     async def _build_report(self, request: messages.GetPoolerReport) -> messages.PoolerReport:
         await self._console.run_command("SHOW VERSION")
         roles = await self._list_conflicting_roles()
-        return messages.PoolerReport(self._boot_id, list(self._list_problems(roles)), roles)
+        problems = list(self._list_problems(roles))
+        return messages.PoolerReport(self._boot_id, problems, roles, self._default_pool_mode)
 
     async def _list_conflicting_roles(self) -> list[str]:
         """Omit the roles as which no client has tried to log in, such as a provisioner."""
@@ -116,6 +118,14 @@ class PoolerService:
                 kind="pgbouncer_update_failed",
                 message=f"cannot load its routes: {self._pooler.last_error}",
                 next_step="check the disk of its data directory, and read its log",
+                is_critical=True,
+            )
+        if failure := self._pooler.get_interception_failure():
+            yield Problem(
+                kind="pgbouncer_cancels_unguarded",
+                message=f"cannot intercept cancel requests ({failure}), so a promotion can lose "
+                "a commit that its client cancelled",
+                next_step="run it on Linux 5.6 or newer, and in a container with CAP_SYS_PTRACE",
                 is_critical=True,
             )
         for server in {table.servers.get(t, "") for t in self._pooler.loaded.fenced_tenants}:

@@ -1,7 +1,8 @@
 """PgBouncer's parent process, which the kernel kills at the deadline that the supervisor sets.
 
 PgBouncer then gets its parent-death signal. So a lease ends on time whichever processes are paused.
-Usage: python watchdog.py CHANNEL_DESCRIPTOR PROGRAM [ARGUMENT...]. It uses no other package.
+It also passes PgBouncer's cancel requests to the supervisor.
+Its arguments are CHANNEL_DESCRIPTOR PROGRAM [ARGUMENT...]. It runs without site-packages.
 """
 
 import ctypes
@@ -10,11 +11,17 @@ import signal
 import socket
 import struct
 import sys
+import threading
 import time
+import traceback
 from collections.abc import Callable
+from functools import partial
+
+from tenantshift.pgbouncer.instance import cancel_trap
 
 DEADLINE = struct.Struct("q")
-"""A request: nanoseconds of CLOCK_BOOTTIME, or 0 for no deadline. The reply is one byte."""
+"""A request: nanoseconds of CLOCK_BOOTTIME, or 0 for no deadline. The reply is a zero byte, and
+then the reason why cancel requests cannot be intercepted, if any."""
 _SIGNAL_EVENT = struct.Struct("Pii48x")  # struct sigevent
 _TIMER_VALUE = struct.Struct("4l")  # struct itimerspec
 _SIGEV_SIGNAL, _TIMER_ABSTIME = 0, 1
@@ -40,16 +47,36 @@ def exit_with_child(*_: object) -> None:
         os._exit(1)
 
 
+def exit_with_thread(failure: threading.ExceptHookArgs) -> None:
+    """PgBouncer would otherwise wait forever in its next filtered call."""
+    traceback.print_exception(failure.exc_value)
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+def intercept_cancel_requests(channel: socket.socket) -> None:
+    threading.excepthook = exit_with_thread
+    arguments = (cancel_trap.install_filter(), channel)
+    threading.Thread(target=cancel_trap.relay_cancel_requests, args=arguments, daemon=True).start()
+
+
+def describe_failure(function: Callable[[], None]) -> bytes:
+    try:
+        function()
+    except OSError as error:
+        return str(error).encode()
+    return b""
+
+
 def run_watchdog(channel: socket.socket, argv: list[str]) -> None:
     """Start `argv` after the first request. Return when the supervisor closes `channel`."""
-    set_deadline, is_started = create_kill_timer(), False
+    set_deadline, pid = create_kill_timer(), 0
+    filter_failure = describe_failure(partial(intercept_cancel_requests, channel))
     signal.signal(signal.SIGCHLD, exit_with_child)
     while request := channel.recv(DEADLINE.size):
         set_deadline(*DEADLINE.unpack(request))
-        if not is_started:
-            os.posix_spawnp(argv[0], argv, os.environ)
-            is_started = True
-        channel.send(b"\0")
+        pid = pid or os.posix_spawnp(argv[0], argv, os.environ)
+        failure = filter_failure or describe_failure(partial(cancel_trap.check_process_access, pid))
+        channel.sendmsg([b"\0", failure])
 
 
 if __name__ == "__main__":

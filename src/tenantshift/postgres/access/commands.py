@@ -1,13 +1,16 @@
 """The agent's side of `role sync`, `tenant roles` and the role checks of `doctor`."""
 
+import contextlib
 from collections.abc import Callable
 
 from tenantshift.handoff.ledger import LocalLedger
+from tenantshift.postgres.access.indirect_roles import read_all_roles
 from tenantshift.postgres.access.logins import record_logins, store_logins
 from tenantshift.postgres.databases import DatabaseNames
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.roles import list_disabled_roles, read_database_roles, read_roles
 from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import SessionLostError
 from tenantshift.protocol import postgres
 from tenantshift.protocol.errors import NotFoundError, RefusedError, StaleEpochError
 from tenantshift.protocol.postgres import DatabaseRole, RoleKind
@@ -25,8 +28,8 @@ async def collect_required_roles(
     required: dict[str, DatabaseRole] = {}
     for database in databases:
         for role in (await read_database_roles(server, database)).roles:
-            if role.kind is not RoleKind.ADMINISTRATOR and (
-                role.kind is RoleKind.TENANT or role.name not in required
+            if role.kind is RoleKind.TENANT or (
+                role.kind is RoleKind.SERVER and role.name not in required
             ):
                 required[role.name] = role
     return required
@@ -92,6 +95,9 @@ class RoleCommands:
                 await session.commit_durably(
                     "SELECT pg_logical_emit_message(true, 'tenantshift', '')"
                 )
-        return {
-            role.name: role.kind for role in (await read_database_roles(server, database)).roles
-        }
+        try:
+            with contextlib.closing(await server.open_session(database)) as session:
+                required = await read_all_roles(server, session, database)
+        except SessionLostError:  # The database is frozen or closed.
+            required = await read_database_roles(server, database)
+        return {role.name: role.kind for role in required.roles}

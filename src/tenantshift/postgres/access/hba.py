@@ -1,126 +1,74 @@
-"""Evaluates a server's `pg_hba.conf` for a TCP connection, as PostgreSQL would."""
+"""Checks that the target's loaded `pg_hba.conf` admits a tenant's roles from each PgBouncer."""
 
-import ipaddress
-import re
-from collections.abc import Collection, Iterable, Mapping
-from typing import NamedTuple
+from collections.abc import Mapping, Sequence
+from datetime import datetime
+from functools import partial
 
-from msgspec import Struct
-
+from tenantshift.concurrency.tasks import gather_all
+from tenantshift.postgres.poolers import PoolerClient
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.protocol.postgres import DatabaseRole
-
-# PgBouncer uses TLS toward a server that offers it, and never GSSAPI encryption.
-_RULES_QUERY = """
-SELECT database, user_name, address, netmask, auth_method FROM pg_hba_file_rules
-WHERE error IS NULL AND type IN ('host', 'hostnogssenc',
-    CASE WHEN current_setting('ssl')::bool THEN 'hostssl' ELSE 'hostnossl' END)
-"""
-_GROUPS_QUERY = """
-SELECT r.rolname, ARRAY(
-    SELECT g.rolname FROM pg_authid g
-    WHERE g.rolname = ANY(%s::name[]) AND pg_has_role(r.oid, g.oid, 'MEMBER'))
-FROM pg_authid r WHERE r.rolname = ANY(%s::name[])
-"""
-_UNUSABLE_METHODS = ("reject", "ident", "gss", "sspi", "oauth")
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.poolers import LoginMethod
+from tenantshift.protocol.postgres import OWNER_ROLE, DatabaseRole, PoolerInstance
+from tenantshift.protocol.types import MoveParameters
 
 
-class Login(Struct, frozen=True, array_like=True, order=True):
-    role: str
-    address: str  # of a PgBouncer
+def _is_usable(method: LoginMethod, role: DatabaseRole) -> bool:
+    """PgBouncer has only the hash of a role with a SCRAM hash, and the password of any other."""
+    has_scram_hash = (role.verifier or "").startswith("SCRAM-")
+    has_password = bool(role.verifier) and (not has_scram_hash or role.name == OWNER_ROLE)
+    return {
+        LoginMethod.NONE: True,
+        LoginMethod.SASL: has_scram_hash,
+        LoginMethod.REJECTED: False,
+    }.get(method, has_password)
 
 
-class HbaRule(NamedTuple):
-    databases: list[str]
-    roles: list[str]
-    address: str
-    netmask: str | None
-    method: str
+class HbaCheck:
+    """Runs on the target of `move`. It probes a login again only after a reload."""
 
-    def match_names(self, database: str, role: str, groups: Collection[str]) -> bool:
-        """`groups` are the roles of which `role` is a member, and itself."""
-        keywords = {"all": True, "sameuser": database == role, "replication": False}
-        keywords |= dict.fromkeys(("samerole", "samegroup"), database in groups)
-        return any(
-            keywords.get(item, _match_name(item, database)) for item in self.databases
-        ) and any(
-            item == "all" or (item[1:] in groups if item[:1] == "+" else _match_name(item, role))
-            for item in self.roles
-        )
+    def __init__(self, server: PostgresServer, poolers: PoolerClient, move: MoveParameters) -> None:
+        self._server = server
+        self._poolers = poolers
+        self._move = move
+        self._checked_logins: set[tuple[PoolerInstance, str, str | None]] = set()
+        self._checked_since: datetime | None = None
 
-    def match_address(self, address: str) -> bool | None:
-        """Return None if only the server's resolver or its interfaces could tell."""
-        if self.address == "all":
-            return True
-        try:
-            client = ipaddress.ip_address(address)
-        except ValueError:
-            return None
-        if self.netmask is None:
-            is_local = self.address in ("samehost", "samenet", "localhost")
-            return (is_local or None) if client.is_loopback else None
-        network, mask = ipaddress.ip_address(self.address), ipaddress.ip_address(self.netmask)
-        return network.version == client.version and not (int(network) ^ int(client)) & int(mask)
+    async def detect_reload(self) -> None:
+        ((load_time, now),) = await self._server.fetch_rows("SELECT pg_conf_load_time(), now()")
+        if self._checked_since is None or load_time >= self._checked_since:
+            self._checked_logins, self._checked_since = set(), now
 
-    def accepts_verifier(self, verifier: str | None) -> bool:
-        if self.method == "scram-sha-256":
-            return (verifier or "").startswith("SCRAM-")
-        if self.method in ("md5", "password"):
-            return verifier is not None
-        return self.method not in _UNUSABLE_METHODS
+    async def check_logins(
+        self,
+        instances: Sequence[PoolerInstance],
+        source_database: str,
+        target_database: str,
+        roles: Mapping[str, DatabaseRole],
+    ) -> None:
+        """Only the logins that the source admits are required. Call `detect_reload` first."""
+        check = partial(self._check_pooler, source_database, target_database, roles)
+        await gather_all(map(check, instances))
 
-
-def _match_name(pattern: str, name: str) -> bool:
-    if not pattern.startswith("/"):
-        return pattern == name
-    for posix_class, characters in (
-        ("alnum", "a-zA-Z0-9"),
-        ("alpha", "a-zA-Z"),
-        ("digit", "0-9"),
-        ("lower", "a-z"),
-        ("upper", "A-Z"),
-    ):
-        pattern = pattern.replace(f"[:{posix_class}:]", characters)
-    try:
-        return re.search(pattern[1:], name) is not None
-    except re.error:
-        return True
-
-
-def is_admitted(
-    rules: Iterable[HbaRule],
-    database: str,
-    role: DatabaseRole,
-    groups: Collection[str],
-    address: str,
-) -> bool:
-    """The first matching rule decides. A rule that only may match can admit, but not reject."""
-    for rule in rules:
-        if rule.match_names(database, role.name, groups):
-            is_match, is_accepted = (
-                rule.match_address(address),
-                rule.accepts_verifier(role.verifier),
-            )
-            if is_match or (is_match is None and is_accepted):
-                return is_accepted
-    return False
-
-
-async def select_admitted_logins(
-    server: PostgresServer, database: str, logins: list[Login], roles: Mapping[str, DatabaseRole]
-) -> list[Login]:
-    """Return those of `logins` with which PgBouncer could open `database`."""
-    if not logins:
-        return []
-    rules = [HbaRule(*row) for row in await server.fetch_rows(_RULES_QUERY)]
-    group_names = [item[1:] for rule in rules for item in rule.roles if item[:1] == "+"]
-    groups: dict[str, list[str]] = {}
-    if group_names or any({"samerole", "samegroup"} & {*rule.databases} for rule in rules):
-        groups = dict(await server.fetch_rows(_GROUPS_QUERY, [database, *group_names], list(roles)))
-    return [
-        login
-        for login in logins
-        if is_admitted(
-            rules, database, roles[login.role], groups.get(login.role, ()), login.address
-        )
-    ]
+    async def _check_pooler(
+        self,
+        source_database: str,
+        target_database: str,
+        roles: Mapping[str, DatabaseRole],
+        instance: PoolerInstance,
+    ) -> None:
+        logins = {(instance, name, role.verifier) for name, role in roles.items()}
+        names = sorted(name for _, name, _ in logins - self._checked_logins)
+        probe_logins = partial(self._poolers.probe_logins, instance)
+        methods = await probe_logins(self._move.target, target_database, names)
+        names = [name for name, method in methods.items() if not _is_usable(method, roles[name])]
+        source_methods = await probe_logins(self._move.source, source_database, names)
+        for name, method in source_methods.items():
+            is_external = method is LoginMethod.CLEARTEXT  # LDAP, PAM and RADIUS need no hash.
+            if method is not methods[name] and (is_external or _is_usable(method, roles[name])):
+                raise RefusedError(
+                    f'pg_hba.conf of the target does not admit role "{name}" to database '
+                    f'"{target_database}" from PgBouncer at {instance.address}: '
+                    "add a rule, and reload the server"
+                )
+        self._checked_logins |= logins

@@ -12,8 +12,9 @@ import structlog
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.access.logins import delete_orphaned_logins, record_logins
 from tenantshift.postgres.databases import TEMPLATE_PREFIX, DatabaseNames
-from tenantshift.postgres.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.schema import roles as role_sql
+from tenantshift.postgres.schema.groups import refuse_additional_members
 from tenantshift.postgres.schema.roles import DatabaseRoles
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
@@ -87,7 +88,7 @@ class RoleRegistry:
             await role_sql.provide_roles(self._server, roles)
 
     async def provide_owner(self, copy: CopyId, name: str, password: str | None) -> None:
-        """Create the role `name` if it is missing."""
+        """Create the role `name` if it is missing, or was only referenced here."""
         is_internal = name.startswith(
             (role_sql.INTERNAL_ROLE_PREFIX, "pg_", format_password_key(""))
         )
@@ -95,7 +96,9 @@ class RoleRegistry:
             raise InvalidRequestError(f"owner={name} is a reserved role name: use another")
         async with self._lock:
             self._reserved_names[copy] = {name}
-            if await role_sql.read_roles(self._server, [name]):
+            existing = await role_sql.read_roles(self._server, [name])
+            is_disabled = bool(await role_sql.list_disabled_roles(self._server, [name]))
+            if existing and (existing[0].verifier or not is_disabled):
                 await self._enable_roles([name])
                 return
             if password is None:
@@ -105,9 +108,9 @@ class RoleRegistry:
                 )
             async with self._server.borrow_session() as session:
                 verifier = session.compute_verifier(name, password)
-            await role_sql.provide_roles(
-                self._server, [DatabaseRole(name, "LOGIN", verifier, [], [])]
-            )
+            role = DatabaseRole(name, "LOGIN", verifier, [], [])
+            await self._replace_disabled_roles({name: role})
+            await role_sql.provide_roles(self._server, [role])
 
     async def enable_database_roles(self, database: str) -> None:
         """An adopted database may use a role that an earlier tenant has left."""
@@ -127,8 +130,11 @@ class RoleRegistry:
         async with self._lock:
             roles = {role.name: role for role in required.roles if role.kind is RoleKind.TENANT}
             self._reserved_names.setdefault(copy, set()).update(roles)
-            await role_sql.refuse_additional_members(self._server, required)
-            await self._replace_disabled_roles(roles)
+            await role_sql.refuse_other_public_grants(self._server, required)
+            if revocations := await refuse_additional_members(self._server, required):
+                await self._server.execute(*revocations)
+            public_roles = {r.name: r for r in required.roles if r.kind is RoleKind.PUBLIC}
+            await self._replace_disabled_roles(roles | public_roles)
             await role_sql.provide_roles(self._server, required.roles)
             await self._replace_passwords(copy, roles)
 
@@ -142,7 +148,7 @@ class RoleRegistry:
                     f"ALTER ROLE {name} INHERIT NOCREATEDB CONNECTION LIMIT -1",
                     f"ALTER ROLE {name} RESET ALL",
                     *role_sql.build_role_statements(role, actual),
-                    role_sql.build_tracking_statement([role.name]),
+                    role_sql.build_tracking_statement([role.name] * (role.kind is RoleKind.TENANT)),
                 )
 
     async def _replace_passwords(self, copy: CopyId, roles: dict[str, DatabaseRole]) -> None:
@@ -169,7 +175,8 @@ class RoleRegistry:
 
     async def check_roles(self, required: DatabaseRoles) -> None:
         """Raise what `import_roles` would raise now, and change nothing."""
-        await role_sql.refuse_additional_members(self._server, required)
+        await refuse_additional_members(self._server, required)
+        await role_sql.refuse_other_public_grants(self._server, required)
         await role_sql.plan_role_changes(self._server, required.roles)
         await self._find_outdated_passwords(None, {role.name: role for role in required.roles})
 
@@ -223,9 +230,5 @@ class RoleRegistry:
                 unused -= (await find_using_databases(self._server, unused)).keys()
             for role in await role_sql.read_roles(self._server, list(unused)) if unused else []:
                 if not role.server_rights:
-                    await self._server.execute(
-                        f"ALTER ROLE {quote_identifier(role.name)} NOLOGIN",
-                        "UPDATE tenantshift.roles SET is_disabled = true FROM pg_authid "
-                        f"WHERE oid = role_oid AND rolname = {quote_literal(role.name)}",
-                    )
+                    await self._server.execute(*role_sql.build_disabling_statements(role.name))
                     logger.info("role_disabled", role=role.name)

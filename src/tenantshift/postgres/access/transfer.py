@@ -6,7 +6,9 @@ import hashlib
 
 from msgspec import Struct
 
-from tenantshift.postgres.access.hba import Login, select_admitted_logins
+from tenantshift.concurrency.tasks import gather_all
+from tenantshift.postgres.access.hba import HbaCheck
+from tenantshift.postgres.access.indirect_roles import find_indirect_roles
 from tenantshift.postgres.access.logins import read_logins, record_logins, store_logins
 from tenantshift.postgres.access.registry import RoleRegistry
 from tenantshift.postgres.databases import DatabaseNames
@@ -17,13 +19,14 @@ from tenantshift.postgres.schema.roles import (
     read_database_roles,
     read_roles_by_name,
     refuse_conflict,
+    refuse_other_public_grants,
 )
-from tenantshift.postgres.schema.type_oids import can_preserve_type_oids
+from tenantshift.postgres.schema.type_oids import find_changing_type
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.errors import RefusedError, StaleEpochError, UnavailableError
 from tenantshift.protocol.network import Network
-from tenantshift.protocol.postgres import RoleKind
+from tenantshift.protocol.postgres import PoolerInstance, RoleKind
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import CopyId, MoveParameters
 
@@ -33,7 +36,8 @@ REPLY_TIMEOUT_SECONDS = 5.0
 class TenantAccess(Struct, frozen=True):
     roles: DatabaseRoles
     logins: dict[str, bool]  # as from `read_logins`
-    pooler_logins: list[Login]  # those that the source admits
+    poolers: list[PoolerInstance]  # none until the cutover is prepared
+    source_name: str
     original_name: str
     types_epoch: int  # as in `DatabaseLocation`
 
@@ -41,8 +45,12 @@ class TenantAccess(Struct, frozen=True):
 class ProvideAccess(ServerRequest[None], frozen=True):
     """Source to target: before the copy, and before the cutover whenever `access` has changed."""
 
-    copy: CopyId
+    move: MoveParameters
     access: TenantAccess
+
+    @property
+    def copy(self) -> CopyId:
+        return self.move.target_copy
 
 
 class AccessExport:
@@ -56,16 +64,21 @@ class AccessExport:
         self._move = move
         self._entry = names.get_entry(move.source_copy)
         self._types_epoch: int | None = None
-        self._pooler_addresses: list[str] = []
+        self._poolers: list[PoolerInstance] = []
+        self._indirect_roles: dict[str, RoleKind] = {}
         self._sent: TenantAccess | None = None
         self._is_confirmed = False  # The target has stored `_sent`.
 
-    async def prepare_cutover(self, pooler_addresses: list[str]) -> None:
-        """Call this once the schema is copied, because a later new type rolls the move back."""
-        self._pooler_addresses = [item for item in pooler_addresses if item[0] not in "/@"]  # TCP
+    async def prepare_cutover(self, poolers: list[PoolerInstance]) -> None:
+        """Call this once the schema is copied, because later code or types roll the move back."""
+        assert self._sent is not None
+        server, database, self._poolers = self._server, self._entry.name, poolers
         if self._types_epoch is None:
-            with contextlib.closing(await self._server.open_session(self._entry.name)) as session:
-                is_preserved = await can_preserve_type_oids(session)
+            with contextlib.closing(await server.open_session(database)) as session:
+                self._indirect_roles = await find_indirect_roles(
+                    server, session, database, self._sent.roles
+                )
+                is_preserved = not await find_changing_type(session)
             self._types_epoch = self._entry.types_epoch if is_preserved else self._move.epoch
             self._is_confirmed = False  # The import's database exists only now.
         await self.send_changes()
@@ -78,7 +91,7 @@ class AccessExport:
             await check_roles_unchanged(self._server, self._entry.name, self._sent.roles)
         self._sent, self._is_confirmed = access, False
         request = ProvideAccess(
-            self._move.target_copy, access, server=target.name, incarnation=target.incarnation
+            self._move, access, server=target.name, incarnation=target.incarnation
         )
         await self._client.call(target, request, REPLY_TIMEOUT_SECONDS)
         self._is_confirmed = True
@@ -86,17 +99,11 @@ class AccessExport:
     async def _read_access(self) -> TenantAccess:
         server, database = self._server, self._entry.name
         await record_logins(server)
-        required = await read_database_roles(server, database)
-        roles = {
-            role.name: role
-            for role in required.roles
-            if role.kind is RoleKind.TENANT and role.can_log_in and not role.is_superuser
-        }
-        logins = [Login(name, address) for name in roles for address in self._pooler_addresses]
         return TenantAccess(
-            required,
+            await read_database_roles(server, database, self._indirect_roles),
             await read_logins(server, database),
-            await select_admitted_logins(server, database, logins, roles),
+            self._poolers,
+            database,
             self._entry.original_name,
             self._move.epoch if self._types_epoch is None else self._types_epoch,
         )
@@ -121,11 +128,17 @@ class AccessImport:
     """The target's side of one move."""
 
     def __init__(
-        self, server: PostgresServer, names: DatabaseNames, registry: RoleRegistry, copy: CopyId
+        self,
+        server: PostgresServer,
+        names: DatabaseNames,
+        registry: RoleRegistry,
+        hba: HbaCheck,
+        copy: CopyId,
     ) -> None:
         self._server = server
         self._names = names
         self._registry = registry
+        self._hba = hba
         self._copy = copy
         self._access: TenantAccess | None = None
         self._lock = asyncio.Lock()
@@ -163,17 +176,25 @@ class AccessImport:
 
     async def _check_logins(self, access: TenantAccess) -> None:
         required = access.roles.roles
-        existing = await read_roles_by_name(self._server, [role.name for role in required])
+        existing, *_ = await gather_all(
+            [
+                read_roles_by_name(self._server, [role.name for role in required]),
+                refuse_other_public_grants(self._server, access.roles),
+                self._hba.detect_reload(),
+            ]
+        )
+        assert existing is not None
         for role in required:
-            if role.kind is RoleKind.TENANT and role.name not in existing:
+            if role.kind.is_created and role.name not in existing:
                 raise RefusedError(f'role "{role.name}" was dropped on the target')
             refuse_conflict(role.find_conflict(existing.get(role.name)))
             if role.needs_equal_password and not role.has_password_of(existing[role.name]):
                 raise RefusedError(f'the password of role "{role.name}" changed on the target')
-        database, logins = access.original_name, access.pooler_logins
-        admitted = await select_admitted_logins(self._server, database, logins, existing)
-        if login := min(set(logins).difference(admitted), default=None):
-            raise RefusedError(
-                f'pg_hba.conf of the target does not admit role "{login.role}" to database '
-                f'"{database}" from PgBouncer at {login.address}: add a rule, and reload the server'
-            )
+        logins = {
+            role.name: existing[role.name]
+            for role in required
+            if role.kind is RoleKind.TENANT and role.can_log_in and not role.is_superuser
+        }
+        await self._hba.check_logins(
+            access.poolers, access.source_name, access.original_name, logins
+        )

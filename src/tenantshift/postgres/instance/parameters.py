@@ -2,9 +2,14 @@
 
 from pathlib import Path
 
+from tenantshift.postgres.instance.admission import ADMISSION_FILE_NAME
 from tenantshift.postgres.instance.promotion import count_synchronous_standbys
 from tenantshift.postgres.instance.settings import InstanceSettings
-from tenantshift.postgres.settings_check import FENCED_TIMELINE_SETTING, LAUNCHED_SETTING
+from tenantshift.postgres.settings_check import (
+    ADMISSION_FILE_SETTING,
+    FENCED_TIMELINE_SETTING,
+    LAUNCHED_SETTING,
+)
 from tenantshift.runtime.child_process import ServiceDirectory, write_service_file
 from tenantshift.runtime.tls import CERTIFICATE_FILE_NAME, KEY_FILE_NAME
 
@@ -36,7 +41,10 @@ _PARAMETERS = {
 def build_parameters(settings: InstanceSettings, directory: ServiceDirectory) -> dict[str, str]:
     """Also write the files that the settings name."""
     files = directory.child_path
-    parameters = _PARAMETERS | {"hba_file": str(files / "pg_hba.conf")}
+    parameters = _PARAMETERS | {
+        "hba_file": str(files / "pg_hba.conf"),
+        ADMISSION_FILE_SETTING: str(files / ADMISSION_FILE_NAME),
+    }
     if peers := settings.list_peers():
         # Patroni's synchronous modes can use `*`, which also matches a logical subscriber.
         names = ", ".join(f'"{peer.name}"' for peer in peers)
@@ -50,7 +58,8 @@ def build_parameters(settings: InstanceSettings, directory: ServiceDirectory) ->
         parameters["ssl_cert_file"] = str(files / CERTIFICATE_FILE_NAME)
         parameters["ssl_key_file"] = str(files / KEY_FILE_NAME)
     kind = "hostssl" if settings.tls_directory else "host"
-    rules = (f"{kind} {database} all all scram-sha-256\n" for database in ("all", "replication"))
+    databases = f"@{ADMISSION_FILE_NAME}", "replication"
+    rules = (f"{kind} {database} all all scram-sha-256\n" for database in databases)
     write_service_file(directory.path / "pg_hba.conf", "".join(rules))
     return parameters | settings.parameters
 

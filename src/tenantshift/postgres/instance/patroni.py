@@ -149,8 +149,19 @@ class Patroni:
         return {"listen": f"{host}:{port}", "connect_address": address}
 
     async def _store_dynamic_configuration(self, parameters: dict[str, str]) -> None:
-        """Wait for etcd, and apply the fleet's settings. Other keys, such as `pause`, are kept."""
-        key = _encode_base64(f"{self._namespace}{self._patroni.scope}/config")
+        """Wait for etcd, and apply the fleet's settings. Other keys, such as `pause`, are kept.
+
+        Also release a leader lock from before the restart, which Patroni does up to 4 s later.
+        """
+        key, leader_key = (
+            _encode_base64(f"{self._namespace}{self._patroni.scope}/{name}")
+            for name in ("config", "leader")
+        )
+        own_name = _encode_base64(self._settings.name)
+        release = {
+            "compare": [{"key": leader_key, "target": "VALUE", "value": own_name}],
+            "success": [{"request_delete_range": {"key": leader_key}}],
+        }
         shared = {name: parameters[name] for name in PATRONI_DYNAMIC_PARAMETERS & parameters.keys()}
         while True:
             for address in self._patroni.etcd_addresses:
@@ -162,6 +173,7 @@ class Patroni:
                     value.setdefault("postgresql", {}).setdefault("parameters", {}).update(shared)
                     request = {"key": key, "value": _encode_base64(json.dumps(value))}
                     await self._send_request(address, "/v3/kv/put", request)
+                    await self._send_request(address, "/v3/kv/txn", release)
                     return
             await asyncio.sleep(RETRY_INTERVAL_SECONDS)
 

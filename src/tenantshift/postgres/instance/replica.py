@@ -10,6 +10,7 @@ from pathlib import Path
 
 import structlog
 
+from tenantshift.postgres.instance.admission import AdmissionFile
 from tenantshift.postgres.instance.patroni import Patroni
 from tenantshift.postgres.instance.pre_promote import APPROVAL
 from tenantshift.postgres.instance.promotion import (
@@ -48,12 +49,15 @@ class PatroniReplica:
         settings: InstanceSettings,
         patroni: Patroni,
         wal_reader: WalReader,
+        admission: AdmissionFile,
         read_status: Callable[[], Awaitable[InstanceStatus]],
         probe_peers: Callable[[], Awaitable[PeerStatuses]],
     ) -> None:
         self._settings = settings
         self._patroni = patroni
         self._wal_reader = wal_reader
+        self._admission = admission
+        self._is_asynchronous = settings.parameters.get("synchronous_standby_names") == ""
         self._read_status = read_status
         self._probe_peers = probe_peers
         self._force_file = Path(settings.data_directory, FORCE_FILE_NAME)
@@ -74,17 +78,18 @@ class PatroniReplica:
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
         """Once the rules approve, the old primary can renew no PgBouncer's lease. Those that it
-        has granted must expire before a direct client can write to the new one.
+        has granted must expire before a direct client can write to the new one. Each began
+        before a commit that this instance has, so before its WAL stopped growing.
         """
         get_time, lease_end = asyncio.get_running_loop().time, math.inf
         next_log_time = get_time() + LOG_INTERVAL_SECONDS
         with contextlib.closing(writer):
+            await self._detach_standby(await self._read_status())
             while not reader.at_eof():
                 peers = await self._probe_peers()
                 own = await self._read_status()
-                if own.wal and own.wal.upstream_addresses:
-                    # Patroni removes this when it next makes the instance follow a leader.
-                    await self._wal_reader.change_setting("primary_conninfo", "")
+                position_since = self._wal_reader.position_since
+                await self._detach_standby(own)
                 verdict = self._judge_promotion(own, peers)
                 if verdict is PromotionVerdict.BEHIND:
                     logger.warning("promotion_refused_behind_peer")
@@ -93,23 +98,36 @@ class PatroniReplica:
                     next_log_time = get_time() + LOG_INTERVAL_SECONDS
                     logger.warning("promotion_waits_for_peers", override=str(self._force_file))
                 if verdict is PromotionVerdict.APPROVED or self._force_file.exists():
-                    lease_end = min(lease_end, get_time() + PRIMARY_LEASE_SECONDS)
+                    lease_start = get_time() if self._may_lack_commits(verdict) else position_since
+                    lease_end = min(lease_end, lease_start + PRIMARY_LEASE_SECONDS)
                     standby_count = sum(not peer.may_be_primary for peer in peers.values())
                     if standby_count == len(self._settings.list_peers()) or get_time() > lease_end:
-                        await self._record_approval(own, verdict)
-                        writer.write(APPROVAL)
+                        if await self._prepare_promotion(own, verdict):
+                            writer.write(APPROVAL)
                         return
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
-    async def _record_approval(self, own: InstanceStatus, verdict: PromotionVerdict) -> None:
+    async def _detach_standby(self, own: InstanceStatus) -> None:
+        """Patroni undoes this when it next makes the instance follow a leader."""
+        if own.wal and own.wal.upstream_addresses:
+            await self._wal_reader.change_setting("primary_conninfo", "")
+
+    def _may_lack_commits(self, verdict: PromotionVerdict) -> bool:
+        return self._is_asynchronous or verdict is not PromotionVerdict.APPROVED
+
+    async def _prepare_promotion(self, own: InstanceStatus, verdict: PromotionVerdict) -> bool:
+        """Return False if it failed. An instance that may lack commits waits for an agent."""
+        if self._may_lack_commits(verdict) and not await self._admission.exclude_clients():
+            return False
         self._force_file.unlink(missing_ok=True)
         if own.wal and verdict is PromotionVerdict.APPROVED:
             await self._wal_reader.change_setting(FENCED_TIMELINE_SETTING, str(own.wal.timeline))
+        return True
 
     def _judge_promotion(self, own: InstanceStatus, peers: PeerStatuses) -> PromotionVerdict:
         count = len(self._settings.instances)
         read_quorum_size = count - count_synchronous_standbys(count)
-        if self._settings.parameters.get("synchronous_standby_names") == "":
+        if self._is_asynchronous:
             read_quorum_size = 1  # Asynchronous replication accepts the loss of recent commits.
         address = self._settings.get_own_address().sql_address
         return judge_promotion(own, address, peers.values(), read_quorum_size)

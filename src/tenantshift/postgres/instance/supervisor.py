@@ -11,6 +11,8 @@ from pathlib import Path
 import msgspec
 
 from tenantshift.concurrency.tasks import cancel_tasks
+from tenantshift.postgres.instance.admission import AdmissionFile
+from tenantshift.postgres.instance.erasure import DataEraser
 from tenantshift.postgres.instance.parameters import build_parameters, format_flags
 from tenantshift.postgres.instance.patroni import Patroni
 from tenantshift.postgres.instance.replica import PatroniReplica, PeerStatuses
@@ -43,6 +45,7 @@ class Supervisor:
         self._context = context
         self._directory = directory
         self._pgdata = directory.path / "pgdata"
+        self._eraser = DataEraser(directory.path)
         self._installation_file = directory.path / "installation.json"
         self._installation = Installation(0, settings.major_version)
         if self._installation_file.exists():
@@ -50,6 +53,7 @@ class Supervisor:
             self._installation = decode_stored_json(contents, Installation, self._installation_file)
         self._requested_installation = self._installation
         self._wal_reader = WalReader(settings.get_own_address().sql_address, self._get_password)
+        self._admission = AdmissionFile(directory.path, self._wal_reader)
         self._problem: str | None = "PostgreSQL has not started"
         self._task: asyncio.Task[None] | None = None
 
@@ -63,6 +67,8 @@ class Supervisor:
     async def _read_status(self) -> InstanceStatus:
         installation, system_identifier = self._installation, self._read_system_identifier()
         wal = await self._wal_reader.read_state() if system_identifier else None
+        if wal and wal.is_verified and wal.is_streaming:
+            await self._admission.admit_clients()
         is_running, is_standby = (
             (self._pgdata / name).exists() for name in ("postmaster.pid", "standby.signal")
         )
@@ -82,20 +88,24 @@ class Supervisor:
             return None
 
     async def reinstall(self, request: ReinstallInstance) -> InstanceStatus:
+        """The status is not ready until the old files are deleted."""
         self._request_installation(request.installation)
-        return await self._read_status()
+        status = await self._read_status()
+        return status if self._eraser.is_finished else msgspec.structs.replace(status, wal=None)
 
     def _request_installation(self, installation: Installation) -> None:
         if installation.ended_incarnation > self._requested_installation.ended_incarnation:
             find_server_directory(installation.major_version)
             self._requested_installation = installation
             if self._task:
+                self._directory.stops_immediately = True  # Its checkpoint would be erased.
                 self._task.cancel()
 
     async def run(self) -> None:
         """Run until the child process exits by itself."""
         for path in self._directory.path.glob("diverged-*"):
             self._move_to_removed_directory(path)
+        self._eraser.resume_erasures()
         while True:
             self._task = asyncio.create_task(self._run_instance())
             try:
@@ -103,7 +113,8 @@ class Supervisor:
             except asyncio.CancelledError:
                 if (task := asyncio.current_task()) and task.cancelling():
                     raise
-            await asyncio.to_thread(shutil.rmtree, self._pgdata, ignore_errors=True)
+            self._directory.stops_immediately = False
+            self._eraser.start_erasure(self._pgdata)
             self._store_installation(self._requested_installation)
 
     def _move_to_removed_directory(self, path: Path) -> None:
@@ -129,6 +140,7 @@ class Supervisor:
         self._installation = Installation(self._installation.ended_incarnation, major_version)
         programs = find_server_directory(major_version)
         parameters = build_parameters(self._settings, self._directory)
+        self._admission.reset_contents()
         if self._settings.patroni is None:
             return await self._run_postgres(programs, parameters)
         # Patroni would only log an invalid setting, and run without it.
@@ -142,7 +154,12 @@ class Supervisor:
             system_identifier,
         )
         replica = PatroniReplica(
-            self._settings, patroni, self._wal_reader, self._read_status, self._probe_peers
+            self._settings,
+            patroni,
+            self._wal_reader,
+            self._admission,
+            self._read_status,
+            self._probe_peers,
         )
         async with replica.serve_promotion_checks() as socket_name, self._run_monitor(replica):
             return await patroni.run(programs, parameters, socket_name)

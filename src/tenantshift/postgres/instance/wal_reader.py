@@ -46,6 +46,9 @@ class WalReader:
         self._start_time: datetime | None = None
         self._is_verified = False
         self._verification_target: WalState | None = None
+        self._position: tuple[int, int] | None = None
+        self.position_since = 0.0
+        """When `read_state` first returned the current position, in the event loop's clock."""
 
     def close(self) -> None:
         if self._session:
@@ -61,6 +64,9 @@ class WalReader:
             except (SessionLostError, SqlError):
                 self.close()
                 return None
+            if state.position != self._position:
+                self._position = state.position
+                self.position_since = asyncio.get_running_loop().time()
             target = self._verification_target
             self._is_verified |= state.is_primary or (
                 target is not None
@@ -78,13 +84,19 @@ class WalReader:
 
     async def change_setting(self, name: str, value: str) -> None:
         """Do nothing if PostgreSQL does not answer."""
+        await self.reload_configuration(f"ALTER SYSTEM SET {name} = {quote_literal(value)}")
+
+    async def reload_configuration(self, preceding_statement: str = "SELECT") -> bool:
+        """Return False if PostgreSQL does not answer."""
         with (
             contextlib.suppress(SessionLostError, SqlError),
             contextlib.closing(await self._connect(self._sql_address)) as session,
             close_after_timeout(session, QUERY_TIMEOUT_SECONDS),
         ):
-            await session.execute(f"ALTER SYSTEM SET {name} = {quote_literal(value)}")
+            await session.execute(preceding_statement)
             await session.execute("SELECT pg_reload_conf()")
+            return True
+        return False
 
     async def identify_system(self, sql_address: str) -> tuple[int, str]:
         """Return the timeline and the end of the WAL. No SQL function has them on a standby."""
@@ -106,6 +118,7 @@ class WalReader:
         start_time, is_primary, conninfo, sender, is_streaming, is_waiting_for_wal = row
         if start_time != self._start_time:
             self._start_time, self._is_verified, self._verification_target = start_time, False, None
+            self._position = None
         if is_primary:
             ((timeline, text),) = await session.fetch_rows(_PRIMARY_POSITION_QUERY)
             lsn = _parse_lsn(text)

@@ -1,7 +1,9 @@
 """The properties of a database that are stored outside it."""
 
 import msgspec
+import structlog
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.privileges import (
@@ -42,6 +44,8 @@ SELECT json_build_object(
 FROM pg_database d WHERE datname = %s
 """
 
+logger = structlog.get_logger()
+
 
 class DatabaseProperties(Struct, frozen=True):
     creation_options: dict[str, str]
@@ -78,9 +82,17 @@ async def read_properties(server: PostgresServer, database: str) -> DatabaseProp
 
 
 async def apply_properties(
-    server: PostgresServer, database: str, properties: DatabaseProperties
+    server: PostgresServer, database: str, properties: DatabaseProperties, defaults: list[str]
 ) -> None:
-    """Give a new database `properties` and verify them. It then accepts no new connection."""
+    """Give a new database `properties` and verify them. It then accepts no new connection.
+
+    `defaults` has the `name=value` items of the source server that become its own settings.
+    """
+    if defaults:
+        names = [setting.partition("=")[0] for setting in defaults]
+        logger.info("server_defaults_kept", database=database, names=names)
+        own_settings = properties.settings.get("", []) + defaults
+        properties = replace(properties, settings=properties.settings | {"": own_settings})
     target = f"DATABASE {quote_identifier(database)}"
     statements = [
         f"ALTER {target} ALLOW_CONNECTIONS false CONNECTION LIMIT {properties.connection_limit}",

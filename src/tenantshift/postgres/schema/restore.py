@@ -115,8 +115,14 @@ async def verify_schema(
 
 
 class SchemaRestorer:
-    def __init__(self, server: PostgresServer, has_traffic: Callable[[], bool]) -> None:
+    def __init__(
+        self,
+        server: PostgresServer,
+        has_traffic: Callable[[], bool],
+        admit_statement: Callable[[], contextlib.AbstractAsyncContextManager[None]],
+    ) -> None:
         self._has_traffic = has_traffic
+        self._admit_statement = admit_statement
         self._server = server
         self._session_slots = asyncio.Semaphore(MAX_SERVER_SESSION_COUNT)
         self._paced_session_slots = asyncio.Semaphore(PACED_SERVER_SESSION_COUNT)
@@ -140,7 +146,8 @@ class SchemaRestorer:
             while remaining_groups:
                 positions = remaining_groups.popleft()
                 with contextlib.suppress(SqlError):
-                    await session.execute(b"".join(pieces[p] for p in positions).decode())
+                    async with self._admit_statement():
+                        await session.execute(b"".join(pieces[p] for p in positions).decode())
                     for position in positions:
                         pieces[position] = b""
 
@@ -155,13 +162,14 @@ class SchemaRestorer:
 
     async def run_script(self, database: str, script: bytes) -> None:
         """Use many transactions, because a single one could fill the server's lock table."""
-        await self._server.run_client_program(
-            "psql",
-            database,
-            "--no-psqlrc",
-            "--quiet",
-            "--set=ON_ERROR_STOP=1",
-            "--command=SET session_replication_role = replica",
-            "--file=-",
-            standard_input=script,
-        )
+        async with self._admit_statement():
+            await self._server.run_client_program(
+                "psql",
+                database,
+                "--no-psqlrc",
+                "--quiet",
+                "--set=ON_ERROR_STOP=1",
+                "--command=SET session_replication_role = replica",
+                "--file=-",
+                standard_input=script,
+            )

@@ -1,5 +1,7 @@
 """The roles that a database depends on. All databases of a server share them."""
 
+from collections.abc import Mapping
+
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
@@ -78,7 +80,8 @@ OFFSET 0
 # users: the roles that the database names, and their members.
 # clients: the roles that were seen connecting to it, or that the operator has listed.
 # readers: the roles that can read or write every database.
-# carried: users and clients with their groups, except for the accounts of other databases.
+# carried: users and clients with their groups, except for those that are accounts themselves.
+# grouped: these, the indirect roles, and all of their groups.
 _DATABASE_ROLES_QUERY = f"""
 WITH RECURSIVE db AS (SELECT oid, datdba FROM pg_database WHERE datname = %s),
 users(oid) AS (
@@ -115,39 +118,43 @@ carried(oid) AS (
                 SELECT FROM pg_shdepend
                 WHERE (refclassid, refobjid, deptype) = (g.tableoid, roleid, 'o') OFFSET 0)
         OFFSET 0) groups),
-kinds(oid, kind) AS (
-    SELECT oid, '{RoleKind.TENANT}' FROM carried
-    UNION ALL SELECT oid, '{RoleKind.SERVER}' FROM clients
-    UNION ALL SELECT member, '{RoleKind.ADMINISTRATOR}' FROM carried, LATERAL (
+indirect AS (
+    SELECT r.oid, kind FROM unnest(%s::name[], %s::text[]) roles(name, kind)
+    JOIN pg_authid r ON rolname = name
+    WHERE r.oid NOT IN (SELECT oid FROM logins WHERE NOT is_carried)),
+grouped(oid) AS (
+    TABLE carried UNION SELECT oid FROM indirect
+    UNION SELECT roleid FROM grouped, LATERAL (
+        SELECT roleid FROM pg_authid m JOIN pg_auth_members ON member = m.oid
+        WHERE m.oid = grouped.oid AND NOT (m.rolcreaterole OR m.rolsuper) OFFSET 0) groups),
+kinds(oid, priority, kind) AS (
+    SELECT oid, 1, '{RoleKind.TENANT}' FROM carried
+    UNION ALL SELECT oid, 2, '{RoleKind.SERVER}' FROM clients
+    UNION ALL SELECT oid, 3, kind FROM indirect
+    UNION ALL SELECT oid, 4, '{RoleKind.REFERENCED}' FROM grouped
+    UNION ALL SELECT member, 5, '{RoleKind.ADMINISTRATOR}' FROM carried, LATERAL (
         SELECT member FROM pg_auth_members JOIN pg_authid r ON r.oid = member
         WHERE roleid = carried.oid AND rolcreaterole OFFSET 0) administrators)
-SELECT rolname, max(kind), oid IN (TABLE users) AND NOT rolsuper
+SELECT rolname, (array_agg(kind ORDER BY priority))[1], oid IN (TABLE users) AND NOT rolsuper,
+    EXISTS (SELECT FROM tenantshift.roles WHERE role_oid = oid AND is_disabled)
 FROM kinds, LATERAL (SELECT rolname, rolsuper FROM pg_authid WHERE oid = kinds.oid OFFSET 0) r
 WHERE rolname !~ '^pg_' GROUP BY oid, rolname, rolsuper
 """
 
-# Uncarried members of a privileged role, and uncarried groups of a carried one.
-# `DatabaseRole.find_conflict` reports the groups with server-wide rights.
-# A group that another database already uses is shared, and has other tenants' members too.
 # OFFSET, BETWEEN and ORDER BY force index probes: pg_shdepend has a row for each large object.
-_ADDITIONAL_MEMBERS_QUERY = f"""
-SELECT format('REVOKE %%I FROM %%I', g.rolname, m.rolname)
-FROM (SELECT roleid, member FROM pg_auth_members JOIN pg_authid g ON g.oid = roleid
-      WHERE rolname = ANY(%s::name[]) AND pg_get_userbyid(member) <> ALL(%s::name[])
-      UNION SELECT roleid, member FROM pg_auth_members JOIN pg_authid m ON m.oid = member,
-          LATERAL (SELECT * FROM pg_authid WHERE oid = roleid OFFSET 0) g
-      WHERE m.rolname = ANY(%s::name[]) AND g.rolname <> ALL(%s::name[]) AND NOT g.rolcanlogin
-          AND g.rolname !~ '^pg_'
-          AND NOT (g.rolsuper OR g.rolcreaterole OR g.rolreplication OR g.rolbypassrls)
-          AND NOT EXISTS (SELECT FROM tenantshift.roles WHERE role_oid = roleid AND is_disabled)
-    ) memberships JOIN pg_authid g ON g.oid = roleid JOIN pg_authid m ON m.oid = member
-WHERE NOT (m.rolsuper OR m.rolcreaterole OR starts_with(m.rolname, '{INTERNAL_ROLE_PREFIX}'))
-    AND NOT EXISTS (
-        SELECT FROM (VALUES (g.oid), (m.oid)) roles(oid), LATERAL (
-            SELECT CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END
-            FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass
-                AND refobjid BETWEEN roles.oid AND roles.oid ORDER BY refobjid OFFSET 0) uses(oid)
-        WHERE (uses.oid IN (SELECT oid FROM pg_database WHERE datallowconn)) IS TRUE OFFSET 0)
+ROLE_USE_CONDITION = """EXISTS (
+    SELECT FROM (VALUES {}) roles(oid), LATERAL (
+        SELECT CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END
+        FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass
+            AND refobjid BETWEEN roles.oid AND roles.oid ORDER BY refobjid OFFSET 0) uses(oid)
+    WHERE (uses.oid IN (SELECT oid FROM pg_database WHERE datallowconn)) IS TRUE OFFSET 0)"""
+_UNUSED_GROUPS_QUERY = f"""
+SELECT rolname FROM pg_authid g
+WHERE rolname = ANY(%s::name[]) AND NOT {ROLE_USE_CONDITION.format("(g.oid)")} ORDER BY 1
+"""
+_PUBLIC_GRANTS_QUERY = """
+SELECT concat(privilege_type, ' ON PARAMETER ', parname)
+FROM pg_parameter_acl, aclexplode(nullif(paracl, '{}')) WHERE grantee = 0 ORDER BY 1
 """
 _DISABLED_ROLES_QUERY = """
 SELECT rolname FROM tenantshift.roles JOIN pg_authid ON oid = role_oid
@@ -158,15 +165,51 @@ WHERE is_disabled AND NOT rolcanlogin AND coalesce(rolname = ANY(%s::name[]), tr
 class DatabaseRoles(Struct, frozen=True):
     roles: list[DatabaseRole]
     privileged_names: list[str]  # Every member of these is in `roles`.
+    public_grants: list[str]  # such as "SET ON PARAMETER log_statement"
+    unused_groups: list[str]  # Membership in these gives access to no database.
 
 
-async def read_database_roles(server: PostgresServer, database: str) -> DatabaseRoles:
-    rows = await server.fetch_rows(_DATABASE_ROLES_QUERY, database)
-    kinds = {name: RoleKind(kind) for name, kind, _ in rows}
-    return DatabaseRoles(
-        [replace(role, kind=kinds[role.name]) for role in await read_roles(server, list(kinds))],
-        sorted(name for name, _, is_privileged in rows if is_privileged),
+async def read_database_roles(
+    server: PostgresServer, database: str, indirect_roles: Mapping[str, RoleKind] = {}
+) -> DatabaseRoles:
+    """`indirect_roles` is from `find_indirect_roles`."""
+    indirect_kinds = [kind.value for kind in indirect_roles.values()]
+    rows = await server.fetch_rows(
+        _DATABASE_ROLES_QUERY, database, list(indirect_roles), indirect_kinds
     )
+    kinds = {name: RoleKind(kind) for name, kind, _, _ in rows}
+    disabled = {name for name, _, _, is_disabled in rows if is_disabled}
+    roles = [replace(role, kind=kinds[role.name]) for role in await read_roles(server, list(kinds))]
+    privileged_names = sorted(name for name, _, is_privileged, _ in rows if is_privileged)
+    groups = {group for role in roles for group, _ in role.memberships if group in kinds}
+    groups = groups.difference(privileged_names)
+    return DatabaseRoles(
+        [_remove_password(role, role.name in disabled) for role in roles],
+        privileged_names,
+        await server.fetch_column(_PUBLIC_GRANTS_QUERY),
+        await server.fetch_column(_UNUSED_GROUPS_QUERY, list(groups)) if groups else [],
+    )
+
+
+def _remove_password(role: DatabaseRole, is_disabled: bool) -> DatabaseRole:
+    """A referenced role can be another customer's, so its hash stays on this server."""
+    if role.kind is not RoleKind.REFERENCED:
+        return role
+    attributes = role.attributes.replace("NOLOGIN", "LOGIN") if is_disabled else role.attributes
+    return replace(role, attributes=attributes, verifier=None, valid_until="infinity")
+
+
+async def refuse_other_public_grants(server: PostgresServer, required: DatabaseRoles) -> None:
+    """A privilege of PUBLIC applies to all databases, so a move never grants or revokes one."""
+    actual = await server.fetch_column(_PUBLIC_GRANTS_QUERY)
+    if actual != required.public_grants:
+        fixes = [f"GRANT {item} TO PUBLIC" for item in required.public_grants if item not in actual]
+        fixes += [f"REVOKE {i} FROM PUBLIC" for i in actual if i not in required.public_grants]
+        if fixes:
+            raise RefusedError(
+                "PUBLIC has other parameter privileges on the target: "
+                f"run {'; '.join(fixes)} there, or the opposite on the source"
+            )
 
 
 async def check_roles_unchanged(
@@ -216,19 +259,20 @@ async def plan_role_changes(
             fields = {"attributes": role.attributes, "settings": role.settings}
             existing[role.name] = replace(existing[role.name], **fields)
         refuse_conflict(role.find_conflict(existing.get(role.name)))
-    missing = {r.name: r for r in required if r.kind is RoleKind.TENANT and r.name not in existing}
+    missing = {r.name: r for r in required if r.kind.is_created and r.name not in existing}
+    new_groups = {r.name for r in required if r.kind is RoleKind.REFERENCED} & {*disabled}
     grants = [
         grant
         for role in required
         if role.name in missing or role.name in existing
-        for grant in _plan_grants(role, existing, set(missing), server.major_version)
+        for grant in _plan_grants(role, existing, {*missing, *new_groups}, server.major_version)
     ]
     return missing, grants
 
 
 async def provide_roles(server: PostgresServer, required: list[DatabaseRole]) -> None:
     missing, grants = await plan_role_changes(server, required)
-    if not missing:
+    if not (missing or grants):
         return
     async with server.borrow_session() as session:
         await session.execute("BEGIN")
@@ -239,7 +283,12 @@ async def provide_roles(server: PostgresServer, required: list[DatabaseRole]) ->
                 raise RefusedError(
                     f'the target cannot create role "{role.name}": {error}'
                 ) from None
-        await session.execute(*grants, build_tracking_statement(list(missing)), "COMMIT")
+        tracked = [role for role in missing.values() if role.kind is not RoleKind.PUBLIC]
+        await session.execute(*grants, build_tracking_statement([role.name for role in tracked]))
+        for role in tracked:
+            if role.kind is RoleKind.REFERENCED and role.can_log_in:
+                await session.execute(*build_disabling_statements(role.name))
+        await session.execute("COMMIT")
 
 
 def _plan_grants(
@@ -248,9 +297,10 @@ def _plan_grants(
     missing_names: set[str],
     major_version: int,
 ) -> list[str]:
-    """Return the memberships to add: only those of a new role, or in a new role."""
+    """Return the memberships to add: only those of a new role, or in one of `missing_names`."""
     name, actual, grants = quote_identifier(role.name), existing.get(role.name), []
-    is_compared = actual is not None and role.kind is RoleKind.TENANT and not role.is_superuser
+    is_compared = role.kind is RoleKind.TENANT and not role.is_superuser
+    is_compared |= role.kind is RoleKind.REFERENCED and not role.server_rights
     for group, options in role.memberships:
         grant = f"GRANT {quote_identifier(group)} TO {name}"
         grant += f" WITH {options}" if options else ""
@@ -259,12 +309,14 @@ def _plan_grants(
                 f"a move never grants server-wide rights, and on the target {grant} would give "
                 f"{', '.join(rights)}: create role {name} there"
             )
+        if actual and group in _list_groups(actual, options):
+            continue
         if actual is None or group in missing_names:
             is_supported = major_version >= 16 or options in ("", "ADMIN OPTION")
-            is_optional = role.kind is not RoleKind.TENANT
+            is_optional = not role.kind.is_created
             if not is_optional or (is_supported and actual and "CREATEROLE" in actual.attributes):
                 grants.append(grant)
-        elif is_compared and group not in _list_groups(actual, options):
+        elif is_compared:
             raise RefusedError(f"role {name} lacks a membership on the target: {grant}")
     if actual and is_compared:
         for group in sorted(dict(actual.memberships).keys() - dict(role.memberships)):
@@ -279,18 +331,6 @@ def _list_groups(role: DatabaseRole, options: str) -> list[str]:
     """The options of a role with CREATEROLE depend on the version that created its groups."""
     is_administrator = "CREATEROLE" in role.attributes
     return [group for group, actual in role.memberships if is_administrator or actual == options]
-
-
-async def refuse_additional_members(server: PostgresServer, required: DatabaseRoles) -> None:
-    """A server keeps a departed tenant's roles, with memberships that were revoked since."""
-    names = [role.name for role in required.roles]
-    tenant_names = [role.name for role in required.roles if role.kind is RoleKind.TENANT]
-    if fixes := await server.fetch_column(
-        _ADDITIONAL_MEMBERS_QUERY, required.privileged_names, names, tenant_names, names
-    ):
-        raise RefusedError(
-            f"on the target, other roles would have access: run {'; '.join(fixes[:10])}"
-        )
 
 
 def build_password_clause(role: DatabaseRole, existing: DatabaseRole | None) -> str:
@@ -309,6 +349,15 @@ def build_role_statements(role: DatabaseRole, existing: DatabaseRole | None = No
         f"{verb} ROLE {name} {role.attributes} {build_password_clause(role, existing)}",
         *(f"ALTER ROLE {name} {build_set_clause(setting)}" for setting in role.settings),
         *build_annotation_statements(f"ROLE {name}", role.comment, role.security_labels),
+    ]
+
+
+def build_disabling_statements(name: str) -> list[str]:
+    """`name` must be tracked. An import that needs the role replaces its definition."""
+    return [
+        f"ALTER ROLE {quote_identifier(name)} NOLOGIN",
+        "UPDATE tenantshift.roles SET is_disabled = true FROM pg_authid "
+        f"WHERE oid = role_oid AND rolname = {quote_literal(name)}",
     ]
 
 

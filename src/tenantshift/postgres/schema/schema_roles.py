@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Callable, Mapping
+from contextlib import AbstractAsyncContextManager
 from functools import partial
 from typing import NamedTuple
 
@@ -29,6 +30,15 @@ WHERE c.oid < 16384 AND attrelid < 16384 AND relkind = 'r' AND NOT relisshared
         SELECT fktable, fkcols[1] FROM pg_get_catalog_foreign_keys()
         WHERE pktable = 'pg_authid'::regclass))
 """
+_IS_OWN_ROLE_DEPENDENCY = """refclassid = 'pg_authid'::regclass
+    AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database())"""
+_OWNER_COLUMNS = (
+    ("pg_class", "relowner", "true"),
+    ("pg_type", "typowner", "true"),
+    ("pg_shdepend", "refobjid", _IS_OWN_ROLE_DEPENDENCY),
+)
+BATCH_ROW_COUNT = 300
+"""About 300 KB of WAL."""
 
 _NAME = re.compile(rb'(?:"[^"]*")++|\w++')
 _SCRIPT_TOKEN = re.compile(
@@ -83,6 +93,24 @@ def create_normalizer(roles: list[SchemaRole]) -> Callable[[bytes], bytes]:
     return partial(_SCRIPT_TOKEN.sub, replace_token)
 
 
+async def replace_owners_in_batches(
+    session: SqlSession,
+    new_oids: Mapping[int, int],
+    admit_statement: Callable[[], AbstractAsyncContextManager[None]],
+) -> None:
+    """Do most of the work of `replace_roles`, which must follow, in short statements."""
+    for old_oid, new_oid in new_oids.items():
+        for catalog, column, condition in _OWNER_COLUMNS:
+            statement = f"""
+                UPDATE {catalog} SET {column} = '{new_oid}' WHERE ctid = ANY(ARRAY(
+                    SELECT ctid FROM {catalog} WHERE {column} = '{old_oid}' AND {condition}
+                    LIMIT {BATCH_ROW_COUNT})) RETURNING true"""
+            row_count = BATCH_ROW_COUNT
+            while row_count == BATCH_ROW_COUNT:
+                async with admit_statement():
+                    row_count = len(await session.fetch_rows(statement))
+
+
 async def replace_roles(session: SqlSession, new_oids: Mapping[int, int]) -> None:
     """Rewrite every reference to a key of `new_oids`, in a database that nobody uses yet.
 
@@ -117,7 +145,5 @@ async def replace_roles(session: SqlSession, new_oids: Mapping[int, int]) -> Non
 
     await session.execute(
         *(build_update(*row) for row in await session.fetch_rows(_ROLE_COLUMNS_QUERY)),
-        build_update("pg_shdepend", "refobjid", "oid")
-        + " AND refclassid = 'pg_authid'::regclass"
-        + " AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database())",
+        f"{build_update('pg_shdepend', 'refobjid', 'oid')} AND {_IS_OWN_ROLE_DEPENDENCY}",
     )

@@ -10,7 +10,7 @@ from collections.abc import Mapping
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.server import PostgresServer
 
-_OVERRIDDEN_SETTINGS = (
+OVERRIDDEN_SETTINGS = (
     *("search_path", "standard_conforming_strings", "quote_all_identifiers", "DateStyle"),
     *("extra_float_digits", "IntervalStyle", "TimeZone", "bytea_output", "lc_monetary"),
     *("xmloption", "array_nulls", "transform_null_equals", "row_security"),
@@ -46,7 +46,7 @@ async def read_owner_settings(server: PostgresServer, database: str) -> dict[str
     """
     defaults = await server.read_default_settings()
     ((owner_name, items),) = await server.fetch_rows(_SETTINGS_QUERY, database)
-    settings = {name.lower(): defaults[name] for name in _OVERRIDDEN_SETTINGS}
+    settings = {name.lower(): defaults[name] for name in OVERRIDDEN_SETTINGS}
     for name, _, value in (item.partition("=") for item in items):
         if not _SESSION_CONTROL_SETTING.fullmatch(name.lower()):
             settings[name.lower()] = value

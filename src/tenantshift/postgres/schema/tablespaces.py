@@ -53,13 +53,20 @@ async def check_tablespaces_unchanged(
             raise RefusedError(f'tablespace "{tablespace.name}" changed during the move')
 
 
-async def provide_tablespace(server: PostgresServer, tablespace: Tablespace) -> None:
+async def provide_tablespace(
+    server: PostgresServer, tablespace: Tablespace, role_names: list[str]
+) -> None:
     """Repeat the grants to the database's roles. One to PUBLIC would affect other tenants."""
     name = quote_identifier(tablespace.name)
-    parameters = tablespace.creator_roles, [tablespace.name], list[int]()
+    parameters = role_names, [tablespace.name], list[int]()
     rows = await server.fetch_rows(_TABLESPACES_QUERY, *parameters)
     if not rows:
         raise RefusedError(f"tablespace {name} does not exist on the target: create it")
+    for role in sorted({*Tablespace(*rows[0]).grantee_roles} - {*tablespace.creator_roles}):
+        raise RefusedError(
+            f'on the target, role "{role}" would gain a privilege: '
+            f"run REVOKE CREATE ON TABLESPACE {name} FROM {quote_identifier(role)}"
+        )
     for role in {*tablespace.grantee_roles} - {*Tablespace(*rows[0]).creator_roles}:
         # Concurrent grants on one object would fail.
         await server.execute(

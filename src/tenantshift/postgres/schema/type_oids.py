@@ -1,57 +1,81 @@
-"""Gives row types the OIDs that they have on the source, because clients cache them.
+"""Gives types the OIDs that they have on the source, because clients cache them.
 
-Every table and view has a row type and an array type. If a database has no other type, and nothing
-uses these, only three catalogs contain their OIDs. The clients of any other database reconnect.
+Every table and view has a row type and an array type, and an index method can have a storage type,
+such as `gtrgm`. If a database has no other type, and nothing uses these, no row or expression
+contains their OIDs. The clients of any other database reconnect.
 """
 
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.session import SqlSession
 
 _EXPRESSION_COLUMNS = {
+    "pg_attrdef": "adbin",
     "pg_constraint": "conbin",
     "pg_index": "indexprs, indpred",
+    "pg_partitioned_table": "partexprs",
     "pg_policy": "polqual, polwithcheck",
-    "pg_proc": "prosqlbody",
+    "pg_proc": "prosqlbody, proargdefaults",
     "pg_publication_rel": "prqual",
     "pg_rewrite": "ev_qual, ev_action",
     "pg_statistic_ext": "stxexprs",
     "pg_trigger": "tgqual",
 }
+_OID_COLUMNS = {"pg_index": "indexrelid", "pg_partitioned_table": "partrelid"}
 _EXPRESSION_TREES = " UNION ALL ".join(
-    f"SELECT concat({columns}) FROM {catalog} "
-    f"WHERE {'indexrelid' if catalog == 'pg_index' else 'oid'} >= 16384"
+    f"SELECT concat({columns}) FROM {catalog} WHERE {_OID_COLUMNS.get(catalog, 'oid')} >= 16384"
     for catalog, columns in _EXPRESSION_COLUMNS.items()
 )
-_ROW_TYPES = """
-SELECT t.oid, typarray, typrelid FROM pg_type t
+_TYPES = """
+SELECT t.oid, typarray, typrelid, typinput, typoutput FROM pg_type t
 WHERE t.oid >= 16384 AND typarray <> 0
     AND typnamespace NOT IN (SELECT oid FROM pg_namespace WHERE starts_with(nspname, 'pg_temp_'))
 """
-# A reference to a whole row contains the type's OID, but records no dependency on it.
-_CAN_PRESERVE_QUERY = f"""
-WITH types AS ({_ROW_TYPES})
-SELECT NOT EXISTS (
-    SELECT FROM types t LEFT JOIN pg_class c ON c.oid = typrelid
-    WHERE typrelid = 0 OR relkind = 'c'
-    UNION ALL SELECT FROM pg_depend
-    WHERE refclassid = 'pg_type'::regclass AND deptype = 'n'
-        AND refobjid IN (SELECT unnest(ARRAY[oid, typarray]) FROM types)
-    UNION ALL SELECT FROM ({_EXPRESSION_TREES}) trees(tree),
-        regexp_matches(tree, ':varattno 0 :vartype ([0-9]+) ', 'g') captures
-    WHERE captures[1]::oid IN (SELECT oid FROM types))
+# No statement can call a function with an argument of the type `internal`.
+# Several expression nodes, such as a whole row or an ARRAY constructor, contain a type's OID but
+# record no dependency on it. So do a stored regtype value and a constant of the type regtype[].
+_CHANGING_TYPE_QUERY = f"""
+WITH types AS ({_TYPES}), trees(tree) AS ({_EXPRESSION_TREES}),
+changing(oid) AS (
+    SELECT t.oid FROM types t LEFT JOIN pg_class c ON c.oid = typrelid
+    WHERE relkind = 'c' OR typrelid = 0 AND t.oid NOT IN (SELECT opckeytype FROM pg_opclass)
+    UNION ALL SELECT t.oid FROM types t, unnest(ARRAY[t.oid, typarray]) ids(id)
+    JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = id AND deptype = 'n'
+    WHERE typrelid <> 0 OR NOT (
+        classid = 'pg_opclass'::regclass AND objid IN (
+            SELECT oid FROM pg_opclass WHERE opcintype <> id)
+        OR classid = 'pg_proc'::regclass AND objid IN (
+            SELECT p.oid FROM pg_proc p WHERE p.oid = objid AND proallargtypes IS NULL
+                AND (p.oid IN (typinput, typoutput) OR 'internal'::regtype = ANY(proargtypes))))
+    UNION ALL SELECT captures[1]::oid FROM trees,
+        regexp_matches(tree, 'typ(?:e|eid|id) ([0-9]+)', 'g') captures
+    WHERE captures[1]::oid IN (SELECT oid FROM types)),
+regtype_uses AS (
+    SELECT FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+    WHERE attrelid >= 16384 AND atttypid IN ('regtype'::regtype, 'regtype[]'::regtype)
+        AND relkind <> 'v' AND relpersistence <> 't'
+    UNION ALL SELECT FROM trees
+    WHERE strpos(tree, format(':consttype %s ', 'regtype[]'::regtype::oid)) > 0)
+SELECT coalesce(
+    (SELECT format('extension %I has a type', extname) FROM pg_depend JOIN pg_extension e
+     ON e.oid = refobjid WHERE (classid, objid, deptype) = ('pg_type'::regclass, t.oid, 'e')),
+    format(CASE WHEN typrelid IN (SELECT oid FROM pg_class WHERE relkind <> 'c')
+        THEN 'it uses the row type of %s,' ELSE 'it has the type %s,' END, t.oid::regtype))
+FROM pg_type t WHERE oid = (SELECT min(oid) FROM changing)
+UNION ALL SELECT 'a regtype column or regtype[] constant can name a row type,'
+WHERE NOT EXISTS (TABLE changing) AND EXISTS (TABLE regtype_uses)
 """
 _OIDS_QUERY = f"""
 SELECT json_agg(json_build_object(
-    'relation', typrelid::regclass, 'row_oid', oid, 'array_oid', typarray))::text
-FROM ({_ROW_TYPES}) types
+    'type', oid::regtype, 'own_oid', oid, 'array_oid', typarray))::text
+FROM ({_TYPES}) types
 """
 # The result is a permutation: a temporary table's type that has a required OID gets a vacated one.
 # Sorting completes the deletion before the first insertion.
 _ASSIGNMENT = """
 WITH required AS (
-    SELECT unnest(ARRAY[t.oid, typarray]) AS old_oid, unnest(ARRAY[row_oid, array_oid]) AS new_oid
-    FROM json_to_recordset({document}) source(relation regclass, row_oid oid, array_oid oid)
-    JOIN pg_class c ON c.oid = relation JOIN pg_type t ON t.oid = reltype),
+    SELECT unnest(ARRAY[t.oid, typarray]) AS old_oid, unnest(ARRAY[own_oid, array_oid]) AS new_oid
+    FROM json_to_recordset({document}) source(type regtype, own_oid oid, array_oid oid)
+    JOIN pg_type t ON t.oid = type),
 displaced AS (
     SELECT row_number() OVER (), oid FROM (
         SELECT oid FROM pg_type WHERE oid IN (SELECT new_oid FROM required)
@@ -63,12 +87,31 @@ changes AS (
     SELECT * FROM required WHERE old_oid <> new_oid
     UNION ALL SELECT oid, old_oid FROM displaced JOIN vacated USING (row_number)),
 relations AS (UPDATE pg_class SET reltype = new_oid FROM changes WHERE reltype = old_oid),
+storage AS (SELECT * FROM changes WHERE old_oid IN (SELECT opckeytype FROM pg_opclass)),
+classes AS (UPDATE pg_opclass SET opckeytype = new_oid FROM storage WHERE opckeytype = old_oid),
+index_columns AS (
+    UPDATE pg_attribute SET atttypid = new_oid FROM storage
+    WHERE atttypid = old_oid AND attrelid >= 16384),
+functions AS (
+    UPDATE pg_proc SET
+        prorettype = coalesce((SELECT new_oid FROM storage WHERE old_oid = prorettype), prorettype),
+        proargtypes = array_to_string(ARRAY(
+            SELECT coalesce(new_oid, id) FROM unnest(proargtypes) WITH ORDINALITY types(id, index)
+            LEFT JOIN storage ON old_oid = id ORDER BY index), ' ')::oidvector
+    WHERE oid >= 16384
+        AND (prorettype || proargtypes::oid[]) && ARRAY(SELECT old_oid FROM storage)),
+owners AS (
+    UPDATE pg_shdepend SET objid = new_oid FROM storage
+    WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
+        AND classid = 'pg_type'::regclass AND objid = old_oid),
+{annotations},
 dependencies AS (
     UPDATE pg_depend SET objid = coalesce(own.new_oid, objid),
         refobjid = coalesce(referenced.new_oid, refobjid)
-    FROM (SELECT ctid AS position, objid AS id, CASE refclassid WHEN 'pg_type'::regclass
-              THEN refobjid END AS referenced_id
-          FROM pg_depend WHERE classid = 'pg_type'::regclass AND objid >= 16384) d
+    FROM (SELECT ctid AS position, CASE classid WHEN 'pg_type'::regclass THEN objid END AS id,
+              CASE refclassid WHEN 'pg_type'::regclass THEN refobjid END AS referenced_id
+          FROM pg_depend WHERE classid = 'pg_type'::regclass AND objid >= 16384
+              OR refclassid = 'pg_type'::regclass AND refobjid >= 16384) d
     LEFT JOIN changes own ON own.old_oid = id
     LEFT JOIN changes referenced ON referenced.old_oid = referenced_id
     WHERE ctid = position AND coalesce(own.new_oid, referenced.new_oid) IS NOT NULL),
@@ -84,14 +127,21 @@ LEFT JOIN changes a ON a.old_oid = d.typarray LEFT JOIN changes e ON e.old_oid =
         'oid', own.new_oid, 'typarray', a.new_oid, 'typelem', e.new_oid))) changed
 ORDER BY changed.oid
 """
+_ANNOTATION_UPDATES = ", ".join(
+    f"{catalog}_rows AS (UPDATE {catalog} SET objoid = new_oid FROM changes "
+    "WHERE classoid = 'pg_type'::regclass AND objoid = old_oid)"
+    for catalog in ("pg_description", "pg_seclabel", "pg_init_privs")
+)
 
 
-async def can_preserve_type_oids(session: SqlSession) -> bool:
-    return bool(await session.fetch_value(_CAN_PRESERVE_QUERY))
+async def find_changing_type(session: SqlSession) -> str | None:
+    """Return why a move must disconnect the database's clients, if it must."""
+    cause = await session.fetch_value(_CHANGING_TYPE_QUERY)
+    return f"{cause} whose OID changes" if cause else None
 
 
 async def build_type_oid_assignment(session: SqlSession) -> str | None:
     """Return a statement for the target, unless no OID can be preserved."""
-    if await can_preserve_type_oids(session) and (oids := await session.fetch_value(_OIDS_QUERY)):
-        return _ASSIGNMENT.format(document=quote_literal(oids))
+    if not await find_changing_type(session) and (oids := await session.fetch_value(_OIDS_QUERY)):
+        return _ASSIGNMENT.format(document=quote_literal(oids), annotations=_ANNOTATION_UPDATES)
     return None

@@ -7,6 +7,8 @@ from typing import NamedTuple
 import msgspec
 
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.schema.stored_code import build_callers_query
+from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlSession
 from tenantshift.protocol.errors import FailureCause, RefusedError
 
@@ -14,16 +16,16 @@ ACCEPTANCE_SETTING = "tenantshift.accepted_differences"
 """A JSON list of objects. As a setting of the database, it moves with the tenant."""
 
 _DATABASE_OID = "(SELECT oid FROM pg_database WHERE datname = current_database())"
-_SHARED_OBJECTS_QUERY = f"""
+_SHARED_OBJECTS_QUERY = """
 SELECT format('subscription %I would stop receiving changes', subname),
         'drop it, and create it again after the move'
-    FROM pg_subscription WHERE subdbid = {_DATABASE_OID}
+    FROM pg_subscription WHERE subdbid = (SELECT oid FROM pg_database WHERE datname = {0})
 UNION ALL SELECT format('replication slot %I would lose its position', slot_name),
         'drop it, and create it again after the move'
-    FROM pg_replication_slots WHERE database = current_database() AND NOT temporary
+    FROM pg_replication_slots WHERE database = {0} AND NOT temporary
 UNION ALL SELECT format('database %I has IS_TEMPLATE true, so it could not be dropped', datname),
         format('run ALTER DATABASE %I IS_TEMPLATE false', datname)
-    FROM pg_database WHERE datname = current_database() AND datistemplate
+    FROM pg_database WHERE datname = {0} AND datistemplate
 """
 
 # Without pg_collation: the target may have an imported locale built in, which the inventory checks.
@@ -56,7 +58,7 @@ WHERE c.oid IN (SELECT inhrelid FROM pg_inherits) AND NOT relispartition AND rel
          WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped)
 """
 
-_ALL_OBJECTS_QUERY = f"""{_SHARED_OBJECTS_QUERY}
+_ALL_OBJECTS_QUERY = f"""{_SHARED_OBJECTS_QUERY.format("current_database()")}
 UNION ALL SELECT format('event trigger %I would fire during the copy', evtname),
         format('run ALTER EVENT TRIGGER %I DISABLE, and enable it after the move', evtname)
     FROM pg_event_trigger WHERE evtenabled IN ('A', 'R') OR evtevent = 'login' AND evtenabled = 'O'
@@ -90,6 +92,27 @@ UNION ALL SELECT format('pg_dump would reorder the columns of table %s', oid::re
     FROM ({_REORDERED_CHILDREN}) children
 """
 
+_POSITION_CALLERS_QUERY = build_callers_query(
+    (
+        *("txid_current", "txid_current_if_assigned", "txid_current_snapshot", "txid_status"),
+        *("pg_current_xact_id", "pg_current_xact_id_if_assigned", "pg_current_snapshot"),
+        *("pg_current_wal_lsn", "pg_current_wal_insert_lsn", "pg_current_wal_flush_lsn"),
+        *("txid_visible_in_snapshot", "pg_visible_in_snapshot", "pg_xact_status"),
+        *("pg_xact_commit_timestamp", "pg_xact_commit_timestamp_origin", "pg_last_committed_xact"),
+    ),
+    ":varattno -[24] :vartype 28 ",  # the columns xmin and xmax
+    r"\mxm(in|ax)\s*::\s*text",
+)
+_POSITION_USERS_QUERY = f"""
+SELECT CASE catalog WHEN 'pg_attrdef'::regclass THEN (
+        SELECT format('%s.%I', adrelid::regclass, attname) FROM pg_attrdef d
+        JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+        WHERE d.oid = callers.oid AND attinhcount = 0)
+    ELSE (pg_identify_object(catalog, oid, 0)).identity END,
+    CASE catalog WHEN 'pg_attrdef'::regclass THEN 'column'
+    ELSE (pg_identify_object(catalog, oid, 0)).type END
+FROM ({_POSITION_CALLERS_QUERY}) callers
+"""
 _SERVER_POSITION_COLUMNS_QUERY = """
 WITH RECURSIVE parts(whole, part) AS MATERIALIZED (
     SELECT oid, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END FROM pg_type
@@ -99,16 +122,11 @@ WITH RECURSIVE parts(whole, part) AS MATERIALIZED (
 types AS (
     SELECT unnest('{xid, xid8, pg_snapshot, txid_snapshot, pg_lsn}'::regtype[]::oid[]) AS oid
     UNION SELECT whole FROM parts JOIN types ON oid = part)
-SELECT format('%s.%I', attrelid::regclass, attname)
+SELECT format('%s.%I', attrelid::regclass, attname), 'column'
 FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
 WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'm') AND relpersistence <> 't'
     AND attnum > 0 AND attinhcount = 0
-    AND (atttypid IN (TABLE types) OR (attrelid, attnum) IN (
-        SELECT adrelid, adnum FROM pg_attrdef WHERE adbin::text ~ (
-            SELECT concat(':funcid (', string_agg(oid::text, '|'), ') ') FROM pg_proc
-            WHERE oid < 16384 AND (proname ^@ 'txid_current' OR proname ^@ 'pg_current_')
-                AND proname <> 'pg_current_logfile')))
-ORDER BY 1
+    AND atttypid IN (TABLE types)
 """
 # An index is built in one time zone. Its entries may have been computed in each writer's own.
 _TIME_ZONE_INDEXES_QUERY = f"""
@@ -127,6 +145,23 @@ WHERE (classid, refclassid) = ('pg_class'::regclass, 'pg_proc'::regclass)
             OR rolcanlogin AND NOT rolsuper
                 AND has_any_column_privilege(r.oid, indrelid, 'INSERT, UPDATE'))
 """
+# Only the objects that the scripts of initdb create can be dropped. Their OIDs are equal in all
+# databases of a server, so the maintenance database shows what is missing.
+_BUILT_IN_OBJECTS = " UNION ALL ".join(
+    f"SELECT tableoid, oid FROM {catalog} WHERE oid BETWEEN 12000 AND 16383 AND {condition}"
+    for catalog, condition in {
+        "pg_class": "relkind IN ('r', 'v')",
+        "pg_proc": "prolang = 14",  # SQL. A move repeats DROP EXTENSION plpgsql.
+        "pg_ts_config": "true",
+        "pg_ts_dict": "true",
+    }.items()
+)
+_BUILT_IN_OIDS_QUERY = f"SELECT ARRAY(SELECT oid FROM ({_BUILT_IN_OBJECTS}) objects)::text"
+_DROPPED_OBJECTS_QUERY = f"""
+SELECT DISTINCT CASE schema WHEN 'information_schema' THEN schema ELSE identity END
+FROM (SELECT * FROM ({_BUILT_IN_OBJECTS}) objects WHERE oid <> ALL(%s::oid[]) OFFSET 0)
+    dropped(catalog, id), pg_identify_object(catalog, id, 0)
+"""
 _ACCEPTANCE_QUERY = f"""
 SELECT substr(item, strpos(item, '=') + 1) FROM pg_db_role_setting, unnest(setconfig) item
 WHERE (setdatabase, setrole) = ({_DATABASE_OID}, 0) AND starts_with(item, '{ACCEPTANCE_SETTING}=')
@@ -138,45 +173,63 @@ class Blocker(NamedTuple):
     fix: str
 
 
-async def find_blockers(session: SqlSession) -> list[Blocker]:
+async def find_blockers(server: PostgresServer, session: SqlSession) -> list[Blocker]:
     blockers = [Blocker(*row) for row in await session.fetch_rows(_ALL_OBJECTS_QUERY)]
-    if differences := await find_unavoidable_differences(session):
+    if differences := await find_unavoidable_differences(server, session):
         for name in sorted(differences.keys() - await read_accepted_differences(session)):
             problem, condition = differences[name]
-            command = f"tenantshift tenant accept-difference TENANT {shlex.quote(name)}"
-            blockers.append(Blocker(problem, f"if {condition}, run `{command}`"))
+            blockers.append(Blocker(problem, format_acceptance_fix(name, condition)))
     return blockers
 
 
-async def refuse_unsupported_objects(session: SqlSession, is_schema_checked: bool = False) -> None:
-    """With `is_schema_checked`, look only for objects that the schema stamp does not cover."""
-    if is_schema_checked:
-        blockers = [Blocker(*row) for row in await session.fetch_rows(_SHARED_OBJECTS_QUERY)]
-    else:
-        blockers = await find_blockers(session)
+def format_acceptance_fix(name: str, condition: str) -> str:
+    return f"if {condition}, run `tenantshift tenant accept-difference TENANT {shlex.quote(name)}`"
+
+
+async def refuse_unsupported_objects(server: PostgresServer, session: SqlSession) -> None:
+    _refuse_blockers(await find_blockers(server, session))
+
+
+async def refuse_shared_objects(server: PostgresServer, database: str) -> None:
+    """Look only for the objects that the schema stamp does not cover."""
+    rows = await server.fetch_rows(_SHARED_OBJECTS_QUERY.format(quote_literal(database)))
+    _refuse_blockers([Blocker(*row) for row in rows])
+
+
+def _refuse_blockers(blockers: list[Blocker]) -> None:
     for problem, fix in blockers:
         raise RefusedError(
             f"the database cannot move, because {problem}: {fix}", cause=FailureCause.TENANT
         )
 
 
-async def find_unavoidable_differences(session: SqlSession) -> dict[str, tuple[str, str]]:
+async def find_unavoidable_differences(
+    server: PostgresServer, session: SqlSession
+) -> dict[str, tuple[str, str]]:
     """Return the objects whose meaning no move can preserve, and which an operator can accept.
 
     Each has its problem, and the condition under which that is harmless.
     """
     differences = {}
-    for (name,) in await session.fetch_rows(_SERVER_POSITION_COLUMNS_QUERY):
-        differences[name] = (
-            f"column {name} stores transaction IDs or WAL positions, "
-            "which are not comparable with those of another server",
-            "nothing compares them with new ones",
-        )
+    query = f"{_SERVER_POSITION_COLUMNS_QUERY} UNION ALL {_POSITION_USERS_QUERY}"
+    for name, kind in await session.fetch_rows(query):
+        if name:  # An inherited column has none.
+            differences[name] = (
+                f"{kind} {name} {'stores' if kind == 'column' else 'uses'} transaction IDs or "
+                "WAL positions, which are not comparable with those of another server",
+                "nothing compares stored ones with new ones",
+            )
     for (name,) in await session.fetch_rows(_TIME_ZONE_INDEXES_QUERY):
         differences[name] = (
             f"index {name} calls a function of a timestamptz, "
             "and the roles that can write its table have different time zones",
             "the function does not depend on the session's time zone",
+        )
+    oids = await session.fetch_value(_BUILT_IN_OIDS_QUERY)
+    for name in await server.fetch_column(_DROPPED_OBJECTS_QUERY, oids):
+        differences[name] = (
+            f"the built-in {name} was dropped in whole or in part, and would exist again",
+            "the tenant's roles may use it",
         )
     return differences
 

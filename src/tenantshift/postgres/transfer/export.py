@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any
 
@@ -12,14 +12,16 @@ from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.poolers import PoolerClient
 from tenantshift.postgres.schema.properties import read_properties
 from tenantshift.postgres.schema.settings import read_owner_settings
-from tenantshift.postgres.server import APPLICATION_NAME, PostgresServer
+from tenantshift.postgres.server import APPLICATION_NAME, POLL_INTERVAL_SECONDS, PostgresServer
 from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.transfer.change_stream import ChangeStream
-from tenantshift.postgres.transfer.pacing import CopyPacer
+from tenantshift.postgres.transfer.messages import AwaitImports, BeginCutover
 from tenantshift.postgres.transfer.reader import SourceReader
 from tenantshift.postgres.transfer.rounds import RoundCopier
 from tenantshift.postgres.transfer.schema_export import SchemaExport
 from tenantshift.postgres.transfer.sender import StepSender
+from tenantshift.postgres.transfer.work_gate import WorkGate
+from tenantshift.postgres.usage import MIN_TENANT_RATE
 from tenantshift.protocol.commands import FreezePoint
 from tenantshift.protocol.errors import (
     FailureCause,
@@ -44,6 +46,8 @@ MIN_SLOT_WAIT_SECONDS = 1.0
 MAX_SLOT_WAIT_SECONDS = 8.0
 SLOT_WAIT_BYTES_PER_SECOND = 100 << 20
 """A large tenant waits longer for its slot, because it costs more to begin without one."""
+MAX_SCANNED_BYTES = 128 << 20
+"""Scanning a smaller tenant in each round takes less time than one DROP DATABASE."""
 MAX_UNSTREAMED_ROUND_SECONDS = 1.0
 """A `stream` move without a slot cuts over nevertheless if its rounds are this short."""
 UNSTREAMED_RETRY_SECONDS = 30.0
@@ -81,12 +85,17 @@ class Export:
     def __init__(
         self,
         context: ExportContext,
-        pacer: CopyPacer,
+        gate: WorkGate,
         move: MoveParameters,
         database: str,
         footprint: Footprint,
         original_name: str | None,
+        request_rate: float,
+        is_dropping: Callable[[], bool],
     ) -> None:
+        self._is_dropping = is_dropping
+        self._gate = gate
+        self._request_rate = request_rate
         self._context = context
         self._server = context.server
         self._move = move
@@ -100,8 +109,11 @@ class Export:
         self._failure: TenantshiftError | None = None
         self._tasks: set[asyncio.Task[None]] = set()
         self._fencing: asyncio.Task[None] | None = None
-        self._is_admitted = self._needs_stream = False
-        self._copying = self._start_task(self._copy_when_admitted(pacer, footprint, original_name))
+        self._unlocking: asyncio.Task[None] | None = None
+        self._needs_stream = self._is_waiting = False
+        self._is_admitted, self._is_dumped = asyncio.Event(), asyncio.Event()
+        self._copying = self._start_task(self._copy_everything(footprint, original_name))
+        self._start_task(self._occupy_gate())
         self._start_task(self._run_watchdog())
 
     async def catch_up(self, report_progress: ProgressCallback) -> None:
@@ -109,7 +121,7 @@ class Export:
         await self._wait_for_task(self._copying)
         if blocker := await self._fence.find_long_transaction(self._grace_seconds):
             raise UnavailableError(f"the cutover waits, because {blocker}")
-        self._copying = self._start_task(self._shorten_rounds())
+        self._copying = self._start_task(self._prepare_cutover())
         await self._wait_for_task(self._copying)
         if self._needs_stream and self._stream and not self._stream.is_started:
             raise MoveWaitingError(self._stream.obstacle)
@@ -125,6 +137,8 @@ class Export:
     async def wait_for_fence(self) -> None:
         if self._fencing:
             await asyncio.wait([self._fencing])
+        if self._unlocking:
+            await asyncio.wait([self._unlocking])
 
     async def close(self) -> None:
         """End the sessions, and with them the snapshot and the slot."""
@@ -162,14 +176,14 @@ class Export:
             raise self._failure
         task.result()
 
-    async def _copy_when_admitted(
-        self, pacer: CopyPacer, footprint: Footprint, original_name: str | None
-    ) -> None:
-        async with pacer.admit_copy(self._database):
-            self._is_admitted = True
-            await self._copy_everything(footprint, original_name)
+    async def _occupy_gate(self) -> None:
+        """Dumping the schema, and the rows that are read meanwhile, take most of the CPU time."""
+        async with self._gate.admit_work():
+            self._is_admitted.set()
+            await self._is_dumped.wait()
 
     async def _copy_everything(self, footprint: Footprint, original_name: str | None) -> None:
+        await self._is_admitted.wait()
         server, database = self._server, self._database
         properties = await read_properties(server, database)
 
@@ -181,18 +195,17 @@ class Export:
         async def start_stream() -> SqlSession:
             walsender = await open_session(replication="database")
             self._stream = ChangeStream(server, walsender)
-            wait_seconds = footprint.size_bytes / SLOT_WAIT_BYTES_PER_SECOND
-            await self._stream.try_start(
-                min(MIN_SLOT_WAIT_SECONDS + wait_seconds, MAX_SLOT_WAIT_SECONDS)
-            )
+            await self._stream.try_start(self._choose_slot_timeout(footprint.size_bytes))
             return walsender
 
         streams = [start_stream()] if self._move.strategy is Strategy.STREAM else []
-        *_, self._session, schema_session = await gather_all(
+        *_, self._session, self._schema_session = await gather_all(
             [*streams, open_session(), open_session()]
         )
         self._fence = Fence(server, database, [own.pid for own in self._sessions])
-        schema = SchemaExport(server, database, properties, schema_session, self._sender)
+        schema = SchemaExport(
+            server, database, properties, self._schema_session, self._sender, self._is_dumped
+        )
         settings = await read_owner_settings(server, database)
         reader = SourceReader(self._session, settings["search_path"])
         await reader.prepare_session()
@@ -201,6 +214,28 @@ class Export:
         await self._rounds.copy_everything(footprint, original_name)
         reach_failpoint("postgres.after_first_round")
         await self._rounds.copy_changes(verify_whole_tables=True)
+        if self._request_rate >= MIN_TENANT_RATE:
+            await self._sender.add_step(AwaitImports("the database"))
+            await self._sender.verify_results()
+
+    def _choose_slot_timeout(self, size_bytes: int) -> float:
+        """A slot waits for each DROP DATABASE, and a drain runs those most of the time."""
+        is_idle = self._request_rate < MIN_TENANT_RATE
+        if is_idle and size_bytes <= MAX_SCANNED_BYTES and self._is_dropping():
+            return POLL_INTERVAL_SECONDS
+        seconds = MIN_SLOT_WAIT_SECONDS + size_bytes / SLOT_WAIT_BYTES_PER_SECOND
+        return min(seconds, MAX_SLOT_WAIT_SECONDS)
+
+    async def _prepare_cutover(self) -> None:
+        """Both servers suspend their other moves, unless the tenant has no traffic to pause."""
+        if self._request_rate >= MIN_TENANT_RATE:
+            self._is_waiting = True
+            await self._gate.begin_cutover(self._move.target_copy)
+            self._is_waiting = False
+            await self._sender.add_step(BeginCutover("the database", self._request_rate))
+            await self._sender.verify_results()
+            self._gate.renew_cutover(self._move.target_copy)
+        await self._shorten_rounds()
 
     async def _shorten_rounds(self) -> None:
         max_seconds = self._move.max_write_pause_ms / 1000
@@ -243,17 +278,25 @@ class Export:
     async def _block_writes(self) -> None:
         await self._context.poolers.pause_tenant(self._move, self._grace_seconds)
         reach_failpoint("postgres.after_pause")
-        session = self._session
-        # Routed transactions then wait before their first statement, where a retry is safe.
+        try:
+            await gather_all(
+                [
+                    self._lock_cutover(),
+                    self._fence.block_writes(self._grace_seconds, awaits_lock=True),
+                ]
+            )
+        finally:
+            self._unlocking = self._start_task(
+                self._schema_session.execute("SELECT pg_advisory_unlock_all()")
+            )
+
+    async def _lock_cutover(self) -> None:
+        """Routed transactions then wait before their first statement, where a retry is safe."""
         with contextlib.suppress(SqlError):  # The fence reports the transaction that holds it.
-            await session.execute(
+            await self._schema_session.execute(
                 f"SET LOCAL lock_timeout = {int(self._grace_seconds * 1000) + 1}",
                 f"SELECT pg_advisory_lock({CUTOVER_LOCK_KEY})",
             )
-        try:
-            await self._fence.block_writes(self._grace_seconds)
-        finally:
-            await session.execute("SELECT pg_advisory_unlock_all()")
 
     async def _run_watchdog(self) -> None:
         """End the move rather than block the application or fill the source's disk."""
@@ -272,5 +315,5 @@ class Export:
                     f"the move's replication slot retains {retained_bytes} bytes of WAL, more than "
                     f"max_retained_wal_bytes={self._context.max_retained_wal_bytes}"
                 )
-            if is_working or not self._is_admitted:
+            if is_working or self._is_waiting or not self._is_admitted.is_set():
                 self._report_progress(0)

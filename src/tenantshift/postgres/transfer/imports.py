@@ -4,17 +4,19 @@ import asyncio
 import contextlib
 import functools
 import itertools
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
 from tenantshift.concurrency.tasks import cancel_tasks, gather_all
+from tenantshift.postgres.checkpoints import ImportCheckpointer
 from tenantshift.postgres.databases import DatabaseNames, format_database_name
 from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.schema.definition import SchemaDefinition
+from tenantshift.postgres.schema.environment import CollationCheck, check_environment
+from tenantshift.postgres.schema.groups import refuse_additional_members
 from tenantshift.postgres.schema.libraries import check_preloaded_libraries
 from tenantshift.postgres.schema.properties import apply_properties
 from tenantshift.postgres.schema.restore import PACED_SERVER_SESSION_COUNT, verify_schema
-from tenantshift.postgres.schema.roles import refuse_additional_members
 from tenantshift.postgres.schema.schema_roles import resolve_roles
 from tenantshift.postgres.schema.tablespaces import provide_tablespace
 from tenantshift.postgres.server import PostgresServer
@@ -23,7 +25,9 @@ from tenantshift.postgres.transfer import messages
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
 from tenantshift.postgres.transfer.parallel_steps import ParallelSteps
 from tenantshift.postgres.transfer.sender import check_result
-from tenantshift.postgres.transfer.templates import SKIP_WAL_ZEROING, TemplateCache
+from tenantshift.postgres.transfer.step_pipeline import StepPipeline
+from tenantshift.postgres.transfer.templates import TemplateCache
+from tenantshift.postgres.transfer.vacuum_counters import reset_vacuum_counters
 from tenantshift.postgres.transfer.writer import TargetWriter
 from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.commands import FreezePoint
@@ -37,6 +41,8 @@ SHARED_SESSION_COUNT = 24
 MIN_SESSION_SHARE = 3
 BYTES_PER_SESSION = 50 << 20
 """Each session must fill its own catalog caches, and they compete for the same index pages."""
+MAX_IMPORT_WAIT_SECONDS = 20.0
+IMPORT_POLL_INTERVAL_SECONDS = 0.05
 _CAUSES_BY_SQLSTATE_CLASS = {
     "22": FailureCause.TENANT,  # data exception
     "23": FailureCause.TENANT,  # integrity constraint violation
@@ -49,7 +55,6 @@ _SESSION_SETUP = (
     "SET session_replication_role = replica",
     "SET constraint_exclusion = off",
     "SET deadlock_timeout = '20ms'",  # Then a statement cancels an autovacuum that blocks it.
-    SKIP_WAL_ZEROING,
 )
 
 
@@ -62,7 +67,9 @@ class ImportContext:
     provide_roles: Callable[[list[DatabaseRole]], Awaitable[None]]
     extend_reservation: Callable[[CopyId, Footprint], Awaitable[None]]
     pacer: ImportPacer
+    checkpointer: ImportCheckpointer
     loading_copies: set[CopyId] = field(default_factory=set)  # these share `SHARED_SESSION_COUNT`
+    unloaded_copies: set[CopyId] = field(default_factory=set)  # also those that have not begun
 
 
 def build_interruption_error(copy: CopyId) -> RefusedError:
@@ -98,6 +105,7 @@ class Import:
         self._batch: asyncio.Task[list[str] | RefusedError] | None = None
         self._sessions: list[SqlSession] = []
         self._parallel = ParallelSteps([], None)
+        self._pipeline: StepPipeline | None = None
         self._partial_data = b""
         self._early_steps: list[messages.Step] | None = []  # None once the schema is confirmed
         self._has_early_error = False
@@ -129,6 +137,7 @@ class Import:
             await cancel_tasks(self._batch)
         await self._parallel.close()
         self._close_sessions()
+        self._context.pacer.gate.end_cutover(self._copy)
 
     def _close_sessions(self, kept_count: int = 0) -> None:
         self._context.loading_copies.discard(self._copy)
@@ -148,12 +157,24 @@ class Import:
                 elif is_parallel:
                     await self._start_parallel_steps(list(adjacent))
                 else:
-                    for step in adjacent:
-                        await self._parallel.finish()
-                        results.append(await self._run_step(step))
+                    results += await self._run_sequential_steps(adjacent)
         except RefusedError as error:
             return error
         return [result for result in results if result is not None]
+
+    async def _run_sequential_steps(self, steps: Iterable[messages.Step]) -> list[str | None]:
+        results: list[str | None] = []
+        for step in steps:
+            await self._parallel.finish()
+            pipeline = self._pipeline
+            is_added = pipeline and not self._partial_data and pipeline.add_step(step)
+            if is_added and isinstance(step, messages.LoadRows):
+                self._collations.check_rows(step.table, step.data)
+            if pipeline and (pipeline.is_full or not is_added):
+                results += await pipeline.run_steps()
+            if not is_added:
+                results.append(await self._run_step(step))
+        return [*results, *(await self._pipeline.run_steps() if self._pipeline else ())]
 
     async def _try_early_steps(self, steps: list[messages.Step]) -> list[messages.Step]:
         """Load rows into the predicted template's copy. An error may mean a wrong prediction."""
@@ -190,15 +211,19 @@ class Import:
                 case messages.TableStep():
                     return await self._run_table_step(step, session or self._sessions[0])
                 case messages.LoadStatistics():
-                    await self._writer.load_statistics(step)
+                    async with self._context.pacer.admit_statement():
+                        await self._writer.load_statistics(step)
                 case messages.AnalyzeTables():
                     self._writer.unanalyzed_names.update(step.table_names)
                 case messages.Execute():
                     await (session or self._sessions[0]).execute(step.statement)
-                case messages.Evaluate():
-                    return str(await self._sessions[0].fetch_value(step.query))
                 case messages.FinishRound():
                     await self._finish_round()
+                case messages.AwaitImports():
+                    await self._wait_for_other_imports()
+                case messages.BeginCutover():
+                    await self._context.pacer.gate.begin_cutover(self._copy)
+                    self._context.usage.assume_request_rate(self._database, step.request_rate)
         return None
 
     async def _run_table_step(self, step: messages.TableStep, session: SqlSession) -> str | None:
@@ -207,17 +232,16 @@ class Import:
         match step:
             case messages.ClearTable():
                 await writer.clear_table(table)
-            case messages.DeleteRows():
-                return await writer.delete_rows(table, step.keys)
             case messages.HashRows():
-                return await writer.hash_rows(session, table, step.keys)
+                return await writer.hash_table(session, table)
             case messages.FinishTable():
-                digest = await writer.hash_rows(session, table, None)
+                digest = await writer.hash_table(session, table)
                 check_result(step.subject, digest, step.expected_digest)
             case messages.LoadRows(is_partial=True):
                 self._partial_data += step.data
             case messages.LoadRows():
                 data, self._partial_data = self._partial_data + step.data, b""
+                self._collations.check_rows(table, data)
                 if step.is_hashed:
                     return await writer.load_and_hash_rows(table, data)
                 await writer.load_rows(session, table, data)
@@ -227,10 +251,21 @@ class Import:
         is_first_round = self._writer.is_first_round
         await self._writer.finish_round(self._sessions[1:])
         if is_first_round:
+            await reset_vacuum_counters(self._sessions)
             self._close_sessions(kept_count=2)
             self._parallel = ParallelSteps(self._sessions[1:], None)  # Later rounds must catch up.
-            verification = verify_schema(self._sessions[0], self._schema, self._roles)
-            await gather_all([verification, self._extend_reservation()])
+            async with self._context.pacer.admit_statement():
+                verification = verify_schema(self._sessions[0], self._schema, self._roles)
+                await gather_all([verification, self._extend_reservation()])
+            self._context.unloaded_copies.discard(self._copy)
+
+    async def _wait_for_other_imports(self) -> None:
+        context = self._context
+        awaited_copies = set(context.unloaded_copies)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(MAX_IMPORT_WAIT_SECONDS):
+                while awaited_copies & context.unloaded_copies and not context.usage.has_traffic():
+                    await asyncio.sleep(IMPORT_POLL_INTERVAL_SECONDS)
 
     async def _extend_reservation(self) -> None:
         footprint = await self._context.usage.measure_database(self._database)
@@ -241,10 +276,11 @@ class Import:
         context.pacer.start_probing()
         await context.extend_reservation(self._copy, step.footprint)
         await check_preloaded_libraries(context.server, step.properties.collect_settings(roles))
+        self._defaults = await check_environment(context.server, step.environment)
         await refuse_additional_members(context.server, step.roles)
         await context.provide_roles(roles)
         for tablespace in step.tablespaces:
-            await provide_tablespace(context.server, tablespace)
+            await provide_tablespace(context.server, tablespace, [role.name for role in roles])
         if step.original_name is not None:
             await context.names.store_original_name(self._copy, step.original_name)
         self._first_step = step
@@ -267,6 +303,8 @@ class Import:
             await templates.create_database(self._database, self._first_step, self._roles, schema)
             await self._open_sessions()
             await self._start_parallel_steps(early_steps)
+        self._collations.check_ascii()
+        self._context.checkpointer.add_files(self._first_step.footprint.file_count)
 
     async def _open_sessions(self) -> None:
         """Then give the database its properties, which also blocks other sessions."""
@@ -285,7 +323,10 @@ class Import:
 
         session_count = min(fair_count, useful_count, MAX_SESSION_COUNT) + 1
         await gather_all(open_session() for _ in range(session_count))
-        await apply_properties(context.server, self._database, properties)
+        await apply_properties(context.server, self._database, properties, self._defaults)
+        self._collations = await CollationCheck.create(
+            context.server, self._sessions[0], step.environment, properties.client_encoding
+        )
         own_pids = [session.pid for session in self._sessions]
         await Fence(context.server, self._database, own_pids).terminate_sessions()
         self._parallel = ParallelSteps(self._sessions[1:], context.pacer)
@@ -293,4 +334,5 @@ class Import:
         self._writer = TargetWriter(
             context.server, self._database, admin_session, worker_session, context.pacer
         )
+        self._pipeline = StepPipeline(admin_session, self._writer, _explain_errors)
         await self._writer.read_catalogs()

@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from tenantshift.postgres.schema.definition import SchemaDefinition
+from tenantshift.postgres.schema.environment import DatabaseEnvironment
 from tenantshift.postgres.schema.properties import DatabaseProperties
 from tenantshift.postgres.schema.roles import DatabaseRoles
 from tenantshift.postgres.schema.tables import SqlTable
@@ -26,6 +27,7 @@ class BeginImport(BaseStep, frozen=True):
     """The first step. It runs while the source is still dumping the schema."""
 
     properties: DatabaseProperties
+    environment: DatabaseEnvironment
     roles: DatabaseRoles
     schema_role_names: list[str]  # in the order of the inventory's labels
     tablespaces: list[Tablespace]
@@ -107,6 +109,19 @@ class FinishRound(BaseStep, frozen=True):
     """
 
 
+class AwaitImports(BaseStep, frozen=True):
+    """Follows the first round of a tenant with traffic.
+
+    A target without traffic first lets its other imports load, which its arrival would slow down.
+    """
+
+
+class BeginCutover(BaseStep, frozen=True):
+    """Suspends the target's other imports for a moment. `request_rate` is the tenant's."""
+
+    request_rate: float
+
+
 Step = (
     BeginImport
     | CreateDatabase
@@ -120,6 +135,8 @@ Step = (
     | Execute
     | Evaluate
     | FinishRound
+    | AwaitImports
+    | BeginCutover
 )
 
 

@@ -16,10 +16,7 @@ Work = Callable[[SqlSession], Awaitable[object]]
 
 
 class ParallelSteps:
-    """Loads are short and paced, and their queue is bounded.
-
-    Tasks follow earlier loads. They are not paced, because a long one would block other imports.
-    """
+    """Loads are short, and their queue is bounded. Tasks follow earlier loads."""
 
     def __init__(self, sessions: Sequence[SqlSession], pacer: ImportPacer | None) -> None:
         self._pacer = pacer
@@ -33,9 +30,7 @@ class ParallelSteps:
 
     async def add_loads(self, loads: Sequence[Work]) -> None:
         """Start `loads`, and return once the previous ones have finished."""
-        self._loads.append(
-            asyncio.create_task(gather_all(self._run_work(load, self._pacer) for load in loads))
-        )
+        self._loads.append(asyncio.create_task(gather_all(map(self._run_work, loads))))
         if len(self._loads) > 1:
             await asyncio.wait([self._loads[0]])
             self._loads.popleft().result()
@@ -47,7 +42,7 @@ class ParallelSteps:
             for loads in earlier_loads:
                 await asyncio.shield(loads)
             async with self._task_slots:
-                await self._run_work(work, None)
+                await self._run_work(work)
 
         self._tasks.append(asyncio.create_task(run_task()))
 
@@ -73,8 +68,10 @@ class ParallelSteps:
         for task in tasks:
             discard_future(task)
 
-    async def _run_work(self, work: Work, pacer: ImportPacer | None) -> None:
+    async def _run_work(self, work: Work) -> None:
+        pacer = self._pacer
         session = await self._idle_sessions.get()
+        session.pace_copy = pacer.pace_copy if pacer and pacer.has_traffic() else None
         try:
             async with pacer.admit_statement() if pacer else contextlib.nullcontext():
                 await work(session)

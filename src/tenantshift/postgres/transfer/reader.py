@@ -1,6 +1,5 @@
 """Reads a tenant's relations on the source, without running its code as a superuser."""
 
-import itertools
 from collections import defaultdict
 from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import NamedTuple
@@ -75,6 +74,11 @@ WHERE v.oid = ANY('{{{views}}}'::regclass[]) AND deptype = 'n'
 class _Access(NamedTuple):
     role_oid: int | None  # None for a system catalog, which has no tenant code
     source: str
+
+
+class QueryGroup(NamedTuple):
+    queries: Mapping[str, str]  # by the name of the relation that each reads
+    type_name: str  # of each query's single value
 
 
 class SourceReader:
@@ -155,32 +159,35 @@ class SourceReader:
         settings = (f"SET LOCAL enable_{scan} = off" for scan in scans)
         return self._read_statements(name, *settings, format_copy_out(query))
 
-    async def evaluate_queries(
-        self, queries: Mapping[str, str], type_name: str
-    ) -> dict[str, bytes]:
-        """Return the single value of each query. The keys name the relations that they read.
+    async def evaluate_queries(self, *groups: QueryGroup) -> dict[str, bytes]:
+        """Return the single value of each query, by the name of its relation.
 
         This takes one round trip, and a repeated call reuses the plans.
         """
-        names_by_role = defaultdict(list)
-        for name in queries:
-            names_by_role[self._get_access(name).role_oid].append(name)
         statements: list[str] = []
-        for role_oid, names in names_by_role.items():
-            for start in range(0, len(names), RELATION_BATCH_SIZE):
-                batch = names[start : start + RELATION_BATCH_SIZE]
-                values = ", ".join(f"({queries[name]})" for name in batch)
-                query = f"SELECT pg_catalog.unnest(ARRAY[{values}])"
-                if role_oid is not None:
-                    query = build_confined_query(
-                        role_oid, self._search_path, query, [type_name], self._prepared_names
-                    )
-                statements += format_copy_out(query), "ROLLBACK TO scan"
+        ordered_names: list[str] = []
+        for queries, type_name in groups:
+            names_by_role = defaultdict(list)
+            for name in queries:
+                names_by_role[self._get_access(name).role_oid].append(name)
+            for role_oid, names in names_by_role.items():
+                ordered_names += names
+                for start in range(0, len(names), RELATION_BATCH_SIZE):
+                    batch = [queries[name] for name in names[start : start + RELATION_BATCH_SIZE]]
+                    statements += self._build_batch(role_oid, batch, type_name), "ROLLBACK TO scan"
         if not statements:
             return {}
         chunks = self._read_statements("the tables and sequences", *statements)
         results = [value async for chunk in chunks for (value,) in chunk.parse_rows()]
-        return dict(zip(itertools.chain(*names_by_role.values()), results, strict=True))
+        return dict(zip(ordered_names, results, strict=True))
+
+    def _build_batch(self, role_oid: int | None, queries: list[str], type_name: str) -> str:
+        query = f"SELECT pg_catalog.unnest(ARRAY[({'), ('.join(queries)})])"
+        if role_oid is not None:
+            query = build_confined_query(
+                role_oid, self._search_path, query, [type_name], self._prepared_names
+            )
+        return format_copy_out(query)
 
     async def read_rows(
         self, table: SqlTable, condition: str, uses_indexes: bool = True

@@ -10,7 +10,7 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
-from tenantshift.concurrency.tasks import gather_all
+from tenantshift.concurrency.tasks import gather_all, gather_pair
 from tenantshift.postgres.binary_copy import fetch_fields, format_copy_out
 from tenantshift.postgres.schema.tables import (
     VERSIONS_HASH_QUERY,
@@ -51,6 +51,7 @@ class RoundCopier:
         sender: StepSender,
     ) -> None:
         self._session = session
+        self._reader = reader
         self._schema = schema
         self._stream = stream
         self._sender = sender
@@ -90,7 +91,9 @@ class RoundCopier:
         await self._scanner.record_tables(
             [t for t in tables if not (is_streaming and t.is_streamed)]
         )
-        await self._sequences.copy_changes()
+        await self._sequences.read_initial_states()
+        states = await self._reader.evaluate_queries(self._sequences.state_queries)
+        await self._sequences.send_changes(states)
         await self._finish_round()
 
     async def copy_changes(self, verify_whole_tables: bool = False) -> None:
@@ -98,12 +101,12 @@ class RoundCopier:
 
         `verify_whole_tables` also detects a row that it should have copied and did not.
         """
-        versions_hash = await self._begin_round()
         # A schema change is reported first, because it explains a failure to copy rows.
         checks = self._schema.check_catalogs(), self._schema.check_shared_objects()
-        await gather_all([*checks, self._copy_changed_rows(versions_hash, verify_whole_tables)])
+        await gather_all([*checks, self._copy_changed_rows(verify_whole_tables)])
 
-    async def _copy_changed_rows(self, versions_hash: bytes, verify_whole_tables: bool) -> None:
+    async def _copy_changed_rows(self, verify_whole_tables: bool) -> None:
+        versions_hash = await self._begin_round()
         with contextlib.closing(await self._find_changes(versions_hash)) as changes:
             replaced_names = self._add_routed_siblings(changes.invalid_tables)
             patched_names = changes.locator_kinds.keys() - replaced_names
@@ -159,20 +162,21 @@ class RoundCopier:
     async def _find_changes(self, versions_hash: bytes) -> ChangeSet:
         """Also send the sequences, while the stream's changes are on their way."""
         rewritten_names = await self._find_rewritten_tables(versions_hash)
-        scanned = list(self._tables.values())
-        if self._stream and self._stream.covers_previous_snapshot:
-            reading = self._stream.read_changes(self._tables)
-            changes, _ = await gather_all([reading, self._sequences.copy_changes()])
-            assert changes is not None
+        stream = self._stream if self._stream and self._stream.covers_previous_snapshot else None
+        scanned = [t for t in self._tables.values() if not (stream and t.is_logged)]
+        hashed = [table for table in scanned if table.name not in rewritten_names]
+        hashing = self._scanner.hash_versions(hashed, self._sequences.state_queries)
+        if stream:
+            changes, values = await gather_pair(stream.read_changes(self._tables), hashing)
             changed_names = changes.unscanned_tables | rewritten_names
-            scanned = [
+            scanned += [
                 table
-                for table in scanned
-                if not table.is_logged or (table.name in changed_names and not table.is_streamed)
+                for table in self._tables.values()
+                if table.is_logged and table.name in changed_names and not table.is_streamed
             ]
         else:
-            await self._sequences.copy_changes()
-            changes = ChangeSet(self._tables)
+            changes, values = ChangeSet(self._tables), await hashing
         changes.invalid_tables |= rewritten_names
-        await self._scanner.collect_changes(changes, scanned)
+        await self._sequences.send_changes(values)
+        await self._scanner.collect_changes(changes, scanned, values)
         return changes

@@ -5,13 +5,13 @@ compares the rows of the pages that differ with those that it recorded. That dep
 and on the age of no transaction.
 """
 
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
 
 import numpy as np
 
 from tenantshift.postgres.schema.tables import SqlTable
 from tenantshift.postgres.transfer.changes import ChangeSet, LocatorKind, open_spool
-from tenantshift.postgres.transfer.reader import SourceReader
+from tenantshift.postgres.transfer.reader import QueryGroup, SourceReader
 from tenantshift.postgres.transfer.row_queries import build_key_literals
 
 PAGES_PER_BUCKET = 2
@@ -33,6 +33,11 @@ def _find_changed_buckets(previous_hashes: bytes, hashes: bytes) -> list[int]:
     return [int(index) for index in np.flatnonzero(old != new)]
 
 
+def _combine_buckets(hashes: bytes) -> bytes:
+    """Return `_VERSIONS_HASH` of the whole table."""
+    return bytes(np.bitwise_xor.reduce(np.frombuffer(hashes, np.int64), keepdims=True).tobytes())
+
+
 def _parse_entries(entries: bytes) -> set[bytes]:
     return set(entries.split(b"\0")) if entries else set()
 
@@ -50,6 +55,7 @@ class RowVersionScanner:
         self._empty_tables: set[str] = set()  # These had no page, so they need no query plan.
         self._hashes: dict[str, bytes] = {}  # 8 bytes for each bucket, or for an untracked table
         self._tracked_tables: set[str] = set()
+        self._unchanged_tables: set[str] = set()  # One hash of all buckets is faster to compute.
         self._spool = open_spool()
         self._spool.execute("CREATE TABLE buckets (name, bucket, entries, UNIQUE (name, bucket))")
 
@@ -61,6 +67,8 @@ class RowVersionScanner:
 
         Their sizes must be current.
         """
+        new_names = {table.name for table in tables} - self._hashes.keys()
+        self._unchanged_tables.difference_update(table.name for table in tables)
         self._empty_tables.difference_update(table.name for table in tables)
         self._empty_tables.update(table.name for table in tables if not table.size.page_count)
         for table in tables:
@@ -70,18 +78,31 @@ class RowVersionScanner:
             if table.size.size_bytes > MAX_UNTRACKED_BYTES:
                 self._tracked_tables.add(table.name)
         self._hashes |= {table.name: bytes(8) for table in tables}
-        self._hashes |= await self._hash_versions([t for t in tables if t.size.page_count])
+        self._hashes |= await self.hash_versions([t for t in tables if t.size.page_count])
         for table in tables:
             if table.name in self._tracked_tables:
                 buckets = _find_changed_buckets(b"", self._hashes[table.name])
                 async for bucket, entries in self._read_buckets(table, buckets):
                     self._store_bucket(table, bucket, entries)
+        self._unchanged_tables |= new_names & self._tracked_tables
 
-    async def collect_changes(self, changes: ChangeSet, tables: Sequence[SqlTable]) -> None:
-        """Add the changes to `tables`. This takes one round trip if there are none."""
+    async def collect_changes(
+        self, changes: ChangeSet, tables: Sequence[SqlTable], known_hashes: Mapping[str, bytes]
+    ) -> None:
+        """Add the changes to `tables`. `known_hashes` is from `hash_versions` in this snapshot.
+
+        This takes no round trip if it has all of `tables`, and they are unchanged.
+        """
         outdated_names = {table.name for table in tables} & changes.invalid_tables
         valid_tables = [table for table in tables if table.name not in outdated_names]
-        hashes = await self._hash_versions(valid_tables)
+        hashes = {t.name: known_hashes[t.name] for t in valid_tables if t.name in known_hashes}
+        hashes |= await self.hash_versions([t for t in valid_tables if t.name not in hashes])
+        for name in self._unchanged_tables & hashes.keys():
+            if hashes.pop(name) == _combine_buckets(self._hashes[name]):
+                hashes[name] = self._hashes[name]
+            else:
+                self._unchanged_tables.remove(name)
+        hashes |= await self.hash_versions([t for t in valid_tables if t.name not in hashes])
         for table in valid_tables:
             if hashes[table.name] == self._hashes[table.name]:
                 continue
@@ -125,19 +146,24 @@ class RowVersionScanner:
         source = self._reader.get_source(table.name)
         return f"SELECT {aggregate} FROM {source} t WHERE {table.row_filter}"
 
-    async def _hash_versions(self, tables: Sequence[SqlTable]) -> dict[str, bytes]:
-        """A table that was empty and now has a page gets a hash that only marks it as changed."""
+    async def hash_versions(
+        self, tables: Sequence[SqlTable], *others: QueryGroup
+    ) -> dict[str, bytes]:
+        """The result also has the values of `others`, which share the round trip.
+
+        A table that was empty and now has a page gets a hash that only marks it as changed.
+        """
         queries = {t.name: self._build_hash(t) for t in tables if t.name not in self._empty_tables}
         empty_tables = [table for table in tables if table.name in self._empty_tables]
         if empty_tables:
             queries[_SIZES_KEY] = _SIZES_QUERY.format(",".join(str(t.oid) for t in empty_tables))
-        hashes = await self._reader.evaluate_queries(queries, "bytea")
+        hashes = await self._reader.evaluate_queries(*others, QueryGroup(queries, "bytea"))
         sizes = hashes.pop(_SIZES_KEY, b"")
         return hashes | {t.name: sizes[8 * i : 8 * i + 8] for i, t in enumerate(empty_tables)}
 
     def _build_hash(self, table: SqlTable) -> str:
         query = self._build_scan(table, _VERSIONS_HASH)
-        if table.name not in self._tracked_tables:
+        if table.name not in self._tracked_tables or table.name in self._unchanged_tables:
             return query
         size = f"pg_relation_size({table.oid}::regclass)"
         last_bucket = f"{size} / current_setting('block_size')::int8 / {PAGES_PER_BUCKET}"

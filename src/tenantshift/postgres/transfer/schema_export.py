@@ -3,8 +3,9 @@
 import asyncio
 from collections.abc import Awaitable
 
-from tenantshift.concurrency.tasks import discard_future
+from tenantshift.concurrency.tasks import discard_future, gather_all
 from tenantshift.postgres.schema.definition import build_definition, dump_schema, hash_inventory
+from tenantshift.postgres.schema.environment import read_environment
 from tenantshift.postgres.schema.inventory import find_different_object, read_inventory
 from tenantshift.postgres.schema.properties import DatabaseProperties, check_properties
 from tenantshift.postgres.schema.roles import check_roles_unchanged, read_database_roles
@@ -18,7 +19,10 @@ from tenantshift.postgres.schema.tablespaces import (
     check_tablespaces_unchanged,
     read_used_tablespaces,
 )
-from tenantshift.postgres.schema.unsupported import refuse_unsupported_objects
+from tenantshift.postgres.schema.unsupported import (
+    refuse_shared_objects,
+    refuse_unsupported_objects,
+)
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlSession
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT
@@ -37,12 +41,14 @@ class SchemaExport:
         properties: DatabaseProperties,
         session: SqlSession,
         sender: StepSender,
+        is_dumped: asyncio.Event,
     ) -> None:
         self._server = server
         self._database = database
         self._properties = properties
         self._session = session
         self._sender = sender
+        self._is_dumped = is_dumped
         self._write_queries: list[str] = []
         self._checked_writes: list[str] = []
 
@@ -51,14 +57,15 @@ class SchemaExport:
         beginning = self._sender.queue_pending_step(
             self._describe_database(snapshot, footprint, original_name)
         )
-        self._sender.defer_step(self._dump_schema(snapshot, beginning))
+        dump = self._sender.defer_step(self._dump_schema(snapshot, beginning))
+        dump.add_done_callback(lambda _: self._is_dumped.set())
 
     async def _describe_database(
         self, snapshot: str, footprint: Footprint, original_name: str | None
     ) -> BeginImport:
         server, session = self._server, self._session
         await session.execute(BEGIN_SNAPSHOT, f"SET TRANSACTION SNAPSHOT '{snapshot}'")
-        await refuse_unsupported_objects(session)
+        await refuse_unsupported_objects(server, session)
         self._schema_roles = await read_schema_roles(server, self._database)
         self._roles = await read_database_roles(server, self._database)
         role_names = [role.name for role in self._roles.roles]
@@ -68,6 +75,7 @@ class SchemaExport:
         return BeginImport(
             "the database",
             self._properties,
+            await read_environment(server, session, self._properties, self._roles.roles),
             self._roles,
             [role.name for role in self._schema_roles],
             self._tablespaces,
@@ -94,8 +102,7 @@ class SchemaExport:
         return CreateDatabase("the database", schema)
 
     async def check_catalogs(self) -> None:
-        await self._check_stamp()
-        await refuse_unsupported_objects(self._session, is_schema_checked=True)
+        await gather_all([self._check_stamp(), refuse_shared_objects(self._server, self._database)])
 
     async def _check_stamp(self) -> None:
         """Catalogs that nothing has written to since the last check need no new one."""

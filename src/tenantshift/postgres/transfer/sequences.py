@@ -1,9 +1,11 @@
 """Copies the state of sequences, which neither snapshots nor the change stream cover."""
 
+from collections.abc import Mapping
+
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.session import SqlSession
 from tenantshift.postgres.transfer.messages import Evaluate
-from tenantshift.postgres.transfer.reader import RELATION_BATCH_SIZE, SourceReader
+from tenantshift.postgres.transfer.reader import RELATION_BATCH_SIZE, QueryGroup, SourceReader
 from tenantshift.postgres.transfer.sender import StepSender
 
 # An extension's script may have advanced its sequences, so their initial state is unknown.
@@ -25,15 +27,20 @@ class SequenceCopier:
         self._session = session
         self._reader = reader
         self._sender = sender
-        self._target_states: dict[str, str | None] | None = None
+        self._target_states: dict[str, str | None] = {}
+        self.state_queries = QueryGroup({}, "text")
 
-    async def copy_changes(self) -> None:
-        if self._target_states is None:
-            self._target_states = dict(await self._session.fetch_rows(_INITIAL_STATES_QUERY))
+    async def read_initial_states(self) -> None:
+        self._target_states = dict(await self._session.fetch_rows(_INITIAL_STATES_QUERY))
+        sources = {name: self._reader.get_source(name) for name in self._target_states}
+        self.state_queries = QueryGroup(
+            {name: _build_state_query(source) for name, source in sources.items()}, "text"
+        )
+
+    async def send_changes(self, values: Mapping[str, bytes]) -> None:
+        """`values` has the results of `state_queries`."""
         known = self._target_states
-        queries = {name: _build_state_query(self._reader.get_source(name)) for name in known}
-        values = await self._reader.evaluate_queries(queries, "text")
-        states = {name: value.decode() for name, value in values.items()}
+        states = {name: values[name].decode() for name in known}
         changed = [name for name, state in states.items() if state != known[name]]
         known.update(states)
         for start in range(0, len(changed), RELATION_BATCH_SIZE):

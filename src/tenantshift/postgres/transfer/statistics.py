@@ -19,12 +19,14 @@ def _join_slots(template: str) -> str:
     return ", ".join(template.replace("#", str(slot)) for slot in _SLOTS)
 
 
-# An index's column has the type of its expression only if its operator class stores that type.
+# An index's column has the type of its expression only if its operator class and its access method
+# store that type. Values of another type, such as a hash index's int4, crash the planner.
 _IS_COPYABLE = f"""
 ARRAY[{_join_slots("CASE WHEN stavalues# IS NULL THEN 1 ELSE stakind# END")}] <@ '{{1,2,4,6,7}}'
 AND NOT EXISTS (
     SELECT FROM pg_index JOIN pg_opclass oc ON oc.oid = indclass[staattnum - 1]
-    WHERE indexrelid = starelid AND opckeytype <> 0)
+    JOIN pg_am am ON am.oid = opcmethod
+    WHERE indexrelid = starelid AND (opckeytype <> 0 OR amname <> 'btree'))
 """
 _VALUE_TYPE = """CASE stakind#
     WHEN 4 THEN coalesce(nullif(base.typelem, 0), 'text'::regtype) WHEN 6 THEN 'float8'::regtype

@@ -5,7 +5,7 @@ import contextlib
 import secrets
 import weakref
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -20,9 +20,14 @@ from tenantshift.postgres.schema.features import read_features
 from tenantshift.postgres.schema.patch import MAX_PATCHED_FRACTION, PatchBase
 from tenantshift.postgres.schema.properties import DatabaseProperties
 from tenantshift.postgres.schema.restore import SchemaRestorer, verify_schema
-from tenantshift.postgres.schema.schema_roles import SchemaRole, replace_roles
+from tenantshift.postgres.schema.schema_roles import (
+    SchemaRole,
+    replace_owners_in_batches,
+    replace_roles,
+)
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlError
+from tenantshift.postgres.session import SqlError, SqlSession
+from tenantshift.postgres.transfer.import_pacer import ImportPacer
 from tenantshift.postgres.transfer.messages import BeginImport
 from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.errors import (
@@ -38,8 +43,6 @@ MAX_TEMPLATE_COUNT = 8
 IDLE_TIMEOUT_SECONDS = 15.0
 BUSY_SERVER_IDLE_TIMEOUT_SECONDS = 180.0
 """Longer than the gap between two drains, because a restore there is slow and delays tenants."""
-SKIP_WAL_ZEROING = "SET wal_init_zero = off"
-"""A copy fills a new WAL segment at once, so writing zeros first would only double its writes."""
 
 
 logger = structlog.get_logger()
@@ -79,9 +82,13 @@ class TemplateCache:
     Templates count against the file budget, so they exist only while moves keep using them.
     """
 
-    def __init__(self, server: PostgresServer, ledger: LocalLedger, usage: UsageTracker) -> None:
+    def __init__(
+        self, server: PostgresServer, ledger: LocalLedger, usage: UsageTracker, pacer: ImportPacer
+    ) -> None:
         self._server = server
-        self._restorer = SchemaRestorer(server, usage.has_traffic)
+        self._restorer = SchemaRestorer(server, usage.has_traffic, pacer.admit_statement)
+        self._pacer = pacer
+        self._creation_lock = asyncio.Lock()
         self._ledger = ledger
         self._usage = usage
         self._templates: dict[str, _Template] = {}
@@ -172,18 +179,33 @@ class TemplateCache:
         template.use_count += 1
         if new_oids:
             with contextlib.closing(await self._server.open_session(database)) as session:
-                await replace_roles(session, new_oids)
+                if self._usage.has_traffic():
+                    await replace_owners_in_batches(session, new_oids, self._pacer.admit_statement)
+                async with self._pacer.admit_statement():
+                    await replace_roles(session, new_oids)
         return True
 
     async def _copy_database(
         self, database: str, name: str, step: BeginImport, options: str = ""
     ) -> None:
-        async with self._server.borrow_session() as session:
-            await session.execute(SKIP_WAL_ZEROING)
-            await session.execute(
-                f"{step.properties.build_create_statement(database, name)} {options}"
-            )
-            await session.execute("RESET wal_init_zero")
+        statement = f"{step.properties.build_create_statement(database, name)} {options}"
+        await self._run_creation(statement)
+
+    async def _run_creation(self, statement: str) -> None:
+        """CREATE DATABASE cannot be slowed down, so a server with traffic runs one at a time."""
+        async with (
+            self._creation_lock if self._usage.has_traffic() else contextlib.nullcontext(),
+            self._open_paced_session(self._server.maintenance_database) as session,
+        ):
+            await session.execute(statement)
+
+    @contextlib.asynccontextmanager
+    async def _open_paced_session(
+        self, database: str, encoding: str = "UTF8"
+    ) -> AsyncIterator[SqlSession]:
+        async with self._pacer.admit_statement():
+            with contextlib.closing(await self._server.open_session(database, encoding)) as session:
+                yield session
 
     async def _create_spare(self, name: str, step: BeginImport) -> str | None:
         if not self._has_capacity(step):
@@ -273,7 +295,7 @@ class TemplateCache:
         roles: list[SchemaRole],
     ) -> None:
         try:
-            await self._server.execute(properties.build_create_statement(database, "template0"))
+            await self._run_creation(properties.build_create_statement(database, "template0"))
             await self._restorer.restore_schema(database, schema)
         except SqlError as error:
             features = set(await read_features(self._server))
@@ -292,8 +314,7 @@ class TemplateCache:
         schema: SchemaDefinition,
         roles: list[SchemaRole],
     ) -> None:
-        session = await self._server.open_session(database, properties.client_encoding)
-        with contextlib.closing(session):
+        async with self._open_paced_session(database, properties.client_encoding) as session:
             await verify_schema(session, schema, roles)
 
     async def _convert_to_template(

@@ -27,6 +27,10 @@ from tenantshift.postgres.transfer.statistics import load_statistics
 
 MIN_REINDEXED_BYTES = 16 << 20
 """From this size, building all of a table's indexes afterwards is faster than maintaining them."""
+MIN_FIRST_ROUND_REINDEXED_BYTES = 512 << 10
+"""A smaller table saves less CPU time than syncing its new indexes costs."""
+MIN_REPLICATED_REINDEXED_BYTES = 128 << 10
+"""The same on a server with standbys. A build writes a tenth of the WAL, if that is compressed."""
 MIN_TRUNCATED_BYTES = 1 << 20
 MAX_REINSERTED_ROWS = 50_000  # in one statement
 
@@ -64,6 +68,18 @@ def _build_modification(statement: str, follow_up: str, query: str) -> str:
     return binary_copy.format_copy_out(
         f"WITH changed AS ({statement} RETURNING {returned}){follow_up} {query}"
     )
+
+
+def build_deletion(table: SqlTable, condition: str) -> str:
+    """Return a COPY that deletes the rows that satisfy `condition`, and reports their number."""
+    deletion = f"DELETE FROM {_format_source(table)} t WHERE {table.row_filter} AND {condition}"
+    query = "SELECT concat(count(*), ' deleted rows') FROM changed"
+    return _build_modification(deletion, table.after_delete, query)
+
+
+def build_row_copy(table: SqlTable, condition: str) -> str:
+    query = row_queries.build_select(table, _format_source(table), condition)
+    return binary_copy.format_copy_out(query)
 
 
 def _build_view_statement(view: SqlTable) -> str:
@@ -142,12 +158,18 @@ class TargetWriter:
     async def _suspend_indexes(self, tables: Collection[SqlTable]) -> None:
         tables = [table for table in tables if table.target_name not in self._reloaded_names]
         self._reloaded_names.update(table.target_name for table in tables)
-        large_names = [t.name for t in tables if t.size.size_bytes >= MIN_REINDEXED_BYTES]
-        if self.is_first_round and self._pacer.has_traffic():
-            large_names = []  # An index build cannot be paced.
+        large_names = [table.name for table in tables if self._is_reindexed(table)]
         relations = [relation for t in tables for relation in self._get_relations(t.target_name)]
         if names := [r.name for r in relations if r.has_deferred_index] + large_names:
             await self._builder.suspend_indexes(self._admin, names, large_names)
+
+    def _is_reindexed(self, table: SqlTable) -> bool:
+        size_bytes = table.size.size_bytes
+        if size_bytes >= MIN_REINDEXED_BYTES:  # Such a build is too long to be paced.
+            return not (self.is_first_round and self._pacer.has_traffic())
+        if self._server.has_standbys:
+            return self.is_first_round and size_bytes >= MIN_REPLICATED_REINDEXED_BYTES
+        return self.is_first_round and size_bytes >= MIN_FIRST_ROUND_REINDEXED_BYTES
 
     async def clear_table(self, table: SqlTable) -> None:
         await self._suspend_indexes([table])
@@ -155,22 +177,18 @@ class TargetWriter:
         if is_ordinary and table.size.size_bytes >= MIN_TRUNCATED_BYTES:
             await self._admin.execute(_TRUNCATION.format(table.name, quote_literal(table.name)))
         else:
-            await self._delete_where(table, ALL_ROWS)
+            await binary_copy.fetch_fields(self._admin, build_deletion(table, ALL_ROWS))
 
-    async def delete_rows(self, table: SqlTable, keys: Sequence[bytes]) -> str:
-        return await self._delete_where(table, row_queries.build_key_condition(table, keys))
-
-    async def _delete_where(self, table: SqlTable, condition: str) -> str:
-        deletion = f"DELETE FROM {_format_source(table)} t WHERE {table.row_filter} AND {condition}"
-        query = "SELECT concat(count(*)) FROM changed"
-        statement = _build_modification(deletion, table.after_delete, query)
-        ((row_count,),) = await binary_copy.fetch_fields(self._admin, statement)
-        return f"{int(row_count)} deleted rows"
+    def build_direct_load(self, table: SqlTable) -> str | None:
+        """Return a COPY into `table`, unless its rows must be converted or inserted twice."""
+        if not table.is_binary or self._list_computed_relations(table):
+            return None
+        columns = row_queries.format_column_list(table)
+        return binary_copy.format_copy_in(f"{table.target_name} {columns}")
 
     async def load_rows(self, session: SqlSession, table: SqlTable, data: bytes) -> None:
-        if table.is_binary and not self._list_computed_relations(table):
-            columns = row_queries.format_column_list(table)
-            await binary_copy.write_rows(session, f"{table.target_name} {columns}", data)
+        if statement := self.build_direct_load(table):
+            await binary_copy.write_rows(session, statement, data)
         else:
             await self._insert_rows(session, table, data)
 
@@ -180,7 +198,8 @@ class TargetWriter:
             f"t.tableoid = {oid}::oid AND {row_queries.build_position_condition(items)}"
             for oid, items in positions.items()
         )
-        return await self._hash_where(self._admin, table, condition or "false")
+        statement = build_row_copy(table, condition or "false")
+        return str(await binary_copy.hash_copy(self._admin, statement))
 
     def _list_computed_relations(self, table: SqlTable) -> list[AdjustedRelation]:
         """Return the relations whose new rows need tenant code at the end of the round."""
@@ -197,7 +216,7 @@ class TargetWriter:
         definitions = ", ".join(f"{name} {c.transfer_type}" for name, c in columns.items())
         staging = f"pg_temp.tenantshift_{hashlib.sha256(definitions.encode()).hexdigest()[:32]}"
         await session.execute(f"CREATE TABLE IF NOT EXISTS {staging} ({definitions})")
-        await binary_copy.write_rows(session, staging, data)
+        await binary_copy.write_rows(session, binary_copy.format_copy_in(staging), data)
         values = ", ".join(row_queries.build_input_expression(c, n) for n, c in columns.items())
         insertion = (
             f"INSERT INTO {table.target_name} {row_queries.format_column_list(table)} "
@@ -217,25 +236,19 @@ class TargetWriter:
             self._new_positions[relation.oid] += positions.get(relation.oid, ())
         return positions
 
-    async def hash_rows(
-        self, session: SqlSession, table: SqlTable, keys: Sequence[bytes] | None
-    ) -> str:
-        if keys is not None:
-            condition = row_queries.build_key_condition(table, keys)
-            return await self._hash_where(session, table, condition)
-        if not table.routing_parent and (statement := row_queries.build_table_copy(table)):
-            return str(await binary_copy.hash_copy(session, statement))
-        return await self._hash_where(session, table, ALL_ROWS)
-
-    async def _hash_where(self, session: SqlSession, table: SqlTable, condition: str) -> str:
-        query = row_queries.build_select(table, _format_source(table), condition)
-        return str(await binary_copy.hash_copy(session, binary_copy.format_copy_out(query)))
+    async def hash_table(self, session: SqlSession, table: SqlTable) -> str:
+        statement = None if table.routing_parent else row_queries.build_table_copy(table)
+        statement = statement or build_row_copy(table, ALL_ROWS)
+        return str(await binary_copy.hash_copy(session, statement))
 
     async def list_index_builds(self, table: SqlTable) -> list[str]:
         """Return the statements that can run as soon as all of `table` is loaded."""
-        if table.size.size_bytes < MIN_REINDEXED_BYTES or table.routing_parent:
+        if not self._is_reindexed(table) or table.routing_parent:
             return []
-        return await self._builder.list_independent_builds(self._admin, table.name)
+        builds = await self._builder.list_independent_builds(self._admin, table.name)
+        if builds and table.size.size_bytes < MIN_REINDEXED_BYTES:
+            return [";".join(builds)]  # Each transaction that replaces files scans all buffers.
+        return builds
 
     async def load_statistics(self, step: LoadStatistics) -> None:
         await self.prepare_tables([])

@@ -24,7 +24,7 @@ class PacketFilter:
             )
             for item in processes
         }
-        _apply_filter_commands(
+        apply_filter_commands(
             "add table ip faults",
             "add chain ip faults marks { type filter hook output priority 0; }",
             "add chain ip faults drops { type filter hook input priority 0; }",
@@ -42,7 +42,7 @@ class PacketFilter:
         """Drops what `process` sends and, unless `is_one_way`, what it would receive."""
         mark = "meta mark" if is_one_way else "ct mark"
         mask = self._compute_mask([process])
-        _apply_filter_commands(f"add rule ip faults drops {mark} and {mask} != 0 drop")
+        apply_filter_commands(f"add rule ip faults drops {mark} and {mask} != 0 drop")
 
     def drop_packets(
         self, senders: Iterable[ClusterProcess], receivers: Iterable[ClusterProcess]
@@ -50,17 +50,17 @@ class PacketFilter:
         """Drops what any of `senders` sends to any of `receivers`. The sets must be disjoint."""
         sender_mask, receiver_mask = self._compute_mask(senders), self._compute_mask(receivers)
         # The socket of a process that has exited still retransmits, but no longer has a group.
-        _apply_filter_commands(
+        apply_filter_commands(
             f"add rule ip faults drops ct mark and {sender_mask} != 0 "
             f"ct mark and {receiver_mask} != 0 meta mark and {receiver_mask} == 0 drop"
         )
 
     def heal_partitions(self) -> None:
-        _apply_filter_commands("flush chain ip faults drops")
+        apply_filter_commands("flush chain ip faults drops")
 
     def _compute_mask(self, processes: Iterable[ClusterProcess]) -> int:
         return sum({1 << self._indexes[process.name] for process in processes})
 
 
-def _apply_filter_commands(*commands: str) -> None:
+def apply_filter_commands(*commands: str) -> None:
     subprocess.run(["nft", "--file", "-"], input="\n".join(commands), text=True, check=True)

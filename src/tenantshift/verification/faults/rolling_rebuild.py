@@ -103,7 +103,10 @@ class RollingRebuild:
         if region["recovery_reason"]:
             raise ControlPlaneUnavailableError(region["recovery_reason"])
         if region["moves_paused_reason"]:
-            self._admin.send_request("PATCH", "/v1/region", {"moves_paused": False})
+            try:
+                self._admin.send_request("PATCH", "/v1/region", {"moves_paused": False})
+            except HTTPError as error:  # The recovery lacked a server, and will be repeated.
+                raise ControlPlaneUnavailableError(error.read().decode()) from error
             self.catalog_recovery_count += 1
         if not self._list_unsuccessful_operations():
             path = f"/v1/operations/rebuild-{secrets.token_hex(6)}"

@@ -2,8 +2,6 @@
 
 import contextlib
 import json
-import uuid
-from pathlib import Path
 
 import psycopg
 import pytest
@@ -12,84 +10,11 @@ from psycopg.types.composite import CompositeInfo, register_composite
 from psycopg.types.hstore import register_hstore
 
 from tenantshift.verification.polling import wait_until
+from tests.postgres.access.tenants import LOGIN, SOURCE, TARGET, AdoptedTenant
 from tests.postgres.support import (
     connect_to_server,
-    connect_to_tenant,
-    create_postgres_cluster,
-    fetch_value,
     open_library_client,
 )
-
-SOURCE, TARGET = "db-0", "db-1"
-LOGIN = "LOGIN PASSWORD 'first'"
-
-
-@pytest.fixture(scope="module")
-def cluster(create_shared_cluster):
-    """Since PostgreSQL 16, a role with CREATEROLE is a member of the roles that it creates."""
-    return create_postgres_cluster(
-        create_shared_cluster,
-        server_defaults={"postgres_version": 17},
-        app_server_count=0,
-        orchestrator_count=1,
-    )
-
-
-class AdoptedTenant:
-    """A database whose owner has the same name. `{0}` in a statement is that name."""
-
-    def __init__(self, cluster, server=SOURCE, owner=None, creator="NONE"):
-        self._cluster = cluster
-        self.name = f"t{uuid.uuid4().hex[:12]}"
-        self.owner = owner or self.name
-        if owner is None:
-            self.execute(server, f"SET ROLE {creator}; CREATE ROLE {{0}} {LOGIN}")
-        self.execute(server, f"CREATE DATABASE {{0}} OWNER {self.owner}")
-        with connect_to_server(cluster, server, self.name) as connection:
-            connection.execute(f"SET ROLE {self.owner}; CREATE TABLE note AS SELECT 1 AS id")
-            connection.execute("GRANT SELECT ON note TO PUBLIC")
-        cluster.run_json("tenant", "adopt", self.name, f"--server={server}")
-
-    def execute(self, server, *statements):
-        with connect_to_server(self._cluster, server) as connection:
-            for statement in statements:
-                cursor = connection.execute(statement.format(self.name))
-            return cursor.description and cursor.fetchall()
-
-    def connect(self, role=None, password="first"):
-        user = (role or self.owner).format(self.name)
-        return connect_to_tenant(self._cluster, self.name, user=user, password=password)
-
-    def assert_can_read(self, role=None, password="first"):
-        with self.connect(role, password) as connection:
-            assert fetch_value(connection, "TABLE note") == 1
-
-    def move(self, server=TARGET):
-        self._cluster.run_json("move", self.name, f"--to={server}")
-
-    @contextlib.contextmanager
-    def pause_move_at(self, failpoint):
-        with self._cluster.pause_operation_at(
-            failpoint, "move", self.name, f"--to={TARGET}"
-        ) as move:
-            yield
-        self._cluster.wait_for_operation(move.id)
-
-    def get_move_error(self):
-        return self._cluster.list_moves(tenant=self.name)[-1]["error"]
-
-    def assert_move_is_refused(self, expected_text, server=TARGET):
-        assert self._cluster.run_command("move", self.name, f"--to={server}").returncode == 1
-        assert expected_text.format(self.name) in self.get_move_error()
-
-    def list_login_roles(self, server):
-        query = "SELECT rolname FROM pg_roles WHERE rolcanlogin AND rolname ~ '^{0}' ORDER BY 1"
-        return [name.removeprefix(self.name) for (name,) in self.execute(server, query)]
-
-
-@pytest.fixture
-def tenant(cluster):
-    return AdoptedTenant(cluster)
 
 
 def list_role_findings(cluster, role):
@@ -104,6 +29,8 @@ def list_role_findings(cluster, role):
 def test_roles_that_connected_or_were_listed_are_carried(cluster, tenant):
     tenant.execute(SOURCE, *(f"CREATE ROLE {{0}}_{n} {LOGIN}" for n in ("seen", "listed", "other")))
     tenant.assert_can_read("{0}_seen")
+    with tenant.connect() as connection:
+        connection.execute("REVOKE SELECT ON note FROM PUBLIC")
     roles = cluster.run_json("tenant", "roles", tenant.name, f"--add={tenant.name}_listed")
     assert [role["name"] for role in roles] == [tenant.name + s for s in ("", "_listed", "_seen")]
     assert cluster.run_command("tenant", "roles", tenant.name, "--add=absent").returncode == 2
@@ -113,6 +40,8 @@ def test_roles_that_connected_or_were_listed_are_carried(cluster, tenant):
     tenant.execute(SOURCE, "DROP ROLE {0}_seen, {0}_listed")
     tenant.move(SOURCE)
 
+    with tenant.connect() as connection:
+        connection.execute("GRANT SELECT ON note TO PUBLIC")
     tenant.assert_can_read("{0}_seen")
     tenant.assert_can_read("{0}_listed")
     wait_until(lambda: tenant.list_login_roles(TARGET) == [], "the target has disabled them")
@@ -170,43 +99,6 @@ def test_role_without_login_on_the_target_is_refused(tenant, failpoint):
     tenant.assert_can_read()
 
 
-@contextlib.contextmanager
-def prepend_hba_rules(tenant, server, rules):
-    ((name,),) = tenant.execute(server, "SHOW hba_file")
-    path = Path(name)
-    if name.startswith("/proc/self/"):
-        query = "SELECT pg_backend_pid(), split_part(pg_read_file('postmaster.pid'), chr(10), 1)"
-        ((_, pid),) = tenant.execute(server, query)
-        path = Path(name.replace("self", pid, 1))
-    original = path.read_text()
-    path.write_text(rules.format(tenant.name) + "\n" + original)
-    tenant.execute(server, "SELECT pg_reload_conf()")
-    try:
-        yield
-    finally:
-        path.write_text(original)
-        tenant.execute(server, "SELECT pg_reload_conf()")
-
-
-@pytest.mark.parametrize(
-    ("rule", "is_admitted"),
-    [
-        ("host sameuser all 127.0.0.0/8 scram-sha-256", True),
-        ("host /^{0}$ +{0} samehost md5", True),
-        ("host {0} {0} 192.0.2.0/24 scram-sha-256", False),
-        ("host other,replication {0} all scram-sha-256", False),
-        ("hostssl all {0} all trust", False),
-    ],
-)
-def test_pg_hba_must_admit_the_final_name_from_pgbouncer(tenant, rule, is_admitted):
-    with prepend_hba_rules(tenant, TARGET, rule + "\nhost all {0} all reject"):
-        if is_admitted:
-            tenant.move()
-        else:
-            tenant.assert_move_is_refused('pg_hba.conf of the target does not admit role "{0}"')
-        tenant.assert_can_read()
-
-
 def test_password_follows_the_tenant_to_a_server_with_an_older_one(tenant):
     tenant.execute(TARGET, "CREATE ROLE {0} LOGIN PASSWORD 'unrelated'")
     tenant.move()
@@ -258,6 +150,35 @@ def test_shared_role_keeps_its_login_and_password_for_the_other_tenant(cluster, 
     AdoptedTenant(cluster, TARGET, tenant.owner).assert_can_read(password="second")
 
 
+def test_groups_of_two_customers_with_one_name_are_not_merged(cluster, tenant):
+    other, group = AdoptedTenant(cluster, TARGET), f"{tenant.name}_readers"
+    for customer, server in ((tenant, SOURCE), (other, TARGET)):
+        customer.execute(server, f"CREATE ROLE {group}; CREATE ROLE {{0}}_bi IN ROLE {group}")
+        with customer.connect() as connection:
+            connection.execute(f"GRANT INSERT ON note TO {group}")
+
+    plan = cluster.run_json("move", tenant.name, f"--to={TARGET}", "--dry-run")
+    assert group in str(plan["blocked_reason"])
+    tenant.assert_move_is_refused(group)
+    query = f"SELECT member::regrole::text FROM pg_auth_members WHERE roleid = '{group}'::regrole"
+    assert other.execute(TARGET, query) == [(f"{other.name}_bi",)]
+
+    for server in (SOURCE, TARGET):
+        tenant.execute(server, f"CREATE ROLE {{0}}_common IN ROLE {group}")
+    tenant.move()
+
+
+def test_role_does_not_join_a_group_that_has_privileges_only_on_the_target(cluster, tenant):
+    other, group = AdoptedTenant(cluster, TARGET), f"{tenant.name}_writers"
+    tenant.execute(SOURCE, f"CREATE ROLE {group} ROLE {{0}}")
+    tenant.execute(TARGET, f"CREATE ROLE {group}")
+    with other.connect() as connection:
+        connection.execute(f"GRANT INSERT ON note TO {group}")
+        tenant.assert_move_is_refused(group)
+        connection.execute(f"REVOKE INSERT ON note FROM {group}")
+    tenant.move()
+
+
 def test_role_that_connects_to_another_database_is_not_disabled(cluster, tenant):
     other = AdoptedTenant(cluster)
     with other.connect(tenant.owner) as connection:
@@ -297,22 +218,32 @@ def test_replication_role_is_neither_reported_nor_synchronized(cluster, tenant):
 
 
 @pytest.mark.parametrize(
-    ("statement", "is_disconnected"),
+    ("statement", "cause"),
     [
-        ("CREATE TABLE item (id int PRIMARY KEY, tags text[]); CREATE VIEW v AS TABLE item", False),
-        ("CREATE TYPE mood AS ENUM ('calm')", True),
-        ("CREATE EXTENSION hstore", True),
-        ("CREATE FUNCTION list_notes() RETURNS SETOF note LANGUAGE sql AS 'TABLE note'", True),
-        ("CREATE VIEW document AS SELECT to_jsonb(note) FROM note", True),
+        ("CREATE TABLE item (id int PRIMARY KEY, tags text[]); CREATE VIEW v AS TABLE item", None),
+        ("CREATE TYPE mood AS ENUM ('calm')", "it has the type public.mood"),
+        ("CREATE EXTENSION pg_trgm; CREATE EXTENSION btree_gist", None),
+        ("CREATE EXTENSION pg_trgm; CREATE TABLE item (key gtrgm)", "extension pg_trgm"),
+        ("CREATE EXTENSION hstore", "extension hstore"),
+        (
+            "CREATE FUNCTION list_notes() RETURNS SETOF note LANGUAGE sql AS 'TABLE note'",
+            "row type",
+        ),
+        ("CREATE VIEW document AS SELECT to_jsonb(note) FROM note", "the row type of public.note"),
+        ("CREATE TABLE item (types regtype[])", "a regtype column"),
+        ("CREATE TABLE tag (types text DEFAULT '{note}'::regtype[])", "regtype[] constant"),
+        ("CREATE VIEW v AS SELECT pg_typeof(1), 'int4'::regtype", None),
     ],
 )
-def test_only_a_tenant_with_its_own_types_has_to_reconnect(tenant, statement, is_disconnected):
+def test_only_a_tenant_with_its_own_types_has_to_reconnect(cluster, tenant, statement, cause):
     with tenant.connect() as connection:
         connection.execute(statement)
+        plan = cluster.run_command("move", tenant.name, f"--to={TARGET}", "--dry-run").stdout
+        assert (cause in plan) if cause else ("disconnected" not in plan)
         tenant.move()
         with contextlib.suppress(psycopg.OperationalError):
             connection.execute("TABLE note")
-        assert connection.closed == is_disconnected
+        assert connection.closed == bool(cause)
     tenant.assert_can_read()
 
 
@@ -330,6 +261,43 @@ def test_client_that_registered_a_row_type_keeps_working(cluster, tenant, strate
             row = connection.execute("SELECT t, ARRAY[t] FROM item_7 t").fetchone()
             assert row == ((7, "a"), [(7, "a")])
             assert connection.execute(query).fetchall() == expected_types
+
+
+@pytest.mark.parametrize("strategy", ["dump", "stream"])
+def test_storage_types_of_indexes_keep_their_oids(cluster, tenant, strategy):
+    """The tables precede the extensions, so each storage type's OID is taken on the target."""
+    queries = (
+        "SELECT oid, typname, typarray FROM pg_type WHERE oid >= 16384 ORDER BY 1",
+        "SELECT pg_describe_object(classid, objid, 0), "
+        "pg_describe_object(refclassid, refobjid, 0), deptype FROM pg_depend "
+        "WHERE 'pg_type'::regclass IN (classid, refclassid) AND objid >= 16384 ORDER BY 1, 2, 3",
+        "SELECT oid::regprocedure::text, prorettype FROM pg_proc WHERE oid >= 16384 ORDER BY 1",
+        "SELECT opcname, opckeytype, amvalidate(oid) FROM pg_opclass WHERE oid >= 16384 ORDER BY 1",
+        "SELECT attname, atttypid FROM pg_attribute WHERE attrelid = 'search'::regclass ORDER BY 1",
+        "SELECT count(*) FROM word WHERE id > 9 AND body LIKE '%abc%'",
+    )
+
+    def read_results():
+        with connect_to_server(
+            cluster, cluster.get_tenants()[tenant.name]["server"], tenant.name
+        ) as direct:
+            direct.execute("SET enable_seqscan = off")
+            return [direct.execute(query).fetchall() for query in queries]
+
+    with tenant.connect() as connection:
+        for index in range(50):
+            connection.execute(f"CREATE TABLE item_{index} ()")
+        connection.execute(
+            "CREATE EXTENSION pg_trgm; CREATE EXTENSION btree_gist;"
+            "CREATE TABLE word AS SELECT id, md5(id::text) body FROM generate_series(1, 5000) id;"
+            "CREATE INDEX search ON word USING gist (id, body gist_trgm_ops)"
+        )
+        expected = read_results()
+        for server in (TARGET, SOURCE):
+            cluster.run_json("move", tenant.name, f"--to={server}", f"--strategy={strategy}")
+            assert read_results() == expected
+            connection.execute("INSERT INTO word VALUES (1, 'abc')")
+        connection.execute("DROP EXTENSION pg_trgm, btree_gist CASCADE")
 
 
 async def test_library_connections_do_not_outlive_their_type_oids(cluster):

@@ -1,0 +1,58 @@
+"""Logs each SQL round trip and RPC of the agents and PgBouncers. See journal/postgres-move-cost.md.
+
+Run a benchmark with PYTHONPATH=experiments/postgres_trace and TRACE_FILE set. Each line has the
+start time, the duration in milliseconds, the process, the database and the statement.
+"""
+
+import functools
+import inspect
+import os
+import sys
+import time
+
+
+def trace_method(owner, name, describe):
+    method = getattr(owner, name)
+    assert inspect.iscoroutinefunction(method)
+
+    @functools.wraps(method)
+    async def run_traced(self, *arguments, **options):
+        subject, started_at = describe(self, *arguments), time.time()
+        try:
+            return await method(self, *arguments, **options)
+        finally:
+            text = " ".join(subject[:1500].split())[:300]
+            milliseconds = (time.time() - started_at) * 1000
+            line = f"{started_at:.4f} {milliseconds:7.1f} {process_name} {text}\n"
+            os.write(descriptor, line.encode(errors="replace"))
+
+    setattr(owner, name, run_traced)
+
+
+def describe_statement(session, *statements):
+    session.traced_statement = f"{session.info.dbname}: {'; '.join(map(str, statements[:9]))}"
+    return session.traced_statement
+
+
+if "TRACE_FILE" in os.environ and {
+    "tenantshift.postgres",
+    "tenantshift.pgbouncer.instance",
+} & set(sys.orig_argv):
+    from tenantshift.pgbouncer.instance.console import Console
+    from tenantshift.postgres.server import PostgresServer
+    from tenantshift.postgres.session import SqlSession
+    from tenantshift.postgres.transfer.step_pipeline import StepPipeline
+    from tenantshift.protocol.server_client import ServerClient
+
+    descriptor = os.open(os.environ["TRACE_FILE"], os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+    process_name = next(a for a in sys.orig_argv if "source-" in a or "target-" in a or "-0-0" in a)
+    process_name = process_name.removeprefix("--name=")[:12]
+    for method_name in ("execute", "fetch_rows", "copy_in", "start_copy", "commit_and_query"):
+        trace_method(SqlSession, method_name, describe_statement)
+    trace_method(StepPipeline, "run_steps", lambda _: "pipeline")
+    trace_method(SqlSession, "read_copy_messages", lambda s: f"(rows) {s.traced_statement}")
+    trace_method(PostgresServer, "_connect", lambda _: "connect")
+    trace_method(PostgresServer, "run_client_program", lambda _, name, *__: name)
+    trace_method(ServerClient, "call", lambda _, __, request, *___: f"RPC {type(request).__name__}")
+    for method_name in ("run_command", "run_batch", "pause_databases"):
+        trace_method(Console, method_name, lambda _, c, name=method_name: f"console {name} {c}")

@@ -1,0 +1,132 @@
+"""Finds the roles that a database can need although no catalog records that."""
+
+import re
+
+from tenantshift.postgres.schema.privileges import parse_setting
+from tenantshift.postgres.schema.properties import read_properties
+from tenantshift.postgres.schema.roles import (
+    INTERNAL_ROLE_PREFIX,
+    DatabaseRoles,
+    read_database_roles,
+    read_roles,
+)
+from tenantshift.postgres.schema.stored_code import (
+    CODE_TEXTS_QUERY,
+    IGNORED_OBJECTS_QUERY,
+    build_callers_query,
+)
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import SqlSession
+from tenantshift.protocol.postgres import RoleKind
+
+_OBJECT_KINDS = (
+    *("any_column", "column", "database", "foreign_data_wrapper", "function", "language"),
+    *("largeobject", "parameter", "schema", "sequence", "server", "table", "tablespace", "type"),
+)
+_ROLE_USERS_QUERY = build_callers_query(
+    ("pg_has_role", "to_regrole", *(f"has_{kind}_privilege" for kind in _OBJECT_KINDS)),
+    r":relid 126[01] |:resulttype 4096 ",  # pg_authid, pg_auth_members and the type regrole
+    r"\mrole=|\m(regrole|(set(_config)?|local|session)\W+role|authorization|grant|revoke"
+    r"|owner\s+to|pg_(roles|user|authid|auth_members))\M",
+)
+_ROLE_VIEW_USERS_QUERY = """
+SELECT tableoid, oid FROM pg_rewrite WHERE oid >= 16384 AND ev_action::text ~ {0}
+UNION ALL SELECT tableoid, oid FROM pg_policy WHERE concat(polqual, polwithcheck) ~ {0}
+""".format("concat(':relid (', 'pg_roles'::regclass::oid, '|', 'pg_user'::regclass::oid, ') ')")
+
+# By default PUBLIC can read no row. An extension's reference tables are not the tenant's data.
+_HAS_PUBLIC_ACCESS_QUERY = f"""
+SELECT EXISTS (
+    SELECT FROM (
+        SELECT tableoid, oid, relacl FROM pg_class WHERE oid >= 16384
+        UNION ALL SELECT 'pg_class'::regclass, attrelid, attacl FROM pg_attribute
+            WHERE attrelid >= 16384 AND attacl IS NOT NULL
+        UNION ALL SELECT tableoid, oid, coalesce(proacl, acldefault('f', proowner)) FROM pg_proc
+            WHERE oid >= 16384 AND prosecdef AND prorettype <> 'trigger'::regtype
+        UNION ALL SELECT tableoid, oid, lomacl FROM pg_largeobject_metadata
+        UNION ALL SELECT tableoid, oid, defaclacl FROM pg_default_acl WHERE defaclobjtype = 'r'
+    ) objects(catalog, id, acl)
+    WHERE cardinality(acl) > 0 AND 0 IN (SELECT grantee FROM aclexplode(nullif(acl, '{{}}')))
+        AND (catalog, id) NOT IN ({IGNORED_OBJECTS_QUERY}))
+"""
+# An agent tracks only the roles of tenants. BETWEEN and ORDER BY force an index probe.
+_CANDIDATES_QUERY = f"""
+WITH RECURSIVE attached(oid) AS (
+    SELECT role_oid FROM tenantshift.roles
+    UNION SELECT r.oid FROM tenantshift.logins JOIN pg_authid r ON rolname = role_name
+        JOIN pg_database d ON d.oid = database_oid WHERE is_carried AND d.oid >= 16384
+    UNION SELECT r.oid FROM pg_authid r, LATERAL (
+        SELECT FROM pg_shdepend
+        WHERE refclassid = 'pg_authid'::regclass AND refobjid BETWEEN r.oid AND r.oid
+            AND (dbid <> 0 OR classid = 'pg_database'::regclass) ORDER BY refobjid LIMIT 1) used
+    UNION SELECT member FROM pg_auth_members JOIN attached ON roleid = attached.oid)
+SELECT rolname, oid IN (TABLE attached), rolcanlogin AND has_database_privilege(oid, %s, 'CONNECT')
+FROM pg_authid WHERE rolname !~ '^(pg_|{INTERNAL_ROLE_PREFIX})'
+"""
+_QUOTES = re.compile(rb"""(['"])\1+""")
+
+
+def _normalize_text(text: bytes) -> bytes:
+    return _QUOTES.sub(rb"\1", text).lower()
+
+
+def _contains_name(text: bytes, name: str) -> bool:
+    word = _normalize_text(name.encode())
+    return word in text and bool(re.search(rb"(?<!\w)%s(?!\w)" % re.escape(word), text))
+
+
+async def _read_code(session: SqlSession) -> tuple[bytes, bytes]:
+    """Return the code that uses roles, and all code if a role's name in it can matter."""
+    users = set(await session.fetch_rows(f"{_ROLE_USERS_QUERY} UNION {_ROLE_VIEW_USERS_QUERY}"))
+    rows = await session.fetch_rows(CODE_TEXTS_QUERY) if users else []
+    role_code = b"\n".join(text for catalog, oid, text in rows if (catalog, oid) in users)
+    return role_code, b"\n".join(text for _, _, text in rows)
+
+
+async def find_indirect_roles(
+    server: PostgresServer, session: SqlSession, database: str, known: DatabaseRoles
+) -> dict[str, RoleKind]:
+    """Return the roles that code or a setting names, and those that can use PUBLIC's privileges.
+
+    A role that no database uses counts as named by any code that uses roles, because a row can
+    contain its name. Another database's role never brings its password hash.
+    `session` is connected to `database`.
+    """
+    has_public_access = await session.fetch_value(_HAS_PUBLIC_ACCESS_QUERY)
+    role_code, code = await _read_code(session)
+    settings = (await read_properties(server, database)).collect_settings(known.roles)
+    for name, values in map(parse_setting, settings):
+        if name == "role":
+            role_code += f"\nrole={values[0]}".encode()
+        elif code and "." in name:
+            code += f"\n{values[0]}".encode()
+    if not (role_code or has_public_access):
+        return {}
+    role_code, code = _normalize_text(role_code), _normalize_text(code + b"\n" + role_code)
+    kinds = {}
+    for name, is_attached, can_connect in await server.fetch_rows(_CANDIDATES_QUERY, database):
+        if is_attached and not _contains_name(code, name):
+            continue
+        if can_connect and has_public_access and not is_attached:
+            kinds[name] = RoleKind.PUBLIC
+        elif role_code:
+            kinds[name] = RoleKind.REFERENCED
+    for role in await read_roles(server, list(kinds)) if kinds else []:
+        if role.server_rights:  # The target must have it, so only a direct use counts.
+            del kinds[role.name]
+            if re.search(_build_use_pattern(role.name), role_code):
+                kinds[role.name] = RoleKind.REFERENCED
+    return kinds
+
+
+async def read_all_roles(
+    server: PostgresServer, session: SqlSession, database: str
+) -> DatabaseRoles:
+    known = await read_database_roles(server, database)
+    indirect_roles = await find_indirect_roles(server, session, database, known)
+    return await read_database_roles(server, database, indirect_roles) if indirect_roles else known
+
+
+def _build_use_pattern(name: str) -> bytes:
+    prefix = rb"""(?:(?:pg_has_role|has_\w+_privilege|to_regrole)\s*\((?:[^,;']*,)?|\brole\b=?)"""
+    return prefix + rb"""\s*['"]?%s(?!\w)""" % re.escape(_normalize_text(name.encode()))

@@ -1,0 +1,100 @@
+"""Keeps direct clients out of a primary whose data is old, or may be.
+
+Two mechanisms do that. `ALLOW_CONNECTIONS false` needs no configuration, and survives restarts.
+The admission file, which `pg_hba.conf` includes, is reset before PostgreSQL starts, so it also
+covers the time before an agent has seen the server.
+"""
+
+from typing import NamedTuple
+
+from tenantshift.postgres.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.settings_check import ADMISSION_FILE_SETTING
+from tenantshift.protocol.types import LogPosition
+
+ALL_DATABASES = "all"
+"""The contents of the admission file once the server has been checked."""
+TERMINATE_CLIENTS = """
+SELECT pg_terminate_backend(pid) FROM pg_stat_activity JOIN pg_database d ON d.oid = datid
+WHERE backend_type = 'client backend' AND {condition}
+"""
+
+# A primary with old data usually has no standby that follows it.
+_LOCAL_COMMIT = "SET LOCAL synchronous_commit = local"
+_OPEN_DATABASES_QUERY = """
+SELECT datname FROM pg_database
+WHERE datallowconn AND NOT datistemplate AND datname NOT IN (current_database(), 'postgres')
+"""
+
+
+class DatabaseClosure(NamedTuple):
+    """The databases that were closed for one reason.
+
+    `table` lists them. It is outside the agents' schema, which a disk can be too old to have.
+    """
+
+    table: str
+
+    async def close_databases(
+        self, session: SqlSession, timeline: int, standby: str = "", precondition: str = "SELECT"
+    ) -> None:
+        """Close nothing if the statement `precondition` fails."""
+        if names := [name for (name,) in await session.fetch_rows(_OPEN_DATABASES_QUERY)]:
+            await session.execute(
+                _LOCAL_COMMIT,
+                precondition,
+                f"CREATE TABLE IF NOT EXISTS {self.table} "
+                "(datname name, standby text, timeline int)",
+                f"INSERT INTO {self.table} SELECT datname, {quote_literal(standby)}, {timeline} "
+                f"FROM ({_OPEN_DATABASES_QUERY}) open_databases",
+                *(_build_access_statement(name, is_allowed=False) for name in names),
+            )
+        if await self._has_table(session):
+            condition = f"NOT datallowconn AND d.datname IN (SELECT datname FROM {self.table})"
+            await session.execute(TERMINATE_CLIENTS.format(condition=condition))
+
+    async def list_standbys(self, session: SqlSession, timeline: int) -> set[str]:
+        """Return the `standby` arguments of `close_databases` on `timeline`."""
+        if not await self._has_table(session):
+            return set()
+        query = f"SELECT standby FROM {self.table} WHERE timeline = %s"
+        return {standby for (standby,) in await session.fetch_rows(query, timeline)}
+
+    async def open_databases(self, session: SqlSession) -> None:
+        """A database that has been renamed since, as a fenced copy is, stays closed."""
+        if await self._has_table(session):
+            query = f"SELECT DISTINCT datname FROM {self.table} JOIN pg_database USING (datname)"
+            rows = await session.fetch_rows(query)
+            statements = [_build_access_statement(name, is_allowed=True) for (name,) in rows]
+            await session.execute(_LOCAL_COMMIT, *statements, f"DROP TABLE {self.table}")
+
+    async def _has_table(self, session: SqlSession) -> bool:
+        return await session.fetch_value("SELECT to_regclass(%s)", self.table) is not None
+
+
+STALE_PRIMARY = DatabaseClosure("public.tenantshift_stale_primary")
+OLD_LEDGER = DatabaseClosure("public.tenantshift_old_ledger")
+
+
+def _build_access_statement(database: str, is_allowed: bool) -> str:
+    return f"ALTER DATABASE {quote_identifier(database)} ALLOW_CONNECTIONS {is_allowed}"
+
+
+async def close_old_disk(session: SqlSession, timeline: int, log_end: LogPosition) -> None:
+    """Raise `SqlError` if the ledger no longer ends at `log_end`, the position found to be old."""
+    precondition = (
+        f"SELECT 1 / (generation = {log_end.generation} AND log_index = {log_end.index})::int "
+        "FROM tenantshift.server FOR UPDATE"
+    )
+    await OLD_LEDGER.close_databases(session, timeline, precondition=precondition)
+
+
+async def admit_clients(session: SqlSession) -> None:
+    """Call this once the server has been checked, and its superseded copies are fenced."""
+    await OLD_LEDGER.open_databases(session)
+    if path := await session.fetch_value(
+        "SELECT current_setting(%s, true)", ADMISSION_FILE_SETTING
+    ):
+        await session.execute(
+            f"COPY (SELECT '{ALL_DATABASES}') TO {quote_literal(path)}", "SELECT pg_reload_conf()"
+        )

@@ -1,0 +1,76 @@
+"""Refuses a move after which a group on the target would give access to the wrong roles."""
+
+from collections import defaultdict
+
+from tenantshift.postgres.schema.roles import (
+    INTERNAL_ROLE_PREFIX,
+    ROLE_USE_CONDITION,
+    DatabaseRoles,
+)
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.postgres import RoleKind
+
+# Uncarried members of a privileged role, and uncarried groups of a carried one.
+# `DatabaseRole.find_conflict` reports the groups with server-wide rights.
+# A group that another database already uses is shared, and has other tenants' members too.
+_ADDITIONAL_MEMBERS_QUERY = f"""
+SELECT format('REVOKE %%I FROM %%I', g.rolname, m.rolname), is_outdated
+FROM (SELECT roleid, member, false AS is_outdated
+      FROM pg_auth_members JOIN pg_authid g ON g.oid = roleid
+      WHERE rolname = ANY(%s::name[]) AND pg_get_userbyid(member) <> ALL(%s::name[])
+      UNION SELECT roleid, member,
+          EXISTS (SELECT FROM tenantshift.roles WHERE role_oid = roleid AND is_disabled)
+      FROM pg_auth_members JOIN pg_authid m ON m.oid = member,
+          LATERAL (SELECT * FROM pg_authid WHERE oid = roleid OFFSET 0) g
+      WHERE m.rolname = ANY(%s::name[]) AND g.rolname <> ALL(%s::name[]) AND g.rolname !~ '^pg_'
+          AND NOT (g.rolsuper OR g.rolcreaterole OR g.rolreplication OR g.rolbypassrls)
+    ) memberships JOIN pg_authid g ON g.oid = roleid JOIN pg_authid m ON m.oid = member
+WHERE NOT (m.rolsuper OR m.rolcreaterole OR starts_with(m.rolname, '{INTERNAL_ROLE_PREFIX}'))
+    AND NOT {ROLE_USE_CONDITION.format("(g.oid), (m.oid)")}
+"""
+# A group with a common member is one group. Otherwise two customers may have chosen one name.
+_GROUP_MEMBERS_QUERY = f"""
+SELECT rolname, ARRAY(
+    SELECT m.rolname::text FROM pg_auth_members JOIN pg_authid m ON m.oid = member
+    WHERE roleid = g.oid
+        AND NOT (m.rolsuper OR m.rolcreaterole OR starts_with(m.rolname, '{INTERNAL_ROLE_PREFIX}')))
+FROM pg_authid g WHERE rolname = ANY(%s::name[]) AND {ROLE_USE_CONDITION.format("(g.oid)")}
+"""
+
+
+async def refuse_additional_members(server: PostgresServer, required: DatabaseRoles) -> list[str]:
+    """A server keeps a departed tenant's roles, with memberships that were revoked since.
+
+    Returns the statements that revoke those in groups that an agent has disabled.
+    """
+    await _refuse_name_collisions(server, required)
+    names = [role.name for role in required.roles]
+    tenant_names = [role.name for role in required.roles if role.kind is RoleKind.TENANT]
+    rows = await server.fetch_rows(
+        _ADDITIONAL_MEMBERS_QUERY, required.privileged_names, names, tenant_names, names
+    )
+    if fixes := [statement for statement, is_outdated in rows if not is_outdated]:
+        raise RefusedError(
+            f"on the target, other roles would have access: run {'; '.join(fixes[:10])}"
+        )
+    return [statement for statement, _ in rows]
+
+
+async def _refuse_name_collisions(server: PostgresServer, required: DatabaseRoles) -> None:
+    """The members of each group would gain access to the databases of the other."""
+    members = defaultdict[str, set[str]](set)
+    for role in required.roles:
+        if role.kind is RoleKind.TENANT and not {"SUPERUSER", "CREATEROLE"} & {*role.server_rights}:
+            for group, _ in role.memberships:
+                members[group].add(role.name)
+    groups = {role.name for role in required.roles if not role.can_log_in}
+    names = [*groups.intersection(required.privileged_names)]
+    names += members.keys() & required.unused_groups
+    for group, actual in await server.fetch_rows(_GROUP_MEMBERS_QUERY, names) if names else []:
+        if (actual or members[group]) and members[group].isdisjoint(actual):
+            raise RefusedError(
+                f'another database on the target uses a group "{group}" with none of the same '
+                "members, and each one's members would gain access to the other: rename the "
+                "group, or grant it to one of the tenant's roles on both servers if it is shared"
+            )

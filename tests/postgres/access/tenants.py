@@ -1,0 +1,65 @@
+"""A tenant whose roles a test controls."""
+
+import contextlib
+import uuid
+
+from tests.postgres.support import (
+    connect_to_server,
+    connect_to_tenant,
+    fetch_value,
+)
+
+SOURCE, TARGET = "db-0", "db-1"
+LOGIN = "LOGIN PASSWORD 'first'"
+
+
+class AdoptedTenant:
+    """A database whose owner has the same name. `{0}` in a statement is that name."""
+
+    def __init__(self, cluster, server=SOURCE, owner=None, creator="NONE"):
+        self.cluster = cluster
+        self.name = f"t{uuid.uuid4().hex[:12]}"
+        self.owner = owner or self.name
+        if owner is None:
+            self.execute(server, f"SET ROLE {creator}; CREATE ROLE {{0}} {LOGIN}")
+        self.execute(server, f"CREATE DATABASE {{0}} OWNER {self.owner}")
+        with connect_to_server(cluster, server, self.name) as connection:
+            connection.execute(f"SET ROLE {self.owner}; CREATE TABLE note AS SELECT 1 AS id")
+            connection.execute("GRANT SELECT ON note TO PUBLIC")
+        cluster.run_json("tenant", "adopt", self.name, f"--server={server}")
+
+    def execute(self, server, *statements):
+        with connect_to_server(self.cluster, server) as connection:
+            for statement in statements:
+                cursor = connection.execute(statement.format(self.name))
+            return cursor.description and cursor.fetchall()
+
+    def connect(self, role=None, password="first"):
+        user = (role or self.owner).format(self.name)
+        return connect_to_tenant(self.cluster, self.name, user=user, password=password)
+
+    def assert_can_read(self, role=None, password="first"):
+        with self.connect(role, password) as connection:
+            assert fetch_value(connection, "TABLE note") == 1
+
+    def move(self, server=TARGET):
+        self.cluster.run_json("move", self.name, f"--to={server}")
+
+    @contextlib.contextmanager
+    def pause_move_at(self, failpoint):
+        with self.cluster.pause_operation_at(
+            failpoint, "move", self.name, f"--to={TARGET}"
+        ) as move:
+            yield
+        self.cluster.wait_for_operation(move.id)
+
+    def get_move_error(self):
+        return self.cluster.list_moves(tenant=self.name)[-1]["error"]
+
+    def assert_move_is_refused(self, expected_text, server=TARGET):
+        assert self.cluster.run_command("move", self.name, f"--to={server}").returncode == 1
+        assert expected_text.format(self.name) in self.get_move_error()
+
+    def list_login_roles(self, server):
+        query = "SELECT rolname FROM pg_roles WHERE rolcanlogin AND rolname ~ '^{0}' ORDER BY 1"
+        return [name.removeprefix(self.name) for (name,) in self.execute(server, query)]

@@ -1,0 +1,28 @@
+"""`doctor` checks the login with which PgBouncer's supervisor renews a lease without agents."""
+
+import json
+
+from tenantshift.verification.polling import wait_until
+from tests.postgres.external_server import run_external_server
+
+
+def test_doctor_names_a_pg_hba_rule_that_rejects_the_lease_role(create_cluster):
+    def list_problems():
+        findings = json.loads(cluster.run_command("doctor", "--json").stdout)
+        return [item["problem"] for item in findings if "tenantshift_sidecar" in item["problem"]]
+
+    with run_external_server() as instances, instances[0].connect() as connection:
+        cluster = create_cluster(0, app_server_count=0, orchestrator_count=1)
+        url = f"postgresql://postgres@{','.join(item.address for item in instances)}/postgres"
+        cluster.run_json("server", "add", "db-0", f"--connection-string={url}")
+        path = instances[0].pgdata / "pg_hba.conf"
+        original = path.read_text()
+
+        path.write_text(f"host postgres tenantshift_sidecar all reject\n{original}")
+        connection.execute("SELECT pg_reload_conf()")
+        (problem,) = wait_until(list_problems, "doctor names the role")
+        assert problem.startswith("pg_hba.conf of db-0 does not admit")
+
+        path.write_text(original)
+        connection.execute("SELECT pg_reload_conf()")
+        wait_until(lambda: not list_problems(), "doctor accepts the original rules")
