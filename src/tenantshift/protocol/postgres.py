@@ -22,11 +22,13 @@ CONSOLE_DATABASE = "pgbouncer"
 AGENT_COUNT = SIDECAR_COUNT = 2
 CUTOVER_LOCK_KEY = 0x74656E616E747368
 """An advisory lock. A cutover waits for the transactions that hold it in shared mode."""
+ROUTER_LOCK_KEY = CUTOVER_LOCK_KEY + 1
+"""An advisory lock that identifies routers' sessions, which hold it in shared mode."""
 CONFIRM_PRIMARY = (
     "SELECT pg_catalog.set_config('synchronous_commit', 'on', true), "
     "pg_catalog.set_config('client_min_messages', 'warning', true), "
     "pg_catalog.pg_logical_emit_message(true, 'tenantshift', '') "
-    "WHERE pg_catalog.current_setting('synchronous_standby_names') <> ''"
+    "WHERE pg_catalog.current_setting('synchronous_standby_names') OPERATOR(pg_catalog.<>) ''"
 )
 """Makes its transaction's commit wait for the synchronous standbys, even if it writes no row.
 
@@ -35,7 +37,7 @@ A promoted standby commits only once they follow it, and then the old primary wa
 PRIMARY_LEASE_SECONDS = 4
 """How long PgBouncer can use a confirmation. After a promotion, agents wait this long."""
 START_TIME_EXPRESSION = (
-    "(SELECT (extract(epoch FROM stats_reset) * 1000000)::pg_catalog.int8 "
+    "(SELECT (extract(epoch FROM stats_reset) OPERATOR(pg_catalog.*) 1000000)::pg_catalog.int8 "
     "FROM pg_catalog.pg_stat_get_recovery_prefetch())"
 )
 """When the server last initialized its shared memory, in microseconds. Any role can read it.
@@ -43,6 +45,8 @@ START_TIME_EXPRESSION = (
 Unlike `pg_postmaster_start_time()`, it also changes in the recovery that follows a backend's crash.
 A reset of these statistics counts as a restart.
 """
+NO_VERIFIER = "none"
+"""In `DatabaseDirectory.verifiers`, a login role without a password."""
 LSN_SEQUENCE = 'public."tenantshift.lsn"'
 """Numbers the data API's writes. No table name of that API contains a dot."""
 
