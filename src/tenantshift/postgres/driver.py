@@ -1,6 +1,7 @@
 """`handoff.driver.Driver` for a PostgreSQL server, during one generation."""
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Callable, Mapping
 
@@ -116,6 +117,7 @@ class PostgresDriver:
         """Load what serving needs."""
         await self.names.load()
         await self._freezes.start()
+        await self.lifecycle.partial_imports.create_table()
         await self.server.configure_bulk_writes(has_standbys=self.standbys.required_count > 0)
         self.can_stream = await self.server.fetch_column("SHOW wal_level") == ["logical"]
         for copy in self.ledger.state.copies:
@@ -144,6 +146,10 @@ class PostgresDriver:
         except TimeoutError:
             raise UnavailableError(f"copy {copy} is frozen for its cutover") from None
 
+    def is_renaming(self, copy: CopyId) -> bool:
+        """Whether PostgreSQL may have committed a name that the ledger has not applied yet."""
+        return self.committer.lock.locked() and bool(self._rename and self._rename.copy == copy)
+
     async def commit(self, record: records.Record) -> None:
         if isinstance(record, records.CopyFenced):
             await self._get_fence(record.move).set_access(is_allowed=False)
@@ -155,10 +161,21 @@ class PostgresDriver:
             if isinstance(record, records.HandoffCommitted):  # Autovacuum ignores the fence.
                 await self._get_fence(record.move).terminate_sessions()
             await self.committer.commit_record(record, self._build_effects)
+        except StaleEpochError:
+            if isinstance(record, records.CopyRevived):
+                await self._discard_partial_import(record.copy)
+            raise
         except SqlError as error:
             if isinstance(record, records.ImportActivated):  # The source has handed off.
                 raise UnavailableError(f"cannot activate copy {record.copy}: {error}") from None
             raise
+
+    async def _discard_partial_import(self, copy: CopyId) -> None:
+        """A later round proves that the source never handed off. The deletion keeps the data."""
+        entry = self.ledger.state.copies.get(copy)
+        if entry and not entry.is_kept and await self.lifecycle.partial_imports.is_last_copy(copy):
+            with contextlib.suppress(records.AlreadyAppliedError):
+                await self.commit(records.ImportDiscarded(copy, source_aborted=True))
 
     async def _commit_cutover(self, record: records.Record) -> bool:
         """Commit a record of the write pause in one round trip, with the end of its sessions.
@@ -209,6 +226,7 @@ class PostgresDriver:
                 self._rename = await self.lifecycle.plan_activation(copy)
             case records.CopyRevived(copy=copy, revived=revived):
                 await self._close_import(copy)
+                await self.lifecycle.partial_imports.check_revival(copy)
                 self._rename = await self.lifecycle.plan_activation(copy, revived)
             case (
                 records.ImportStarted(move=MoveParameters(target_copy=copy))
