@@ -26,7 +26,7 @@ from tenantshift.postgres.databases import (
 from tenantshift.postgres.fence import BLOCKED_SQLSTATE, Fence
 from tenantshift.postgres.ledger_store import LedgerStore
 from tenantshift.postgres.lifecycle import DatabaseLifecycle, build_rename_effects
-from tenantshift.postgres.session import SqlError
+from tenantshift.postgres.session import SessionLostError, SqlError
 from tenantshift.postgres.standbys import StandbyMonitor
 from tenantshift.postgres.transfer.export import Export, ExportContext
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
@@ -54,6 +54,8 @@ from tenantshift.protocol.types import (
 CUTOVER_WAIT_SECONDS = 1.0
 TERMINATION_TIMEOUT_SECONDS = 0.05
 """The server's other ledger records wait this long for a cutover's sessions to exit."""
+HANDOFF_LOCK_TIMEOUT_SECONDS = 3
+"""A transaction in any database can lock the tenant's. The move then rolls back."""
 MAX_DUMP_COUNT = 1
 """At once, on a source with traffic. Each keeps three processes busy."""
 
@@ -210,6 +212,8 @@ class PostgresDriver:
     def _build_handoff_effects(self, record: records.HandoffCommitted, name: str) -> list[str]:
         self._rename = self.names.plan_rename(record.move.source_copy, name)
         effects = build_rename_effects(self._rename, is_allowed=False)
+        if not isinstance(record, records.CopyFenced):
+            effects.insert(0, f"SET LOCAL lock_timeout = '{HANDOFF_LOCK_TIMEOUT_SECONDS}s'")
         access = self._access_exports.get(record.move.target_copy)
         if access and not isinstance(record, records.CopyFenced):
             effects += access.build_password_check()
@@ -282,6 +286,8 @@ class PostgresDriver:
 
     async def list_unmanaged_databases(self) -> list[str]:
         if self.ledger.state.conversion_started:  # The hook may have stopped or erased the server.
+            with contextlib.suppress(SessionLostError, SqlError):
+                return await list_unmanaged_data(self.server, self.names)
             return []
         # The server is being sealed. If its hook will erase copies, it also erases the templates.
         if not any(entry.is_deferred for entry in self.ledger.state.copies.values()):

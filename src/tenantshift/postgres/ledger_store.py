@@ -89,12 +89,19 @@ async def start_generation(
     statements = ["SET lock_timeout = '5s'"]
     if stored:
         statements.append(_build_fenced_update(stored.position.generation, generation))
+    disabled_oids = "{}"  # The roles of departed tenants survive a rebuild that does not erase.
     if stored and stored.assignment.incarnation != assignment.incarnation:
+        if await session.fetch_value("SELECT to_regclass('tenantshift.roles')"):
+            disabled_oids = await session.fetch_value(
+                "SELECT ARRAY(SELECT role_oid::oid FROM tenantshift.roles WHERE is_disabled)::text"
+            )
         statements.append("DROP SCHEMA tenantshift CASCADE")
         stored = None
     if not stored:
         statements += [
             _SCHEMA,
+            "INSERT INTO tenantshift.roles "
+            f"SELECT unnest({quote_literal(disabled_oids)}::oid[]), true",
             f"INSERT INTO tenantshift.server VALUES ({FORMAT_VERSION}, "
             f"{_quote_assignment(assignment)}, {generation}, 0, {_quote_encoded(LedgerState())})",
         ]

@@ -9,6 +9,7 @@ import structlog
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.access.registry import RoleRegistry
+from tenantshift.postgres.access.router_sessions import terminate_router_sessions
 from tenantshift.postgres.databases import (
     DatabaseEntry,
     DatabaseNames,
@@ -121,6 +122,7 @@ class DatabaseLifecycle:
         copy, names = entry.copy, self._names
         async with self._deletion_slots:
             if entry.keep_data:
+                await terminate_router_sessions(self._server, names.get_name(copy))
                 await self._restore_name(copy)
             elif not entry.is_kept and await self.partial_imports.is_last_copy(copy):
                 await self._rename_database(copy, format_partial_name(copy), is_allowed=False)
