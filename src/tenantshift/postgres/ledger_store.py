@@ -21,6 +21,8 @@ from tenantshift.protocol.types import LogPosition
 FORMAT_VERSION = 2
 RECORDS_PER_SNAPSHOT = 512
 STANDBY_TIMEOUT_SECONDS = 2.5
+MAX_STANDBY_WAIT_SECONDS = 10.0
+"""A standby that makes progress is disconnected too, if it lacks a record for this long."""
 
 _SCHEMA = f"""
 CREATE SCHEMA tenantshift;
@@ -198,11 +200,12 @@ class LedgerStore:
         `rows` is the result of `_STANDBYS_QUERY` directly after the commit.
         """
         first_seen_times: dict[tuple[str, str], float] = {}
+        deadline = asyncio.get_running_loop().time() + MAX_STANDBY_WAIT_SECONDS
         while lagging := [(pid, lsn) for _, pid, lsn, has_it in rows if has_it != "true"]:
             now = asyncio.get_running_loop().time()
             for pid, flush_lsn in lagging:
                 stalled_seconds = now - first_seen_times.setdefault((pid, flush_lsn), now)
-                if stalled_seconds > STANDBY_TIMEOUT_SECONDS:
+                if stalled_seconds > STANDBY_TIMEOUT_SECONDS or now > deadline:
                     await self._fetch_rows(f"SELECT pg_terminate_backend({pid})")
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             rows = await self._fetch_rows(_STANDBYS_QUERY.format(quote_literal(rows[0][0])))

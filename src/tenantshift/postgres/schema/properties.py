@@ -121,12 +121,20 @@ def _build_setting_change(subject: str, setting: str) -> str:
     )
 
 
+def _collect_role_settings(properties: DatabaseProperties) -> set[tuple[str, str]]:
+    return {(role, item) for role, items in properties.settings.items() for item in items}
+
+
 async def check_properties(
     server: PostgresServer, database: str, expected: DatabaseProperties
 ) -> None:
     actual = await read_properties(server, database)
     for field in DatabaseProperties.__struct_fields__:
         actual_value, expected_value = getattr(actual, field), getattr(expected, field)
+        if actual_value != expected_value and field == "settings":  # A value can be a secret.
+            changed = _collect_role_settings(actual) ^ _collect_role_settings(expected)
+            names = sorted({setting.partition("=")[0] for _, setting in changed})
+            raise RefusedError(f'database "{database}" has settings={names} with unexpected values')
         if actual_value != expected_value:
             raise RefusedError(
                 f'database "{database}" has {field}={actual_value}, expected {expected_value}'
