@@ -53,22 +53,25 @@ class RequestParser:
         self.requests: deque[HttpRequest] = deque()
         self._parser = httptools.HttpRequestParser(self)
         self._has_progressed = True
+        self._buffered_bytes = 0  # of the reads since the last callback
         self._reset_message()
 
     def feed_data(self, data: bytes) -> None:
-        try:
-            self._parser.feed_data(data)
-        except httptools.HttpParserUpgrade as upgrade:
-            self._ignore_upgrade(data[upgrade.args[0] :])
-        except httptools.HttpParserError as error:
-            if isinstance(error.__context__, TenantshiftError):
-                raise error.__context__ from None
-            raise InvalidRequestError(f"malformed HTTP request: {error}") from error
+        while True:
+            try:
+                self._parser.feed_data(data)
+                break
+            except httptools.HttpParserUpgrade as upgrade:
+                data = self._ignore_upgrade(data[upgrade.args[0] :])
+            except httptools.HttpParserError as error:
+                if isinstance(error.__context__, TenantshiftError):
+                    raise error.__context__ from None
+                raise InvalidRequestError(f"malformed HTTP request: {error}") from error
         # httptools buffers an unfinished header line without a limit and without a callback.
-        if self._has_progressed:
-            self._has_progressed = False
-        else:
-            self._count_header_bytes(len(data))
+        self._buffered_bytes = 0 if self._has_progressed else self._buffered_bytes + len(data)
+        self._has_progressed = False
+        if self._buffered_bytes > MAX_HEADER_BYTES:
+            raise _build_header_error()
 
     def discard_unfinished_request(self) -> None:
         if request := self.unfinished_request:
@@ -81,6 +84,7 @@ class RequestParser:
         self._count_header_bytes(len(fragment))
 
     def on_header(self, name: bytes, value: bytes) -> None:
+        self._has_progressed = True
         self._header_bytes += len(name) + len(value)
         if self._header_bytes > MAX_HEADER_BYTES:
             raise _build_header_error()
@@ -168,8 +172,8 @@ class RequestParser:
         if self._header_bytes > MAX_HEADER_BYTES:
             raise _build_header_error()
 
-    def _ignore_upgrade(self, remaining_data: bytes) -> None:
-        """Parse the last request again without its Upgrade header, because its body was skipped.
+    def _ignore_upgrade(self, remaining_data: bytes) -> bytes:
+        """Return the input to parse again without the Upgrade header, which skipped the body.
 
         Java's HTTP client, for one, offers an upgrade to HTTP/2 by default.
         """
@@ -179,7 +183,7 @@ class RequestParser:
         header_lines = b"".join(b"%b: %b\r\n" % header for header in request.headers.items())
         self._parser = httptools.HttpRequestParser(self)
         head = b"%b %b HTTP/1.1\r\n%b\r\n" % (request.method, request.path, header_lines)
-        self.feed_data(head + remaining_data)
+        return head + remaining_data
 
 
 def _build_header_error() -> InvalidRequestError:
