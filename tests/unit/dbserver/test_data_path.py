@@ -288,3 +288,21 @@ async def test_etag_of_a_write_that_the_disk_has_lost_is_not_reused(create_serve
         await server.restart()
         assert await server.get_value("a", b"1") == b"first"
     assert len(set(lost_lsns)) == len(lost_lsns)
+
+
+async def test_refusal_behind_a_pending_write_needs_a_confirmed_primary(create_server, monkeypatch):
+    async def confirm_read():
+        raise UnavailableError("this member is no longer the primary")
+
+    server = await create_server()
+    await server.create_tenant()
+    server.holds_commits = True
+    write = server.put_row("a", b"1", b"first")
+    refused = server.put_row("a", b"1", b"second", precondition=Precondition(exists=False))
+    with pytest.raises(RowNotFoundError):
+        await server.get_value("a", b"1")
+    monkeypatch.setattr(server.primary, "confirm_read", confirm_read)
+    server.release_commits()
+    await write
+    with pytest.raises(UnavailableError):
+        await refused

@@ -367,8 +367,14 @@ class DataPath:
         self, error: RefusedError, pending: UncommittedWrite | None
     ) -> NoReturn:
         """A refusal reveals the row's state, which must therefore be committed and current."""
-        confirmed = asyncio.shield(pending.committed) if pending else self._log.confirm_read()
-        await _hold_request(confirmed, "a commit")
+
+        async def confirm_row_state() -> None:
+            if pending:
+                await asyncio.shield(pending.committed)
+            # Acknowledgements that were sent before this request arrived can commit `pending`.
+            await self._log.confirm_read()
+
+        await _hold_request(confirm_row_state(), "a commit")
         raise error
 
 
