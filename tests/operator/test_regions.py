@@ -56,3 +56,14 @@ def test_wait_does_not_succeed_without_the_part_in_a_region_that_is_down(cluster
 def test_removal_in_the_wrong_region_stops_no_member(cluster):
     assert cluster.run_command("server", "remove", "eu-1", "--region", "us").returncode == 2
     assert cluster.get_process("eu-1-0").is_running()
+
+
+def test_wait_does_not_succeed_while_a_part_is_open_under_another_id(create_cluster):
+    cluster = create_cluster(servers=SERVERS, orchestrator_count=1, app_server_count=0)
+    cluster.create_tenants("us-0")
+    cluster.run_json("region", "pause", "--region", "us")
+    first_id = cluster.start_operation("drain", "eu-0", "us-0")
+    cluster.run_json("wait", first_id, "--region", "eu")
+    repeated_id = cluster.run_command("drain", "eu-0", "us-0", "--detach").stdout.strip()
+    assert repeated_id.endswith("-x2")
+    assert cluster.run_command("wait", repeated_id, "--timeout", 5).returncode == 1

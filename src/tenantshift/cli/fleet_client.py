@@ -7,7 +7,7 @@ from functools import partial
 from typing import TypeVar
 
 from tenantshift.protocol import admin
-from tenantshift.protocol.errors import NotFoundError, UnavailableError
+from tenantshift.protocol.errors import NotFoundError, RefusedError, UnavailableError
 from tenantshift.runtime.admin_client import AdminClient, start_thread
 from tenantshift.runtime.admin_transport import HttpTransport
 
@@ -77,19 +77,35 @@ class FleetClient:
         return self.merge_lists(lambda client: client.get(path, list_type, **query))
 
     def find_resource(
-        self, path: str, view_type: type[T], deadline: float | None = None
+        self,
+        path: str,
+        view_type: type[T],
+        deadline: float | None = None,
+        *,
+        require_unique: bool = False,
     ) -> tuple[AdminClient, T]:
-        """Return the region that has the resource at `path`, without waiting for the others."""
+        """Return the region that has the resource at `path`.
+
+        Only with `require_unique` does this wait for the other regions.
+        """
         calls = {
             start_thread(partial(client.call, "GET", path, view_type, deadline=deadline)): client
             for client in self.regions.values()
         }
         errors: list[Exception] = []
+        matches: list[tuple[AdminClient, T]] = []
         for call in as_completed(calls):
             try:
-                return calls[call], call.result()
+                matches.append((calls[call], call.result()))
             except (NotFoundError, UnavailableError) as error:
                 errors.append(error)
+            if matches and not require_unique:
+                break
+        if len(matches) > 1:
+            regions = ", ".join(sorted(client.region for client, _ in matches))
+            raise RefusedError(f"{path} exists in the regions {regions}: choose one with --region")
+        if matches:
+            return matches[0]
         # The resource may be in an unavailable region, so that error takes precedence.
         raise min(errors, key=lambda error: isinstance(error, NotFoundError))
 
@@ -99,7 +115,9 @@ class FleetClient:
     def find_tenant(
         self, name: str, deadline: float | None = None
     ) -> tuple[AdminClient, admin.TenantView]:
-        return self.find_resource(f"/v1/tenants/{name}", admin.TenantView, deadline)
+        return self.find_resource(
+            f"/v1/tenants/{name}", admin.TenantView, deadline, require_unique=True
+        )
 
     def list_servers(self) -> list[admin.ServerView]:
         return self.get_merged_list("/v1/servers", list[admin.ServerView])

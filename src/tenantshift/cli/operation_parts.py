@@ -41,10 +41,15 @@ def find_operation_parts(fleet: FleetClient, identifier: str) -> list[OperationV
 
 
 def require_all_parts(fleet: FleetClient, parts: Sequence[OperationView]) -> None:
-    """After `find_operation_parts`, raise if an unavailable region may have another part."""
+    """After `find_operation_parts`, raise if the ID names more parts than were found."""
     suffix = re.search(r"-x(\d+)$", parts[0].id)
     if suffix and len(parts) < int(suffix[1]):
         fleet.require_all_regions()
+        if len(fleet.regions) > 1:  # --region selects one part.
+            raise RefusedError(
+                f"{parts[0].id} has only {len(parts)} of its {suffix[1]} parts. The others did not "
+                "start, or joined an earlier operation: `tenantshift status` shows its ID"
+            )
 
 
 def merge_parts(parts: Sequence[OperationView]) -> OperationView:

@@ -1,0 +1,35 @@
+"""A tenant's name identifies one database in the whole fleet."""
+
+from urllib.request import Request, urlopen
+
+from tests.postgres.support import connect_to_server, create_postgres_cluster, fetch_value
+
+
+def test_duplicate_name_is_neither_adopted_nor_resolved(create_cluster):
+    servers = [{"name": f"{region}-0", "region": region} for region in ("eu", "us")]
+    cluster = create_postgres_cluster(create_cluster, servers=servers)
+    for server in ("eu-0", "us-0"):
+        with connect_to_server(cluster, server) as connection:
+            connection.execute("CREATE DATABASE acme")
+    cluster.run_json("tenant", "adopt", "--server", "eu-0")
+
+    result = cluster.run_command("tenant", "adopt", "--server", "us-0")
+    assert result.returncode == 1
+    assert "region eu" in result.stderr
+
+    # A region's API knows only that region.
+    endpoints = cluster.get_endpoints("us")
+    headers = {
+        "Authorization": f"Bearer {endpoints.admin_token}",
+        "Content-Type": "application/json",
+    }
+    url = f"{endpoints.orchestrator_urls[0]}/v1/servers/us-0/adopt"
+    urlopen(Request(url, b'{"include": ["acme"]}', headers)).close()
+    for command in (["show"], ["delete", "--yes"], ["release", "--yes"]):
+        result = cluster.run_command("tenant", *command, "acme")
+        assert result.returncode == 1
+        assert "--region" in result.stderr
+
+    cluster.run_json("tenant", "delete", "acme", "--yes", "--region", "us")
+    with connect_to_server(cluster, "eu-0", "acme") as connection:
+        assert fetch_value(connection, "SELECT current_database()") == "acme"
