@@ -92,8 +92,6 @@ def _build_agent(
     layout: Layout, server: ServerConfig, identity: ProcessIdentity, instance_url: str
 ) -> ProcessSpec:
     fleet = layout.fleet
-    # A hook may call `tenantshift server reinstall`.
-    hook_prefix = ("env", f"TENANTSHIFT_STATE_DIR={layout.state.path}")
     settings = AgentSettings(
         **layout.get_common_settings(identity),
         server=server.name,
@@ -105,7 +103,9 @@ def _build_agent(
             for member in _list_etcd_members(layout, server)
         },
         max_retained_wal_bytes=fleet.postgres.max_retained_wal_bytes,
-        hooks={name: (*hook_prefix, *argv) for name, argv in fleet.hooks.items()},
+        hooks={name: tuple(argv) for name, argv in fleet.hooks.items()},
+        # A hook may call `tenantshift server reinstall`.
+        hook_variables={"TENANTSHIFT_STATE_DIR": str(layout.state.path)},
         hook_timeout_seconds=fleet.hook_timeout_s,
     )
     return ProcessSpec(identity, "tenantshift.postgres", settings)

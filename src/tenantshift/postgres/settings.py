@@ -34,4 +34,7 @@ class AgentSettings(ProcessSettings, frozen=True, kw_only=True):
     hooks: Annotated[
         dict[str, tuple[str, ...]], Meta(description="JSON object of argv lists by hook name")
     ] = field(default_factory=dict)
+    hook_variables: Annotated[
+        dict[str, str], Meta(description="JSON object of environment variables for hooks")
+    ] = field(default_factory=dict)
     hook_timeout_seconds: Annotated[float, Meta(gt=0)] = 3600.0

@@ -6,7 +6,7 @@ import os
 import signal
 import tempfile
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from tenantshift.protocol.errors import RefusedError
 
@@ -37,6 +37,7 @@ async def _run_watchdog() -> AsyncIterator[Callable[[int], None]]:
 class HookRunner:
     commands: Mapping[str, Sequence[str]]  # argv by hook name
     timeout_seconds: float
+    variables: Mapping[str, str] = field(default_factory=dict)  # for each hook's environment
 
     async def run_hook(self, name: str, server: str, incarnation: int) -> None:
         """Raise `RefusedError`, with the end of the hook's output, unless it exits with 0."""
@@ -68,7 +69,7 @@ class HookRunner:
         try:
             process = await asyncio.create_subprocess_exec(
                 *argv,
-                env=os.environ | variables,
+                env={**os.environ, **self.variables, **variables},
                 stdin=asyncio.subprocess.DEVNULL,
                 stdout=output_descriptor,
                 stderr=output_descriptor,
@@ -82,7 +83,7 @@ class HookRunner:
         except TimeoutError:
             return f"timed out after {self.timeout_seconds:g} s"
         finally:
-            if process.returncode is None:
+            if process.returncode != 0:  # A failed hook can leave background steps in its group.
                 with contextlib.suppress(ProcessLookupError):
                     os.killpg(process.pid, signal.SIGKILL)
         return f"exited with status {status}" if status else None

@@ -1,3 +1,5 @@
+import subprocess
+
 import pytest
 
 from tenantshift.protocol.errors import RefusedError
@@ -25,3 +27,13 @@ async def test_hook_receives_server_and_incarnation(tmp_path):
 async def test_failure_names_its_cause(commands, timeout_seconds, expected):
     with pytest.raises(RefusedError, match=expected):
         await HookRunner(commands, timeout_seconds).run_hook("convert", "db-0", 1)
+
+
+@pytest.mark.parametrize("last_command", ["exit 1", "kill -KILL $$"])
+async def test_background_step_ends_with_its_failed_hook(tmp_path, last_command):
+    lock_path = str(tmp_path / "lock")
+    script = f'exec 3>"$0"; flock 3; sleep 60 & {last_command}'
+    runner = HookRunner({"convert": ["sh", "-c", script, lock_path]}, 60)
+    with pytest.raises(RefusedError):
+        await runner.run_hook("convert", "db-0", 1)
+    assert subprocess.run(["flock", "--timeout=10", lock_path, "true"]).returncode == 0
