@@ -36,6 +36,12 @@ class ExternalInstance:
         log_file = self.data_directory / "log"
         run_program("pg_ctl", "start", "-D", self.pgdata, "-o", options, "-l", log_file)
 
+    def print_log_tail(self):
+        """pytest shows the output if the test has failed."""
+        with contextlib.suppress(FileNotFoundError):
+            log = (self.data_directory / "log").read_text(errors="replace")
+            print(f"==> PostgreSQL at {self.address}", *log.splitlines()[-40:], sep="\n")
+
     def crash(self):
         if (self.pgdata / "postmaster.pid").exists():
             run_program("pg_ctl", "stop", "-D", self.pgdata, "--mode=immediate")
@@ -71,6 +77,7 @@ def run_external_server(standby_count=1):
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(shutil.rmtree, directory)
         for instance in (primary, *standbys):
+            cleanup.callback(instance.print_log_tail)
             cleanup.callback(instance.crash)
         run_program("initdb", "-D", primary.pgdata, "-U", "postgres", "-A", "trust", "-E", "UTF8")
         primary.start()

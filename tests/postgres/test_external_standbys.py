@@ -1,6 +1,7 @@
 """Servers that `up` did not start: a primary behind its standby, and an absent standby."""
 
 import contextlib
+import re
 import shutil
 import subprocess
 
@@ -71,8 +72,8 @@ def assert_primary_serves_nobody(cluster, primary, standby):
     assert count_rows(primary) is None
 
 
-def test_old_disk_is_closed_until_the_standby_is_promoted(cluster, instances):
-    primary, standby = instances
+def restart_with_old_disk(primary, standby):
+    """Returns the directory of the latest disk."""
     backup = primary.data_directory / "backup"
     primary.crash()
     subprocess.run(["cp", "--archive", primary.pgdata, backup], check=True)
@@ -80,12 +81,72 @@ def test_old_disk_is_closed_until_the_standby_is_promoted(cluster, instances):
     write_wal(primary, 100_000)
     insert_replicated_row(primary, standby, "")
     primary.crash()
-    shutil.rmtree(primary.pgdata)
+    latest_disk = primary.pgdata.rename(primary.data_directory / "latest")
     backup.rename(primary.pgdata)
+    primary.start()
+    return latest_disk
+
+
+def wait_for_streaming_attempt(standby):
+    def count_attempts():
+        log = (standby.data_directory / "log").read_text()
+        return len(re.findall("FATAL|started streaming", log))
+
+    initial_count = count_attempts()
+    wait_until(lambda: count_attempts() > initial_count, "the standby tries to stream")
+
+
+def test_standby_streams_again_once_the_latest_disk_is_back(cluster, instances):
+    primary, standby = instances
+    latest_disk = restart_with_old_disk(primary, standby)
+    assert_primary_serves_nobody(cluster, primary, standby)
+    primary.crash()
+    shutil.rmtree(primary.pgdata)
+    latest_disk.rename(primary.pgdata)
 
     primary.start()
 
+    with primary.connect(TENANT) as connection:
+        connection.execute("INSERT INTO note VALUES ('')")
+    wait_until(lambda: count_rows(standby) == 2, "the standby streams")
+
+
+@pytest.mark.parametrize("name", ["tenantshift_stale_primary", "tenantshift_old_ledger"])
+def test_agent_does_not_query_a_view_named_like_its_table(cluster, instances, name):
+    with instances[0].connect() as connection:
+        connection.execute(f"""
+            CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app; SET ROLE app;
+            CREATE SEQUENCE calls;
+            CREATE VIEW {name} AS SELECT nextval('calls')::text::name AS datname,
+                nextval('calls')::text AS standby, 1 AS timeline""")
+        generation = cluster.get_servers()["db-0"]["generation"]
+        kill_agents(cluster)
+        cluster.start()
+        wait_until(lambda: cluster.get_servers()["db-0"]["generation"] > generation, "takeover")
+        cluster.wait_until_in_sync()
+        assert not fetch_value(connection, "SELECT is_called FROM calls")
+
+
+def test_database_closed_by_an_earlier_release_is_opened(cluster, instances):
+    kill_agents(cluster)
+    with instances[0].connect() as connection:
+        connection.execute(f"""
+            CREATE TABLE public.tenantshift_stale_primary AS
+                SELECT '{TENANT}'::name AS datname, 'removed:5432' AS standby, 1 AS timeline;
+            ALTER DATABASE {TENANT} ALLOW_CONNECTIONS false""")
+    cluster.start()
+    wait_until(lambda: count_rows(instances[0]) == 0, "the database is open")
+
+
+@pytest.mark.parametrize("has_more_wal", [False, True])
+def test_old_disk_is_closed_until_the_standby_is_promoted(cluster, instances, has_more_wal):
+    primary, standby = instances
+    restart_with_old_disk(primary, standby)
+
     assert_primary_serves_nobody(cluster, primary, standby)
+    if has_more_wal:
+        write_wal(primary, 500_000)
+        wait_for_streaming_attempt(standby)
     primary.crash()
     with standby.connect() as connection:
         connection.execute("SELECT pg_promote()")

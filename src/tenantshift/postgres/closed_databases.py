@@ -21,6 +21,10 @@ WHERE backend_type = 'client backend' AND {condition}
 
 # A primary with old data usually has no standby that follows it.
 _LOCAL_COMMIT = "SET LOCAL synchronous_commit = local"
+_IS_SUPERUSER_TABLE_QUERY = """
+SELECT EXISTS (SELECT FROM pg_class c JOIN pg_roles r ON r.oid = relowner
+    WHERE c.oid = to_regclass(%s) AND relkind = 'r' AND rolsuper)
+"""
 _OPEN_DATABASES_QUERY = """
 SELECT datname FROM pg_database
 WHERE datallowconn AND NOT datistemplate AND datname NOT IN (current_database(), 'postgres')
@@ -30,10 +34,15 @@ WHERE datallowconn AND NOT datistemplate AND datname NOT IN (current_database(),
 class DatabaseClosure(NamedTuple):
     """The databases that were closed for one reason.
 
-    `table` lists them. It is outside the agents' schema, which a disk can be too old to have.
+    `table` lists them. A disk can be too old to have the agents' schema, so it is in
+    `information_schema`, in which only superusers can create objects.
     """
 
-    table: str
+    table_name: str
+
+    @property
+    def table(self) -> str:
+        return f"information_schema.{self.table_name}"
 
     async def close_databases(
         self, session: SqlSession, timeline: int, standby: str = "", precondition: str = "SELECT"
@@ -69,11 +78,16 @@ class DatabaseClosure(NamedTuple):
             await session.execute(_LOCAL_COMMIT, *statements, f"DROP TABLE {self.table}")
 
     async def _has_table(self, session: SqlSession) -> bool:
-        return await session.fetch_value("SELECT to_regclass(%s)", self.table) is not None
+        legacy_table = f"public.{self.table_name}"  # as stored with version 2 of the agents' schema
+        if await session.fetch_value(_IS_SUPERUSER_TABLE_QUERY, legacy_table):
+            await session.execute(
+                _LOCAL_COMMIT, f"ALTER TABLE {legacy_table} SET SCHEMA information_schema"
+            )
+        return bool(await session.fetch_value(_IS_SUPERUSER_TABLE_QUERY, self.table))
 
 
-STALE_PRIMARY = DatabaseClosure("public.tenantshift_stale_primary")
-OLD_LEDGER = DatabaseClosure("public.tenantshift_old_ledger")
+STALE_PRIMARY = DatabaseClosure("tenantshift_stale_primary")
+OLD_LEDGER = DatabaseClosure("tenantshift_old_ledger")
 
 
 def _build_access_statement(database: str, is_allowed: bool) -> str:

@@ -21,6 +21,10 @@ from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SessionLostError, SqlSession
 from tenantshift.postgres.settings_check import LAUNCHED_SETTING
 from tenantshift.postgres.standbys import StandbyMonitor
+from tenantshift.postgres.streaming_suspension import (
+    is_streaming_suspended,
+    set_streaming_suspended,
+)
 from tenantshift.protocol.errors import RefusedError
 
 POLL_INTERVAL_SECONDS = 0.1
@@ -45,7 +49,8 @@ class StalePrimaryError(RefusedError):
     def __init__(self, standby: str) -> None:
         super().__init__(
             f"the standby {standby} has WAL that the primary lacks, so the primary's databases are "
-            "closed: stop the primary and promote that standby. To give up that WAL instead, "
+            "closed: stop the primary and promote that standby without restarting it. "
+            "To give up that WAL instead, "
             "clone the standby again, or remove it from the connection string"
         )
 
@@ -87,56 +92,71 @@ async def _compare_with_standbys(
     if await primary.fetch_value("SELECT current_setting(%s, true)", LAUNCHED_SETTING) == "on":
         return  # Its supervisor has compared it with the standbys before its promotion.
     witnesses = await STALE_PRIMARY.list_standbys(primary, timeline)
+    ahead_addresses = []
     for address, parameters in standbys.items():
         try:
             is_ahead = await _is_standby_ahead(primary, timeline, parameters)
         except SessionLostError:
             is_ahead = address in witnesses
         if is_ahead:
-            await STALE_PRIMARY.close_databases(primary, timeline, address)
-            raise StalePrimaryError(address)
+            ahead_addresses.append(address)
+    if ahead_addresses:  # Closing writes WAL, so it follows the suspension of every such standby.
+        await STALE_PRIMARY.close_databases(primary, timeline, ahead_addresses[0])
+        raise StalePrimaryError(ahead_addresses[0])
     await STALE_PRIMARY.open_databases(primary)
 
 
 async def _is_standby_ahead(
     primary: SqlSession, timeline: int, parameters: Mapping[str, Any]
 ) -> bool:
+    """Suspend the streaming of a standby that is ahead, and resume it once it no longer is."""
     parameters = {**parameters, "target_session_attrs": "standby"}
-    replication = {**parameters, "replication": "database"}
-    # No SQL function returns a standby's timeline.
-    async with connect_with_timeout(replication, CHECK_TIMEOUT_SECONDS) as sender:
-        ((_, standby_timeline, *_),) = await sender.fetch_rows("IDENTIFY_SYSTEM")
-    if standby_timeline != timeline:
-        return bool(standby_timeline > timeline)
+    standby_timeline = await _read_standby_timeline(parameters)
+    if standby_timeline > timeline:
+        return True  # It follows another primary.
     async with connect_with_timeout(parameters, CHECK_TIMEOUT_SECONDS) as standby:
+        if standby_timeline < timeline:
+            await set_streaming_suspended(standby, False)  # A new timeline has its own WAL files.
+            return False
         replay_lsn = await standby.fetch_value(_REPLAY_QUERY)
-        return (
-            replay_lsn > await primary.fetch_value(_FLUSH_QUERY)
-            or await _has_different_wal(primary, standby, replay_lsn)
-            or await _rejects_received_wal(primary, standby, replay_lsn)
-        )
+        flush_lsn = await primary.fetch_value(_FLUSH_QUERY)
+        is_ahead = replay_lsn > flush_lsn or await _has_different_wal(primary, standby, replay_lsn)
+        if is_ahead is None:
+            is_ahead = await is_streaming_suspended(standby)
+        elif not is_ahead or await _read_standby_timeline(parameters) == timeline:
+            await set_streaming_suspended(standby, is_ahead)
+        return is_ahead or await _rejects_received_wal(primary, standby, replay_lsn)
 
 
-async def _has_different_wal(primary: SqlSession, standby: SqlSession, end_lsn: int) -> bool:
-    """Compare the last WAL that the standby has replayed, if both still have its file."""
+async def _read_standby_timeline(parameters: Mapping[str, Any]) -> int:
+    """No SQL function returns a standby's timeline."""
+    replication = {**parameters, "replication": "database"}
+    async with connect_with_timeout(replication, CHECK_TIMEOUT_SECONDS) as sender:
+        ((_, timeline, *_),) = await sender.fetch_rows("IDENTIFY_SYSTEM")
+    return int(timeline)
+
+
+async def _has_different_wal(primary: SqlSession, standby: SqlSession, end_lsn: int) -> bool | None:
+    """Compare the last WAL that the standby has replayed. Return None unless both have its file."""
     ((file_name, last_offset),) = await primary.fetch_rows(_WAL_FILE_QUERY, end_lsn - 1)
     byte_count = min(last_offset + 1, _PAGE_BYTES)
     arguments = file_name, last_offset + 1 - byte_count, byte_count
     contents = {await item.fetch_value(_WAL_BYTES_QUERY, *arguments) for item in (primary, standby)}
-    return len(contents - {None}) > 1
+    return None if None in contents else len(contents) > 1
 
 
 async def _rejects_received_wal(primary: SqlSession, standby: SqlSession, replay_lsn: int) -> bool:
     """Streaming overwrites the standby's WAL, which then has no record at `replay_lsn`."""
-
-    async def is_blocked() -> bool:
+    poll_count = int(REPLAY_TIMEOUT_SECONDS / POLL_INTERVAL_SECONDS)
+    active_count = 0  # The startup process of a blocked standby also runs, for each retry.
+    for _ in range(poll_count):
         ((lsn, receive_lsn, is_waiting),) = await standby.fetch_rows(_REPLAY_QUERY)
-        if not (is_waiting and lsn == replay_lsn < (receive_lsn or 0)):
-            return False
-        return not await _may_be_incomplete_record(primary, replay_lsn, receive_lsn)
-
-    for _ in range(int(REPLAY_TIMEOUT_SECONDS / POLL_INTERVAL_SECONDS)):
-        if not await is_blocked():
+        active_count += not is_waiting
+        if (
+            active_count > poll_count // 2
+            or not lsn == replay_lsn < (receive_lsn or 0)
+            or await _may_be_incomplete_record(primary, replay_lsn, receive_lsn)
+        ):
             return False
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
     return True
