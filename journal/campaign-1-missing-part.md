@@ -1,0 +1,16 @@
+# campaign-1: `wait` ignores a region's part
+
+Found by a model that tested campaigns.
+
+**Symptom.** `wait` exited 0 for a repeated two-region drain while one server had all its tenants.
+
+**Cause.** One region started the new ID, and the other attached to the earlier one. A missing part was an
+error only if a region was down.
+
+**Fix.** `wait` fails unless it finds as many parts as the ID names.
+
+**Cost and remainder.** The repeated command still prints a new ID, so the operator must wait for the earlier
+one. Reusing that ID was rejected: its finished part may describe a server that has been refilled since.
+
+**Test.** `tests/operator/test_regions.py`:
+`test_wait_does_not_succeed_while_a_part_is_open_under_another_id`.
