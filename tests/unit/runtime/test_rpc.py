@@ -159,7 +159,7 @@ async def test_revocation_and_rotation_apply_to_an_open_connection(peer):
 
 async def test_unsupported_version_is_refused_with_both_versions(peer, monkeypatch):
     monkeypatch.setattr(client, "PROTOCOL_VERSION", 99)
-    with pytest.raises(UnreachableError, match=r"version 99 is not supported.*uses version 2"):
+    with pytest.raises(UnreachableError, match=r"version 99 is not supported.*uses version 3"):
         await peer.call(Echo(b""))
 
 
