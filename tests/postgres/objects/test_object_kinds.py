@@ -18,9 +18,7 @@ CASE_FILES = sorted(Path(__file__).with_name("cases").glob("*.sql"))
 
 @pytest.mark.parametrize("strategy", ["dump", "stream"])
 @pytest.mark.parametrize("case_file", CASE_FILES, ids=lambda path: path.stem)
-def test_database_equals_reference_after_move(servers, versions, case_file, strategy, request):
-    if case_file.stem == "database_owner_privileges":
-        request.applymarker(pytest.mark.xfail(reason="access-1: imports lack pg_database_owner"))
+def test_database_equals_reference_after_move(servers, versions, case_file, strategy):
     case = parse_case(case_file.read_text())
     skip_if_unsupported(case, versions)
     pair = DatabasePair(servers, case)
