@@ -125,6 +125,13 @@ class Patroni:
                 return ended_timeline + 1 if json.loads(reply).get("succeeded") else None
         return None
 
+    async def has_leader_lock(self) -> bool:
+        try:
+            await self.call_api("/leader")
+        except UnavailableError:
+            return False
+        return True
+
     def _encode_key(self, name: str) -> str:
         return _encode_base64(f"{self._namespace}{self._patroni.scope}/{name}")
 

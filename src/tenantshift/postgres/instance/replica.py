@@ -19,6 +19,7 @@ from tenantshift.postgres.instance.patroni import Patroni
 from tenantshift.postgres.instance.promotion import (
     PromotionVerdict,
     count_synchronous_standbys,
+    is_superseded,
     judge_promotion,
 )
 from tenantshift.postgres.instance.settings import (
@@ -176,6 +177,11 @@ class PatroniReplica:
             read_quorum_size = 1  # Asynchronous replication accepts the loss of recent commits.
         address = self._settings.get_own_address().sql_address
         return judge_promotion(own, address, peers.values(), read_quorum_size)
+
+    async def is_superseded_leader(self, own: InstanceStatus, peers: PeerStatuses) -> bool:
+        """Patroni demotes only a primary that has lost the leader lock."""
+        count = len(self._settings.instances)
+        return is_superseded(own, peers.values(), count) and await self._patroni.has_leader_lock()
 
     async def repair_standby(self, own: InstanceStatus, peers: PeerStatuses) -> bool:
         """Call this repeatedly, with `peers` read after `own`. Return whether to clone again."""

@@ -18,7 +18,7 @@ from tenantshift.postgres.instance.data_guard import DataGuard
 from tenantshift.postgres.instance.erasure import DataEraser
 from tenantshift.postgres.instance.parameters import build_parameters, format_flags
 from tenantshift.postgres.instance.patroni import Patroni
-from tenantshift.postgres.instance.promotion import has_all_commits, is_superseded
+from tenantshift.postgres.instance.promotion import has_all_commits
 from tenantshift.postgres.instance.replica import PatroniReplica
 from tenantshift.postgres.instance.settings import (
     Installation,
@@ -259,7 +259,7 @@ class Supervisor:
         elif self._files.has_interrupted_copy():
             logger.warning("copy_is_incomplete")
             self._restart_instance()
-        elif is_superseded(status, peers.values(), len(self._settings.instances)):
+        elif await replica.is_superseded_leader(status, peers):
             logger.warning("primary_is_superseded")
             os.kill(int((self._pgdata / "postmaster.pid").read_text().split()[0]), signal.SIGQUIT)
         elif await replica.repair_standby(status, peers):
