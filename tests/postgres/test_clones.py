@@ -29,7 +29,6 @@ from tests.postgres.support import (
     connect_to_instance,
     connect_to_server,
     fetch_value,
-    flip_wal_bit,
     promote_standby,
     wait_for_standbys,
 )
@@ -43,6 +42,14 @@ def cluster(create_shared_cluster):
 @pytest.fixture
 def tenant(cluster):
     return create_tenant(cluster)
+
+
+def assert_standby_has_row(cluster, standby, tenant):
+    """Writes nothing to `note`, because a full-page image would repair its page."""
+    cluster.start()
+    wait_for_standbys(cluster, "db-0")
+    with connect_to_instance(cluster, standby, tenant) as connection:
+        assert fetch_value(connection, COUNT_QUERY) == 1
 
 
 def test_clone_that_precedes_its_slot_can_stream(create_cluster):
@@ -96,7 +103,7 @@ def test_clone_that_was_not_synced_is_discarded(cluster, tenant):
     crash_instances(standby)
     os.truncate(standby.data_directory / "pgdata" / path, 0)  # as after a power loss
 
-    assert_instances_have_rows(cluster, tenant, 1)
+    assert_standby_has_row(cluster, standby, tenant)
 
 
 def test_standby_that_is_slow_to_reconnect_is_not_erased(cluster, tenant):
@@ -134,20 +141,18 @@ def test_old_primary_whose_pages_are_ahead_of_its_damaged_wal_is_cloned(create_c
     with connect_to_instance(cluster, primary, tenant) as connection:
         connection.execute("VACUUM FREEZE note")
         connection.execute("CHECKPOINT")
-        connection.execute("SELECT pg_logical_emit_message(true, '', '<marker>')")
+        query = "SELECT * FROM pg_walfile_name_offset(pg_logical_emit_message(true, '', ''))"
+        segment_name, offset = connection.execute(query).fetchone()
         wait_for_standbys(cluster, "db-0")
         disconnect_standbys(primary, connection)
-        connection.execute("DELETE FROM note; CREATE TABLE filler (body text)")
-        # This evicts the page of `note`.
+        # The insertion evicts the page of `note`.
         connection.execute(
+            "DELETE FROM note; CREATE TABLE filler (body text); "
             "INSERT INTO filler SELECT repeat('x', 1900) FROM generate_series(1, 9000)"
         )
     crash_instances(primary)
-    flip_wal_bit(primary, "<marker>")
+    with (primary.data_directory / "pgdata/pg_wal" / segment_name).open("r+b") as file:
+        os.pwrite(file.fileno(), bytes(min(256 << 10, (16 << 20) - offset)), offset)
     promote_standby(cluster, primary)
 
-    cluster.start()
-
-    wait_for_standbys(cluster, "db-0")
-    with connect_to_instance(cluster, primary, tenant) as connection:
-        assert fetch_value(connection, COUNT_QUERY) == 1
+    assert_standby_has_row(cluster, primary, tenant)
