@@ -258,3 +258,10 @@ def test_unlisted_standby_is_remembered_across_restarts(instances, create_cluste
     cluster.start()
 
     wait_until(lambda: "standby_count=1" in cluster.run_command("status").stdout, "it is reported")
+
+
+def test_old_disk_is_closed_although_its_standby_refuses_alter_system(cluster, instances):
+    primary, standby = instances
+    (standby.pgdata / "postgresql.auto.conf.tmp").mkdir()
+    restart_with_old_disk(primary, standby)
+    assert_primary_serves_nobody(cluster, primary, standby)

@@ -10,6 +10,8 @@ import struct
 from collections.abc import Mapping
 from typing import Any
 
+import structlog
+
 from tenantshift.postgres.closed_databases import OLD_LEDGER, STALE_PRIMARY
 from tenantshift.postgres.hosts import (
     PrimaryHost,
@@ -25,7 +27,7 @@ from tenantshift.postgres.streaming_suspension import (
     is_streaming_suspended,
     set_streaming_suspended,
 )
-from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.errors import RefusedError, TenantshiftError
 
 POLL_INTERVAL_SECONDS = 0.1
 REPLAY_TIMEOUT_SECONDS = 3.0
@@ -43,6 +45,8 @@ _WAL_BYTES_QUERY = "SELECT pg_read_binary_file('pg_wal/' || %s, %s, %s, true)"
 _PAGE_BYTES = 8192
 _RECORD_HEADER = struct.Struct("<IIQ")  # xl_tot_len, xl_xid, xl_prev
 _MAX_RECORD_BYTES = 1 << 30
+
+logger = structlog.get_logger()
 
 
 class StalePrimaryError(RefusedError):
@@ -123,8 +127,12 @@ async def _is_standby_ahead(
         is_ahead = replay_lsn > flush_lsn or await _has_different_wal(primary, standby, replay_lsn)
         if is_ahead is None:
             is_ahead = await is_streaming_suspended(standby)
-        elif not is_ahead or await _read_standby_timeline(parameters) == timeline:
-            await set_streaming_suspended(standby, is_ahead)
+        else:
+            try:
+                if not is_ahead or await _read_standby_timeline(parameters) == timeline:
+                    await set_streaming_suspended(standby, is_ahead)
+            except TenantshiftError as error:  # A stale primary must be closed regardless.
+                logger.warning("streaming_suspension_failed", error=str(error))
         return is_ahead or await _rejects_received_wal(primary, standby, replay_lsn)
 
 
