@@ -5,7 +5,6 @@ import structlog
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tenantshift.postgres.ownership import OWNER_EXPRESSION, build_ownership_statement
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.privileges import (
     Grant,
@@ -31,7 +30,7 @@ SELECT json_build_object(
             coalesce(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale'),
         'ICU_RULES', to_jsonb(d) ->> 'daticurules',
         'TABLESPACE', (SELECT spcname FROM pg_tablespace WHERE oid = dattablespace))),
-    'owner', pg_get_userbyid({OWNER_EXPRESSION}),
+    'owner', pg_get_userbyid(datdba),
     'connection_limit', datconnlimit,
     'comment', shobj_description(oid, 'pg_database'),
     'grants', {build_grants_query("coalesce(datacl, acldefault('d', datdba))")},
@@ -68,11 +67,11 @@ class DatabaseProperties(Struct, frozen=True):
         return set().union(*self.settings.values(), *(role.settings for role in roles))
 
     def build_create_statement(self, database: str, template: str) -> str:
-        """The agent owns the new database, and only superusers can connect to it."""
+        """Only superusers can connect to the new database."""
         options = " ".join(f"{key} {quote_literal(v)}" for key, v in self.creation_options.items())
         return (
             f"CREATE DATABASE {quote_identifier(database)} TEMPLATE {quote_identifier(template)} "
-            f"CONNECTION LIMIT 0 {options}"
+            f"OWNER {quote_identifier(self.owner)} CONNECTION LIMIT 0 {options}"
         )
 
 
@@ -87,7 +86,6 @@ async def apply_properties(
 ) -> None:
     """Give a new database `properties` and verify them. It then accepts no new connection.
 
-    Its owner gets it at the activation.
     `defaults` has the `name=value` items of the source server that become its own settings.
     """
     if defaults:
@@ -106,7 +104,7 @@ async def apply_properties(
     for role, settings in properties.settings.items():
         subject = f"ROLE {quote_identifier(role)} IN {target}" if role else target
         statements += [_build_setting_change(subject, setting) for setting in settings]
-    await server.execute(*statements, build_ownership_statement(database, is_active=False))
+    await server.execute(*statements)
     await check_properties(server, database, properties)
 
 
@@ -121,20 +119,12 @@ def _build_setting_change(subject: str, setting: str) -> str:
     )
 
 
-def _collect_role_settings(properties: DatabaseProperties) -> set[tuple[str, str]]:
-    return {(role, item) for role, items in properties.settings.items() for item in items}
-
-
 async def check_properties(
     server: PostgresServer, database: str, expected: DatabaseProperties
 ) -> None:
     actual = await read_properties(server, database)
     for field in DatabaseProperties.__struct_fields__:
         actual_value, expected_value = getattr(actual, field), getattr(expected, field)
-        if actual_value != expected_value and field == "settings":  # A value can be a secret.
-            changed = _collect_role_settings(actual) ^ _collect_role_settings(expected)
-            names = sorted({setting.partition("=")[0] for _, setting in changed})
-            raise RefusedError(f'database "{database}" has settings={names} with unexpected values')
         if actual_value != expected_value:
             raise RefusedError(
                 f'database "{database}" has {field}={actual_value}, expected {expected_value}'
