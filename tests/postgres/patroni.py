@@ -35,22 +35,40 @@ def run_patronictl(instance, *arguments):
     return subprocess.run(argv, capture_output=True, text=True, check=True).stdout
 
 
+def _read_configuration(cluster, server):
+    paths = cluster.state_directory.glob(f"data/{server}-postgres-*/patronictl.yml")
+    return json.loads(next(paths).read_text())
+
+
+def build_etcd_key(cluster, server, name):
+    namespace = _read_configuration(cluster, server)["namespace"]
+    return base64.b64encode(f"{namespace}{server}/{name}".encode()).decode()
+
+
 def expire_leader_lock(cluster, instance):
     """Deletes the leader key if `instance` holds it, as etcd does 20 s after its last renewal."""
-    paths = cluster.state_directory.glob(f"data/{instance.server}-postgres-*/patronictl.yml")
-    configuration = json.loads(next(paths).read_text())
-    key, name = (
-        base64.b64encode(text.encode()).decode()
-        for text in (f"{configuration['namespace']}{instance.server}/leader", instance.name)
-    )
+    key = build_etcd_key(cluster, instance.server, "leader")
+    name = base64.b64encode(instance.name.encode()).decode()
     transaction = {
         "compare": [{"key": key, "target": "VALUE", "value": name}],
         "success": [{"request_delete_range": {"key": key}}],
     }
+    send_etcd_request(cluster, instance.server, "txn", transaction)
+
+
+def send_etcd_request(cluster, server, method, request):
+    configuration = _read_configuration(cluster, server)
     context = create_client_context(cluster.state_directory / "tls")
     for address in configuration["etcd3"]["hosts"]:
         connection = http.client.HTTPSConnection(address, timeout=2, context=context)
         with contextlib.suppress(OSError), contextlib.closing(connection):
-            connection.request("POST", "/v3/kv/txn", json.dumps(transaction))
+            connection.request("POST", f"/v3/kv/{method}", json.dumps(request))
             if connection.getresponse().status == 200:
                 return
+
+
+def retain_leader_lock(cluster, instance):
+    """Removes the leader key's TTL, so that a test can suspend the leader's Patroni."""
+    key = build_etcd_key(cluster, instance.server, "leader")
+    name = base64.b64encode(instance.name.encode()).decode()
+    send_etcd_request(cluster, instance.server, "put", {"key": key, "value": name})

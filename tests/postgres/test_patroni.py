@@ -1,35 +1,36 @@
 """Instances under Patroni that return with an old, damaged or diverged disk, or in any order."""
 
-import contextlib
 import json
 import re
 import signal
 import subprocess
 import time
 
-import psycopg
 import pytest
 
 from tenantshift.verification.polling import wait_until
 from tests.postgres.patroni import expire_leader_lock, find_patroni, find_postmaster, run_patronictl
+from tests.postgres.replicated_server import (
+    assert_instances_have_rows,
+    assert_no_primary,
+    create_tenant,
+    get_instances,
+    insert_row,
+    watch_log,
+)
 from tests.postgres.support import (
     connect_to_instance,
     connect_to_server,
     connect_to_tenant,
-    connect_to_url,
     create_postgres_cluster,
     fetch_value,
     flip_wal_bit,
-    get_password,
     get_primary_instance,
-    get_sql_ports,
     is_primary_instance,
     list_instances,
     promote_standby,
     wait_for_standbys,
 )
-
-COUNT_QUERY = "SELECT count(*) FROM note"
 
 
 @pytest.fixture(scope="module")
@@ -41,56 +42,7 @@ def cluster(create_shared_cluster):
 
 @pytest.fixture
 def tenant(cluster):
-    cluster.start()
-    (tenant,) = cluster.create_tenants("db-0", file_count=0)
-    with connect_to_tenant(cluster, tenant) as connection:
-        connection.execute("CREATE TABLE note (id serial PRIMARY KEY, body text)")
-    wait_for_standbys(cluster, "db-0")
-    return tenant
-
-
-def get_instances(cluster):
-    """Returns the primary, then the standbys."""
-    primary = get_primary_instance(cluster, "db-0")
-    return [primary, *(item for item in list_instances(cluster, "db-0") if item != primary)]
-
-
-def execute_when_available(cluster, tenant, query):
-    """Returns the first value of the first answer through PgBouncer."""
-
-    (port,) = get_sql_ports(cluster, "pgbouncer").values()
-    url = f"postgresql://tenant_owner@127.0.0.1:{port}/{tenant}"
-
-    def try_query():
-        with (
-            contextlib.suppress(psycopg.OperationalError),
-            connect_to_url(url, password=get_password(cluster)) as connection,
-        ):
-            return connection.execute(query).fetchone()
-
-    return wait_until(try_query, f"{tenant} answers")[0]
-
-
-def insert_row(cluster, tenant, body=""):
-    query = f"INSERT INTO note (body) VALUES ('{body}') RETURNING id"
-    return execute_when_available(cluster, tenant, query)
-
-
-def assert_instances_have_rows(cluster, tenant, expected_count):
-    assert execute_when_available(cluster, tenant, COUNT_QUERY) == expected_count
-    cluster.start()
-    insert_row(cluster, tenant)
-    wait_for_standbys(cluster, "db-0")
-    for instance in list_instances(cluster, "db-0"):
-        with connect_to_instance(cluster, instance, tenant) as connection:
-            assert fetch_value(connection, COUNT_QUERY) == expected_count + 1
-
-
-def assert_no_primary(cluster, instances, seconds):
-    deadline = time.monotonic() + seconds
-    while time.monotonic() < deadline:
-        assert not any(is_primary_instance(cluster, instance) for instance in instances)
-        time.sleep(0.1)
+    return create_tenant(cluster)
 
 
 def test_primary_with_an_old_disk_serves_nobody(cluster, tenant):
@@ -270,6 +222,7 @@ def test_standby_that_missed_much_wal_streams_again(create_cluster, max_slot_wal
     with connect_to_server(cluster, "db-0") as connection:
         query = "SELECT count(*) FROM pg_replication_slots WHERE active"
         wait_until(lambda: fetch_value(connection, query) == 2, "both standbys have a slot")
+        read_log = watch_log(standby)
         standby.kill()
         for _ in range(6):
             connection.execute("SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()")
@@ -280,7 +233,7 @@ def test_standby_that_missed_much_wal_streams_again(create_cluster, max_slot_wal
         wait_for_standbys(cluster, "db-0")
         other.kill()
         connection.execute("CREATE ROLE marker")
-    was_cloned = "standby_cannot_stream" in standby.log_file.read_text()
+    was_cloned = "standby_cannot_stream" in read_log()
     assert was_cloned == (max_slot_wal_keep_size == "16MB")
 
 

@@ -119,6 +119,8 @@ class MoveTransitions:
             deleting = tuple(other for other in capacity.deleting_move_ids if other in remaining)
             capacity = replace(capacity, outbound_move_ids=remaining, deleting_move_ids=deleting)
             write_capacity(self._transaction, self.move.source, capacity)
+            if self.move.keeps_source_copy:
+                request_repair(self._transaction, self.move.source)
         self.finish_if_released()
 
     def release_outbound_slot(self) -> None:

@@ -179,6 +179,7 @@ class MoveRecord(Record, frozen=True, kw_only=True):
     write_pause_ms: float | None = None
     pause: PauseState = PauseState()  # set by an operator; matters only in `copying`
     is_source_suspect: bool = False  # its disk may be old, so only the target can confirm an abort
+    keeps_source_copy: bool = False  # the tenant was lost with a later server
     revival_epoch: int | None = None  # issued to the surviving copy if the other one is lost
 
     @property

@@ -44,7 +44,18 @@ def override_limits(limits: ServerLimits, request: ServerSpec | ServerUpdate) ->
     return replace(limits, byte_budget=limits.byte_budget or None)
 
 
-def add_server(transaction: RecordTransaction, server: ServerRecord) -> None:
+def advance_server_versions(transaction: RecordTransaction, names: Collection[str]) -> None:
+    """Let these servers detect a catalog that has lost the current transaction."""
+    if read_region(transaction).recovery_reason is None:
+        for name in names:
+            server = transaction.get(SERVERS[name])
+            if server and server.confirmed_boot_id == transaction.boot_id:
+                write_server(transaction, server)
+
+
+def add_server(
+    transaction: RecordTransaction, server: ServerRecord, witnesses: Collection[str] = ()
+) -> None:
     """Do nothing if the server exists. A name that was removed continues its incarnations."""
     if transaction.get(SERVERS[server.name]) is not None:
         return
@@ -57,6 +68,7 @@ def add_server(transaction: RecordTransaction, server: ServerRecord) -> None:
         )
         transaction.delete(REMOVED_SERVERS[server.name])
     write_server(transaction, server)
+    advance_server_versions(transaction, witnesses)
 
 
 def merge_labels(
@@ -101,11 +113,20 @@ def remove_server(
     for workflow_id in capacity.workflow_ids:
         if workflow_id not in resolved_move_ids:
             raise RefusedError(f"server {name} takes part in {workflow_id}; wait for it to finish")
+    if not server.is_lost and (server.repair_requested_at is not None or server.tenant_problems):
+        raise build_kept_copies_error(name)
     is_known_empty = server.confirmed_boot_id is not None and not server.is_lost
     erasable = server.incarnation if is_known_empty else server.erasable_incarnation
     removed = replace(server, erasable_incarnation=erasable, version=capacity.version)
     transaction.put(REMOVED_SERVERS[name], removed)
     transaction.delete_all([SERVERS[name], CAPACITIES[name]])
+
+
+def build_kept_copies_error(name: str) -> RefusedError:
+    return RefusedError(
+        f"server {name} may keep a tenant's last copy; start it and resolve the copies that "
+        f"`tenantshift status` lists, or run `tenantshift server declare-lost {name}`"
+    )
 
 
 def declare_server_lost(transaction: RecordTransaction, name: str, incarnation: int) -> None:

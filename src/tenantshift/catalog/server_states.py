@@ -25,6 +25,7 @@ SERVER_TRANSITIONS: dict[ServerState, set[ServerState]] = {
     ServerState.DRAINED: {
         ServerState.ACTIVE,
         ServerState.CORDONED,  # a cancelled rebuild, or it has lost its seal
+        ServerState.DRAINING,  # another operation claims it, and repeats the seal
         ServerState.REBUILDING,  # its conversion starts
     },
     ServerState.REBUILDING: {

@@ -44,7 +44,7 @@ class Administration:
         return self._primary.build_report()
 
     async def set_sealed(self, command: SetSealed) -> UsageReport:
-        if command.sealed:
+        if command.sealed and not self._primary.state.conversion_started:
             await self._refuse_unmanaged_databases()
         await self._primary.commit(
             records.SealSet(command.sealed, command.catalog.revision, catalog=command.catalog)
@@ -86,6 +86,7 @@ class Administration:
             while copy := next(iter(self._primary.state.copies), None):
                 await self._copies.wait_for_deletion(copy, command.wait_seconds)
         if command.hook is not None:
+            await self._refuse_unmanaged_databases()
             await self._run_hook(command.hook, command.server, command.incarnation)
         await self._primary.commit(records.ConversionFinished())
 

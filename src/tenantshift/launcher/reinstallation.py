@@ -53,9 +53,9 @@ async def reinstall_instances(state: StateDirectory, name: str, installation: In
         while True:
             calls = (_request_reinstallation(network, address, request) for address in addresses)
             statuses = await asyncio.gather(*calls)
-            incarnations = {status.installation.ended_incarnation for status in statuses}
-            if incarnations == {installation.ended_incarnation} and all(
-                status.is_ready for status in statuses
+            if all(
+                status.is_ready and status.installation.satisfies_request(installation)
+                for status in statuses
             ):
                 return
             await asyncio.sleep(POLL_INTERVAL_SECONDS)

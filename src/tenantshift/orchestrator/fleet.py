@@ -31,6 +31,8 @@ from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.resources import ServerResources
 from tenantshift.protocol.types import CatalogVersion, MovePhase, ServerEndpoint, ServerState
 
+WITNESS_COUNT = 16
+
 
 class FleetView:
     """No method does I/O, and the mappings are live. Everything here may be slightly stale."""
@@ -90,6 +92,11 @@ class FleetView:
             and self.is_confirmed(server)
             and self.heartbeats.get_primary_heartbeat(server) is not None
         )
+
+    def list_witnesses(self) -> list[str]:
+        """Return the servers that store evidence of a region-wide change, available ones first."""
+        servers = sorted(self.servers.values(), key=self.is_available, reverse=True)
+        return [server.name for server in servers[:WITNESS_COUNT]]
 
     def is_healthy(self, server: ServerRecord) -> bool:
         """Whether the server is available, with all of its members ready and in sync."""

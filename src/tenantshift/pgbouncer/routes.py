@@ -69,6 +69,9 @@ class RouteFollower:
     async def run(self, subscriber: str) -> None:
         """Start from the supervisor's stored routes, which need no control plane."""
         stored = await retry_transient_errors(partial(self._supervisor.call, GetStoredRoutes()))
+        # These remain from another `shard_count`, and no directory would update them.
+        if foreign := {r.tenant: r.epoch for r in stored.routes if not self._is_in_shard(r.tenant)}:
+            await retry_transient_errors(partial(self._supervisor.call, RemoveRoutes(foreign)))
         async with self._tasks:
             await self._apply_routes(stored)
             loading = None
@@ -78,6 +81,9 @@ class RouteFollower:
                         loading.cancel()
                     loading = self._tasks.create_task(self._reload_routes())
                 await self._apply_routes(changes)
+
+    def _is_in_shard(self, tenant: str) -> bool:
+        return get_shard_index(tenant, self._shard_count) == self._shard_index
 
     async def wait_for_routes(self, request: WaitForRoutes) -> None:
         pending, loaded = dict(request.epochs), self._loaded_epochs
@@ -117,7 +123,7 @@ class RouteFollower:
         self._endpoints |= {endpoint.name: endpoint for endpoint in route_set.endpoints}
         deleted = {}
         for route in route_set.routes:
-            is_in_shard = get_shard_index(route.tenant, self._shard_count) == self._shard_index
+            is_in_shard = self._is_in_shard(route.tenant)
             if not is_in_shard or route.epoch < self._routes.get(route.tenant, route).epoch:
                 continue
             if previous := self._routes.pop(route.tenant, None):

@@ -37,6 +37,7 @@ class LedgerCommitter:
         self._ledger = store.ledger
         self._update_volatile_state = update_volatile_state
         self.lock = asyncio.Lock()
+        server.is_restart_expected = lambda: self._ledger.state.conversion_started
 
     async def commit_record(self, record: Record, build_effects: BuildEffects) -> None:
         await asyncio.shield(self._commit_in_order(record, build_effects))

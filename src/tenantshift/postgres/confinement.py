@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Collection, Mapping, Sequence
 from xxhash import xxh3_128_hexdigest
 
 from tenantshift.postgres.binary_copy import fetch_fields, format_copy_out
+from tenantshift.postgres.ownership import BEGIN_TEMPORARY_OWNERSHIP, END_TEMPORARY_OWNERSHIP
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.schema.settings import build_setting_statement
 from tenantshift.postgres.session import SqlSession
@@ -60,9 +61,11 @@ GRANT EXECUTE ON FUNCTION pg_temp.tenantshift_execute, pg_temp.tenantshift_index
 """
 
 # Creating, renaming or enabling any object that holds code writes to one of these catalogs.
+# So does the database's temporary owner, if it alters the database.
 _CODE_CATALOGS = """
 SELECT unnest('{pg_depend, pg_attribute, pg_type, pg_proc, pg_operator, pg_constraint, pg_trigger,
-                pg_rewrite, pg_namespace, pg_statistic_ext}'::regclass[])
+                pg_rewrite, pg_namespace, pg_statistic_ext,
+                pg_database, pg_db_role_setting, pg_shdescription}'::regclass[])
 """
 _OTHER_TABLES = """
 SELECT oid FROM pg_class WHERE relkind = 'r' AND oid <> {}
@@ -159,10 +162,12 @@ async def run_tenant_code(
         session,
         "SET LOCAL track_counts = on",
         SUPPRESS_EVENT_TRIGGERS,
+        BEGIN_TEMPORARY_OWNERSHIP,
         count_writes,
         *statements,
         _RESET_SEARCH_PATH,
         count_writes,
+        END_TEMPORARY_OWNERSHIP,
     )
     for effect, before, after in zip(relations, counts_before, counts_after, strict=True):
         if before != after:

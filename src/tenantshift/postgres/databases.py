@@ -35,6 +35,11 @@ def format_retired_name(copy: CopyId) -> str:
     return f"{copy.tenant}.{copy.epoch}.old"
 
 
+def format_partial_name(copy: CopyId) -> str:
+    """Return the name under which an inconsistent import is kept, if its source is lost."""
+    return f"{copy.tenant}.{copy.epoch}.part"
+
+
 def format_original_name(tenant: str) -> str:
     """Return the name of a database that `tenant create` makes."""
     return f"{tenant}.tenant" if tenant in BUILT_IN_DATABASES else tenant

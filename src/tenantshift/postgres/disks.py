@@ -47,11 +47,10 @@ class InstanceDisks(NamedTuple):
 
 async def measure_disks(session: SqlSession) -> InstanceDisks:
     """Raise `SqlError` if the instance cannot run `df`."""
+    instance = f"PostgreSQL at {session.info.host}:{session.info.port}"  # Fails once it is closed.
     await session.execute(_RUN_DF)
     ((output, growth_bytes),) = await session.fetch_rows(_READ_QUERY)
-    return parse_disks(
-        f"PostgreSQL at {session.info.host}:{session.info.port}", output, growth_bytes
-    )
+    return parse_disks(instance, output, growth_bytes)
 
 
 def parse_disks(instance: str, df_output: str, max_wal_growth_bytes: int) -> InstanceDisks:

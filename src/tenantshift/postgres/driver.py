@@ -1,6 +1,7 @@
 """`handoff.driver.Driver` for a PostgreSQL server, during one generation."""
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Callable, Mapping
 
@@ -25,7 +26,7 @@ from tenantshift.postgres.databases import (
 from tenantshift.postgres.fence import BLOCKED_SQLSTATE, Fence
 from tenantshift.postgres.ledger_store import LedgerStore
 from tenantshift.postgres.lifecycle import DatabaseLifecycle, build_rename_effects
-from tenantshift.postgres.session import SqlError
+from tenantshift.postgres.session import SessionLostError, SqlError
 from tenantshift.postgres.standbys import StandbyMonitor
 from tenantshift.postgres.transfer.export import Export, ExportContext
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
@@ -53,6 +54,8 @@ from tenantshift.protocol.types import (
 CUTOVER_WAIT_SECONDS = 1.0
 TERMINATION_TIMEOUT_SECONDS = 0.05
 """The server's other ledger records wait this long for a cutover's sessions to exit."""
+HANDOFF_LOCK_TIMEOUT_SECONDS = 3
+"""A transaction in any database can lock the tenant's. The move then rolls back."""
 MAX_DUMP_COUNT = 1
 """At once, on a source with traffic. Each keeps three processes busy."""
 
@@ -116,6 +119,7 @@ class PostgresDriver:
         """Load what serving needs."""
         await self.names.load()
         await self._freezes.start()
+        await self.lifecycle.partial_imports.create_table()
         await self.server.configure_bulk_writes(has_standbys=self.standbys.required_count > 0)
         self.can_stream = await self.server.fetch_column("SHOW wal_level") == ["logical"]
         for copy in self.ledger.state.copies:
@@ -144,6 +148,10 @@ class PostgresDriver:
         except TimeoutError:
             raise UnavailableError(f"copy {copy} is frozen for its cutover") from None
 
+    def is_renaming(self, copy: CopyId) -> bool:
+        """Whether PostgreSQL may have committed a name that the ledger has not applied yet."""
+        return self.committer.lock.locked() and bool(self._rename and self._rename.copy == copy)
+
     async def commit(self, record: records.Record) -> None:
         if isinstance(record, records.CopyFenced):
             await self._get_fence(record.move).set_access(is_allowed=False)
@@ -155,10 +163,21 @@ class PostgresDriver:
             if isinstance(record, records.HandoffCommitted):  # Autovacuum ignores the fence.
                 await self._get_fence(record.move).terminate_sessions()
             await self.committer.commit_record(record, self._build_effects)
+        except StaleEpochError:
+            if isinstance(record, records.CopyRevived):
+                await self._discard_partial_import(record.copy)
+            raise
         except SqlError as error:
             if isinstance(record, records.ImportActivated):  # The source has handed off.
                 raise UnavailableError(f"cannot activate copy {record.copy}: {error}") from None
             raise
+
+    async def _discard_partial_import(self, copy: CopyId) -> None:
+        """A later round proves that the source never handed off. The deletion keeps the data."""
+        entry = self.ledger.state.copies.get(copy)
+        if entry and not entry.is_kept and await self.lifecycle.partial_imports.is_last_copy(copy):
+            with contextlib.suppress(records.AlreadyAppliedError):
+                await self.commit(records.ImportDiscarded(copy, source_aborted=True))
 
     async def _commit_cutover(self, record: records.Record) -> bool:
         """Commit a record of the write pause in one round trip, with the end of its sessions.
@@ -193,6 +212,8 @@ class PostgresDriver:
     def _build_handoff_effects(self, record: records.HandoffCommitted, name: str) -> list[str]:
         self._rename = self.names.plan_rename(record.move.source_copy, name)
         effects = build_rename_effects(self._rename, is_allowed=False)
+        if not isinstance(record, records.CopyFenced):
+            effects.insert(0, f"SET LOCAL lock_timeout = '{HANDOFF_LOCK_TIMEOUT_SECONDS}s'")
         access = self._access_exports.get(record.move.target_copy)
         if access and not isinstance(record, records.CopyFenced):
             effects += access.build_password_check()
@@ -209,6 +230,7 @@ class PostgresDriver:
                 self._rename = await self.lifecycle.plan_activation(copy)
             case records.CopyRevived(copy=copy, revived=revived):
                 await self._close_import(copy)
+                await self.lifecycle.partial_imports.check_revival(copy)
                 self._rename = await self.lifecycle.plan_activation(copy, revived)
             case (
                 records.ImportStarted(move=MoveParameters(target_copy=copy))
@@ -264,6 +286,8 @@ class PostgresDriver:
 
     async def list_unmanaged_databases(self) -> list[str]:
         if self.ledger.state.conversion_started:  # The hook may have stopped or erased the server.
+            with contextlib.suppress(SessionLostError, SqlError):
+                return await list_unmanaged_data(self.server, self.names)
             return []
         # The server is being sealed. If its hook will erase copies, it also erases the templates.
         if not any(entry.is_deferred for entry in self.ledger.state.copies.values()):

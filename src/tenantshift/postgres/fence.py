@@ -48,7 +48,9 @@ LOOP
     pids := ARRAY(SELECT pid FROM unnest(pids) pid
                   WHERE CASE WHEN pid <> ALL(own_pids) THEN pg_terminate_backend(pid) END);
     EXIT WHEN cardinality(pids) = 0;
-    IF clock_timestamp() > deadline THEN RAISE SQLSTATE '{BLOCKED_SQLSTATE}'; END IF;
+    IF clock_timestamp() > deadline THEN
+        RAISE SQLSTATE '{BLOCKED_SQLSTATE}' USING MESSAGE = format('pids %s do not exit', pids);
+    END IF;
     PERFORM pg_sleep(0.001);
 END LOOP;
 """
@@ -76,6 +78,7 @@ END LOOP;
 IF (SELECT datallowconn FROM pg_database WHERE datname = target) THEN
     RAISE SQLSTATE '{BLOCKED_SQLSTATE}' USING MESSAGE = 'the database was opened again';
 END IF;
+deadline := clock_timestamp() + make_interval(secs => 2 * {{grace_seconds}});
 {_TERMINATE_SESSIONS}
 blocker := ({{prepared_query}} LIMIT 1);
 IF blocker IS NOT NULL THEN RAISE SQLSTATE '{BLOCKED_SQLSTATE}' USING MESSAGE = blocker; END IF;
@@ -103,7 +106,8 @@ class Fence:
         """Return once nothing can write. Call `unblock_writes` after an error too.
 
         Transactions that are already open get `grace_seconds` to end, and are never terminated.
-        With `awaits_lock`, an own session first gets as long to acquire an advisory lock.
+        Sessions then get twice as long to exit.
+        With `awaits_lock`, an own session first gets `grace_seconds` to acquire an advisory lock.
         """
         statements = _BLOCK_WRITES.format(
             access_statements=self._build_access_statements(is_allowed=False),

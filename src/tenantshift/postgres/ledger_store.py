@@ -21,6 +21,8 @@ from tenantshift.protocol.types import LogPosition
 FORMAT_VERSION = 2
 RECORDS_PER_SNAPSHOT = 512
 STANDBY_TIMEOUT_SECONDS = 2.5
+MAX_STANDBY_WAIT_SECONDS = 10.0
+"""A standby that makes progress is disconnected too, if it lacks a record for this long."""
 
 _SCHEMA = f"""
 CREATE SCHEMA tenantshift;
@@ -89,12 +91,19 @@ async def start_generation(
     statements = ["SET lock_timeout = '5s'"]
     if stored:
         statements.append(_build_fenced_update(stored.position.generation, generation))
+    disabled_oids = "{}"  # The roles of departed tenants survive a rebuild that does not erase.
     if stored and stored.assignment.incarnation != assignment.incarnation:
+        if await session.fetch_value("SELECT to_regclass('tenantshift.roles')"):
+            disabled_oids = await session.fetch_value(
+                "SELECT ARRAY(SELECT role_oid::oid FROM tenantshift.roles WHERE is_disabled)::text"
+            )
         statements.append("DROP SCHEMA tenantshift CASCADE")
         stored = None
     if not stored:
         statements += [
             _SCHEMA,
+            "INSERT INTO tenantshift.roles "
+            f"SELECT unnest({quote_literal(disabled_oids)}::oid[]), true",
             f"INSERT INTO tenantshift.server VALUES ({FORMAT_VERSION}, "
             f"{_quote_assignment(assignment)}, {generation}, 0, {_quote_encoded(LedgerState())})",
         ]
@@ -191,11 +200,12 @@ class LedgerStore:
         `rows` is the result of `_STANDBYS_QUERY` directly after the commit.
         """
         first_seen_times: dict[tuple[str, str], float] = {}
+        deadline = asyncio.get_running_loop().time() + MAX_STANDBY_WAIT_SECONDS
         while lagging := [(pid, lsn) for _, pid, lsn, has_it in rows if has_it != "true"]:
             now = asyncio.get_running_loop().time()
             for pid, flush_lsn in lagging:
                 stalled_seconds = now - first_seen_times.setdefault((pid, flush_lsn), now)
-                if stalled_seconds > STANDBY_TIMEOUT_SECONDS:
+                if stalled_seconds > STANDBY_TIMEOUT_SECONDS or now > deadline:
                     await self._fetch_rows(f"SELECT pg_terminate_backend({pid})")
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             rows = await self._fetch_rows(_STANDBYS_QUERY.format(quote_literal(rows[0][0])))

@@ -9,13 +9,17 @@ import structlog
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.access.registry import RoleRegistry
+from tenantshift.postgres.access.router_sessions import terminate_router_sessions
 from tenantshift.postgres.databases import (
     DatabaseEntry,
     DatabaseNames,
     Rename,
+    format_partial_name,
 )
 from tenantshift.postgres.drop_queue import DropQueue
 from tenantshift.postgres.fence import Fence
+from tenantshift.postgres.ownership import build_ownership_statement
+from tenantshift.postgres.partial_imports import PartialImports
 from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.row_tables import create_row_table, create_seeded_database
 from tenantshift.postgres.server import PostgresServer
@@ -39,9 +43,14 @@ def build_rename_statements(old_name: str, new_name: str, is_allowed: bool) -> l
     return [f"{subject} ALLOW_CONNECTIONS {is_allowed}", *renames]
 
 
-def build_rename_effects(rename: Rename, is_allowed: bool) -> list[str]:
-    statements = build_rename_statements(rename.entry.name, rename.new_entry.name, is_allowed)
-    return statements + rename.build_entry_statements()
+def build_rename_effects(rename: Rename, is_allowed: bool, is_closed: bool = False) -> list[str]:
+    """With `is_allowed` the tenant gets the database, which is also opened unless `is_closed`."""
+    name, new_name = rename.entry.name, rename.new_entry.name
+    return [
+        *build_rename_statements(name, new_name, is_allowed and not is_closed),
+        build_ownership_statement(new_name, is_active=is_allowed),
+        *rename.build_entry_statements(),
+    ]
 
 
 class DatabaseLifecycle:
@@ -66,6 +75,7 @@ class DatabaseLifecycle:
         self._adoption_lock = asyncio.Lock()
         self.roles = RoleRegistry(server, ledger, names)
         self._table_lock = asyncio.Lock()
+        self.partial_imports = PartialImports(server)
 
     async def create_database(self, spec: InitialCopySpec) -> None:
         copy, owner = spec.copy, spec.owner or OWNER_ROLE
@@ -112,16 +122,20 @@ class DatabaseLifecycle:
         copy, names = entry.copy, self._names
         async with self._deletion_slots:
             if entry.keep_data:
+                await terminate_router_sessions(self._server, names.get_name(copy))
                 await self._restore_name(copy)
+            elif not entry.is_kept and await self.partial_imports.is_last_copy(copy):
+                await self._rename_database(copy, format_partial_name(copy), is_allowed=False)
             elif not (names.has_original_name(copy) and entry.reservation):
                 role_names = await self.roles.release_roles(copy, entry.reservation is None)
                 # A repeated DROP of the original name could reach somebody else's new database.
-                if names.has_original_name(copy) and await names.has_database(names.get_name(copy)):
+                if names.has_original_name(copy):
                     retired_name = await names.choose_retired_name(copy)
                     await self._rename_database(copy, retired_name, is_allowed=False)
                 await self.drop_queue.drop_database(names.get_name(copy))
                 await self.roles.disable_unused_roles(role_names)
             await names.delete_entry(copy)
+            await self.partial_imports.remove_copy(copy)
 
     async def get_release_name(self, copy: CopyId) -> str:
         name = self._names.get_original_name(copy)
@@ -155,16 +169,20 @@ class DatabaseLifecycle:
                     copy, await self.get_release_name(copy), is_allowed=True
                 )
             except RefusedError:
-                await Fence(self._server, self._names.get_name(copy)).unblock_writes()
+                name = self._names.get_name(copy)
+                await self._server.execute(build_ownership_statement(name, is_active=True))
+                await Fence(self._server, name).unblock_writes()
 
     async def _rename_database(self, copy: CopyId, new_name: str, is_allowed: bool) -> None:
+        if not await self._names.has_database(self._names.get_name(copy)):
+            return
         fence = Fence(self._server, self._names.get_name(copy))
-        is_allowed = is_allowed and not await fence.is_closed()
+        is_closed = await fence.is_closed()
         await fence.set_access(is_allowed=False)
         await fence.terminate_sessions()
         rename = self._names.plan_rename(copy, new_name)
         try:
-            await self._server.execute(*build_rename_effects(rename, is_allowed))
+            await self._server.execute(*build_rename_effects(rename, is_allowed, is_closed))
         except SessionLostError:  # The next generation reads whether the rename committed.
             self._server.close()
             raise

@@ -181,7 +181,7 @@ class ResourceMonitor:
         self._absent_databases = {
             driver.names.get_name(copy)
             for copy, entry in state.copies.items()
-            if entry.role is CopyRole.ACTIVE
+            if entry.role is CopyRole.ACTIVE and not driver.is_renaming(copy)
         } - existing
         missing = sorted(self._absent_databases & previous)
         if not missing or state.conversion_started:

@@ -3,16 +3,31 @@
 import contextlib
 
 from tenantshift.handoff.seeding import generate_seed_rows, list_seed_tables
+from tenantshift.postgres.confinement import SUPPRESS_EVENT_TRIGGERS
 from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import COPY_CHUNK_BYTES, SqlSession
+from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.postgres import LSN_SEQUENCE, OWNER_ROLE, count_seed_tables
 from tenantshift.protocol.types import InitialCopySpec
+
+_UNSUPPRESSED_TRIGGERS_QUERY = """
+SELECT evtname FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid
+    JOIN pg_roles r ON r.oid = proowner
+WHERE evtenabled IN ('A', 'R') AND starts_with(evtevent, 'ddl_command') AND NOT rolsuper
+    AND current_setting('event_triggers', true) IS DISTINCT FROM 'off'
+"""
 
 
 async def create_row_table(session: SqlSession, table: str) -> None:
     """The database's owner owns the table. Seeded rows have LSN 0."""
+    for (trigger,) in await session.fetch_rows(_UNSUPPRESSED_TRIGGERS_QUERY):
+        raise RefusedError(
+            f'creating table {table} would run event trigger "{trigger}" as a superuser: '
+            "enable it without ALWAYS or REPLICA"
+        )
     await session.execute(
+        SUPPRESS_EVENT_TRIGGERS,
         "SELECT set_config('role', pg_get_userbyid(datdba), true) FROM pg_database "
         "WHERE datname = current_database()",
         f"CREATE SEQUENCE IF NOT EXISTS {LSN_SEQUENCE}",

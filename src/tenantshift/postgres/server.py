@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import os
 import weakref
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 from typing import Any
 
 from psycopg.conninfo import make_conninfo
@@ -49,6 +49,7 @@ class PostgresServer:
         self.generation = generation
         self.start_time = 0
         self.has_standbys = False
+        self.is_restart_expected: Callable[[], bool] = lambda: False
         # A login event trigger would call a function of the tenant as superuser.
         self._options = SESSION_OPTIONS + (" -c event_triggers=off" if major_version >= 17 else "")
         self._sessions: weakref.WeakSet[SqlSession] = weakref.WeakSet()
@@ -90,7 +91,7 @@ class PostgresServer:
         query = f"SELECT generation, {START_TIME_EXPRESSION} FROM tenantshift.server"
         ((stored, start_time),) = await session.fetch_rows(query)
         self.start_time = self.start_time or start_time
-        if start_time != self.start_time:
+        if start_time != self.start_time and not self.is_restart_expected():
             self.close()
             raise NotPrimaryError(f"PostgreSQL has restarted during generation={self.generation}")
         if stored != self.generation:

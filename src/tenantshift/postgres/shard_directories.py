@@ -18,6 +18,7 @@ from tenantshift.protocol.poolers import (
     VerifierHistory,
 )
 from tenantshift.protocol.postgres import (
+    NO_VERIFIER,
     POOLER_ADMIN_ROLE,
     DatabaseDirectory,
     DatabaseLocation,
@@ -26,6 +27,8 @@ from tenantshift.protocol.postgres import (
 
 MAX_AGE_SECONDS = 0.5
 MAX_EARLIER_VERIFIERS = 8
+MAX_VERIFIER_LENGTH = 2048
+"""A longer hash is truncated. PgBouncer could not load it either."""
 
 # BETWEEN and ORDER BY force an index scan. Otherwise each role without objects scans pg_shdepend.
 _ROLES_QUERY = f"""
@@ -37,15 +40,15 @@ granted AS (SELECT role, array_agg(datname ORDER BY datname) AS names FROM grant
 connected AS (
     SELECT usesysid AS role, array_agg(DISTINCT datname) AS names FROM pg_stat_activity
     WHERE datname IS NOT NULL GROUP BY usesysid)
-SELECT rolname, rolpassword, coalesce(granted.names, '{{}}'), coalesce(connected.names, '{{}}'),
-    d.datname
+SELECT rolname, coalesce(left(rolpassword, {MAX_VERIFIER_LENGTH}), '{NO_VERIFIER}'),
+    coalesce(granted.names, '{{}}'), coalesce(connected.names, '{{}}'), d.datname
 FROM pg_authid r LEFT JOIN granted ON granted.role = r.oid
     LEFT JOIN connected ON connected.role = r.oid
     LEFT JOIN LATERAL (
         SELECT dbid FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass
             AND refobjid BETWEEN r.oid AND r.oid AND dbid <> 0 ORDER BY refobjid LIMIT 1) o ON true
     LEFT JOIN pg_database d ON d.oid = dbid
-WHERE rolcanlogin AND NOT rolsuper AND rolpassword IS NOT NULL AND rolname <> '{POOLER_ADMIN_ROLE}'
+WHERE rolcanlogin AND NOT rolsuper AND rolname <> '{POOLER_ADMIN_ROLE}'
     AND coalesce(rolvaliduntil > now(), true) ORDER BY 1
 """
 _POOL_MODES_QUERY = f"""
@@ -102,7 +105,7 @@ class ShardDirectories:
     async def get_verifier_history(self, request: GetVerifierHistory) -> VerifierHistory | None:
         await self._refresh_snapshot()
         role = self._snapshot.roles.get(request.role)
-        if role and role.used_databases:
+        if role and role.used_databases and role.verifier != NO_VERIFIER:
             return VerifierHistory(role.verifier, role.earlier_verifiers)
         return None
 
@@ -134,6 +137,8 @@ class ShardDirectories:
         for name, verifier, granted, connected, other in await self._server.fetch_rows(
             _ROLES_QUERY
         ):
+            if not name.isprintable():  # It is in another encoding, or PgBouncer cannot load it.
+                continue
             known = self._snapshot.roles.get(name)
             previous = known.used_databases if known else ()
             used = active.intersection([*granted, *connected, other, *previous])

@@ -217,7 +217,7 @@ class TenantUpdate(Input, frozen=True, kw_only=True):
 class TenantDeletion(Input, frozen=True, kw_only=True):
     """With any `epoch` of the tenant, a delayed request cannot delete a later one of that name."""
 
-    epoch: PositiveCount | None = None
+    epoch: PositiveCount
 
 
 class TenantQuery(Input, frozen=True, kw_only=True):

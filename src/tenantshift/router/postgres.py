@@ -8,7 +8,8 @@ from typing import Any
 import psycopg
 
 from tenantshift.protocol.errors import InvalidRequestError, UnavailableError
-from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY
+from tenantshift.protocol.names import validate_name
+from tenantshift.protocol.postgres import CONFIRM_PRIMARY, CUTOVER_LOCK_KEY
 from tenantshift.protocol.types import DriverName, Redirect
 from tenantshift.router.postgres_pool import ConnectionPool
 from tenantshift.router.postgres_primary import confirm_primary
@@ -25,10 +26,29 @@ DEFAULT_TIMEOUT_SECONDS = 15.0
 
 # `require_replication` needs the session's warnings.
 _FIRST_STATEMENT = f"""
-SELECT pg_advisory_xact_lock_shared({CUTOVER_LOCK_KEY}),
-    CASE current_setting('client_min_messages')
-    WHEN 'error' THEN set_config('client_min_messages', 'warning', true) END
+SELECT pg_catalog.pg_advisory_xact_lock_shared({CUTOVER_LOCK_KEY}),
+    CASE WHEN pg_catalog.current_setting('client_min_messages') OPERATOR(pg_catalog.=) 'error'
+    THEN pg_catalog.set_config('client_min_messages', 'warning', true) END
 """
+# The commit of a transaction that has an ID can still skip the standbys, if it wrote no WAL.
+_LAST_STATEMENTS = (
+    f"SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NULL; {CONFIRM_PRIMARY}"
+)
+
+
+@contextlib.asynccontextmanager
+async def _run_confirmed_transaction(connection: Connection) -> AsyncIterator[None]:
+    """Commit only once a quorum has all that the block has read.
+
+    `DEFAULT_TIMEOUT_SECONDS` limits that wait for a block without writes.
+    """
+    with require_replication(connection), contextlib.ExitStack() as timeout:
+        async with connection.transaction():
+            yield
+            if connection.info.transaction_status is psycopg.pq.TransactionStatus.INTRANS:
+                cursor = await connection.execute(_LAST_STATEMENTS, prepare=False)
+                if cursor.rowcount:
+                    timeout.enter_context(abort_after_timeout(connection, DEFAULT_TIMEOUT_SECONDS))
 
 
 class PostgresClient:
@@ -55,6 +75,7 @@ class PostgresClient:
         the block: it waits for the transaction, or gives up and is tried again later.
         A `psycopg.OperationalError` at the end of the block means that the outcome is unknown.
         """
+        validate_name("tenant", tenant)
         async with contextlib.AsyncExitStack() as stack:
             attempt = functools.partial(self._try_begin, tenant, isolation_level, stack)
             yield await self._router.call(
@@ -80,8 +101,7 @@ class PostgresClient:
                 await connection.set_isolation_level(isolation_level)
                 with abort_after_timeout(connection, timeout_seconds):
                     await confirm_primary(connection)
-                    attempt.enter_context(require_replication(connection))
-                    await attempt.enter_async_context(connection.transaction())
+                    await attempt.enter_async_context(_run_confirmed_transaction(connection))
                     await connection.execute(_FIRST_STATEMENT)
                 stack.push_async_exit(attempt.pop_all())
         except psycopg.OperationalError as error:

@@ -10,7 +10,12 @@ import psycopg
 
 from tenantshift.protocol.errors import OutcomeUnknownError, UnavailableError
 from tenantshift.protocol.network import Network
-from tenantshift.protocol.postgres import LocateDatabase, OwnedLocation, PrimaryAddress
+from tenantshift.protocol.postgres import (
+    ROUTER_LOCK_KEY,
+    LocateDatabase,
+    OwnedLocation,
+    PrimaryAddress,
+)
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import CopyId, Redirect
 from tenantshift.router.postgres_primary import PrimaryTracker
@@ -19,9 +24,12 @@ from tenantshift.router.route_cache import Destination
 from tenantshift.runtime.libpq import (
     NETWORK_TIMEOUTS,
     Connection,
+    abort_after_timeout,
     abort_on_fatal_notice,
     describe_error,
     open_connection,
+    read_result,
+    send_query,
 )
 
 LOCATE_TIMEOUT_SECONDS = 1.5
@@ -44,6 +52,18 @@ async def locate_database(
         return await client.call(endpoint, request, LOCATE_TIMEOUT_SECONDS)
     except OutcomeUnknownError as error:
         raise UnavailableError(str(error)) from None
+
+
+async def _identify_session(connection: Connection) -> None:
+    """Let `tenant release` end this session, and spare those of direct clients."""
+    try:
+        with abort_after_timeout(connection, int(NETWORK_TIMEOUTS["connect_timeout"])):
+            query = f"SELECT pg_catalog.pg_advisory_lock_shared({ROUTER_LOCK_KEY})"
+            await send_query(connection, query.encode())
+            while await read_result(connection) is not None:
+                pass
+    except psycopg.Error as error:
+        raise UnavailableError(describe_error(error)) from None
 
 
 class Lease(contextlib.AbstractContextManager[Connection]):
@@ -113,6 +133,7 @@ class ConnectionPool:
         with contextlib.ExitStack() as cleanup:
             # Every epoch has the same name. Only a copy that is still active has had it all along.
             cleanup.callback(connection.pgconn.finish)
+            await _identify_session(connection)
             if isinstance(
                 reply := await locate_database(self.client, tenant, destination), Redirect
             ):

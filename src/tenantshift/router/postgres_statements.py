@@ -17,6 +17,7 @@ from tenantshift.protocol.errors import (
 )
 from tenantshift.protocol.postgres import CONFIRM_PRIMARY, CUTOVER_LOCK_KEY, LSN_SEQUENCE
 from tenantshift.router.postgres_primary import confirm_primary
+from tenantshift.router.postgres_superuser import build_table_checks
 from tenantshift.runtime.libpq import (
     Connection,
     describe_error,
@@ -32,24 +33,28 @@ SESSION_OPTIONS = (
 )
 
 _COMMIT = "COMMIT"
-_NEXT_LSN = f"nextval('{LSN_SEQUENCE}')"
+# Every name is qualified, because the tenant's triggers need the database's own search_path.
+_NEXT_LSN = f"pg_catalog.nextval('{LSN_SEQUENCE}')"
+_HAS_KEY = "key OPERATOR(pg_catalog.=) {key}"
 # The row's lock precedes its LSN, so that the LSNs of one row are in commit order.
 _BEGIN_WRITE = (
     "BEGIN ISOLATION LEVEL READ COMMITTED",
-    f"SELECT pg_advisory_xact_lock_shared({CUTOVER_LOCK_KEY}), "
-    "pg_advisory_xact_lock(hashtext({name}), hashtext({key}::text))",
+    f"SELECT pg_catalog.pg_advisory_xact_lock_shared({CUTOVER_LOCK_KEY}), "
+    "pg_catalog.pg_advisory_xact_lock("
+    "pg_catalog.hashtext({name}), pg_catalog.hashtext({key}::pg_catalog.text))",
 )
 _STATEMENTS = {
-    RowOperation.GET: (CONFIRM_PRIMARY, "SELECT lsn, value FROM {table} WHERE key = {key}"),
+    RowOperation.GET: (CONFIRM_PRIMARY, f"SELECT lsn, value FROM {{table}} WHERE {_HAS_KEY}"),
     RowOperation.PUT: (
         *_BEGIN_WRITE,
-        f"INSERT INTO {{table}} (key, value, lsn) VALUES ({{key}}, {{value}}, {_NEXT_LSN}) "
+        "INSERT INTO {table} AS target (key, value, lsn) "
+        f"VALUES ({{key}}, {{value}}, {_NEXT_LSN}) "
         "ON CONFLICT (key) DO UPDATE SET value = excluded.value, lsn = excluded.lsn "
-        "RETURNING lsn, (SELECT lsn FROM {table} WHERE key = {key})",
+        f"RETURNING lsn, (SELECT lsn FROM {{table}} WHERE {_HAS_KEY})",
     ),
     RowOperation.DELETE: (
         *_BEGIN_WRITE,
-        f"DELETE FROM {{table}} WHERE key = {{key}} RETURNING {_NEXT_LSN}, lsn",
+        f"DELETE FROM {{table}} WHERE {_HAS_KEY} RETURNING {_NEXT_LSN}, lsn",
     ),
 }
 
@@ -65,13 +70,15 @@ async def execute_request(connection: Connection, request: RowRequest, server: s
         await _roll_back_request(connection)
         if request.operation is RowOperation.PUT:
             raise
+        if request.operation is RowOperation.DELETE and not _is_precondition_met(request, None):
+            raise _build_precondition_error(None) from None
         raise _build_missing_row_error(request) from None
     row_lsn = lsn if request.operation is RowOperation.PUT else None
     return RowResult(server, request.epoch, lsn, row_lsn)
 
 
 async def _read_row(connection: Connection, request: RowRequest) -> tuple[int, bytes]:
-    *_, result = await _run_statements(connection, _format_statements(connection, request))
+    *_, result = await _run_statements(connection, await _format_statements(connection, request))
     lsn = _parse_lsn(result, 0)
     if lsn is None:
         raise _build_missing_row_error(request)
@@ -80,17 +87,15 @@ async def _read_row(connection: Connection, request: RowRequest) -> tuple[int, b
 
 async def _write_row(connection: Connection, request: RowRequest) -> int:
     """Return the LSN. Only a write with a precondition takes a second round trip."""
-    statements, precondition = _format_statements(connection, request), request.precondition
+    statements, precondition = await _format_statements(connection, request), request.precondition
     if precondition:
         *_, result = await _run_statements(connection, statements)
     else:
         *_, result, _ = await _run_statements(connection, [*statements, _COMMIT])
     lsn, previous_lsn = _parse_lsn(result, 0), _parse_lsn(result, 1)
-    if precondition and not precondition.is_satisfied(previous_lsn):
+    if not _is_precondition_met(request, previous_lsn):
         await _roll_back_request(connection)
-        raise PreconditionFailedError(
-            f"the row does not meet the precondition: row_lsn={previous_lsn}"
-        )
+        raise _build_precondition_error(previous_lsn)
     if lsn is None:
         await _roll_back_request(connection)
         raise _build_missing_row_error(request)
@@ -99,15 +104,24 @@ async def _write_row(connection: Connection, request: RowRequest) -> int:
     return lsn
 
 
-def _format_statements(connection: Connection, request: RowRequest) -> list[str]:
+def _is_precondition_met(request: RowRequest, row_lsn: int | None) -> bool:
+    return not request.precondition or request.precondition.is_satisfied(row_lsn)
+
+
+def _build_precondition_error(row_lsn: int | None) -> PreconditionFailedError:
+    return PreconditionFailedError(f"the row does not meet the precondition: {row_lsn=}")
+
+
+async def _format_statements(connection: Connection, request: RowRequest) -> list[str]:
     escaping, table = pq.Escaping(connection.pgconn), request.table.encode()
     arguments = {
         "table": f"public.{escaping.escape_identifier(table).decode()}",
         "name": escaping.escape_literal(table).decode(),
-        "key": rf"E'\\x{request.key.hex()}'::bytea",
-        "value": rf"E'\\x{request.value.hex()}'::bytea",
+        "key": rf"E'\\x{request.key.hex()}'::pg_catalog.bytea",
+        "value": rf"E'\\x{request.value.hex()}'::pg_catalog.bytea",
     }
-    return [statement.format_map(arguments) for statement in _STATEMENTS[request.operation]]
+    *preparation, access = (item.format_map(arguments) for item in _STATEMENTS[request.operation])
+    return [*preparation, *await build_table_checks(connection, arguments["table"]), access]
 
 
 async def _run_statements(connection: Connection, statements: list[str]) -> list[PGresult]:

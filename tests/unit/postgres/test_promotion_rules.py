@@ -4,7 +4,12 @@ import itertools
 
 import pytest
 
-from tenantshift.postgres.instance.promotion import PromotionVerdict, judge_promotion
+from tenantshift.postgres.instance.promotion import (
+    PromotionVerdict,
+    has_all_commits,
+    is_superseded,
+    judge_promotion,
+)
 from tenantshift.postgres.instance.settings import Installation, InstanceStatus, WalState
 
 INSTALLATION = Installation(0, 15)
@@ -50,8 +55,28 @@ def test_no_candidate_without_a_commit_is_approved_with_one_damaged_disk():
         (create_status(100, is_waiting_for_wal=False), PromotionVerdict.UNDECIDED),
         (create_status(100, is_primary=True), PromotionVerdict.UNDECIDED),
         (create_status(50, timeline=2), PromotionVerdict.BEHIND),
-        (InstanceStatus(Installation(1, 17), None, None), PromotionVerdict.BEHIND),
+        (InstanceStatus(Installation(1, 17), None, None), PromotionVerdict.UNDECIDED),
+        (InstanceStatus(Installation(1, 17), 2, None), PromotionVerdict.BEHIND),
     ],
 )
 def test_verdict_with_one_peer(peer, expected):
     assert judge(create_status(100), peer) is expected
+
+
+def test_damaged_peer_is_no_witness_if_it_may_have_the_only_copy():
+    candidate, damaged = create_status(100), InstanceStatus(INSTALLATION, 1, None, is_damaged=True)
+    assert judge(candidate, damaged, EMPTY) is PromotionVerdict.UNDECIDED
+    assert judge(candidate, damaged, create_status(100, False)) is PromotionVerdict.APPROVED
+
+
+def test_earlier_timeline_replaces_a_later_one_only_with_a_majority():
+    primary, standby = create_status(100, is_primary=True), create_status(100, is_streaming=True)
+    assert has_all_commits(primary, 1, [primary], 3)
+    assert not has_all_commits(primary, 2, [primary, create_status(100)], 3)
+    assert has_all_commits(primary, 2, [primary, standby], 3)
+
+
+def test_primary_is_superseded_only_if_it_can_have_no_quorum():
+    primary, later = create_status(100, is_primary=True), create_status(100, timeline=2)
+    assert is_superseded(primary, [later, later], 3)
+    assert not is_superseded(primary, [later, create_status(100)], 3)

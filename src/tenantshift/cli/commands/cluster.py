@@ -21,6 +21,7 @@ from tenantshift.launcher.deployment import (
 from tenantshift.launcher.fleet_file import read_fleet_file
 from tenantshift.launcher.layout import Deployment
 from tenantshift.launcher.processes import find_processes, stop_processes
+from tenantshift.launcher.secret_files import create_local_secrets
 from tenantshift.launcher.supervisor_restart import replace_supervisor
 from tenantshift.launcher.version_check import check_running_version
 from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, TenantshiftError
@@ -71,6 +72,8 @@ def start_fleet(
         else:
             deployment = read_deployment(session.state)
             _warn_of_edited_fleet_file(session, deployment)
+            if deployment.host is None:
+                create_local_secrets(session.state)  # An earlier version may have needed fewer.
         cluster = Cluster(session.state, deployment)
         started_names = cluster.start_processes()
         if wait:

@@ -16,6 +16,7 @@ from tenantshift.catalog.server_lifecycle import (
     get_lifecycle_keys,
     override_limits,
 )
+from tenantshift.catalog.servers import get_server_keys
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.orchestrator.admin.attempts import transact_unless_repeated
@@ -24,12 +25,18 @@ from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.operations.server_states import is_converting
 from tenantshift.orchestrator.workflows.server_removal import remove_server
 from tenantshift.protocol import admin
+from tenantshift.protocol.commands import GetInventory
 from tenantshift.protocol.drivers import DRIVERS
-from tenantshift.protocol.errors import OutcomeUnknownError, RefusedError, TenantshiftError
+from tenantshift.protocol.errors import (
+    TRANSIENT_ERRORS,
+    OutcomeUnknownError,
+    RefusedError,
+    TenantshiftError,
+)
 from tenantshift.protocol.preflight import DropTemplates
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.server_problems import iterate_server_problems
-from tenantshift.protocol.types import ServerState
+from tenantshift.protocol.types import CopyRole, ServerState
 
 SERVER_TIMEOUT_SECONDS = 10.0
 MAX_CONCURRENT_CHANGES = 64
@@ -64,8 +71,12 @@ class ServerAdmin:
         return self._build_view(name)
 
     async def add_server(self, spec: admin.ServerSpec) -> admin.ServerView:
-        add = partial(server_lifecycle.add_server, server=build_server_record(spec))
-        await self._core.catalog.transact(get_lifecycle_keys(spec.name), add)
+        witnesses = self._fleet.list_witnesses()
+        add = partial(
+            server_lifecycle.add_server, server=build_server_record(spec), witnesses=witnesses
+        )
+        keys = [*get_server_keys(spec.name, *witnesses), REMOVED_SERVERS[spec.name]]
+        await self._core.catalog.transact(keys, add)
         return self._build_view(spec.name)
 
     async def update_server(
@@ -85,8 +96,20 @@ class ServerAdmin:
         await self._core.catalog.synchronize_mirror()
         if self._core.catalog.mirror.get_record(REMOVED_SERVERS[name]) is None:
             server = self._fleet.get_server(name)
+            await self._check_no_kept_copies(server)
             await self._drop_templates(server)
             await remove_server(self._core, name, server.incarnation)
+
+    async def _check_no_kept_copies(self, server: ServerRecord) -> None:
+        """For a server that is down, only the problems in its catalog record are checked."""
+        if self._fleet.is_available(server):
+            with contextlib.suppress(*TRANSIENT_ERRORS):
+                request = GetInventory(scan_disks=False, **get_recipient(server))
+                inventory = await self._core.commands.send(request, SERVER_TIMEOUT_SECONDS)
+                if any(
+                    entry.is_kept or entry.role is CopyRole.FENCED for entry in inventory.copies
+                ):
+                    raise server_lifecycle.build_kept_copies_error(server.name)
 
     async def _drop_templates(self, server: ServerRecord) -> None:
         """A server that is down can still be removed."""

@@ -1,6 +1,7 @@
 """Turns an HTTP request into a call of its route's handler, and the result into a response."""
 
 import asyncio
+import select
 import time
 from collections.abc import Callable
 from datetime import UTC, datetime
@@ -55,10 +56,26 @@ def _convert_error(error: Exception) -> TenantshiftError:
     return TenantshiftError(f"internal error {error!r}: see the orchestrator's log")
 
 
+def _check_client_connected(request: web.Request) -> None:
+    """Refuse a change that waited in a socket buffer until its client timed out.
+
+    The client may since have made later changes at another orchestrator. The kernel is asked,
+    because the event loop reads the end of the stream only after the request.
+    """
+    if connection := request.get_extra_info("socket"):
+        poller = select.poll()
+        poller.register(connection, select.POLLRDHUP)
+        if not poller.poll(0):
+            return
+    raise UnavailableError("the client closed its connection, so its request was not applied")
+
+
 @web.middleware
 async def encode_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """Give every failure the body of an `ErrorView`."""
+    """Refuse abandoned changes, and give every failure the body of an `ErrorView`."""
     try:
+        if request.method != "GET":
+            _check_client_connected(request)
         return await handler(request)
     except web.HTTPError as http_error:
         code = NotFoundError.code if http_error.status == 404 else InvalidRequestError.code

@@ -141,10 +141,13 @@ class CampaignWorkflow(OperationWorkflow):
         capacities = {
             n: self._fleet.get_capacity(n) for n in list_servers(record.stages, Stage.FILLING)
         }
+        # A server may be empty because its conversion broke it, so the health hook must check it.
         refilled = [
             name
             for name, capacity in capacities.items()
-            if capacity.placement_count and not capacity.inbound_move_count and name not in targets
+            if (capacity.placement_count or record.rebuild_spec.health_hook)
+            and not capacity.inbound_move_count
+            and name not in targets
         ]
         if refilled:
             await self._finish_refill(record, refilled)
@@ -252,6 +255,13 @@ class HealthCheckWorkflow(OperationWorkflow):
         try:
             await self._run_hook(hook, name, incarnation)
         except RefusedError as error:
-            await conclude_state(self._catalog, record, OperationState.PAUSED, str(error))
+            await self._pause_campaign(record.id, name, str(error))
         else:
             await _advance_stages(self._context, record, [name], Stage.DONE)
+
+    async def _pause_campaign(self, operation_id: str, server: str, reason: str) -> None:
+        def pause(transaction: RecordTransaction) -> None:
+            if read_running_operation(transaction, operation_id).stages[server] is Stage.CHECKING:
+                set_operation_state(transaction, operation_id, OperationState.PAUSED, reason)
+
+        await self._catalog.transact([OPERATIONS[operation_id]], pause)

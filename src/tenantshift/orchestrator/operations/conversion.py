@@ -14,6 +14,7 @@ from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS
 from tenantshift.orchestrator.erasure import is_erased_by
 from tenantshift.orchestrator.operations.context import SchedulingWorkflow
 from tenantshift.orchestrator.operations.records import (
+    OPERATIONS,
     OperationRecord,
     set_operation_state,
     set_stages,
@@ -44,7 +45,7 @@ class ConversionWorkflow(SchedulingWorkflow[ServerRecord]):
         operation = self._context.operations.get(record.operation_id or "")
         if operation is None or record.name not in operation.converted_incarnations:
             await change_server(self._catalog, record.name, _stop_orphaned_conversion)
-        elif record.incarnation == operation.converted_incarnations[record.name]:
+        elif _needs_conversion(record, operation):
             if await self._run_hook(record, operation.rebuild_spec.hook):
                 reach_failpoint("orchestrator.before_next_incarnation")
                 await change_server(self._catalog, record.name, partial(_end_incarnation, record))
@@ -96,6 +97,13 @@ class ConversionWorkflow(SchedulingWorkflow[ServerRecord]):
                 await change_server(self._catalog, name, partial(_activate_server, server))
 
 
+def _needs_conversion(server: ServerRecord, campaign: OperationRecord) -> bool:
+    """A hook that is killed after it erased the server also causes a new incarnation."""
+    if campaign.rebuild_spec.hook and server.name not in campaign.hook_succeeded_servers:
+        return True
+    return server.incarnation == campaign.converted_incarnations[server.name]
+
+
 def start_conversion(
     transaction: RecordTransaction, server: ServerRecord, campaign: OperationRecord
 ) -> None:
@@ -113,10 +121,17 @@ def _is_same_conversion(expected: ServerRecord, server: ServerRecord) -> bool:
 
 
 def _end_incarnation(
-    expected: ServerRecord, transaction: RecordTransaction, server: ServerRecord, _: object
+    expected: ServerRecord,
+    transaction: RecordTransaction,
+    server: ServerRecord,
+    campaign: OperationRecord | None,
 ) -> None:
-    if _is_same_conversion(expected, server):
+    if campaign is not None and _is_same_conversion(expected, server):
         start_next_incarnation(transaction, server.name)
+        succeeded = (*campaign.hook_succeeded_servers, server.name)
+        transaction.put(
+            OPERATIONS[campaign.id], replace(campaign, hook_succeeded_servers=succeeded)
+        )
 
 
 def _activate_server(
@@ -132,7 +147,10 @@ def _activate_server(
     set_server_state(transaction, server.name, ServerState.ACTIVE)
     incarnations = dict(campaign.converted_incarnations)
     del incarnations[server.name]
-    campaign = replace(campaign, converted_incarnations=incarnations)
+    succeeded = tuple(name for name in campaign.hook_succeeded_servers if name != server.name)
+    campaign = replace(
+        campaign, converted_incarnations=incarnations, hook_succeeded_servers=succeeded
+    )
     set_stages(transaction, campaign, {server.name: Stage.FILLING})
 
 

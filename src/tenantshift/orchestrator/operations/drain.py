@@ -14,6 +14,7 @@ from tenantshift.orchestrator.operations.context import (
 from tenantshift.orchestrator.operations.records import (
     OPERATIONS,
     OperationRecord,
+    find_campaign,
     may_seal_server,
     reserve_seal,
 )
@@ -162,5 +163,24 @@ class DrainOperationWorkflow(OperationWorkflow):
         if name := states.get(ServerState.ACTIVE) or states.get(ServerState.CORDONED):
             reason = f"the drain of server {name} was cancelled"
             await conclude_state(self._catalog, record, OperationState.CANCELLED, reason)
+        elif conflict := await self._describe_campaign_conflict(record):
+            await conclude_state(self._catalog, record, OperationState.CANCELLED, conflict)
         else:
+            for server in servers.values():
+                if server.state is ServerState.REBUILDING:
+                    await self._confirm_seal(record, server)
             await conclude_state(self._catalog, record, OperationState.SUCCEEDED)
+
+    async def _describe_campaign_conflict(self, record: OperationRecord) -> str | None:
+        """A rebuild that was submitted during the drain will refill the servers that they share."""
+        operations = (await self._catalog.read_table(OPERATIONS)).values()
+        for name in record.stages:
+            if campaign := find_campaign(operations, name):
+                return f"operation {campaign.id} is rebuilding server {name}"
+        return None
+
+    async def _confirm_seal(self, record: OperationRecord, server: ServerRecord) -> None:
+        """A server whose conversion has failed skips the state `draining`, which checks this."""
+        commands = self._context.core.commands
+        with self._context.blockers.report_errors(record.id, f"seal/{server.name}"):
+            await commands.send(SetSealed(**commands.get_state_header(server), sealed=True))

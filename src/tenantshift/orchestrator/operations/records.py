@@ -1,5 +1,7 @@
 """The catalog records of operations, and the transaction functions over them."""
 
+from collections.abc import Iterable
+
 from msgspec import field
 from msgspec.structs import replace
 
@@ -32,6 +34,7 @@ class OperationRecord(Record, frozen=True, kw_only=True):
     # By server, the seconds from `created_at` until each stage began.
     stage_offsets: dict[str, dict[Stage, float]] = field(default_factory=dict)
     converted_incarnations: dict[str, int] = field(default_factory=dict)  # while converting
+    hook_succeeded_servers: tuple[str, ...] = ()  # converting, and their hook has succeeded
     max_draining: int | None = None  # as chosen at the start; None: `max_unavailable`
     sealing_servers: tuple[str, ...] = ()  # draining, and already counted as unavailable
     has_passed_canary: bool = False
@@ -77,6 +80,7 @@ OPERATOR_PAUSE_REASON = "paused by an operator"
 OPERATIONS = Table("fleet/operation/", OperationRecord, is_rarely_written=True)
 PROGRESS = Table("fleet/operation-progress/", Progress)
 ALLOWANCE = Table("fleet/rebalancer/", AllowanceRecord)["allowance"]
+LAST_REBUILD_ID = Table("fleet/last-rebuild/", str)["id"]  # serializes conflicting submissions
 FINISHED_OPERATIONS = Table("history/operation/", FinishedOperation)  # see `get_history_name`
 FINISHED_OPERATION_NAMES = Table("history/operation-name/", str)  # by operation ID
 
@@ -131,6 +135,15 @@ def record_lost_tenants(
     if record is not None and record.stages.get(server, Stage.DONE) is not Stage.DONE:
         counts = {server: tenant_count} | record.lost_tenant_counts
         transaction.put(OPERATIONS[operation_id], replace(record, lost_tenant_counts=counts))
+
+
+def find_campaign(operations: Iterable[OperationRecord], server: str) -> OperationRecord | None:
+    """Return the open rebuild that has yet to convert, refill or check `server`."""
+    for record in operations:
+        is_open = isinstance(record.spec, RebuildSpec) and not record.state.is_final
+        if is_open and record.stages.get(server, Stage.DONE) is not Stage.DONE:
+            return record
+    return None
 
 
 def count_remaining_starts(campaign: OperationRecord) -> int:

@@ -75,7 +75,10 @@ def release_server(
     is_claimed = server.state in (ServerState.DRAINING, ServerState.DRAINED)
     if is_claimed and owner is not None and isinstance(owner.spec, RebuildSpec):
         previous = owner.previous_states.get(server.name, ServerState.ACTIVE)
-        state = ServerState.CORDONED if previous is ServerState.DRAINING else previous
+        is_unverified = previous is ServerState.DRAINING or (
+            previous is ServerState.DRAINED and server.state is ServerState.DRAINING
+        )
+        state = ServerState.CORDONED if is_unverified else previous
         set_server_state(transaction, server.name, state)
     elif server.state is ServerState.DRAINING:
         set_server_state(transaction, server.name, ServerState.CORDONED)
@@ -102,8 +105,8 @@ async def claim_server(catalog: Catalog, name: str, operation_id: str) -> None:
             # The drain must not report as safe to erase a server that is about to be refilled.
             reason = f"operation {operation_id} is rebuilding server {name}"
             set_operation_state(transaction, owner.id, OperationState.CANCELLED, reason)
-        is_empty = server.state in (ServerState.DRAINED, ServerState.REBUILDING)
-        state = server.state if is_empty else ServerState.DRAINING
+        # A drained server seals itself again, because it may have gained an unmanaged database.
+        state = server.state if server.state is ServerState.REBUILDING else ServerState.DRAINING
         set_server_state(
             transaction, name, state, reason=server.state_reason, operation_id=operation_id
         )

@@ -27,6 +27,7 @@ from tenantshift.orchestrator.operations.progress import ProgressPublisher
 from tenantshift.orchestrator.operations.rebalancer import Rebalancer
 from tenantshift.orchestrator.operations.records import (
     FINISHED_OPERATION_NAMES,
+    LAST_REBUILD_ID,
     OPERATIONS,
     OPERATOR_PAUSE_REASON,
     OperationRecord,
@@ -50,6 +51,10 @@ _ACTION_RESULTS = {
     "resume": (OperationState.RUNNING, None),
     "cancel": (OperationState.CANCELLED, "cancelled by an operator"),
 }
+
+
+class _ConcurrentRebuildError(RefusedError):
+    """A rebuild was stored after a submission's checks, which must therefore run again."""
 
 
 class OperationService(OperationReader):
@@ -79,7 +84,16 @@ class OperationService(OperationReader):
         self, operation_id: str, spec: admin.OperationSpec
     ) -> admin.OperationView:
         """Start an operation. Repeating an open drain, rebuild or rebalance returns that one."""
+        while True:
+            with contextlib.suppress(_ConcurrentRebuildError):
+                return await self._try_submission(operation_id, spec)
+
+    async def _try_submission(
+        self, operation_id: str, spec: admin.OperationSpec
+    ) -> admin.OperationView:
+        last_rebuild_id = None
         if not isinstance(spec, admin.MoveSpec):
+            last_rebuild_id = await self._core.catalog.read_record(LAST_REBUILD_ID)
             await self._core.catalog.synchronize_mirror()
         with contextlib.suppress(NotFoundError):
             existing = await self.get_operation(self._find_duplicate(spec) or operation_id)
@@ -94,7 +108,7 @@ class OperationService(OperationReader):
             stages=dict.fromkeys(servers, Stage.PENDING),
             max_draining=submission.resolve_max_draining(self._context, spec, servers),
         )
-        await self._create_record(record)
+        await self._create_record(record, last_rebuild_id)
         if isinstance(spec, admin.DrainSpec):
             # The workflow does this too. Here it makes the servers cordoned when the call returns.
             with contextlib.suppress(TenantshiftError):
@@ -144,7 +158,7 @@ class OperationService(OperationReader):
                 # A move whose source is down now waits for it like any other operation.
                 with contextlib.suppress(*TRANSIENT_ERRORS):
                     await self.preview_operation(spec)
-            case admin.RebuildSpec():
+            case admin.RebuildSpec() | admin.DrainSpec():
                 submission.check_no_campaign(self._context, servers)
             case admin.FillSpec():
                 for name in servers:
@@ -153,12 +167,16 @@ class OperationService(OperationReader):
                 return []
         return servers
 
-    async def _create_record(self, record: OperationRecord) -> None:
+    async def _create_record(self, record: OperationRecord, last_rebuild_id: str | None) -> None:
         key, finished_key = OPERATIONS[record.id], FINISHED_OPERATION_NAMES[record.id]
 
         def create(transaction: RecordTransaction) -> None:
             check_not_recovering(read_region(transaction))
             if transaction.get(key) is None and transaction.get(finished_key) is None:
+                if record.stages and transaction.get(LAST_REBUILD_ID) != last_rebuild_id:
+                    raise _ConcurrentRebuildError("another rebuild was submitted concurrently")
+                if isinstance(record.spec, admin.RebuildSpec):
+                    transaction.put(LAST_REBUILD_ID, record.id)
                 transaction.put(key, record)
 
-        await self._core.catalog.transact([REGION, key, finished_key], create)
+        await self._core.catalog.transact([REGION, key, finished_key, LAST_REBUILD_ID], create)

@@ -4,13 +4,13 @@ from tenantshift.catalog.server_lifecycle import merge_labels
 from tenantshift.orchestrator.operations.context import OperationContext
 from tenantshift.orchestrator.operations.manual_move import check_move_fits, plan_manual_move
 from tenantshift.orchestrator.operations.progress import build_queued_move_view
-from tenantshift.orchestrator.operations.records import allows_downgrade
+from tenantshift.orchestrator.operations.records import allows_downgrade, find_campaign
 from tenantshift.orchestrator.operations.scheduler import MoveOptions
 from tenantshift.orchestrator.operations.server_states import (
     check_can_claim,
 )
 from tenantshift.planner.balance import MEASURED_REBALANCE_POLICY, REFILL_POLICY
-from tenantshift.planner.campaign import Stage, choose_max_draining, order_servers
+from tenantshift.planner.campaign import choose_max_draining, order_servers
 from tenantshift.planner.dispatch import Priority
 from tenantshift.planner.fleet import PlannedMove
 from tenantshift.planner.simulation import Simulation, Timing
@@ -58,14 +58,12 @@ def resolve_max_draining(
 
 
 def check_no_campaign(context: OperationContext, servers: list[str]) -> None:
-    for record in context.operations.values():
-        if isinstance(record.spec, admin.RebuildSpec) and not record.state.is_final:
-            for name in servers:
-                if record.stages.get(name, Stage.DONE) is not Stage.DONE:
-                    raise RefusedError(
-                        f"server {name} is part of the unfinished rebuild {record.id}; "
-                        f"wait for it, or run `tenantshift cancel {record.id}`"
-                    )
+    for name in servers:
+        if record := find_campaign(context.operations.values(), name):
+            raise RefusedError(
+                f"server {name} is part of the unfinished rebuild {record.id}; "
+                f"wait for it, or run `tenantshift cancel {record.id}`"
+            )
 
 
 def _match_servers(context: OperationContext, selector: dict[str, str]) -> list[str]:

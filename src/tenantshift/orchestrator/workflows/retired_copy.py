@@ -1,6 +1,6 @@
 """The end of a move after its handoff: the source's copy is deleted, or else revived."""
 
-from tenantshift.catalog.keys import PLACEMENTS
+from tenantshift.catalog.keys import OPEN_MOVES, PLACEMENTS
 from tenantshift.catalog.moves import MoveTransitions, is_latest_move
 from tenantshift.catalog.records import MoveRecord
 from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS
@@ -14,7 +14,7 @@ from tenantshift.orchestrator.recovery.live_copy import (
 )
 from tenantshift.orchestrator.workflows.lost_move import revive_surviving_copy
 from tenantshift.orchestrator.workflows.move_steps import MoveSteps
-from tenantshift.protocol.commands import CopyStatus, DiscardImport, DropRetiredCopy
+from tenantshift.protocol.commands import CopyStatus, DiscardImport, DropRetiredCopy, KeepCopy
 from tenantshift.protocol.errors import TenantshiftError, UnavailableError
 from tenantshift.protocol.types import CopyRole
 
@@ -38,13 +38,24 @@ async def confirm_successor(core: OrchestratorCore, move: MoveRecord) -> bool:
             if await fetch_placement(core, move.tenant) == cached:
                 raise
     placement = await fetch_placement(core, move.tenant)
-    if placement.server and placement.epoch > move.epoch and core.fleet.is_lost(placement.server):
+    current = await core.catalog.read_record(OPEN_MOVES[move.id]) or move
+    is_lost = placement.epoch > move.epoch and core.fleet.is_lost(placement.server or "")
+    if (is_lost or current.keeps_source_copy) and not core.fleet.is_lost(move.source):
+        raise UnavailableError(f"copy {move.source_copy} may be the last one of a lost tenant")
+    if is_lost:
         return placement.workflow_id is None  # The operator has given up the tenant.
     return await confirm_live_copy(core, move.tenant, placement)
 
 
 async def release_retired_copy(core: OrchestratorCore, move: MoveRecord) -> None:
     """Delete the retired copy once its successor is confirmed, and release the source."""
+    if move.keeps_source_copy:
+        status = await fetch_copy_status(core, move.source, move.source_copy)
+        if not status.is_deferred:
+            header = core.commands.get_header(move.source, move.source_incarnation)
+            await core.commands.send(KeepCopy(move.source_copy, **header))
+        await _record_source_status(core, move, status)
+        return
     try:
         is_confirmed = await confirm_successor(core, move)
     except TenantshiftError:

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 from collections.abc import Callable, Sequence
 from functools import partial
-from itertools import islice
 
 from msgspec.structs import replace
 
@@ -28,7 +27,6 @@ from tenantshift.protocol.commands import (
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.types import CatalogVersion, ServerState, UsageReport
 
-WITNESS_COUNT = 16
 WITNESS_POLL_COUNT = 35
 
 
@@ -89,7 +87,7 @@ class ServerWorkflow(Workflow[ServerRecord]):
     async def _wait_until_counted_by_peers(self) -> None:
         """Let others learn of a new server before it gets tenants, so that recovery expects it."""
         fleet = self._core.fleet
-        server_count, peers = len(fleet.servers), list(islice(fleet.servers, WITNESS_COUNT))
+        server_count, peers = len(fleet.servers), fleet.list_witnesses()
         timeout_seconds = fleet.heartbeat_timeout_seconds
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):

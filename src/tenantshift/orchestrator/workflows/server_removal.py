@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from functools import partial
 
 import structlog
+from msgspec.structs import replace
 
 from tenantshift.catalog import server_lifecycle
 from tenantshift.catalog.keys import CREATIONS, DELETIONS, OPEN_MOVES, PLACEMENTS, TENANT_INDEX
@@ -52,11 +53,24 @@ async def remove_lost_server(core: OrchestratorCore, name: str, incarnation: int
     tenants = list(await core.catalog.read_table(TENANT_INDEX, f"{name}/"))
     if tenants:
         await _fail_operations(core, name, len(tenants))
+        await _keep_retired_copies(core, set(tenants))
     for batch in split_batches(tenants, MAX_PLACEMENTS_PER_TRANSACTION):
         keys = [*get_server_keys(name), *(PLACEMENTS[tenant] for tenant in batch)]
         await core.catalog.transact(keys, partial(_delete_placements, server=name, tenants=batch))
         logger.warning("tenants_lost", server=name, tenants=batch)
     await remove_server(core, name, incarnation)
+
+
+async def _keep_retired_copies(core: OrchestratorCore, tenants: set[str]) -> None:
+    """Mark the open moves of lost `tenants`, which would take a tombstone for a deletion."""
+
+    def mark_move(transaction: RecordTransaction, move_id: str) -> None:
+        if move := transaction.get(OPEN_MOVES[move_id]):
+            transaction.put(OPEN_MOVES[move_id], replace(move, keeps_source_copy=True))
+
+    for move in (await core.catalog.read_table(OPEN_MOVES)).values():
+        if move.tenant in tenants and move.phase is MovePhase.PUBLISHED:
+            await core.catalog.transact([OPEN_MOVES[move.id]], partial(mark_move, move_id=move.id))
 
 
 async def _fail_operations(core: OrchestratorCore, server: str, tenant_count: int) -> None:

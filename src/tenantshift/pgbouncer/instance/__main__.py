@@ -132,7 +132,7 @@ class PoolerSupervisor:
             await self._console.run_batch(["PAUSE"], DRAIN_TIMEOUT_SECONDS)
 
     async def _run_pgbouncer(self, previous: handover.Handover | None) -> None:
-        """Start PgBouncer again whenever the watchdog has ended it."""
+        """Start PgBouncer again whenever it has ended."""
         for key, expiry in previous.lease_expiries.items() if previous else ():
             self._leases.request_lease(key, None, expiry)
         keys = self._pooler.request_leases()
@@ -155,15 +155,20 @@ class PoolerSupervisor:
             await self._supervise(self._watchdog, is_running=False)
 
     async def _supervise(self, watchdog: WatchdogProcess, is_running: bool) -> None:
-        """Return once the watchdog has been killed."""
+        """Return once PgBouncer has ended. Raise if it exited before it was ready."""
         async with asyncio.TaskGroup() as tasks:
             starting = tasks.create_task(self._connect_watchdog(watchdog, is_running))
             was_killed = await watchdog.wait_for_exit(self._cancels.start_forwarding)
             starting.cancel()
+        was_ready = self._is_ready.is_set()
         self._is_ready.clear()
-        if not was_killed:
+        if was_killed:
+            cause = "a lease expired before its routes were fenced"
+            logger.warning("pgbouncer_killed", cause=cause)
+        elif was_ready:
+            logger.error("pgbouncer_exited", cause="see the lines above")
+        else:
             raise RefusedError(f"{self._program.path} exited: see the lines above")
-        logger.warning("pgbouncer_killed", cause="a lease expired before its routes were fenced")
 
     async def _connect_watchdog(self, watchdog: WatchdogProcess, is_running: bool) -> None:
         with contextlib.suppress(UnavailableError):  # The watchdog has exited.

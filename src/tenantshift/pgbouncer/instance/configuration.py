@@ -4,14 +4,15 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from tenantshift.pgbouncer.instance.console import format_socket_directory
-from tenantshift.pgbouncer.instance.files import DATABASES_FILE_NAME, USERS_FILE_NAME
+from tenantshift.pgbouncer.instance.files import DATABASES_FILE_NAME, HBA_FILE_NAME, USERS_FILE_NAME
 from tenantshift.pgbouncer.instance.settings import PoolerSettings
 from tenantshift.protocol.postgres import POOLER_ADMIN_ROLE
 from tenantshift.runtime.tls import CERTIFICATE_FILE_NAME, KEY_FILE_NAME
 
 _PARAMETERS = {
     "pool_mode": "transaction",
-    "auth_type": "scram-sha-256",
+    "auth_type": "hba",
+    "auth_hba_file": HBA_FILE_NAME,
     "auth_file": USERS_FILE_NAME,
     "admin_users": POOLER_ADMIN_ROLE,
     "max_client_conn": "10000",

@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
 
+import structlog
+
 from tenantshift.pgbouncer.instance.console import Console
 from tenantshift.pgbouncer.instance.pooler import CutoverPause, Pooler
 from tenantshift.pgbouncer.instance.sessions import SessionCloser
-from tenantshift.protocol.errors import RefusedError, TenantshiftError, UnavailableError
+from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.network import Network
 from tenantshift.protocol.poolers import PauseTenant
@@ -21,6 +23,8 @@ POLL_INTERVAL_SECONDS = 0.001
 LOCATE_RETRY_SECONDS = 0.05
 MAX_PAUSE_SECONDS = 30.0
 """After this, queued clients get the server's error rather than no answer."""
+
+logger = structlog.get_logger()
 
 
 class CutoverFollower:
@@ -50,6 +54,7 @@ class CutoverFollower:
         location = self._pooler.table.locations.get(tenant)
         if location and location.epoch > request.copy.epoch:  # The request was delayed.
             return True
+        self._pooler.reserve_space()
         deadline = self._get_time() + request.timeout_seconds
         while tenant in self._tasks and tenant not in self._locating:
             if self._get_time() > deadline:
@@ -77,12 +82,14 @@ class CutoverFollower:
                 is_idle.set_result(await self._sessions.end_sessions(request, deadline))
             else:
                 is_idle.set_result(await self._wait_for_connections(tenant, "active", deadline))
-        except TenantshiftError as error:
+        except Exception as error:  # The pause must end whatever has failed.
             if not is_idle.done():
                 is_idle.set_exception(error)
         self._locating.add(tenant)
-        with contextlib.suppress(TimeoutError, RefusedError):
+        try:
             await asyncio.wait_for(self._follow_cutover(request), MAX_PAUSE_SECONDS)
+        except Exception as error:
+            logger.warning("cutover_not_followed", tenant=tenant, error=repr(error))
         self._locating.remove(tenant)
         del pauses[tenant], self._tasks[tenant]
         with contextlib.suppress(UnavailableError):  # The pooler retries.

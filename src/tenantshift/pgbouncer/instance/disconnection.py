@@ -11,6 +11,8 @@ from tenantshift.pgbouncer.instance.sockets import SocketAddresses, find_sockets
 from tenantshift.protocol.errors import TenantshiftError
 
 POLL_INTERVAL_SECONDS = 0.005
+LOGIN_TIMEOUT_SECONDS = 0.5
+"""A login that keeps its tenant disabled for this long is ended. It would be rejected anyway."""
 
 SocketId = tuple[str, str, str]
 
@@ -67,13 +69,18 @@ class ClientDisconnector:
             for row in await self._console.run_command("SHOW SERVERS")
             if row["state"] == "active_cancel" and row["database"] in tenants
         }:
-            sockets = await asyncio.to_thread(find_sockets, self._console.pgbouncer_pid, addresses)
-            for connection in sockets.values():
-                with connection:
-                    end_connection(connection)
+            await self._end_connections(addresses)
             await self._console.run_command("SHOW VERSION")  # PgBouncer has then noticed.
 
+    async def _end_connections(self, addresses: Collection[SocketAddresses]) -> None:
+        sockets = await asyncio.to_thread(find_sockets, self._console.pgbouncer_pid, addresses)
+        for connection in sockets.values():
+            with connection:
+                end_connection(connection)
+
     async def _enable_after_logins(self) -> None:
+        get_time = asyncio.get_running_loop().time
+        deadline = get_time() + LOGIN_TIMEOUT_SECONDS
         while self._logins:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             async with self._lock:
@@ -81,6 +88,14 @@ class ClientDisconnector:
                     if self._logins:
                         rows = await self._console.run_command("SHOW SOCKETS")
                         await self._enable_tenants(_list_logins(rows))
+                        if get_time() > deadline:
+                            await self._end_stalled_logins(rows)
+                            deadline = get_time() + LOGIN_TIMEOUT_SECONDS
+
+    async def _end_stalled_logins(self, rows: Rows) -> None:
+        awaited = {login for logins in self._logins.values() for login in logins or ()}
+        if stalled := [row for row in rows if identify_socket(row) in awaited]:
+            await self._end_connections(set(map(SocketAddresses.from_row, stalled)))
 
     async def _enable_tenants(self, current_logins: Collection[SocketId]) -> None:
         self._logins = {

@@ -1,5 +1,6 @@
 """The files in a PgBouncer's data directory. Only its supervisor writes them."""
 
+import contextlib
 import os
 from collections.abc import Mapping
 from pathlib import Path
@@ -8,24 +9,21 @@ import msgspec
 from msgspec.structs import replace
 
 from tenantshift.pgbouncer.instance.route_table import RoleSet, RouteTable
-from tenantshift.protocol.postgres import (
-    OWNER_ROLE,
-    START_TIME_EXPRESSION,
-    SUPERUSER_ROLE,
-    DatabaseLocation,
-    format_password_key,
-)
+from tenantshift.protocol.postgres import START_TIME_EXPRESSION, DatabaseLocation
 from tenantshift.runtime.stored_json import decode_stored_json
 
 MAIN_FILE_NAME = "pgbouncer.ini"
 DATABASES_FILE_NAME = "databases.ini"
 USERS_FILE_NAME = "users.txt"
+HBA_FILE_NAME = "hba.conf"
 ROUTES_FILE_NAME = "routes.json"
 UNKNOWN_TIMELINE = -1
 """No lease is ever granted for it, so the route is unusable until an agent reports it again."""
+RESERVED_GROWTH_BYTES = 64 << 10
 
-_UNUSABLE_VERIFIER = f"SCRAM-SHA-256$4096:{'A' * 22}==${'A' * 43}=:{'A' * 43}="
-"""No password has these zero keys. PgBouncer would give an omitted role an empty password."""
+_START_TIME_CHECK = (
+    f"SELECT pg_catalog.int4div(1,pg_catalog.int8eq({START_TIME_EXPRESSION},{{}})::int);"
+)
 # It needs no privilege on pg_database, and does not depend on the database's search_path.
 _DATABASE_CHECK = (
     "SELECT pg_catalog.int4div(1,pg_catalog.oideq(objid,'{}')::int) FROM pg_catalog."
@@ -33,7 +31,7 @@ _DATABASE_CHECK = (
 )
 
 
-def _quote_text(text: str, quote: str) -> str:
+def quote_text(text: str, quote: str) -> str:
     return quote + text.replace(quote, 2 * quote) + quote
 
 
@@ -44,15 +42,15 @@ def _format_login_check(location: DatabaseLocation) -> str:
     """
     checks = ""
     if location.start_time:
-        checks += f"SELECT 1/({START_TIME_EXPRESSION}={location.start_time})::int;"
+        checks += _START_TIME_CHECK.format(location.start_time)
     if location.database_oid:
         checks += _DATABASE_CHECK.format(location.database_oid)
     statements = f"SET exit_on_error=on;BEGIN READ WRITE;{checks}COMMIT;RESET exit_on_error"
-    return "connect_query=" + _quote_text(statements, "'")
+    return "connect_query=" + quote_text(statements, "'")
 
 
 def format_database(location: DatabaseLocation, options: Mapping[str, str]) -> str:
-    host, database = (_quote_text(text, "'") for text in (location.host, location.database))
+    host, database = (quote_text(text, "'") for text in (location.host, location.database))
     values = {"host": host, "port": location.port, "dbname": database, **options}
     login_check = _format_login_check(location)
     return " ".join([*(f"{name}={value}" for name, value in values.items()), login_check])
@@ -63,30 +61,29 @@ def format_databases(entries: Mapping[str, str]) -> str:
     return "[databases]\n" + "".join(f"{name} = {entries[name]}\n" for name in sorted(entries))
 
 
-def is_verifier_used(role: str, verifier: str) -> bool:
-    """Otherwise PgBouncer needs the role's password."""
-    return verifier.startswith("SCRAM-") and role != OWNER_ROLE
+def _get_temporary_path(path: Path) -> Path:
+    return path.with_name(f".{path.name}")
 
 
-def format_users(verifiers: Mapping[str, str], passwords: Mapping[str, str]) -> str:
-    """A password never replaces a SCRAM hash: PgBouncer would keep using that hash's keys."""
-    hashes = {role: value for role, value in verifiers.items() if is_verifier_used(role, value)}
-    secrets = {**dict.fromkeys(verifiers, _UNUSABLE_VERIFIER), **passwords, **hashes}
-    entries = [
-        " ".join(_quote_text(text, '"') for text in (role, secret))
-        for role, secret in sorted(secrets.items())
-        if role != SUPERUSER_ROLE and not role.startswith(format_password_key(""))
-    ]
-    return "".join(f"{entry}\n" for entry in entries if entry.isprintable())
+def _open_temporary_file(path: Path) -> int:
+    return os.open(_get_temporary_path(path), os.O_WRONLY | os.O_CREAT, 0o600)
+
+
+def reserve_space(path: Path) -> None:
+    """Allocate the blocks for the next `write_derived_file`, which then works on a full disk."""
+    with open(_open_temporary_file(path), "wb") as file:
+        os.posix_fallocate(file.fileno(), 0, path.stat().st_size + RESERVED_GROWTH_BYTES)
 
 
 def write_derived_file(path: Path, contents: str) -> None:
     """Replace `path` atomically, without a sync: every start writes it again."""
-    temporary_path = path.with_name(f".{path.name}")
-    with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as file:
+    with open(_open_temporary_file(path), "wb") as file:
         os.fchown(file.fileno(), path.parent.stat().st_uid, -1)
-        file.write(contents)
-    temporary_path.replace(path)
+        file.write(contents.encode())
+        file.truncate()
+    _get_temporary_path(path).replace(path)
+    with contextlib.suppress(OSError):
+        reserve_space(path)
 
 
 def read_route_table(directory: Path) -> RouteTable:

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.pgbouncer.instance import files
+from tenantshift.pgbouncer.instance.authentication import Authentication, build_authentication
 from tenantshift.pgbouncer.instance.child import WatchdogProcess
 from tenantshift.pgbouncer.instance.console import Console
 from tenantshift.pgbouncer.instance.disconnection import ClientDisconnector
@@ -49,6 +50,7 @@ class LoadedState(Struct):
     usable_primaries: set[PrimaryKey] = set()
     connected_tenants: dict[PrimaryKey, set[str]] = {}
     """Those that may have a route or a connection to the primary. The watchdog covers its lease."""
+    unverified_logins: frozenset[tuple[str, str]] = frozenset()  # as in `Authentication`
 
 
 class Pooler:
@@ -81,7 +83,8 @@ class Pooler:
         self._loaded_passwords: Mapping[str, str] = {}
         # Each cutover rewrites the files, and formatting every line would take most of its time.
         self._entries: dict[str, tuple[DatabaseLocation, dict[str, str], str]] = {}
-        self._users: tuple[dict[str, str], dict[str, str], str] = ({}, {}, "")
+        self.authentication = Authentication()
+        self._authentication_inputs: tuple[object, object] = (None, None)
         self._removed: set[str] = set()  # disabled, until a RELOAD succeeds
         self._is_outdated = True
         self.last_error: str | None = None
@@ -195,8 +198,11 @@ class Pooler:
         for tenant in self._entries.keys() - entries.keys():
             del self._entries[tenant]
         self._loaded_passwords = self._get_passwords()
+        self._update_authentication()
+        state.unverified_logins = self.authentication.unverified_logins
         contents = {
-            files.USERS_FILE_NAME: self._format_users(),
+            files.USERS_FILE_NAME: self.authentication.users,
+            files.HBA_FILE_NAME: self.authentication.rules,
             files.DATABASES_FILE_NAME: files.format_databases(entries),
         }
         await self._update_deadline()  # before any RELOAD can read the new routes
@@ -223,11 +229,21 @@ class Pooler:
             self._entries[tenant] = cached
         return cached[2]
 
-    def _format_users(self) -> str:
-        secrets = dict(self.table.verifiers), dict(self._loaded_passwords)
-        if self._users[:2] != secrets:
-            self._users = *secrets, files.format_users(*secrets)
-        return self._users[2]
+    def _update_authentication(self) -> None:
+        """Every change of the table's role sets replaces its `verifiers`."""
+        verifiers, previous = self._authentication_inputs
+        current = len(self.table.locations), dict(self._loaded_passwords)
+        if verifiers is not self.table.verifiers or previous != current:
+            self.authentication = build_authentication(self.table, self._loaded_passwords)
+            self._authentication_inputs = self.table.verifiers, current
+
+    def reserve_space(self) -> None:
+        """Call this before a cutover, whose new route must be written after the handoff."""
+        try:
+            for name in self._loaded_files:
+                files.reserve_space(self._directory / name)
+        except OSError as error:
+            raise UnavailableError(f"cannot write to {self._directory}: {error}") from None
 
     async def _load_state(self, disconnected: Collection[str]) -> None:
         state, contents = await self._write_files()
@@ -244,10 +260,13 @@ class Pooler:
         await self._disconnect_clients(invalidated.union(disconnected))
         await self._disable_removed_tenants(state)
         resumed = loaded.paused_tenants - state.paused_tenants
+        reconnected = {t for t, change in changes.items() if _is_address_reused(*change)}
+        # These pools may have logged in with a password that the server has since removed.
+        reconnected.update(t for t, _ in state.unverified_logins - loaded.unverified_logins)
         # One batch: on a new route, a client's login starts a server login, which a pause ends.
         commands = [
             *(["RELOAD"] if contents != self._loaded_files else []),
-            *(f'RECONNECT "{t}"' for t, change in changes.items() if _is_address_reused(*change)),
+            *(f'RECONNECT "{tenant}"' for tenant in reconnected),
             *(f'RESUME "{tenant}"' for tenant in resumed),
         ]
         results = await self._console.run_batch(commands)

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 
 from msgspec import Struct
 
-from tenantshift.protocol.postgres import DatabaseDirectory, DatabaseLocation
+from tenantshift.protocol.postgres import NO_VERIFIER, DatabaseDirectory, DatabaseLocation
 from tenantshift.protocol.routing import Route, RouteSet
 from tenantshift.protocol.types import ServerEndpoint
 from tenantshift.runtime.stored_json import FORMAT_VERSION
@@ -89,10 +89,13 @@ class RouteTable(Struct):
         self.role_sets = [role_set for role_set in self.role_sets if role_set.tenants]
         used: defaultdict[str, dict[str, str]] = defaultdict(dict)  # by role, then by server
         unused: defaultdict[str, dict[str, str]] = defaultdict(dict)
+        previous, self.verifiers = self.verifiers, dict.fromkeys(self.verifiers, "")
         for role_set in sorted(self.role_sets, key=lambda item: (item.server, item.sequence)):
             for role, verifier in role_set.verifiers.items():
+                if verifier == NO_VERIFIER:
+                    self.verifiers[role] = verifier
+                    continue
                 (used if role in role_set.used_roles else unused)[role][role_set.server] = verifier
-        previous, self.verifiers = self.verifiers, dict.fromkeys(self.verifiers, "")
         for role, by_server in (unused | used).items():
             candidates = list(by_server.values())
             preferred = (self.earlier_verifiers.get(role, ""), previous.get(role, ""))

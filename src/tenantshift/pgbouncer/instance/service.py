@@ -10,6 +10,7 @@ import structlog
 
 from tenantshift.pgbouncer import messages
 from tenantshift.pgbouncer.instance import files
+from tenantshift.pgbouncer.instance.authentication import is_verifier_used
 from tenantshift.pgbouncer.instance.console import Console
 from tenantshift.pgbouncer.instance.cutovers import CutoverFollower
 from tenantshift.pgbouncer.instance.leases import PrimaryKey, PrimaryLeases
@@ -108,7 +109,7 @@ class PoolerService:
         return [
             role
             for role in sorted(self._pool_roles & self._table.conflicts.keys())
-            if role not in passwords or files.is_verifier_used(role, verifiers[role])
+            if role not in passwords or is_verifier_used(role, verifiers[role])
         ][:MAX_REPORTED_CONFLICTS]
 
     def _list_problems(self, conflicting_roles: list[str]) -> Iterator[Problem]:
@@ -136,6 +137,12 @@ class PoolerService:
                 next_step="check that server's primary, synchronous standbys and agents",
                 server=server or None,
                 is_critical=True,
+            )
+        for role in self._pooler.authentication.unusable_roles[:MAX_REPORTED_CONFLICTS]:
+            yield Problem(
+                kind="pgbouncer_password_unusable",
+                message=f'refuses role "{role}", whose password hash is malformed or too long',
+                next_step="set its password again with ALTER ROLE",
             )
         for role in conflicting_roles:
             servers = table.conflicts[role]

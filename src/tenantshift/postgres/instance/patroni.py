@@ -11,6 +11,8 @@ import sysconfig
 from pathlib import Path
 from typing import Any
 
+import structlog
+
 from tenantshift.postgres.instance.settings import InstanceSettings, PatroniSettings
 from tenantshift.postgres.settings_check import PATRONI_DYNAMIC_PARAMETERS
 from tenantshift.protocol.errors import UnavailableError
@@ -41,6 +43,9 @@ _DYNAMIC_CONFIGURATION: dict[str, Any] = {
 }
 _SOCKET_TIMEOUT_MS = "3000"
 """A standby ignores `connect_timeout`, and would try an unreachable host for two minutes."""
+_WRAPPED_PROGRAMS = ("postgres", "pg_basebackup", "pg_rewind")
+
+logger = structlog.get_logger()
 
 
 class Patroni:
@@ -61,7 +66,7 @@ class Patroni:
         self._namespace = f"/tenantshift/{system_identifier}/"
         self._tls = create_client_context(Path(patroni.tls_directory))
 
-    async def run(self, programs: Path, parameters: dict[str, str], promotion_socket: str) -> None:
+    async def run(self, programs: Path, parameters: dict[str, str], approval_socket: str) -> None:
         self._directory.copy_tls_files(Path(self._patroni.tls_directory))
         control = self._build_control_configuration(self._directory.path.absolute())
         write_service_file(self._directory.path / CONTROL_FILE_NAME, json.dumps(control, indent=2))
@@ -79,13 +84,17 @@ class Patroni:
             python_home = share_directory(prefix)
             python = python_home / "bin" / f"python{sysconfig.get_python_version()}"
             module_paths = [share_directory(path) for path in sys.path if os.path.isdir(path)]
+            scripts = share_directory(Path(__file__).parent)
+            request_approval = f"{python} -S -P -m {__package__}.approval {approval_socket}"
             postgresql = self._build_postgresql_section(programs, parameters) | {
-                "bin_name": {"postgres": f"{share_directory(Path(__file__).parent)}/postgres.sh"},
-                "pre_promote": f"{python} -S -P -m {__package__}.pre_promote {promotion_socket}",
+                "bin_name": {name: f"{scripts}/{name}.sh" for name in _WRAPPED_PROGRAMS},
+                "pre_promote": f"{request_approval} promote",
             }
             variables = {
                 "PATRONI_CONFIGURATION": json.dumps(self._build_configuration(postgresql)),
-                "POSTGRES_PROGRAM": str(programs / "postgres"),
+                "POSTGRES_PROGRAMS": str(programs),
+                "INSTANCE_DIRECTORY": str(self._directory.child_path),
+                "REQUEST_APPROVAL": request_approval,
                 "PGTCPUSERTIMEOUT": _SOCKET_TIMEOUT_MS,
                 "PYTHONHOME": str(python_home),
                 "PYTHONPATH": os.pathsep.join(map(str, module_paths)),
@@ -97,6 +106,47 @@ class Patroni:
 
     async def call_api(self, path: str, body: object = None) -> str:
         return await self._send_request(self._patroni.api_address, path, body)
+
+    async def reserve_timeline(self, newest_timeline: int, lsn: int) -> int | None:
+        """Return an unused timeline above `newest_timeline`, or None without the leader lock.
+
+        Patroni records a timeline only after the promotion. Until then, the old primary could
+        take the leader lock again, without `pre_promote`.
+        """
+        key = self._encode_key("history")
+        for address in self._patroni.etcd_addresses:
+            with contextlib.suppress(UnavailableError):
+                history = await self._read_value(address, key) or []
+                ended_timeline = max([newest_timeline, *(int(line[0]) + 1 for line in history)])
+                history.append([ended_timeline, lsn, "promotion approved"])
+                request = {"key": key, "value": _encode_base64(json.dumps(history))}
+                transaction = self._build_leader_transaction({"request_put": request})
+                reply = await self._send_request(address, "/v3/kv/txn", transaction)
+                return ended_timeline + 1 if json.loads(reply).get("succeeded") else None
+        return None
+
+    async def has_leader_lock(self) -> bool:
+        try:
+            await self.call_api("/leader")
+        except UnavailableError:
+            return False
+        return True
+
+    def _encode_key(self, name: str) -> str:
+        return _encode_base64(f"{self._namespace}{self._patroni.scope}/{name}")
+
+    def _build_leader_transaction(self, operation: object) -> object:
+        """etcd applies `operation` only if this instance has the leader lock."""
+        key, own_name = self._encode_key("leader"), _encode_base64(self._settings.name)
+        return {
+            "compare": [{"key": key, "target": "VALUE", "value": own_name}],
+            "success": [operation],
+        }
+
+    async def _read_value(self, address: str, key: str) -> Any:
+        reply = await self._send_request(address, "/v3/kv/range", {"key": key})
+        items = json.loads(reply).get("kvs")
+        return json.loads(base64.b64decode(items[0]["value"])) if items else None
 
     def _build_control_configuration(self, files: Path) -> dict[str, Any]:
         authority, certificate, key = (
@@ -139,9 +189,11 @@ class Patroni:
             "bin_dir": str(programs),
             "authentication": {"superuser": login, "replication": login},
             "parameters": parameters,
-            "basebackup": {"checkpoint": "fast"},
+            "basebackup": {"checkpoint": "fast", "slot": self._settings.slot_name},
             "use_pg_rewind": True,
-            "remove_data_directory_on_rewind_failure": True,
+            # Only the supervisor erases data, whatever the dynamic configuration has.
+            "remove_data_directory_on_rewind_failure": False,
+            "remove_data_directory_on_diverged_timelines": False,
         }
 
     def _build_addresses(self, address: str) -> dict[str, str]:
@@ -153,28 +205,24 @@ class Patroni:
 
         Also release a leader lock from before the restart, which Patroni does up to 4 s later.
         """
-        key, leader_key = (
-            _encode_base64(f"{self._namespace}{self._patroni.scope}/{name}")
-            for name in ("config", "leader")
-        )
-        own_name = _encode_base64(self._settings.name)
-        release = {
-            "compare": [{"key": leader_key, "target": "VALUE", "value": own_name}],
-            "success": [{"request_delete_range": {"key": leader_key}}],
-        }
+        key, logged_errors = self._encode_key("config"), set()
+        deletion = {"request_delete_range": {"key": self._encode_key("leader")}}
+        release = self._build_leader_transaction(deletion)
         shared = {name: parameters[name] for name in PATRONI_DYNAMIC_PARAMETERS & parameters.keys()}
         while True:
             for address in self._patroni.etcd_addresses:
-                with contextlib.suppress(UnavailableError):
-                    reply = await self._send_request(address, "/v3/kv/range", {"key": key})
-                    items = json.loads(reply).get("kvs")
-                    value = json.loads(base64.b64decode(items[0]["value"])) if items else {}
+                try:
+                    value = await self._read_value(address, key) or {}
                     value |= _DYNAMIC_CONFIGURATION
                     value.setdefault("postgresql", {}).setdefault("parameters", {}).update(shared)
                     request = {"key": key, "value": _encode_base64(json.dumps(value))}
                     await self._send_request(address, "/v3/kv/put", request)
                     await self._send_request(address, "/v3/kv/txn", release)
                     return
+                except UnavailableError as error:
+                    if str(error) not in logged_errors:
+                        logged_errors.add(str(error))
+                        logger.warning("patroni_waits_for_etcd", error=str(error))
             await asyncio.sleep(RETRY_INTERVAL_SECONDS)
 
     async def _send_request(self, address: str, path: str, body: object) -> str:

@@ -4,7 +4,7 @@ Patroni elects a leader, but trusts its disk: it restarts a primary whose disk i
 is damaged. These rules do not depend on etcd's contents, which can be old as well.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection
 from enum import Enum, auto
 
 from tenantshift.postgres.instance.settings import InstanceStatus, WalState
@@ -24,7 +24,7 @@ def count_synchronous_standbys(instance_count: int) -> int:
 def judge_promotion(
     candidate: InstanceStatus,
     candidate_address: str,
-    peers: Iterable[InstanceStatus],
+    peers: Collection[InstanceStatus],
     read_quorum_size: int,
 ) -> PromotionVerdict:
     """Every commit is on at least one of any `read_quorum_size` instances.
@@ -37,10 +37,14 @@ def judge_promotion(
     if own is None or own.upstream_addresses or not _has_read_local_wal(own):
         return PromotionVerdict.UNDECIDED
     incarnation, witnesses = candidate.installation.ended_incarnation, [own.is_verified]
+    unusable_count = sum(peer.is_empty or peer.is_damaged for peer in peers)
     for peer in peers:
-        if peer.installation.ended_incarnation > incarnation:
+        if peer.installation.ended_incarnation > incarnation and not peer.is_empty:
             return PromotionVerdict.BEHIND
-        if peer.system_identifier is None or peer.installation.ended_incarnation < incarnation:
+        if peer.is_damaged:
+            if unusable_count == 1:  # Otherwise its files may have the only copy of a commit.
+                witnesses.append(False)
+        elif peer.is_empty or peer.installation.ended_incarnation < incarnation:
             witnesses.append(False)
         elif peer.wal is None or peer.system_identifier != candidate.system_identifier:
             continue
@@ -56,6 +60,36 @@ def judge_promotion(
     if sum(witnesses) >= read_quorum_size or len(witnesses) > read_quorum_size:
         return PromotionVerdict.APPROVED
     return PromotionVerdict.UNDECIDED
+
+
+def has_all_commits(
+    source: InstanceStatus, timeline: int, peers: Collection[InstanceStatus], instance_count: int
+) -> bool:
+    """Return whether `source` has every commit of an instance whose WAL ends on `timeline`.
+
+    A promotion has all commits of earlier timelines. A later timeline than that of `source` has
+    none if a majority has never followed it.
+    """
+    if source.wal is None or not source.is_ready:
+        return False
+    follower_count = sum(
+        peer.wal is not None and peer.wal.timeline == source.wal.timeline
+        for peer in peers
+        if peer.is_ready and peer.system_identifier == source.system_identifier
+    )
+    return source.wal.timeline >= timeline or follower_count > instance_count // 2
+
+
+def is_superseded(own: InstanceStatus, peers: Collection[InstanceStatus], count: int) -> bool:
+    """Return whether `own` is a primary that too few of `count` instances can ever follow."""
+    if own.wal is None or not own.wal.is_primary:
+        return False
+    later_count = sum(
+        peer.wal is not None and peer.wal.timeline > own.wal.timeline
+        for peer in peers
+        if peer.system_identifier == own.system_identifier
+    )
+    return count - later_count <= count_synchronous_standbys(count)
 
 
 def _has_read_local_wal(wal: WalState) -> bool:

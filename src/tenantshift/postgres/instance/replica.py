@@ -1,27 +1,32 @@
-"""What an instance under Patroni needs beyond Patroni: a promotion check, and two repairs."""
+"""What an instance under Patroni needs beyond Patroni: checks of its actions, and repairs."""
 
 import asyncio
 import contextlib
 import json
 import math
 import secrets
+import socket
+import struct
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 
 import structlog
 
 from tenantshift.postgres.instance.admission import AdmissionFile
+from tenantshift.postgres.instance.approval import APPROVAL
+from tenantshift.postgres.instance.data_guard import DataGuard
 from tenantshift.postgres.instance.patroni import Patroni
-from tenantshift.postgres.instance.pre_promote import APPROVAL
 from tenantshift.postgres.instance.promotion import (
     PromotionVerdict,
     count_synchronous_standbys,
+    is_superseded,
     judge_promotion,
 )
 from tenantshift.postgres.instance.settings import (
     InstanceAddress,
     InstanceSettings,
     InstanceStatus,
+    PeerStatuses,
     WalState,
 )
 from tenantshift.postgres.instance.wal_reader import WalReader
@@ -37,8 +42,8 @@ LOG_INTERVAL_SECONDS = 5.0
 ELECTION_TIMEOUT_SECONDS = 5.0
 STALL_TIMEOUT_SECONDS = 25.0
 """Longer than the leader lock's TTL, so a standby of a failed leader is not cloned again."""
-
-PeerStatuses = dict[InstanceAddress, InstanceStatus]
+MAX_START_COUNT = 5
+_PEER_USER_ID = struct.Struct("4xI4x")  # struct ucred
 
 logger = structlog.get_logger()
 
@@ -50,6 +55,7 @@ class PatroniReplica:
         patroni: Patroni,
         wal_reader: WalReader,
         admission: AdmissionFile,
+        guard: DataGuard,
         read_status: Callable[[], Awaitable[InstanceStatus]],
         probe_peers: Callable[[], Awaitable[PeerStatuses]],
     ) -> None:
@@ -57,6 +63,7 @@ class PatroniReplica:
         self._patroni = patroni
         self._wal_reader = wal_reader
         self._admission = admission
+        self._guard = guard
         self._is_asynchronous = settings.parameters.get("synchronous_standby_names") == ""
         self._read_status = read_status
         self._probe_peers = probe_peers
@@ -64,48 +71,75 @@ class PatroniReplica:
         self._force_file.unlink(missing_ok=True)
         self._condition: tuple[object, ...] = ()
         self._condition_since = 0.0
+        self._was_primary_reachable = False  # at the last timeout of the same condition
 
     @contextlib.asynccontextmanager
-    async def serve_promotion_checks(self) -> AsyncIterator[str]:
-        """Yield the name of the abstract socket to which `pre_promote` connects."""
-        name = f"tenantshift-promotion-{secrets.token_hex(16)}"
-        with contextlib.closing(
-            await asyncio.start_unix_server(self._check_promotion, f"\0{name}")
-        ):
+    async def serve_approvals(self) -> AsyncIterator[str]:
+        """Yield the name of the abstract socket to which approval.py connects."""
+        name = f"tenantshift-approval-{secrets.token_hex(16)}"
+        with contextlib.closing(await asyncio.start_unix_server(self._check_action, f"\0{name}")):
             yield name
 
-    async def _check_promotion(
+    async def _check_action(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
+        with contextlib.closing(writer), contextlib.suppress(UnavailableError):
+            # An abstract socket has no permissions, and a clone's source receives the password.
+            credentials = writer.get_extra_info("socket").getsockopt(
+                socket.SOL_SOCKET, socket.SO_PEERCRED, _PEER_USER_ID.size
+            )
+            if _PEER_USER_ID.unpack(credentials) != (self._force_file.parent.stat().st_uid,):
+                return
+            match (await reader.readline()).decode().strip().split(maxsplit=1):
+                case ["promote"]:
+                    is_approved = await self._check_promotion(reader)
+                case ["start"]:
+                    is_approved = await self._guard.check_start()
+                case ["clone", source]:
+                    is_approved = await self._guard.prepare_clone(source)
+                case ["rewind", source]:
+                    is_approved = await self._guard.check_rewind(source)
+                case _:
+                    is_approved = False
+            if is_approved:
+                writer.write(APPROVAL)
+
+    async def _check_promotion(self, reader: asyncio.StreamReader) -> bool:
         """Once the rules approve, the old primary can renew no PgBouncer's lease. Those that it
         has granted must expire before a direct client can write to the new one. Each began
         before a commit that this instance has, so before its WAL stopped growing.
         """
         get_time, lease_end = asyncio.get_running_loop().time, math.inf
         next_log_time = get_time() + LOG_INTERVAL_SECONDS
-        with contextlib.closing(writer):
-            await self._detach_standby(await self._read_status())
-            while not reader.at_eof():
-                peers = await self._probe_peers()
-                own = await self._read_status()
-                position_since = self._wal_reader.position_since
-                await self._detach_standby(own)
-                verdict = self._judge_promotion(own, peers)
-                if verdict is PromotionVerdict.BEHIND:
-                    logger.warning("promotion_refused_behind_peer")
-                    return
-                if verdict is PromotionVerdict.UNDECIDED and get_time() > next_log_time:
-                    next_log_time = get_time() + LOG_INTERVAL_SECONDS
-                    logger.warning("promotion_waits_for_peers", override=str(self._force_file))
-                if verdict is PromotionVerdict.APPROVED or self._force_file.exists():
-                    lease_start = get_time() if self._may_lack_commits(verdict) else position_since
-                    lease_end = min(lease_end, lease_start + PRIMARY_LEASE_SECONDS)
-                    standby_count = sum(not peer.may_be_primary for peer in peers.values())
-                    if standby_count == len(self._settings.list_peers()) or get_time() > lease_end:
-                        if await self._prepare_promotion(own, verdict):
-                            writer.write(APPROVAL)
-                        return
-                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        await self._detach_standby(await self._read_status())
+        while not reader.at_eof():
+            peers = await self._probe_peers()
+            own = await self._read_status()
+            position_since = self._wal_reader.position_since
+            await self._detach_standby(own)
+            verdict = self._judge_promotion(own, peers)
+            if verdict is PromotionVerdict.BEHIND:
+                logger.warning("promotion_refused_behind_peer")
+                return False
+            if verdict is PromotionVerdict.UNDECIDED and get_time() > next_log_time:
+                next_log_time = get_time() + LOG_INTERVAL_SECONDS
+                self._log_absent_peers(peers)
+            if verdict is PromotionVerdict.APPROVED or self._force_file.exists():
+                lease_start = get_time() if self._may_lack_commits(verdict) else position_since
+                lease_end = min(lease_end, lease_start + PRIMARY_LEASE_SECONDS)
+                standby_count = sum(not peer.may_be_primary for peer in peers.values())
+                if standby_count == len(self._settings.list_peers()) or get_time() > lease_end:
+                    return await self._prepare_promotion(own, verdict)
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        return False
+
+    def _log_absent_peers(self, peers: PeerStatuses) -> None:
+        names = [
+            peer.name
+            for peer in self._settings.list_peers()
+            if peer not in peers or not (peers[peer].wal or peers[peer].is_empty)
+        ]
+        logger.warning("promotion_waits_for_peers", absent=names, override=str(self._force_file))
 
     async def _detach_standby(self, own: InstanceStatus) -> None:
         """Patroni undoes this when it next makes the instance follow a leader."""
@@ -119,9 +153,21 @@ class PatroniReplica:
         """Return False if it failed. An instance that may lack commits waits for an agent."""
         if self._may_lack_commits(verdict) and not await self._admission.exclude_clients():
             return False
+        if own.wal is None or not await self._reserve_timeline(own.wal):
+            return False
         self._force_file.unlink(missing_ok=True)
-        if own.wal and verdict is PromotionVerdict.APPROVED:
+        if verdict is PromotionVerdict.APPROVED:
             await self._wal_reader.change_setting(FENCED_TIMELINE_SETTING, str(own.wal.timeline))
+        return True
+
+    async def _reserve_timeline(self, own: WalState) -> bool:
+        """Positions are comparable only if no two promotions take the same number."""
+        newest_timeline = max([own.timeline, *self._guard.files.list_history_timelines()])
+        timeline = await self._patroni.reserve_timeline(newest_timeline, own.replay_lsn)
+        if timeline is None:
+            logger.warning("promotion_refused_without_leader_lock")
+            return False
+        self._guard.files.skip_timelines(range(own.timeline + 1, timeline))
         return True
 
     def _judge_promotion(self, own: InstanceStatus, peers: PeerStatuses) -> PromotionVerdict:
@@ -132,47 +178,94 @@ class PatroniReplica:
         address = self._settings.get_own_address().sql_address
         return judge_promotion(own, address, peers.values(), read_quorum_size)
 
-    async def repair_standby(self, own: InstanceStatus, peers: PeerStatuses) -> None:
-        """Call this repeatedly, with `peers` read after `own`, and empty while `own` is ready."""
+    async def is_superseded_leader(self, own: InstanceStatus, peers: PeerStatuses) -> bool:
+        """Patroni demotes only a primary that has lost the leader lock."""
+        count = len(self._settings.instances)
+        return is_superseded(own, peers.values(), count) and await self._patroni.has_leader_lock()
+
+    async def repair_standby(self, own: InstanceStatus, peers: PeerStatuses) -> bool:
+        """Call this repeatedly, with `peers` read after `own`. Return whether to clone again."""
         primaries = [
             (status.wal, peer)
             for peer, status in peers.items()
             if status.wal and status.wal.is_primary
-            if status.system_identifier == own.system_identifier
-            if own.wal and status.wal.timeline >= own.wal.timeline
+            if self._guard.is_replaceable_from(peer.sql_address, peers)
         ]
+        if own.wal:
+            self._guard.start_count = 0
         with contextlib.suppress(UnavailableError, SqlError):
+            if own.wal is None and primaries:
+                return await self._check_failed_starts(peers)
             if own.wal is None or own.is_ready:
                 self._condition = ()
             elif primaries:
-                await self._follow_primary(own.wal, *max(primaries, key=lambda x: x[0].timeline))
-            elif self._judge_promotion(own, peers) is PromotionVerdict.APPROVED:
-                await self._request_promotion(own.wal)
+                primary, peer = max(primaries, key=lambda item: item[0].timeline)
+                return await self._follow_primary(own.wal, primary, peer)
+            else:
+                await self._request_promotion(own.wal, self._judge_promotion(own, peers), peers)
+        return False
+
+    async def _check_failed_starts(self, peers: PeerStatuses) -> bool:
+        """The cause may be outside the data directory, so every other instance must be ready."""
+        ready_count = sum(peer.is_ready for peer in peers.values())
+        if not self._guard.is_damaged:
+            is_failing = self._guard.start_count > MAX_START_COUNT
+            if not is_failing or ready_count < len(self._settings.list_peers()):
+                self._condition = ()
+                return False
+            if not self._has_lasted(STALL_TIMEOUT_SECONDS, "start"):
+                return False
+        return await self._announce_clone("standby_cannot_start")
 
     async def _follow_primary(
         self, own: WalState, primary: WalState, peer: InstanceAddress
-    ) -> None:
-        """Clone again if the primary is reachable, but no longer has the WAL that is needed."""
+    ) -> bool:
+        """Return whether the primary is reachable, but lacks the WAL that is needed.
+
+        Its WAL can also be damaged. Then the standby receives it, but stalls for another timeout.
+        """
         self._wal_reader.set_verification_target(primary)
-        if not own.is_waiting_for_wal or own.position > primary.position:
+        is_ahead = own.timeline == primary.timeline and own.flush_lsn > primary.flush_lsn
+        if not own.is_waiting_for_wal or is_ahead:
             self._condition = ()
         elif self._has_lasted(STALL_TIMEOUT_SECONDS, "stall", own.replay_lsn, primary.timeline):
-            await self._wal_reader.identify_system(peer.sql_address)
-            if not json.loads(await self._patroni.call_api("/patroni")).get("pause"):
-                logger.warning("standby_cannot_stream", replay_lsn=own.replay_lsn)
-                await self._patroni.call_api("/reinitialize", {})
+            was_reachable, self._was_primary_reachable = self._was_primary_reachable, False
+            address = peer.sql_address
+            can_stream = await self._wal_reader.can_stream_from(address, own, primary.timeline)
+            self._was_primary_reachable = address in own.upstream_addresses
+            if not can_stream or (was_reachable and own.flush_lsn > own.replay_lsn):
+                return await self._announce_clone("standby_cannot_stream")
+        return False
 
-    async def _request_promotion(self, own: WalState) -> None:
-        """Patroni's election ignores this instance if it misjudges another one as ahead."""
-        if self._has_lasted(ELECTION_TIMEOUT_SECONDS, "election", own.position):
+    async def _announce_clone(self, event: str) -> bool:
+        """Return False while an operator has paused Patroni."""
+        if json.loads(await self._patroni.call_api("/patroni")).get("pause"):
+            return False
+        logger.warning(event)
+        return True
+
+    async def _request_promotion(
+        self, own: WalState, verdict: PromotionVerdict, peers: PeerStatuses
+    ) -> None:
+        """Patroni's election ignores this instance if it misjudges another one as ahead, or if
+        this one has missed a promotion.
+        """
+        if verdict is PromotionVerdict.BEHIND:
+            self._condition = ()
+        elif self._has_lasted(ELECTION_TIMEOUT_SECONDS, "election", own.position):
             state = json.loads(await self._patroni.call_api("/patroni"))
-            if state.get("cluster_unlocked") and not state.get("pause"):
+            if not state.get("cluster_unlocked") or state.get("pause"):
+                return
+            if verdict is PromotionVerdict.APPROVED or self._force_file.exists():
                 await self._patroni.call_api("/failover", {"candidate": self._settings.name})
+            else:
+                self._log_absent_peers(peers)
 
     def _has_lasted(self, seconds: float, *condition: object) -> bool:
         """Return True once each time that the same `condition` has been passed for `seconds`."""
         now = asyncio.get_running_loop().time()
         has_lasted = condition == self._condition and now - self._condition_since > seconds
+        self._was_primary_reachable &= condition == self._condition
         if has_lasted or condition != self._condition:
             self._condition, self._condition_since = condition, now
         return has_lasted

@@ -46,6 +46,11 @@ class InstanceSettings(ProcessSettings, frozen=True, kw_only=True):
         if len(self.instances) > 1 and self.patroni is None:
             raise ValueError(f"--instances lists {len(self.instances)}, which requires --patroni")
 
+    @property
+    def slot_name(self) -> str:
+        """The replication slot that Patroni keeps for this instance."""
+        return self.name.lower().replace("-", "_").replace(".", "_")[:63]
+
     def get_own_address(self) -> InstanceAddress:
         return next(item for item in self.instances if item.name == self.name)
 
@@ -57,6 +62,11 @@ class Installation(Struct, frozen=True):
     ended_incarnation: int  # the incarnation whose rebuild replaced the previous installation
     major_version: int | None
     format_version: int = FORMAT_VERSION
+
+    def satisfies_request(self, requested: "Installation") -> bool:
+        return self.ended_incarnation == requested.ended_incarnation and (
+            requested.major_version in (None, self.major_version)
+        )
 
 
 class WalState(Struct, frozen=True, kw_only=True):
@@ -82,11 +92,19 @@ class InstanceStatus(Struct, frozen=True):
     system_identifier: int | None  # None without a complete data directory
     wal: WalState | None  # None while PostgreSQL does not answer
     may_be_primary: bool = True  # by its files, so also if it is paused
+    is_damaged: bool = False  # It has files, but they are known to be unusable.
+
+    @property
+    def is_empty(self) -> bool:
+        return self.system_identifier is None and not self.is_damaged
 
     @property
     def is_ready(self) -> bool:
         wal = self.wal
         return wal is not None and wal.is_verified and (wal.is_primary or wal.is_streaming)
+
+
+PeerStatuses = dict[InstanceAddress, InstanceStatus]
 
 
 class ProbeInstance(Request[InstanceStatus], frozen=True):

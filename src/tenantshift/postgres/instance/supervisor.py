@@ -2,24 +2,29 @@
 
 import asyncio
 import contextlib
+import os
 import shutil
 import signal
-import sys
 from collections.abc import AsyncIterator
 from pathlib import Path
 
 import msgspec
+import structlog
 
 from tenantshift.concurrency.tasks import cancel_tasks
 from tenantshift.postgres.instance.admission import AdmissionFile
+from tenantshift.postgres.instance.data_files import DataFiles
+from tenantshift.postgres.instance.data_guard import DataGuard
 from tenantshift.postgres.instance.erasure import DataEraser
 from tenantshift.postgres.instance.parameters import build_parameters, format_flags
 from tenantshift.postgres.instance.patroni import Patroni
-from tenantshift.postgres.instance.replica import PatroniReplica, PeerStatuses
+from tenantshift.postgres.instance.promotion import has_all_commits
+from tenantshift.postgres.instance.replica import PatroniReplica
 from tenantshift.postgres.instance.settings import (
     Installation,
     InstanceSettings,
     InstanceStatus,
+    PeerStatuses,
     ProbeInstance,
     ReinstallInstance,
 )
@@ -35,6 +40,10 @@ from tenantshift.runtime.stored_json import decode_stored_json
 POLL_INTERVAL_SECONDS = 0.1
 READY_POLL_INTERVAL_SECONDS = 0.5
 PROBE_TIMEOUT_SECONDS = 1.0
+REJOIN_DELAY_SECONDS = 10.0
+"""How long an erased instance waits for the others' reinstallation, before it clones them."""
+
+logger = structlog.get_logger()
 
 
 class Supervisor:
@@ -44,7 +53,10 @@ class Supervisor:
         self._settings = settings
         self._context = context
         self._directory = directory
-        self._pgdata = directory.path / "pgdata"
+        self._files = DataFiles(directory.path)
+        self._pgdata = self._files.pgdata
+        self._guard: DataGuard | None = None
+        self._needs_clone = False
         self._eraser = DataEraser(directory.path)
         self._installation_file = directory.path / "installation.json"
         self._installation = Installation(0, settings.major_version)
@@ -65,41 +77,72 @@ class Supervisor:
         return await self._read_status()
 
     async def _read_status(self) -> InstanceStatus:
-        installation, system_identifier = self._installation, self._read_system_identifier()
+        installation, system_identifier = self._installation, self._files.read_system_identifier()
         wal = await self._wal_reader.read_state() if system_identifier else None
         if wal and wal.is_verified and wal.is_streaming:
             await self._admission.admit_clients()
         is_running, is_standby = (
             (self._pgdata / name).exists() for name in ("postmaster.pid", "standby.signal")
         )
-        status = InstanceStatus(installation, system_identifier, wal, is_running and not is_standby)
+        status = InstanceStatus(
+            installation, system_identifier, wal, is_running and not is_standby, self._is_damaged()
+        )
         if wal is None:
             self._problem = "PostgreSQL does not accept connections"
         else:
             self._problem = None if status.is_ready else "this standby has not caught up"
         return status
 
-    def _read_system_identifier(self) -> int | None:
-        """pg_basebackup copies pg_control last."""
-        try:
-            with (self._pgdata / "global/pg_control").open("rb") as file:
-                return int.from_bytes(file.read(8), sys.byteorder) or None
-        except FileNotFoundError:
-            return None
+    def _is_damaged(self) -> bool:
+        if self._files.read_system_identifier():
+            return self._guard is not None and self._guard.is_damaged
+        return not self._files.is_empty and not self._files.is_incomplete
 
     async def reinstall(self, request: ReinstallInstance) -> InstanceStatus:
         """The status is not ready until the old files are deleted."""
-        self._request_installation(request.installation)
+        installation = request.installation
+        if self._is_new_installation(installation):
+            find_server_directory(installation.major_version)
+            await self._check_incarnation(installation.ended_incarnation)
+            self._request_installation(installation)
         status = await self._read_status()
         return status if self._eraser.is_finished else msgspec.structs.replace(status, wal=None)
 
+    async def _check_incarnation(self, ended_incarnation: int) -> None:
+        """A later incarnation may have tenants, whatever installation.json says."""
+        if not self._files.read_system_identifier():
+            return
+        try:
+            incarnation = await self._wal_reader.read_incarnation()
+        except UnavailableError:
+            # An instance that cannot start relies on the checks of all the others.
+            erased_count = sum(
+                peer.is_empty and peer.installation.ended_incarnation == ended_incarnation
+                for peer in (await self._probe_peers()).values()
+            )
+            if erased_count < max(len(self._settings.list_peers()), 1):
+                raise
+            return
+        if incarnation > ended_incarnation:
+            raise RefusedError(
+                f"{self._settings.name} has {incarnation=}, "
+                f"so the rebuild with {ended_incarnation=} is over"
+            )
+
+    def _is_new_installation(self, installation: Installation) -> bool:
+        current = self._requested_installation
+        is_outdated = installation.ended_incarnation < current.ended_incarnation
+        return not is_outdated and not current.satisfies_request(installation)
+
     def _request_installation(self, installation: Installation) -> None:
-        if installation.ended_incarnation > self._requested_installation.ended_incarnation:
-            find_server_directory(installation.major_version)
+        if self._is_new_installation(installation):
             self._requested_installation = installation
-            if self._task:
-                self._directory.stops_immediately = True  # Its checkpoint would be erased.
-                self._task.cancel()
+            self._restart_instance()
+
+    def _restart_instance(self) -> None:
+        if self._task and not self._task.cancelling():
+            self._directory.stops_immediately = True  # Its checkpoint would be erased.
+            self._task.cancel()
 
     async def run(self) -> None:
         """Run until the child process exits by itself."""
@@ -114,8 +157,14 @@ class Supervisor:
                 if (task := asyncio.current_task()) and task.cancelling():
                     raise
             self._directory.stops_immediately = False
-            self._eraser.start_erasure(self._pgdata)
-            self._store_installation(self._requested_installation)
+            if self._requested_installation != self._installation:
+                self._erase_data(self._requested_installation)
+
+    def _erase_data(self, installation: Installation) -> None:
+        self._eraser.start_erasure(self._pgdata)
+        self._files.remove_marker()
+        self._guard, self._needs_clone = None, False
+        self._store_installation(installation)
 
     def _move_to_removed_directory(self, path: Path) -> None:
         """Version 0.1.0 kept superseded data in the data directory, outside the file budget."""
@@ -131,13 +180,16 @@ class Supervisor:
         return self._context.get_credentials().passwords[SUPERUSER_ROLE]
 
     async def _run_instance(self) -> None:
-        while not (system_identifier := await self._prepare_data()):
+        get_time = asyncio.get_running_loop().time
+        rejoin_time = get_time() + REJOIN_DELAY_SECONDS
+        while not (system_identifier := await self._prepare_data(get_time() > rejoin_time)):
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
         major_version = self._installation.major_version
         if self._pgdata.exists():
             major_version = int((self._pgdata / "PG_VERSION").read_text())
         # An empty peer learns the version from this instance's status.
         self._installation = Installation(self._installation.ended_incarnation, major_version)
+        self._requested_installation = self._installation
         programs = find_server_directory(major_version)
         parameters = build_parameters(self._settings, self._directory)
         self._admission.reset_contents()
@@ -153,15 +205,19 @@ class Supervisor:
             self._directory,
             system_identifier,
         )
+        self._guard = DataGuard(
+            self._settings, self._files, self._wal_reader, self._probe_peers, programs
+        )
         replica = PatroniReplica(
             self._settings,
             patroni,
             self._wal_reader,
             self._admission,
+            self._guard,
             self._read_status,
             self._probe_peers,
         )
-        async with replica.serve_promotion_checks() as socket_name, self._run_monitor(replica):
+        async with replica.serve_approvals() as socket_name, self._run_monitor(replica):
             return await patroni.run(programs, parameters, socket_name)
 
     async def _run_postgres(self, programs: Path, parameters: dict[str, str]) -> None:
@@ -182,54 +238,88 @@ class Supervisor:
 
     async def _monitor_instance(self, replica: PatroniReplica | None) -> None:
         while True:
-            status = await self._read_status()
-            if replica:
-                peers = {} if status.is_ready else await self._probe_peers()
-                await replica.repair_standby(status, peers)
-            elif status.is_ready:
-                return self._wal_reader.close()
-            await asyncio.sleep(
-                READY_POLL_INTERVAL_SECONDS if status.is_ready else POLL_INTERVAL_SECONDS
-            )
+            interval_seconds = READY_POLL_INTERVAL_SECONDS
+            try:
+                status = await self._read_status()
+                if replica:
+                    await self._repair_instance(replica, status)
+                elif status.is_ready:
+                    return self._wal_reader.close()
+                if not status.is_ready:
+                    interval_seconds = POLL_INTERVAL_SECONDS
+            except Exception:
+                logger.exception("instance_monitor_failed")
+            await asyncio.sleep(interval_seconds)
+
+    async def _repair_instance(self, replica: PatroniReplica, status: InstanceStatus) -> None:
+        peers = {} if status.is_ready and not status.may_be_primary else await self._probe_peers()
+        if not status.is_ready and (installation := self._find_missed_installation(peers)):
+            find_server_directory(installation.major_version)
+            self._request_installation(installation)
+        elif self._files.has_interrupted_copy():
+            logger.warning("copy_is_incomplete")
+            self._restart_instance()
+        elif await replica.is_superseded_leader(status, peers):
+            logger.warning("primary_is_superseded")
+            os.kill(int((self._pgdata / "postmaster.pid").read_text().split()[0]), signal.SIGQUIT)
+        elif await replica.repair_standby(status, peers):
+            self._needs_clone = True
+            self._restart_instance()
+
+    def _find_missed_installation(self, peers: PeerStatuses) -> Installation | None:
+        """A server is initialized only once every instance is empty. So if a majority, or the
+        only peer, runs a later installation, this disk is from before that rebuild.
+        """
+        installations = [
+            peer.installation
+            for peer in peers.values()
+            if peer.installation.ended_incarnation > self._installation.ended_incarnation
+            if peer.is_ready and peer.system_identifier != self._files.read_system_identifier()
+        ]
+        count = len(self._settings.instances)
+        has_quorum = len(installations) >= min(count // 2 + 1, count - 1)
+        return installations[0] if has_quorum else None
 
     async def _probe_peers(self) -> PeerStatuses:
-        """Also reinstall this instance, if it has missed the reinstallation of the others."""
         peers, network = self._settings.list_peers(), self._context.environment.network
         replies = await asyncio.gather(
             *(network.call(p.rpc_address, ProbeInstance(), PROBE_TIMEOUT_SECONDS) for p in peers),
             return_exceptions=True,
         )
-        statuses = {
+        return {
             peer: reply
             for peer, reply in zip(peers, replies, strict=True)
             if isinstance(reply, InstanceStatus)
         }
-        for status in statuses.values():
-            self._request_installation(status.installation)
-        return statuses
 
-    async def _prepare_data(self) -> int | None:
+    async def _prepare_data(self, may_rejoin: bool) -> int | None:
         """Return the server's system identifier, or None if it is not known yet.
 
-        Patroni clones a standby. An empty server is initialized only if no instance has data.
+        Patroni clones a standby, whose files are erased only here, with PostgreSQL stopped and
+        after a new probe. An empty server is initialized only if no instance has data.
         """
-        if system_identifier := self._read_system_identifier():
+        system_identifier = self._files.read_system_identifier()
+        if system_identifier and not self._needs_clone:
             return system_identifier
         statuses = (await self._probe_peers()).values()
+        timeline, count = self._files.read_newest_timeline(), len(self._settings.instances)
         for status in statuses:
-            incarnation = status.installation.ended_incarnation
-            if incarnation != self._installation.ended_incarnation or not status.is_ready:
-                continue
-            await asyncio.to_thread(shutil.rmtree, self._pgdata, ignore_errors=True)
-            self._store_installation(status.installation)
-            return status.system_identifier
+            is_expected = status.installation.satisfies_request(self._installation) or (
+                status.installation.ended_incarnation > self._installation.ended_incarnation
+            )
+            if (is_expected or may_rejoin) and has_all_commits(status, timeline, statuses, count):
+                self._erase_data(status.installation)
+                return status.system_identifier
+        self._needs_clone = False
+        if system_identifier:
+            return system_identifier
         first, *others = self._settings.instances
-        empty_peer_count = sum(status.system_identifier is None for status in statuses)
+        empty_peer_count = sum(status.is_empty for status in statuses)
         if first.name == self._settings.name and empty_peer_count == len(others):
             if self._pgdata.exists():
                 raise RefusedError(f"{self._pgdata} has no global/pg_control: restore or remove it")
             await self._initialize_data()
-        return self._read_system_identifier()
+        return self._files.read_system_identifier()
 
     async def _initialize_data(self) -> None:
         staging, password_file = self._directory.path / "staging", self._directory.path / "password"
@@ -246,5 +336,6 @@ class Supervisor:
             await self._directory.run_child(argv, variables={"TZ": "UTC"})
         finally:
             password_file.unlink()
+        self._files.remove_marker()
         staging.rename(self._pgdata)
         sync_directory(self._directory.path)

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+import os
+import signal
+from collections.abc import AsyncIterator, Callable
 from datetime import datetime
 
 from msgspec.structs import replace
@@ -10,6 +12,7 @@ from psycopg.conninfo import conninfo_to_dict
 
 from tenantshift.postgres.hosts import close_after_timeout
 from tenantshift.postgres.instance.settings import WalState
+from tenantshift.postgres.instance.wal_positions import format_lsn, parse_history, parse_lsn
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
 from tenantshift.protocol.postgres import SUPERUSER_ROLE, format_connection_url
@@ -20,7 +23,7 @@ _STATE_QUERY = """
 SELECT pg_postmaster_start_time(), NOT pg_is_in_recovery(), current_setting('primary_conninfo'),
     sender_host || ':' || sender_port, coalesce(status = 'streaming', false), EXISTS (
         SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
-        AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval'))
+        AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')), pid
 FROM (SELECT) one_row LEFT JOIN pg_stat_wal_receiver ON true
 """
 _PRIMARY_POSITION_QUERY = """
@@ -30,11 +33,17 @@ _RECEIVER_POSITION_QUERY = """
 SELECT received_tli, greatest(flushed_lsn, pg_last_wal_replay_lsn())::text
 FROM pg_stat_wal_receiver WHERE status = 'streaming'
 """
-
-
-def _parse_lsn(text: str) -> int:
-    high, low = text.split("/")
-    return int(high, 16) << 32 | int(low, 16)
+_IS_SEGMENT_REMOVED_QUERY = """
+SELECT NOT EXISTS (
+    SELECT FROM pg_ls_waldir() WHERE substr(name, 9) = substr(pg_walfile_name('{lsn}'), 9))
+"""
+_INCARNATION_QUERY = "SELECT max((assignment ->> 'incarnation')::int) FROM tenantshift.server"
+_PROVIDE_SLOT = """
+SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+WHERE slot_name = {name} AND NOT active AND (wal_status = 'lost' OR restart_lsn IS NULL);
+SELECT pg_create_physical_replication_slot({name}, true)
+WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = {name})
+"""
 
 
 class WalReader:
@@ -100,10 +109,40 @@ class WalReader:
 
     async def identify_system(self, sql_address: str) -> tuple[int, str]:
         """Return the timeline and the end of the WAL. No SQL function has them on a standby."""
-        session = await self._connect(sql_address, replication="true")
-        with contextlib.closing(session), close_after_timeout(session, QUERY_TIMEOUT_SECONDS):
+        async with self._open_session(sql_address, replication="true") as session:
             ((_, timeline, lsn, _),) = await session.fetch_rows("IDENTIFY_SYSTEM")
         return timeline, lsn
+
+    async def can_stream_from(self, sql_address: str, own: WalState, timeline: int) -> bool:
+        """Return whether the primary, which is on `timeline`, has the WAL that follows `own`."""
+        async with self._open_session(sql_address) as session:
+            if own.timeline > timeline:
+                return False
+            if own.timeline < timeline:
+                query = f"SELECT pg_read_file('pg_wal/{timeline:08X}.history')"
+                history = parse_history(await session.fetch_value(query))
+                if own.replay_lsn > history.get(own.timeline, 0):
+                    return False
+            query = _IS_SEGMENT_REMOVED_QUERY.format(lsn=format_lsn(own.replay_lsn + 1))
+            return not await session.fetch_value(query)
+
+    async def provide_slot(self, sql_address: str, name: str) -> None:
+        with contextlib.suppress(SqlError):  # Patroni can create it concurrently.
+            async with self._open_session(sql_address) as session:
+                await session.execute(_PROVIDE_SLOT.format(name=quote_literal(name)))
+
+    async def read_incarnation(self) -> int:
+        """Return the server's incarnation, or 0 if no agent has stored one."""
+        async with self._open_session(self._sql_address) as session:
+            if await session.fetch_value("SELECT to_regclass('tenantshift.server') IS NULL"):
+                return 0
+            return await session.fetch_value(_INCARNATION_QUERY) or 0
+
+    @contextlib.asynccontextmanager
+    async def _open_session(self, sql_address: str, **parameters: str) -> AsyncIterator[SqlSession]:
+        session = await self._connect(sql_address, **parameters)
+        with contextlib.closing(session), close_after_timeout(session, QUERY_TIMEOUT_SECONDS):
+            yield session
 
     async def _connect(self, sql_address: str, **parameters: str) -> SqlSession:
         url = format_connection_url(SUPERUSER_ROLE, [sql_address], "postgres")
@@ -115,13 +154,13 @@ class WalReader:
     async def _query_state(self, session: SqlSession) -> WalState:
         """The position is read last, so it is final if the standby was already detached."""
         (row,) = await session.fetch_rows(_STATE_QUERY)
-        start_time, is_primary, conninfo, sender, is_streaming, is_waiting_for_wal = row
+        start_time, is_primary, conninfo, sender, is_streaming, is_waiting_for_wal, pid = row
         if start_time != self._start_time:
             self._start_time, self._is_verified, self._verification_target = start_time, False, None
             self._position = None
         if is_primary:
             ((timeline, text),) = await session.fetch_rows(_PRIMARY_POSITION_QUERY)
-            lsn = _parse_lsn(text)
+            lsn = parse_lsn(text)
             return WalState(
                 is_primary=True, timeline=int(timeline, 16), flush_lsn=lsn, replay_lsn=lsn
             )
@@ -129,11 +168,15 @@ class WalReader:
         rows = await session.fetch_rows(_RECEIVER_POSITION_QUERY)
         timeline, flush_lsn = rows[0] if rows else await self.identify_system(self._sql_address)
         configured = conninfo and "{host}:{port}".format_map(conninfo_to_dict(conninfo))
+        if sender and sender != configured and not is_streaming:
+            # The idle WAL receiver of a diverged standby ignores a new `primary_conninfo`.
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGTERM)
         return WalState(
             is_primary=False,
             timeline=timeline,
-            flush_lsn=_parse_lsn(flush_lsn),
-            replay_lsn=_parse_lsn(replay_lsn),
+            flush_lsn=parse_lsn(flush_lsn),
+            replay_lsn=parse_lsn(replay_lsn),
             is_streaming=is_streaming,
             is_waiting_for_wal=is_waiting_for_wal,
             upstream_addresses=frozenset(filter(None, (configured, sender))),

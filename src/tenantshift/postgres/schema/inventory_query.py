@@ -4,6 +4,7 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from tenantshift.postgres.schema.foreign_keys import CONSTRAINT_TRIGGERS
+from tenantshift.postgres.schema.type_oids import EXPRESSION_TREES
 
 FIRST_USER_OID = 16384
 PUBLIC_SCHEMA_OID = 2200
@@ -224,6 +225,20 @@ _BEHAVIOR_KINDS = (
                  FROM concat(CASE classid {_EXPRESSION_TREE} END) tree
                  WHERE strpos(tree, ':groupClause (') = 0)
             END""",
+        "objid",
+    ),
+    # The text of these constants can be inexact. A byte's sign depends on the architecture.
+    _Kind(
+        rf"""(SELECT DISTINCT classid, objid, typname, md5(ARRAY(
+                SELECT string_to_table(captures[2], ' ')::int & 255)::text) AS value_hash
+             FROM ({EXPRESSION_TREES}) trees(tree, classid, objid)
+             JOIN pg_type t ON typname IN ('jsonpath', 'seg') AND typtype = 'b'
+                    AND strpos(tree, concat(':consttype ', t.oid, ' ')) > 0
+                OR t.oid = 'jsonpath[]'::regtype AND strpos(tree, ':consttype 4073 ') > 0,
+                regexp_matches(tree, concat(':consttype (', t.oid, ') [^[}}]*\[ ([-0-9 ]*) \]'),
+                    'g') captures) o,
+            pg_identify_object(classid, objid, 0) dependent WHERE identity IS NOT NULL""",
+        "'the', dependent.type, identity, 'has a constant of type', typname, value_hash",
         "objid",
     ),
     _Kind(

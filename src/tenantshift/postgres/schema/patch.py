@@ -39,6 +39,10 @@ _CONSTRAINT = re.compile(
 _ATTACHMENT = re.compile(rb"(?:^ALTER SEQUENCE|SEQUENCE NAME|ATTACH PARTITION) (%s)" % _NAME)
 _TABLE_ATTACHMENT = re.compile(STATEMENT_PREFIX + rb"ALTER TABLE ONLY %s ATTACH " % _NAME)
 _INDEX_ATTACHMENT = re.compile(STATEMENT_PREFIX + rb"ALTER INDEX %s ATTACH " % _NAME)
+# An OID inside an array, record or domain constant has no dependency, and no name that `_NAMES`
+# matches. Such a constant needs a use of its type other than the cast of a scalar literal.
+_OID_TYPE = rb'"reg(?:class|type|proc|procedure|oper|operator)"'
+_OID_CONTAINER = re.compile(rb"(?<!'::)%s|%s\[" % (_OID_TYPE, _OID_TYPE))
 
 
 class _Statement(NamedTuple):
@@ -72,6 +76,8 @@ class PatchBase:
         if None in subjects or self._has_storage_setting:
             return None
         dropped = self._find_dependents({name for name in subjects if name})
+        if dropped and any(map(_has_oid_container, self._statements)):
+            return None
         kept = [s.entry for s in self._statements if s.entry.digest not in dropped]
         kept_digests = {entry.digest for entry in kept}
         added = [entry.script for entry in entries[1:-1] if entry.digest not in kept_digests]
@@ -110,6 +116,10 @@ def _parse_entry(entry: RestoreEntry) -> _Statement:
     if index := _INDEX.match(text) or _CONSTRAINT.match(text):
         return _Statement(entry, text, [b"%s.%s" % (index["schema"], index["index"])])
     return _Statement(entry, text, _ATTACHMENT.findall(text) if text.startswith(b"ALTER ") else [])
+
+
+def _has_oid_container(statement: _Statement) -> bool:
+    return bool(_OID_CONTAINER.search(statement.text))
 
 
 def _delay_attachments(scripts: list[bytes]) -> list[bytes]:

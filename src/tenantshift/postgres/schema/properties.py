@@ -5,6 +5,7 @@ import structlog
 from msgspec import Struct
 from msgspec.structs import replace
 
+from tenantshift.postgres.ownership import OWNER_EXPRESSION, build_ownership_statement
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.privileges import (
     Grant,
@@ -30,7 +31,7 @@ SELECT json_build_object(
             coalesce(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale'),
         'ICU_RULES', to_jsonb(d) ->> 'daticurules',
         'TABLESPACE', (SELECT spcname FROM pg_tablespace WHERE oid = dattablespace))),
-    'owner', pg_get_userbyid(datdba),
+    'owner', pg_get_userbyid({OWNER_EXPRESSION}),
     'connection_limit', datconnlimit,
     'comment', shobj_description(oid, 'pg_database'),
     'grants', {build_grants_query("coalesce(datacl, acldefault('d', datdba))")},
@@ -67,11 +68,11 @@ class DatabaseProperties(Struct, frozen=True):
         return set().union(*self.settings.values(), *(role.settings for role in roles))
 
     def build_create_statement(self, database: str, template: str) -> str:
-        """Only superusers can connect to the new database."""
+        """The agent owns the new database, and only superusers can connect to it."""
         options = " ".join(f"{key} {quote_literal(v)}" for key, v in self.creation_options.items())
         return (
             f"CREATE DATABASE {quote_identifier(database)} TEMPLATE {quote_identifier(template)} "
-            f"OWNER {quote_identifier(self.owner)} CONNECTION LIMIT 0 {options}"
+            f"CONNECTION LIMIT 0 {options}"
         )
 
 
@@ -86,6 +87,7 @@ async def apply_properties(
 ) -> None:
     """Give a new database `properties` and verify them. It then accepts no new connection.
 
+    Its owner gets it at the activation.
     `defaults` has the `name=value` items of the source server that become its own settings.
     """
     if defaults:
@@ -104,7 +106,7 @@ async def apply_properties(
     for role, settings in properties.settings.items():
         subject = f"ROLE {quote_identifier(role)} IN {target}" if role else target
         statements += [_build_setting_change(subject, setting) for setting in settings]
-    await server.execute(*statements)
+    await server.execute(*statements, build_ownership_statement(database, is_active=False))
     await check_properties(server, database, properties)
 
 
@@ -119,12 +121,20 @@ def _build_setting_change(subject: str, setting: str) -> str:
     )
 
 
+def _collect_role_settings(properties: DatabaseProperties) -> set[tuple[str, str]]:
+    return {(role, item) for role, items in properties.settings.items() for item in items}
+
+
 async def check_properties(
     server: PostgresServer, database: str, expected: DatabaseProperties
 ) -> None:
     actual = await read_properties(server, database)
     for field in DatabaseProperties.__struct_fields__:
         actual_value, expected_value = getattr(actual, field), getattr(expected, field)
+        if actual_value != expected_value and field == "settings":  # A value can be a secret.
+            changed = _collect_role_settings(actual) ^ _collect_role_settings(expected)
+            names = sorted({setting.partition("=")[0] for _, setting in changed})
+            raise RefusedError(f'database "{database}" has settings={names} with unexpected values')
         if actual_value != expected_value:
             raise RefusedError(
                 f'database "{database}" has {field}={actual_value}, expected {expected_value}'

@@ -63,8 +63,14 @@ def plan_parallel_stages(pieces: list[bytes]) -> list[Stage]:
     """Return the stages in the script's order. Their sessions lack the script's settings."""
     if any(map(has_storage_setting, pieces)):
         return []
-    pieces = list(_hide_path_dependent_pieces(pieces))
-    return sorted(filter(None, [*_group_table_statements(pieces), _group_index_statements(pieces)]))
+    visible_pieces = list(_hide_path_dependent_pieces(pieces))
+    # An index must not overtake an earlier one of its table that stays in the script.
+    index_groups = (
+        list(itertools.takewhile(lambda p: visible_pieces[p] and pieces[p].isascii(), positions))
+        for positions in _group_index_statements(pieces)
+    )
+    index_stage = [positions for positions in index_groups if positions]
+    return sorted(filter(None, [*_group_table_statements(visible_pieces), index_stage]))
 
 
 def _hide_path_dependent_pieces(pieces: list[bytes]) -> Iterator[bytes]:
@@ -91,7 +97,7 @@ def _group_table_statements(pieces: list[bytes]) -> list[Stage]:
 def _group_index_statements(pieces: list[bytes]) -> Stage:
     positions = defaultdict(list)
     for position, piece in enumerate(pieces):
-        if piece.isascii() and (match := _INDEX.match(piece)):
+        if match := _INDEX.match(piece):
             positions[match[1] or match[2]].append(position)
     return list(positions.values())
 

@@ -7,6 +7,7 @@ depend on them, so index entries must be computed with the values that the appli
 import re
 from collections.abc import Mapping
 
+from tenantshift.postgres.ownership import OWNER_EXPRESSION
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.server import PostgresServer
 
@@ -16,7 +17,7 @@ OVERRIDDEN_SETTINGS = (
     *("xmloption", "array_nulls", "transform_null_equals", "row_security"),
 )
 # The items are in ascending order of precedence.
-_SETTINGS_QUERY = """
+_SETTINGS_QUERY = f"""
 SELECT pg_get_userbyid(owner), ARRAY(
     SELECT item FROM pg_db_role_setting, unnest(setconfig) item
     WHERE setdatabase IN (0, d.oid) AND setrole IN (0, owner) AND NOT EXISTS (
@@ -26,8 +27,8 @@ SELECT pg_get_userbyid(owner), ARRAY(
 FROM pg_database d, LATERAL (SELECT coalesce((
     SELECT r.oid FROM pg_shdepend JOIN pg_roles r ON r.oid = refobjid
     WHERE (dbid, classid, deptype) = (d.oid, 'pg_class'::regclass, 'o') AND rolcanlogin
-    GROUP BY r.oid, rolname ORDER BY r.oid = datdba DESC, count(*) DESC, rolname LIMIT 1
-), datdba)) chosen(owner)
+    GROUP BY r.oid, rolname ORDER BY r.oid = {OWNER_EXPRESSION} DESC, count(*) DESC, rolname LIMIT 1
+), {OWNER_EXPRESSION})) chosen(owner)
 WHERE datname = %s
 """
 _SESSION_CONTROL_SETTING = re.compile(

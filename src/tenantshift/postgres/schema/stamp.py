@@ -68,8 +68,17 @@ _CATALOGS = (
         "classid, objid, objsubid",
     ),
     _Catalog(
-        "pg_description", "classoid <> 'pg_largeobject'::regclass", "classoid, objoid, objsubid"
+        "pg_description",
+        f"""CASE classoid WHEN 'pg_largeobject'::regclass THEN false
+            WHEN 'pg_class'::regclass THEN objoid NOT IN {_IGNORED_RELATIONS}
+            WHEN 'pg_constraint'::regclass THEN objoid NOT IN (
+                SELECT oid FROM pg_constraint WHERE connamespace IN {_IGNORED_SCHEMAS})
+            WHEN 'pg_statistic_ext'::regclass THEN objoid NOT IN (
+                SELECT oid FROM pg_statistic_ext WHERE stxrelid IN {_IGNORED_RELATIONS})
+            ELSE true END""",
+        "classoid, objoid, objsubid",
     ),
+    _Catalog("pg_statistic_ext", f"stxrelid NOT IN {_IGNORED_RELATIONS}"),
     _Catalog("pg_seclabel", address="classoid, objoid, objsubid"),
     _Catalog("pg_enum", address="'pg_type'::regclass, enumtypid, 0"),
     _Catalog("pg_ts_config_map", address="'pg_ts_config'::regclass, mapcfg, 0"),
@@ -79,7 +88,7 @@ _CATALOGS = (
             ("am", "amop", "amproc", "cast", "collation", "conversion", "default_acl"),
             ("event_trigger", "extension", "foreign_data_wrapper", "foreign_server", "language"),
             ("opclass", "operator", "opfamily", "policy", "publication", "publication_namespace"),
-            ("publication_rel", "statistic_ext", "transform", "ts_config", "ts_dict", "ts_parser"),
+            ("publication_rel", "transform", "ts_config", "ts_dict", "ts_parser"),
             ("ts_template", "user_mapping"),
         )
         for name in names

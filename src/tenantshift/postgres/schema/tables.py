@@ -12,15 +12,17 @@ ALL_ROWS = "true"
 COMPILED_LANGUAGES = "(SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal'))"
 
 _STORED_RELATIONS = "c.relkind IN ('r', 'm') AND c.relpersistence <> 't' AND c.oid >= 16384"
+_COPIED_RELATIONS = f"""{_STORED_RELATIONS}
+    OR c.oid = ANY('{{pg_largeobject, pg_largeobject_metadata, pg_description}}'::regclass[])"""
 
 _VERSIONS_QUERY = f"""
 SELECT format('%I.%I', nspname, relname), concat_ws(' ', c.xmin, relfilenode)
-FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE {_STORED_RELATIONS}
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE {_COPIED_RELATIONS}
 """
 
 VERSIONS_HASH_QUERY = f"""
 SELECT concat(count(*), ' ', sum(hashoidextended(oid, int8in(xidout(xmin)))))
-FROM pg_class c WHERE {_STORED_RELATIONS}
+FROM pg_class c WHERE {_COPIED_RELATIONS}
 """
 """Its value changes with that of `read_table_versions`, and is much cheaper to compare."""
 
@@ -44,7 +46,9 @@ domains(type_id, base_id) AS (
 
 # The binary form of an array or a record contains the OIDs of its elements' types. That of another
 # extension's type may contain OIDs too. The text form of xml omits its declaration, and that of
-# tsquery its parentheses. PostGIS rounds the coordinates of a box.
+# tsquery and jsonpath some parentheses. PostGIS rounds the coordinates of a box. The text of an
+# unlisted extension's type counts as inexact, so each of its values is checked by a round trip.
+# Before version 17, the binary form of an infinite interval means a finite one.
 _TYPE_FORMS = """
 type_parts(type_id, part_id) AS (
     SELECT DISTINCT type_id, type_id FROM attributes
@@ -55,13 +59,19 @@ type_parts(type_id, part_id) AS (
     ) part(id) WHERE part.id <> 0),
 type_forms AS (
     SELECT type_id, format_type(type_id, -1) AS type_name,
-        NOT bool_or(t.oid IN ('xml'::regtype, 'tsquery'::regtype) OR is_box) AS has_exact_text,
+        NOT bool_or(t.oid = ANY('{xml, tsquery, jsonpath}'::regtype[]) OR is_box
+            OR t.oid >= 16384 AND typtype = 'b' AND typinput <> 'array_in'::regproc AND NOT EXISTS (
+                SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+                WHERE (classid, objid, deptype) = ('pg_type'::regclass, t.oid, 'e') AND extname IN (
+                    'citext', 'cube', 'hstore', 'isn', 'ltree', 'postgis', 'postgis_raster',
+                    'vector'))) AS has_exact_text,
         CASE WHEN type_id IN ('xml'::regtype, 'xml[]'::regtype) THEN 'xml'
         WHEN type_id IN ('tsquery'::regtype, 'tsquery[]'::regtype) THEN 'tsquery'
         WHEN bool_or(is_box AND t.oid = type_id) THEN 'box'
         WHEN bool_and(typsend::oid <> 0 AND typreceive::oid <> 0 AND typelem < 10000 AND CASE
             WHEN typtype <> 'b' THEN typtype IN ('e', 'r', 'm')
-            WHEN t.oid < 10000 THEN typname !~ '^(reg|xml$|tsquery$|int2vector$|oidvector$)'
+            WHEN t.oid < 10000 THEN typname !~ '^(reg|(xml|tsquery|jsonpath|int2vector|oidvector)$)'
+                AND (typname <> 'interval' OR current_setting('server_version_num')::int < 170000)
             ELSE EXISTS (
                 SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
                 WHERE (classid, objid, deptype) = ('pg_type'::regclass, t.oid, 'e') AND extname

@@ -21,8 +21,10 @@ _EXPRESSION_COLUMNS = {
     "pg_trigger": "tgqual",
 }
 _OID_COLUMNS = {"pg_index": "indexrelid", "pg_partitioned_table": "partrelid"}
-_EXPRESSION_TREES = " UNION ALL ".join(
-    f"SELECT concat({columns}) FROM {catalog} WHERE {_OID_COLUMNS.get(catalog, 'oid')} >= 16384"
+_ADDRESSES = {catalog: f"'pg_class'::regclass::oid, {oid}" for catalog, oid in _OID_COLUMNS.items()}
+EXPRESSION_TREES = " UNION ALL ".join(
+    f"SELECT concat({columns}), {_ADDRESSES.get(catalog, 'tableoid, oid')} "
+    f"FROM {catalog} WHERE {_OID_COLUMNS.get(catalog, 'oid')} >= 16384"
     for catalog, columns in _EXPRESSION_COLUMNS.items()
 )
 _TYPES = """
@@ -34,7 +36,7 @@ WHERE t.oid >= 16384 AND typarray <> 0
 # Several expression nodes, such as a whole row or an ARRAY constructor, contain a type's OID but
 # record no dependency on it. So do a stored regtype value and a constant of the type regtype[].
 _CHANGING_TYPE_QUERY = f"""
-WITH types AS ({_TYPES}), trees(tree) AS ({_EXPRESSION_TREES}),
+WITH types AS ({_TYPES}), trees(tree) AS ({EXPRESSION_TREES}),
 changing(oid) AS (
     SELECT t.oid FROM types t LEFT JOIN pg_class c ON c.oid = typrelid
     WHERE relkind = 'c' OR typrelid = 0 AND t.oid NOT IN (SELECT opckeytype FROM pg_opclass)

@@ -190,6 +190,7 @@ class Export:
         async def open_session(**parameters: str) -> SqlSession:
             session = await server.open_session(database, properties.client_encoding, **parameters)
             self._sessions.append(session)
+            await session.execute("SET lock_timeout = 0")  # The move's own timeouts apply.
             return session
 
         async def start_stream() -> SqlSession:

@@ -11,6 +11,7 @@ from tenantshift.concurrency.tasks import cancel_tasks, gather_all
 from tenantshift.postgres.checkpoints import ImportCheckpointer
 from tenantshift.postgres.databases import DatabaseNames, format_database_name
 from tenantshift.postgres.fence import Fence
+from tenantshift.postgres.partial_imports import PartialImports
 from tenantshift.postgres.schema.definition import SchemaDefinition
 from tenantshift.postgres.schema.environment import CollationCheck, check_environment
 from tenantshift.postgres.schema.groups import refuse_additional_members
@@ -51,7 +52,9 @@ _CAUSES_BY_SQLSTATE_CLASS = {
     "58": FailureCause.TARGET,  # system error
     "P0": FailureCause.TENANT,  # raised by a function
 }
+_SCHEDULING_STEPS = (messages.AwaitImports, messages.BeginCutover)
 _SESSION_SETUP = (
+    "SET lock_timeout = 0",  # These sessions wait for each other's loads and index builds.
     "SET session_replication_role = replica",
     "SET constraint_exclusion = off",
     "SET deadlock_timeout = '20ms'",  # Then a statement cancels an autovacuum that blocks it.
@@ -109,6 +112,8 @@ class Import:
         self._partial_data = b""
         self._early_steps: list[messages.Step] | None = []  # None once the schema is confirmed
         self._has_early_error = False
+        self._partial_imports = PartialImports(context.server)
+        self._may_be_prepared = self._is_partial = False
 
     async def apply_batch(self, request: messages.ApplyBatch) -> list[str] | None:
         if request.transfer_id != self._transfer_id:
@@ -131,6 +136,7 @@ class Import:
             raise build_interruption_error(self._copy)
         if point.lsn != self._sequence or not self._is_complete():
             raise UnavailableError(f"the import is at batch {self._sequence}, not {point.lsn}")
+        self._may_be_prepared = True
 
     async def close(self) -> None:
         if self._batch:
@@ -151,6 +157,7 @@ class Import:
     async def _run_steps(self, steps: list[messages.Step]) -> list[str] | RefusedError:
         results: list[str | None] = []
         try:
+            await self._mark_partial(steps)
             for is_parallel, adjacent in itertools.groupby(steps, _is_parallel):
                 if is_parallel and self._early_steps is not None:
                     self._early_steps += await self._try_early_steps(list(adjacent))
@@ -158,9 +165,24 @@ class Import:
                     await self._start_parallel_steps(list(adjacent))
                 else:
                     results += await self._run_sequential_steps(adjacent)
+            await self._mark_complete(steps)
         except RefusedError as error:
             return error
         return [result for result in results if result is not None]
+
+    async def _mark_partial(self, steps: list[messages.Step]) -> None:
+        """A prepared import keeps its role if the source unfreezes and sends further rounds."""
+        has_changes = not all(isinstance(step, _SCHEDULING_STEPS) for step in steps)
+        if self._may_be_prepared and has_changes and not self._is_partial:
+            with _explain_errors("the start of a round"):
+                await self._partial_imports.add_copy(self._copy)
+            self._is_partial = True
+
+    async def _mark_complete(self, steps: list[messages.Step]) -> None:
+        if self._is_partial and isinstance(steps[-1], messages.FinishRound):
+            with _explain_errors("the end of a round"):
+                await self._partial_imports.remove_copy(self._copy)
+            self._is_partial = False
 
     async def _run_sequential_steps(self, steps: Iterable[messages.Step]) -> list[str | None]:
         results: list[str | None] = []

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import AsyncIterator, Mapping, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from tenantshift.postgres.binary_copy import RowChunk, format_copy_out, read_chunks
 from tenantshift.postgres.confinement import (
@@ -12,6 +12,7 @@ from tenantshift.postgres.confinement import (
     build_read_function,
     create_substitute_role,
 )
+from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.schema.tables import BASE_TYPES, SqlTable
 from tenantshift.postgres.session import SqlError, SqlSession
 from tenantshift.postgres.transfer import row_queries
@@ -39,7 +40,10 @@ SELECT format('%I.%I', nspname, relname), c.oid, reader, reader::regrole::text,
     reader = relowner AND reader NOT IN (TABLE superusers)
     AND NOT (relrowsecurity AND relforcerowsecurity)
     AND has_table_privilege(reader, c.oid, 'SELECT')
-    AND has_schema_privilege(reader, n.oid, 'USAGE')
+    AND has_schema_privilege(reader, n.oid, 'USAGE'),
+    ARRAY(SELECT quote_ident(attname) FROM pg_attribute a
+          WHERE a.attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND relkind <> 'S'
+          ORDER BY attnum)
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 LEFT JOIN type_schemas ON attrelid = c.oid, LATERAL (
     SELECT reader FROM unnest(ARRAY[relowner, '{SUBSTITUTE_ROLE}'::regrole]::oid[]) reader
@@ -69,11 +73,31 @@ WHERE v.oid = ANY('{{{views}}}'::regclass[]) AND deptype = 'n'
     AND refclassid <> 'pg_namespace'::regclass
     AND (classid, objid) IN ((v.tableoid, v.oid), (r.tableoid, r.oid))
 """
+# LOCK rejects materialized views and sequences. Parsing a query locks them, and evaluates nothing.
+_LOCK_RELATION = "PREPARE tenantshift_lock AS SELECT FROM ONLY {}; DEALLOCATE tenantshift_lock"
 
 
 class _Access(NamedTuple):
     role_oid: int | None  # None for a system catalog, which has no tenant code
     source: str
+    view_checks: Sequence[str] = ()  # must precede each query that reads a column through a view
+
+
+def _build_view_check(view: str, name: str, oid: int, columns: Sequence[str]) -> str:
+    """Return a statement that fails unless `view` still describes the locked relation `name`.
+
+    A view with an outdated column type crashes the server. The parser sees the current types, which
+    the snapshot's catalog rows may not have. CASE prevents the evaluation of a domain's check.
+    """
+    template = "pg_typeof(CASE WHEN false THEN (NULL::{}).{} END)"
+    conditions = [
+        f"to_regclass({quote_literal(name)}) = {oid}::oid",
+        *(f"{template.format(view, c)} = {template.format(name, c)}" for c in columns),
+    ]
+    message = quote_literal(f"the schema changed during the move: relation {name}")
+    return "DO " + quote_literal(
+        f"BEGIN IF ({' AND '.join(conditions)}) IS NOT TRUE THEN RAISE '%', {message}; END IF; END"
+    )
 
 
 class QueryGroup(NamedTuple):
@@ -93,6 +117,7 @@ class SourceReader:
         self._session = session
         self._search_path = search_path
         self._access: dict[str, _Access] = {}
+        self._access_rows: list[tuple[Any, ...]] = []
         self._prepared_names: set[str] | None = None
 
     async def prepare_session(self) -> None:
@@ -104,17 +129,32 @@ class SourceReader:
             )
         await create_substitute_role(self._session)
         roles, views = {}, []
-        for name, oid, role_oid, role, is_direct in await self._session.fetch_rows(_ACCESS_QUERY):
+        self._access_rows = await self._session.fetch_rows(_ACCESS_QUERY)
+        for name, oid, role_oid, role, is_direct, columns in self._access_rows:
             roles[role_oid], view = role, f"pg_temp.tenantshift_{oid}"
-            self._access[name] = _Access(role_oid, f"ONLY {name}" if is_direct else view)
-            if not is_direct:
-                views.append((view, name))
+            if is_direct:
+                self._access[name] = _Access(role_oid, f"ONLY {name}")
+                continue
+            checks = (
+                _LOCK_RELATION.format(name),
+                _build_view_check(view, name, oid, columns),
+            )
+            self._access[name] = _Access(role_oid, view, checks)
+            views.append((view, name))
         if len(roles) == 1:  # One role's function could replace another role's statement.
             self._prepared_names = set()
         functions = [text for role in roles.items() for text in build_read_function(*role)]
         await self._session.execute(SUPPRESS_EVENT_TRIGGERS, *functions, _DELETE_ROLE_DEPENDENCIES)
         for start in range(0, len(views), RELATION_BATCH_SIZE):
             await self._create_views(dict(views[start : start + RELATION_BATCH_SIZE]))
+
+    async def check_relations_unchanged(self) -> None:
+        """Run in the first snapshot. The schema stamp detects only the changes after it."""
+        rows = await self._session.fetch_rows(_ACCESS_QUERY)
+        expected, actual = ({row[0]: row for row in items} for items in (self._access_rows, rows))
+        for name in sorted(expected.keys() | actual.keys()):
+            if expected.get(name) != actual.get(name):
+                raise RefusedError(f"the schema changed during the move: relation {name}")
 
     async def _create_views(self, relations: Mapping[str, str]) -> None:
         await self._session.execute(
@@ -127,6 +167,7 @@ class SourceReader:
                 _GRANT_VIEW.format(self._access[name].role_oid, view)
                 for view, name in relations.items()
             ),
+            *(check for name in relations.values() for check in self._access[name].view_checks),
             _DELETE_VIEW_DEPENDENCIES.format(views=",".join(relations)),
         )
 
@@ -153,11 +194,12 @@ class SourceReader:
         self, name: str, query: str, column_types: Sequence[str], uses_indexes: bool = True
     ) -> AsyncIterator[RowChunk]:
         """Yield the rows of `query`, which runs as the role that reads the relation `name`."""
-        if (role_oid := self._get_access(name).role_oid) is not None:
+        role_oid, _, view_checks = self._get_access(name)
+        if role_oid is not None:
             query = build_confined_query(role_oid, self._search_path, query, column_types)
         scans = () if uses_indexes else ("indexscan", "bitmapscan", "nestloop")
         settings = (f"SET LOCAL enable_{scan} = off" for scan in scans)
-        return self._read_statements(name, *settings, format_copy_out(query))
+        return self._read_statements(name, *view_checks, *settings, format_copy_out(query))
 
     async def evaluate_queries(self, *groups: QueryGroup) -> dict[str, bytes]:
         """Return the single value of each query, by the name of its relation.
@@ -224,8 +266,8 @@ class SourceReader:
             )
             if [chunk async for chunk in self.read_query(table.name, query, [])]:
                 raise RefusedError(
-                    f"column {column.name} of {table.name} has an xml, tsquery or box value inside "
-                    f"type {column.type_name} that its text form changes: "
-                    "store it in its own column",
+                    f"column {column.name} of {table.name} has a value of "
+                    f"type {column.type_name} that its text form changes: store it as text, or "
+                    "an xml, tsquery or box value in its own column",
                     cause=FailureCause.TENANT,
                 )

@@ -75,6 +75,7 @@ class RoundCopier:
 
     async def copy_everything(self, footprint: Footprint, original_name: str | None) -> None:
         self._versions_hash = await self._begin_round()
+        await self._reader.check_relations_unchanged()
         snapshot = await self._session.fetch_value("SELECT pg_export_snapshot()")
         self._schema.start_copy(snapshot, footprint, original_name)
         await self._session.execute("SAVEPOINT catalogs")  # Listing partitions locks them.

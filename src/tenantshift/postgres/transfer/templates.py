@@ -105,21 +105,23 @@ class TemplateCache:
     async def copy_predicted_template(
         self, database: str, step: BeginImport, roles: list[SchemaRole]
     ) -> str | None:
-        """Return the name of the template that `database` is now a copy of, if any."""
+        """Return the fingerprint of the template that `database` is now a copy of, if any."""
         names = {template.inventory_hash: name for name, template in self._templates.items()}
         name = names.get(step.inventory_hash)
         if name is None:
             return None
+        fingerprint = self._templates[name].fingerprint
         with self._retain_template(name):
             if not await self._copy_template(database, name, step, roles):
                 return None
-        return name
+        return fingerprint
 
-    def check_prediction(self, name: str, schema: SchemaDefinition) -> bool:
-        template = self._templates.get(name)
-        if template and template.fingerprint != schema.fingerprint:
-            template.inventory_hash = None
-        return template is not None and template.fingerprint == schema.fingerprint
+    def check_prediction(self, fingerprint: str, schema: SchemaDefinition) -> bool:
+        """A template's name would not identify the copy, because another schema can reuse it."""
+        for template in self._templates.values():
+            if template.fingerprint == fingerprint != schema.fingerprint:
+                template.inventory_hash = None
+        return fingerprint == schema.fingerprint
 
     def _select_template(
         self, properties: DatabaseProperties, schema: SchemaDefinition, entries: list[RestoreEntry]

@@ -1,0 +1,7 @@
+# access-13: a rollback's reason had the values of settings
+
+- **Found by** the access tester, a model.
+- **Symptom.** A secret appeared in logs and webhooks.
+- **Cause.** `check_properties` formatted all settings of the database.
+- **Fix.** It names the settings that differ. The comparison of roles' settings was not changed here.
+- **Test.** `tests/postgres/test_interference.py`.

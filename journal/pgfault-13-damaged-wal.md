@@ -1,0 +1,11 @@
+# pgfault-13: Damaged WAL hid a divergence
+
+**Found by** the `pgfault` tester, a model. An uncommitted DELETE took effect on a former primary.
+
+**Cause.** Its pages were ahead of its valid WAL, so it was not rewound.
+
+**Fix.** Before a crashed primary starts, `pg_waldump` must reach its last written page; otherwise it is
+cloned. Damage within that last page is not detected. Cost: one more read of the WAL since the checkpoint.
+
+**Test.** `test_old_primary_whose_pages_are_ahead_of_its_damaged_wal_is_cloned` in
+tests/postgres/test_clones.py.

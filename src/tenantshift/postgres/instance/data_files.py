@@ -1,0 +1,75 @@
+"""The files of an instance's data directory, which can be read while PostgreSQL is stopped."""
+
+import fcntl
+import sys
+from pathlib import Path
+
+from tenantshift.runtime.child_process import write_service_file
+
+
+class DataFiles:
+    """`directory` contains the data directory, and the marker and lock of run_copy.sh."""
+
+    def __init__(self, directory: Path) -> None:
+        self.pgdata = directory / "pgdata"
+        self.wal_directory = self.pgdata / "pg_wal"
+        self._marker = directory / "incomplete-copy"
+        self._lock_file = directory / "copy.lock"
+
+    @property
+    def is_empty(self) -> bool:
+        return not any(self.pgdata.glob("*"))
+
+    @property
+    def is_incomplete(self) -> bool:
+        return self._marker.exists()
+
+    def mark_incomplete(self) -> None:
+        write_service_file(self._marker, "")
+
+    def remove_marker(self) -> None:
+        self._marker.unlink(missing_ok=True)
+
+    def has_interrupted_copy(self) -> bool:
+        """Return whether a clone or rewind has left files, and no longer runs."""
+        try:
+            with self._lock_file.open("rb") as file:
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                return self.is_incomplete and not self.is_empty
+        except (BlockingIOError, FileNotFoundError):
+            return False
+
+    def read_system_identifier(self) -> int | None:
+        """Return None without a complete data directory."""
+        try:
+            with (self.pgdata / "global/pg_control").open("rb") as file:
+                identifier = int.from_bytes(file.read(8), sys.byteorder)
+        except FileNotFoundError:
+            return None
+        return None if self.is_incomplete else identifier or None
+
+    def list_wal_segments(self) -> list[Path]:
+        return sorted(self.wal_directory.glob("[0-9A-F]" * 24))
+
+    def read_newest_timeline(self) -> int:
+        """Return the newest timeline that has a WAL segment, or 0."""
+        return max((int(path.name[:8], 16) for path in self.list_wal_segments()), default=0)
+
+    def get_history_file(self, timeline: int) -> Path:
+        return self.wal_directory / f"{timeline:08X}.history"
+
+    def list_history_timelines(self) -> list[int]:
+        return [int(p.stem, 16) for p in self.wal_directory.glob("[0-9A-F]" * 8 + ".history")]
+
+    def remove_unused_histories(self) -> None:
+        """A standby cannot start with the history of a timeline from which it has diverged."""
+        newest_timeline = self.read_newest_timeline()
+        for timeline in self.list_history_timelines():
+            if 0 < newest_timeline < timeline:
+                self.get_history_file(timeline).unlink()
+
+    def skip_timelines(self, timelines: range) -> None:
+        """A promotion takes the first number without a history file. Nobody follows these."""
+        for path in map(self.get_history_file, timelines):
+            if not path.exists():
+                write_service_file(path, "# reserved by another promotion\n")

@@ -1,0 +1,79 @@
+"""Decides when an instance's data may be started, rewound or replaced by a clone."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+
+import structlog
+from psycopg.conninfo import conninfo_to_dict
+
+from tenantshift.postgres.instance.data_files import DataFiles
+from tenantshift.postgres.instance.promotion import has_all_commits
+from tenantshift.postgres.instance.settings import InstanceSettings, PeerStatuses
+from tenantshift.postgres.instance.wal_damage import find_wal_damage
+from tenantshift.postgres.instance.wal_reader import WalReader
+
+REWIND_PROBE_COUNT = 20
+REWIND_PROBE_INTERVAL_SECONDS = 0.25
+
+logger = structlog.get_logger()
+
+
+def _parse_address(connection_string: str) -> str:
+    return "{host}:{port}".format_map(conninfo_to_dict(connection_string))
+
+
+class DataGuard:
+    def __init__(
+        self,
+        settings: InstanceSettings,
+        files: DataFiles,
+        wal_reader: WalReader,
+        probe_peers: Callable[[], Awaitable[PeerStatuses]],
+        programs: Path,
+    ) -> None:
+        self.files = files
+        self.is_damaged = False
+        self.start_count = 0
+        """The starts since PostgreSQL last answered."""
+        self._settings = settings
+        self._wal_reader = wal_reader
+        self._probe_peers = probe_peers
+        self._programs = programs
+
+    async def check_start(self) -> bool:
+        """Damaged WAL is replayed only if no other instance has data."""
+        self.start_count += 1
+        if self.files.is_incomplete:
+            return False
+        self.files.remove_unused_histories()
+        if error := await asyncio.to_thread(find_wal_damage, self.files, self._programs):
+            logger.warning("wal_is_damaged", error=error)
+            empty_count = sum(peer.is_empty for peer in (await self._probe_peers()).values())
+            self.is_damaged = empty_count < len(self._settings.list_peers())
+        else:
+            self.is_damaged = False
+        return not self.is_damaged
+
+    async def prepare_clone(self, source: str) -> bool:
+        """Patroni's leader may create the slot only after it has removed the clone's WAL."""
+        await self._wal_reader.provide_slot(_parse_address(source), self._settings.slot_name)
+        return True
+
+    async def check_rewind(self, source: str) -> bool:
+        address = _parse_address(source)
+        for _ in range(REWIND_PROBE_COUNT):
+            if self.is_replaceable_from(address, await self._probe_peers()):
+                return True
+            await asyncio.sleep(REWIND_PROBE_INTERVAL_SECONDS)
+        logger.warning("rewind_refused_source_may_lack_commits", source=address)
+        return False
+
+    def is_replaceable_from(self, sql_address: str, peers: PeerStatuses) -> bool:
+        timeline, instance_count = self.files.read_newest_timeline(), len(self._settings.instances)
+        return any(
+            has_all_commits(status, timeline, peers.values(), instance_count)
+            for peer, status in peers.items()
+            if peer.sql_address == sql_address
+            if status.system_identifier == self.files.read_system_identifier()
+        )

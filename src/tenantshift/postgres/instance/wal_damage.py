@@ -1,0 +1,62 @@
+"""Detects invalid records before the end of a crashed primary's WAL.
+
+Recovery would take the first for the end, although data pages can have later changes. No rewind
+would undo those, and they would take effect when a new timeline reuses their transaction IDs.
+"""
+
+import os
+import struct
+import subprocess
+from pathlib import Path
+
+from tenantshift.postgres.instance.data_files import DataFiles
+from tenantshift.postgres.instance.wal_positions import format_lsn, parse_history, parse_lsn
+
+_CRASHED_STATES = {"in production", "shutting down", "in crash recovery"}
+_PAGE_ADDRESS = struct.Struct("=8xQ")  # XLogPageHeaderData.xlp_pageaddr
+
+
+def find_wal_damage(files: DataFiles, programs: Path) -> str | None:
+    """Return pg_waldump's error, if any. A standby has a minimum recovery point instead."""
+    output = _run_program(programs / "pg_controldata", files.pgdata).stdout
+    fields = (line.partition(":") for line in output.splitlines())
+    control = {name: value.strip() for name, _, value in fields}
+    is_backup = (files.pgdata / "backup_label").exists()
+    if is_backup or control.get("Database cluster state") not in _CRASHED_STATES:
+        return None
+    timeline = files.read_newest_timeline()
+    start_lsn = parse_lsn(control["Latest checkpoint's REDO location"])
+    if (history_file := files.get_history_file(timeline)).exists():
+        start_lsn = max([start_lsn, *parse_history(history_file.read_text()).values()])
+    end_lsn = _find_last_page(
+        files, timeline, int(control["Bytes per WAL segment"]), int(control["WAL block size"])
+    )
+    if end_lsn <= start_lsn:
+        return None
+    result = _run_program(
+        programs / "pg_waldump",
+        *("--quiet", f"--path={files.wal_directory}", f"--timeline={timeline}"),
+        *(f"--start={format_lsn(start_lsn)}", f"--end={format_lsn(end_lsn)}"),
+    )
+    if result.returncode and "could not find a valid record" in result.stderr:
+        # That includes a valid first record which ends after `end_lsn`.
+        result = _run_program(*result.args[:-1], "--limit=1")
+    return result.stderr.strip() if result.returncode > 0 else None
+
+
+def _run_program(*argv: str | Path) -> subprocess.CompletedProcess[str]:
+    return subprocess.run(argv, capture_output=True, text=True, env={"LC_ALL": "C"}, check=False)
+
+
+def _find_last_page(files: DataFiles, timeline: int, segment_size: int, page_size: int) -> int:
+    """Return the address of the last written page. A recycled page has an earlier address."""
+    for path in reversed(files.list_wal_segments()):
+        if int(path.name[:8], 16) != timeline:
+            break
+        address = (int(path.name[8:16], 16) << 32) + int(path.name[16:], 16) * segment_size
+        with path.open("rb") as file:
+            for offset in reversed(range(0, path.stat().st_size - page_size + 1, page_size)):
+                header = os.pread(file.fileno(), _PAGE_ADDRESS.size, offset)
+                if _PAGE_ADDRESS.unpack(header) == (address + offset,):
+                    return address + offset
+    return 0

@@ -1,0 +1,122 @@
+"""A move carries each value and definition exactly, or rolls back and names the object."""
+
+import pytest
+
+from tenantshift.verification.polling import wait_until
+from tests.postgres.objects.databases import SOURCE, DatabasePair, open_connection, parse_case
+
+PATH = "$ ? ((@.estimate - @.actual).abs() > 5)"
+LOCK_WAIT_QUERY = "SELECT FROM pg_locks WHERE locktype = 'relation' AND NOT granted"
+SECURED_TABLE = """CREATE TABLE {0} (id text PRIMARY KEY, amount int);
+ALTER TABLE {0} ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+CREATE POLICY all_rows ON {0} USING (true);"""
+
+
+def create_pair(servers, setup, check=""):
+    return DatabasePair(servers, parse_case(f"-- setup\n{setup}\n-- check\n{check}"))
+
+
+@pytest.mark.parametrize(
+    "setup",
+    [
+        f"CREATE TABLE inexact AS SELECT '{PATH}'::jsonpath",
+        f"CREATE TABLE inexact AS SELECT ARRAY['{PATH}'::jsonpath]",
+        f"CREATE VIEW inexact AS SELECT '1'::jsonb @? '{PATH}' AS is_match",
+        f"CREATE TABLE inexact (fields jsonb CHECK (fields @? '{PATH}'))",
+        "CREATE EXTENSION seg; CREATE TABLE inexact AS SELECT '20.123456 .. 31.987654'::seg",
+    ],
+)
+def test_value_with_inexact_text_is_refused(servers, setup):
+    create_pair(servers, setup).assert_move_is_refused("dump", "public.inexact")
+
+
+def test_values_with_exact_text_arrive(servers, versions):
+    values = "SELECT '$.a ? (@ > 5)'::jsonpath, '1.25 .. 7.5'::seg, '1 day -2 s'::interval"
+    pair = create_pair(
+        servers, f"CREATE EXTENSION seg; CREATE TABLE a AS {values}; CREATE VIEW b AS {values}"
+    )
+    pair.assert_move_succeeds("dump")
+    pair.assert_equal_on_source_version(versions)
+
+
+def test_large_objects_survive_a_rewrite_of_their_catalog(servers, versions):
+    pair = create_pair(
+        servers,
+        """SELECT lo_from_bytea(n, (
+            SELECT string_agg(sha256(int4send(n * m)), '') FROM generate_series(1, 3000) m))
+        FROM generate_series(1001, 1040) n""",
+    )
+    with pair.pause_before_freeze("dump") as operation_id:
+        pair.write_to_both(
+            "SELECT lo_unlink(n) FROM generate_series(1001, 1010) n\nVACUUM FULL pg_largeobject"
+        )
+    assert pair.finish_move(operation_id)["phase"] == "succeeded"
+    pair.assert_equal_on_source_version(versions)
+
+
+def test_name_swap_before_the_first_snapshot_rolls_back(servers):
+    pair = create_pair(servers, "".join(SECURED_TABLE.format(f"t{n}") for n in range(120)))
+    with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as migration:
+        migration.execute("BEGIN; LOCK t119")
+        operation_id = pair.start_move("dump")
+        wait_until(lambda: migration.execute(LOCK_WAIT_QUERY).rowcount, "the move waits")
+        migration.execute(
+            "ALTER TABLE t0 RENAME TO old; ALTER TABLE t1 RENAME TO t0;"
+            "ALTER TABLE old RENAME TO t1; COMMIT"
+        )
+    assert pair.finish_move(operation_id)["phase"] == "rolled_back"
+
+
+def test_type_change_under_a_read_view_crashes_no_server(servers):
+    rows = "INSERT INTO issue SELECT generate_series(1, 5000); ANALYZE issue"
+    pair = create_pair(servers, SECURED_TABLE.format("issue") + rows)
+    with open_connection(servers.get_conninfo(SOURCE)) as other_session:
+        with pair.pause_before_freeze("stream") as operation_id:
+            pair.write_to_both(
+                "UPDATE issue SET amount = 1 WHERE id = '7'\n"
+                "ALTER TABLE issue ALTER id TYPE bigint USING id::bigint; ANALYZE issue"
+            )
+        assert "the schema changed" in pair.finish_move(operation_id)["error"]
+        other_session.execute("SELECT")
+    pair.assert_equal()
+
+
+def test_oid_array_constant_names_the_tables_of_a_similar_schema(servers, versions):
+    setup = "".join(f"CREATE TABLE t{n} (id int PRIMARY KEY);" for n in range(12))
+    setup += "CREATE VIEW watched AS SELECT '{t0,t1}'::regclass[] AS names;"
+    pairs = [create_pair(servers, setup + text) for text in ("", "", "ALTER TABLE t0 ADD a int")]
+    for pair in pairs:
+        pair.assert_move_succeeds("dump")
+    pairs[-1].assert_equal_on_source_version(versions)
+
+
+def test_index_with_non_ascii_text_keeps_its_order(servers, versions):
+    pair = create_pair(
+        servers,
+        "CREATE TABLE member (email text, login text);"
+        "CREATE UNIQUE INDEX ON member (email) WHERE login <> 'gelöscht';"
+        "CREATE UNIQUE INDEX ON member (login)",
+        "SELECT relname FROM pg_class WHERE relname ~ '^member_' ORDER BY oid",
+    )
+    pair.assert_move_succeeds("dump")
+    pair.assert_equal_on_source_version(versions)
+
+
+def test_comment_on_a_temporary_table_is_no_schema_change(servers):
+    pair = create_pair(servers, "CREATE TABLE issue (id int); COMMENT ON COLUMN issue.id IS 'a'")
+    pair.write_to_tenant("CREATE TEMP TABLE staging (LIKE issue INCLUDING ALL)")
+    pair.assert_move_succeeds("dump")
+
+
+@pytest.mark.xfail(reason="pgcopy-12", strict=True)
+def test_widened_column_with_a_null_default_moves(servers):
+    setup = "CREATE TABLE a (b varchar(255) DEFAULT NULL); ALTER TABLE a ALTER b TYPE varchar"
+    create_pair(servers, setup).assert_move_succeeds("dump")
+
+
+@pytest.mark.xfail(reason="pgcopy-15", strict=True)
+def test_rewrite_of_a_table_with_an_added_default_is_no_schema_change(servers):
+    pair = create_pair(servers, "CREATE TABLE a AS SELECT 1 b; ALTER TABLE a ADD c int DEFAULT 0")
+    with pair.pause_before_freeze("dump") as operation_id:
+        pair.write_to_both("VACUUM FULL a")
+    assert pair.finish_move(operation_id)["phase"] == "succeeded"

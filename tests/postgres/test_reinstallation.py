@@ -1,0 +1,113 @@
+"""Reinstallations that are partial, repeated or late, and restarts of a whole server."""
+
+import asyncio
+import contextlib
+import json
+import shutil
+
+import pytest
+
+from tenantshift.postgres.instance.settings import Installation, ReinstallInstance
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.runtime.credentials import read_credentials
+from tenantshift.runtime.rpc import TcpNetwork
+from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
+from tenantshift.verification.polling import wait_until
+from tests.postgres.replicated_server import (
+    COUNT_QUERY,
+    assert_instances_have_rows,
+    create_server,
+    create_tenant,
+    execute_when_available,
+    get_instances,
+    insert_row,
+)
+from tests.postgres.support import (
+    MAJOR_VERSION,
+    connect_to_instance,
+    connect_to_tenant,
+    create_postgres_cluster,
+    list_instances,
+)
+
+
+def request_reinstallation(cluster, instance, ended_incarnation):
+    """Acts as a hook that reaches only `instance`."""
+    processes = json.loads((cluster.state_directory / "cluster.json").read_text())["processes"]
+    (address,) = (item["rpc_address"] for item in processes if item["name"] == instance.name)
+    token = read_credentials(cluster.state_directory / "credentials.json").cluster_tokens[0]
+    request = ReinstallInstance(Installation(ended_incarnation, MAJOR_VERSION))
+
+    async def send_request():
+        with contextlib.closing(TcpNetwork(lambda: token, None)) as network:
+            await network.call(address, request, 30)
+
+    asyncio.run(send_request())
+
+
+def test_reinstallation_of_one_standby_does_not_spread(create_cluster):
+    cluster = create_server(create_cluster)
+    tenant = create_tenant(cluster)
+    insert_row(cluster, tenant)
+    _, standby, _ = get_instances(cluster)
+    request_reinstallation(cluster, standby, 1)
+    path = standby.data_directory / "installation.json"
+    wait_until(lambda: json.loads(path.read_text())["ended_incarnation"], f"{standby} is erased")
+
+    cluster.stop()
+    cluster.start()
+
+    assert_instances_have_rows(cluster, tenant, 1)
+
+
+def test_late_reinstallation_is_refused(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0)
+    cluster.run_json("rebuild", "db-0")
+    tenant = create_tenant(cluster)
+
+    with pytest.raises(RefusedError, match="incarnation=2"):
+        request_reinstallation(cluster, get_instances(cluster)[0], 1)
+
+    assert_instances_have_rows(cluster, tenant, 0)
+
+
+@pytest.mark.parametrize("replica_count", [1, 2])
+def test_second_reinstallation_changes_the_version(create_cluster, replica_count):
+    script = 'for version in 17 15; do "$0" server reinstall --postgres-version=$version; done'
+    hooks = {"reverse": ["sh", "-ec", script, str(DEFAULT_EXECUTABLE)]}
+    servers = [{"name": "db-0", "replica_count": replica_count}, {"name": "db-1"}]
+    cluster = create_postgres_cluster(
+        create_cluster, app_server_count=0, hooks=hooks, servers=servers
+    )
+
+    cluster.run_json("rebuild", "db-0", "--hook=reverse")
+
+    for instance in list_instances(cluster, "db-0"):
+        with connect_to_instance(cluster, instance) as connection:
+            assert connection.info.server_version // 10_000 == 15
+
+
+def test_up_without_a_fleet_file_creates_missing_certificates(create_cluster):
+    """Version 0.1.0 created none for a fleet on loopback."""
+    cluster = create_server(create_cluster, 2)
+    tenant = create_tenant(cluster)
+    cluster.stop()
+    shutil.rmtree(cluster.state_directory / "tls")
+
+    cluster.run_json("up")
+
+    assert_instances_have_rows(cluster, tenant, 0)
+
+
+@pytest.mark.xfail(reason="pgfault-11", strict=True, raises=AssertionError)
+def test_clean_restart_keeps_unlogged_tables(create_cluster):
+    cluster = create_server(create_cluster, 2)
+    tenant = create_tenant(cluster)
+    with connect_to_tenant(cluster, tenant) as connection:
+        connection.execute("ALTER TABLE note SET UNLOGGED")
+    insert_row(cluster, tenant)
+
+    cluster.stop()
+    cluster.start()
+
+    assert execute_when_available(cluster, tenant, COUNT_QUERY) == 1
