@@ -50,6 +50,7 @@ The request was first delivered on PgBouncer's own connection, which stayed open
 PgBouncer 1.18 exits with "bad client state" if `KILL`, or the request's client, ends a request in that state;
 a paused primary and an expired lease did that before this change too. So the supervisor delivers on a new
 connection, and ends PgBouncer's as soon as the hold is in place or a `KILL` is due. The watchdog ends it after 1 s.
+That still left the client time to disconnect: see [clients-8](clients-8-pgbouncer-exit.md).
 
 ## Other sessions
 

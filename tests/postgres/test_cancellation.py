@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import subprocess
 import sys
 import time
@@ -10,6 +11,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
+from psycopg.pq import ConnStatus
 
 from tenantshift.protocol.cancellation import CANCELLATION_TIMEOUT_SECONDS
 from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS
@@ -20,8 +22,10 @@ from tests.postgres.support import (
     connect_to_instance,
     connect_to_server,
     connect_to_tenant,
+    connect_to_url,
     create_postgres_cluster,
     fetch_value,
+    get_password,
     get_primary_instance,
     promote_standby,
     wait_for_standbys,
@@ -129,13 +133,74 @@ def test_pgbouncer_survives_a_cancel_request_for_a_paused_primary(cluster, execu
         assert find_pgbouncer_process(cluster) == pgbouncer
 
 
-def test_cancel_request_is_dropped_while_the_supervisor_is_paused(cluster, executor):
+def test_delayed_cancel_request_ends_no_later_statement(cluster, executor):
+    with (
+        open_client(cluster, "db-1") as (client, wait_for_event),
+        connect_to_server(cluster, "db-1", client.info.dbname) as lock_holder,
+    ):
+        lock_holder.execute("SELECT pg_advisory_lock(1)")
+        client.execute("BEGIN")
+        query = executor.submit(client.execute, "SELECT pg_advisory_xact_lock(1)")
+        wait_for_event("advisory")
+        with pause_processes([cluster.get_process(POOLER).find_process()]):
+            client.cancel_safe()
+            lock_holder.close()
+            query.result()
+            later_query = executor.submit(client.execute, "SELECT pg_sleep(3)")
+            wait_for_event("PgSleep")
+        later_query.result()
+
+
+def test_delayed_cancel_request_ends_its_statement(cluster, executor):
     with open_client(cluster, "db-1") as (client, wait_for_event):
-        query = executor.submit(client.execute, "SELECT pg_sleep(5)")
+        query = executor.submit(client.execute, "SELECT pg_sleep(60)")
         wait_for_event("PgSleep")
         with pause_processes([cluster.get_process(POOLER).find_process()]):
             client.cancel_safe()
-        assert not isinstance(query.exception(), psycopg.errors.QueryCanceled)
+        assert isinstance(query.exception(), psycopg.OperationalError)
+        wait_for_event("PgSleep", expected_count=0)
+
+
+@pytest.mark.parametrize("server", ["db-0", "db-1"])
+def test_burst_of_cancel_requests_ends_every_statement(cluster, executor, server):
+    with open_client(cluster, server) as (first, wait_for_event), contextlib.ExitStack() as cleanup:
+        clients = [connect_to_tenant(cluster, first.info.dbname) for _ in range(15)]
+        for client in clients:
+            cleanup.callback(client.close)
+        queries = [executor.submit(client.execute, "SELECT pg_sleep(60)") for client in clients]
+        wait_for_event("PgSleep", len(clients))
+        list(executor.map(psycopg.Connection.cancel_safe, clients))
+        assert all(isinstance(query.exception(), psycopg.OperationalError) for query in queries)
+        wait_for_event("PgSleep", expected_count=0)
+
+
+@pytest.mark.parametrize("server", ["db-0", "db-1"])
+def test_statement_of_a_client_that_cancels_and_disconnects_ends(cluster, server):
+    with open_client(cluster, server) as (client, wait_for_event):
+        client.pgconn.send_query(b"SELECT pg_sleep(600)")
+        wait_for_event("PgSleep")
+        client.cancel_safe()
+        client.close()
+        wait_for_event("PgSleep", expected_count=0)
+
+
+def test_pgbouncer_survives_abandoned_cancel_requests(cluster):
+    """Each client closes its request's connection at another stage of the forwarding."""
+    with open_client(cluster, "db-1") as (bystander, wait_for_event):
+        url = cluster.get_tenants()[bystander.info.dbname]["connection_url"]
+        for index in range(20):
+            with contextlib.closing(connect_to_url(url, password=get_password(cluster))) as client:
+                client.pgconn.send_query(b"SELECT pg_sleep(0.2)")
+                time.sleep(0.05)
+                request = client.pgconn.cancel_conn()
+                request.start()
+                while request.status not in (ConnStatus.AWAITING_RESPONSE, ConnStatus.BAD):
+                    select.select([], [request.socket], [], 1)
+                    request.poll()
+                time.sleep(0.0002 * index)
+                request.finish()
+            wait_for_event("PgSleep", expected_count=0)
+            bystander.execute("SELECT")
 
 
 def test_query_that_streams_rows_can_be_cancelled(cluster):

@@ -22,6 +22,7 @@ from tenantshift.pgbouncer.instance.settings import (
     RESTART_SIGNAL,
     PoolerSettings,
 )
+from tenantshift.pgbouncer.instance.watchdog import PROTOCOL_VERSION
 from tenantshift.pgbouncer.messages import ADDRESS_FILE_NAME, GetServerTlsParameters
 from tenantshift.protocol.errors import RefusedError, TenantshiftError, UnavailableError
 from tenantshift.protocol.postgres import POOLER_ADMIN_ROLE
@@ -85,12 +86,12 @@ class PoolerSupervisor:
         return configuration.build_server_parameters(self._parameters, self._directory)
 
     def _compute_fingerprint(self) -> bytes:
-        """Hash the program, the parameters and the TLS files."""
+        """Hash the program, the parameters, the TLS files and the watchdog's protocol."""
         names = [value for name, value in self._parameters.items() if "_tls_" in name]
         paths = [self._directory / name for name in names]
         contents = [path.read_bytes() for path in paths if path.is_file()]
         status = os.stat(self._program.path)
-        inputs = (status.st_ino, status.st_mtime_ns, self._parameters, contents)
+        inputs = (status.st_ino, status.st_mtime_ns, self._parameters, contents, PROTOCOL_VERSION)
         return hashlib.sha256(repr(inputs).encode()).digest()
 
     def _check_health(self) -> None:
@@ -148,10 +149,11 @@ class PoolerSupervisor:
             else:
                 await self._drain_transactions()
                 self._watchdog.kill()
+        fails_sends = self._program.version < program.ABANDONED_CANCEL_VERSION
         while True:
             argv = [self._program.path, files.MAIN_FILE_NAME]
             self._write_main_file(self._parameters)
-            self._watchdog = WatchdogProcess.spawn(self._service_directory, argv)
+            self._watchdog = WatchdogProcess.spawn(self._service_directory, argv, fails_sends)
             await self._supervise(self._watchdog, is_running=False)
 
     async def _supervise(self, watchdog: WatchdogProcess, is_running: bool) -> None:

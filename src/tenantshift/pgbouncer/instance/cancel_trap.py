@@ -1,89 +1,96 @@
 """Takes PgBouncer's cancel requests out of its `send` calls. See journal/cancelled-commits.md.
 
 PgBouncer forwards a request as one unencrypted `send` of 16 bytes, on a new connection. A seccomp
-filter stops only calls of that length, so other messages reach no other process. The watchdog
-imports this module without site-packages.
+filter stops only `connect` calls and sends of that length, so other messages reach no other
+process. The watchdog imports this module without site-packages.
 """
 
 import contextlib
 import ctypes
+import errno
 import fcntl
+import marshal
 import os
 import select
 import socket
 import struct
 import threading
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-TRAPPED_REQUEST = struct.Struct("!i16s")
-"""PgBouncer's process ID and the request. The request's socket is attached to the message."""
+from tenantshift.pgbouncer.instance.descriptors import (
+    c_library,
+    call_kernel,
+    copy_socket,
+    end_connection,
+)
+from tenantshift.pgbouncer.instance.server_connections import SendPosition, ServerConnections
 
 MAX_PENDING_SECONDS = 1.0
-"""PgBouncer 1.18 exits if a request's client disconnects while the request's connection is open."""
+"""How long a request's client waits for a supervisor that does not answer."""
 
 _CANCEL_LENGTH = 16
 _CANCEL_PREFIX = struct.pack("!ii", _CANCEL_LENGTH, 80877102)
-_SYSCALL_NUMBERS = {"x86_64": (317, 44), "aarch64": (277, 206)}  # of seccomp and sendto
-_PIDFD_GETFD = 438
 _PR_SET_NO_NEW_PRIVS = 38
 _SET_MODE_FILTER, _SPEC_ALLOW, _NEW_LISTENER = 1, 4, 8
 _LOAD, _JUMP_IF_EQUAL, _RETURN = 0x20, 0x15, 0x06
 _NUMBER_OFFSET, _THIRD_ARGUMENT_OFFSET = 0, 32  # in struct seccomp_data
 _NOTIFY, _ALLOW = 0x7FC00000, 0x7FFF0000
 _RECEIVE_NOTIFICATION, _SEND_RESPONSE = 0xC0502100, 0xC0182101
-_NOTIFICATION = struct.Struct("QI20xi4xP32x")  # struct seccomp_notif: id, pid, descriptor, buffer
+_NOTIFICATION = struct.Struct("QI4xi12xi4xP32x")  # struct seccomp_notif
 _RESPONSE = struct.Struct("QqiI")  # struct seccomp_notif_resp: id, result, error, flags
 _CONTINUE = 1
-_STANDARD_ERROR = 2
 
-_library = ctypes.CDLL(None, use_errno=True)
+
+class _SyscallNumbers(NamedTuple):
+    seccomp: int
+    sendto: int
+    connect: int
+
+
+_SYSCALL_NUMBERS = {
+    "x86_64": _SyscallNumbers(317, 44, 42),
+    "aarch64": _SyscallNumbers(277, 206, 203),
+}
+
+
+class _TrappedCall(NamedTuple):
+    id: int
+    pid: int
+    number: int
+    descriptor: int
+    buffer_address: int
 
 
 class TrappedCancel(NamedTuple):
-    """PgBouncer gives the backend to no other client until `connection` has ended."""
+    """PgBouncer gives the backend to no other client while it has `connection` open."""
 
+    connection: socket.socket
     pgbouncer_pid: int
     packet: bytes
-    connection: socket.socket
+    peer: Any  # the server's socket address
+    positions: list[SendPosition]  # of the TCP connections to `peer`, at the time of the request
 
     @property
     def backend_pid(self) -> int:
         return int.from_bytes(self.packet.removeprefix(_CANCEL_PREFIX)[:4])
 
+    def encode_message(self) -> bytes:
+        """`connection` is attached to the message."""
+        positions = [tuple(position) for position in self.positions]
+        return marshal.dumps((self.pgbouncer_pid, self.packet, self.peer, positions))
 
-def _call_kernel(name: str, number: int, *arguments: object) -> int:
-    if (result := int(_library.syscall(number, *arguments))) < 0:
-        raise OSError(ctypes.get_errno(), f"{name}: {os.strerror(ctypes.get_errno())}")
-    return result
-
-
-def copy_descriptor(pid: int, descriptor: int) -> int:
-    """Return a duplicate of a descriptor of the process `pid`."""
-    process = os.pidfd_open(pid)
-    try:
-        return _call_kernel("pidfd_getfd", _PIDFD_GETFD, process, descriptor, 0)
-    finally:
-        os.close(process)
+    @classmethod
+    def decode_message(cls, message: bytes, connection: socket.socket) -> "TrappedCancel":
+        pid, packet, peer, positions = marshal.loads(message)
+        return cls(connection, pid, packet, peer, [SendPosition(*item) for item in positions])
 
 
-def check_process_access(pid: int) -> None:
-    os.close(copy_descriptor(pid, _STANDARD_ERROR))
-
-
-def end_connection(connection: socket.socket) -> None:
-    """End it for every process that has the socket. Data that arrives later causes a reset."""
-    with contextlib.suppress(OSError):
-        connection.shutdown(socket.SHUT_RDWR)
-
-
-def install_filter() -> int:
-    """Filter this thread and its later children. Return the descriptor of the notifications."""
-    if (machine := os.uname().machine) not in _SYSCALL_NUMBERS:
-        raise OSError(f"the system call numbers of {machine=} are not known")
-    seccomp_number, sendto_number = _SYSCALL_NUMBERS[machine]
+def _install_filter(numbers: _SyscallNumbers) -> int:
+    """Return the descriptor of the notifications."""
     instructions = [
         (_LOAD, 0, 0, _NUMBER_OFFSET),
-        (_JUMP_IF_EQUAL, 0, 3, sendto_number),
+        (_JUMP_IF_EQUAL, 3, 0, numbers.connect),
+        (_JUMP_IF_EQUAL, 0, 3, numbers.sendto),
         (_LOAD, 0, 0, _THIRD_ARGUMENT_OFFSET),
         (_JUMP_IF_EQUAL, 0, 1, _CANCEL_LENGTH),
         (_RETURN, 0, 0, _NOTIFY),
@@ -91,41 +98,77 @@ def install_filter() -> int:
     ]
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *i) for i in instructions))
     program = struct.pack("HP", len(instructions), ctypes.addressof(code))
-    _library.prctl(_PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
+    c_library.prctl(_PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
     flags = _NEW_LISTENER | _SPEC_ALLOW
-    return _call_kernel("seccomp", seccomp_number, _SET_MODE_FILTER, flags, program)
+    return call_kernel("seccomp", numbers.seccomp, _SET_MODE_FILTER, flags, program)
 
 
-def relay_cancel_requests(listener: int, channel: socket.socket) -> None:
-    """Run forever. Send each request to `channel`, while PgBouncer believes that it was sent."""
-    while True:
-        with contextlib.suppress(FileNotFoundError, InterruptedError):  # The call is repeated.
-            notification = bytearray(_NOTIFICATION.size)
-            fcntl.ioctl(listener, _RECEIVE_NOTIFICATION, notification)
-            _answer_notification(listener, channel, *_NOTIFICATION.unpack(notification))
+class CancelTrap:
+    """Filters the calls of the creating thread and of its later children.
 
+    With `fails_sends`, PgBouncer is told that a request to a TCP server could not be sent, and
+    forgets it at once. Otherwise it believes that the request was sent, and waits for the server.
+    """
 
-def _take_request(pid: int, descriptor: int, address: int) -> TrappedCancel | None:
-    with contextlib.suppress(PermissionError):  # `check_process_access` reports it.
-        with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
-            packet = os.pread(memory.fileno(), _CANCEL_LENGTH, address)
-        if packet.startswith(_CANCEL_PREFIX):
-            connection = socket.socket(fileno=copy_descriptor(pid, descriptor))
-            return TrappedCancel(pid, packet, connection)
-    return None
+    def __init__(self, channel: socket.socket, fails_sends: bool) -> None:
+        if (machine := os.uname().machine) not in _SYSCALL_NUMBERS:
+            raise OSError(f"the system call numbers of {machine=} are not known")
+        self._numbers = _SYSCALL_NUMBERS[machine]
+        self._listener = _install_filter(self._numbers)
+        self._channel = channel
+        self._fails_sends = fails_sends
+        self._connections = ServerConnections()
 
+    def relay_requests(self) -> None:
+        """Run forever. Send each request to the channel."""
+        while True:
+            with contextlib.suppress(FileNotFoundError, InterruptedError):  # The call is repeated.
+                notification = bytearray(_NOTIFICATION.size)
+                fcntl.ioctl(self._listener, _RECEIVE_NOTIFICATION, notification)
+                self._answer_call(_TrappedCall(*_NOTIFICATION.unpack(notification)))
 
-def _answer_notification(
-    listener: int, channel: socket.socket, call_id: int, pid: int, descriptor: int, address: int
-) -> None:
-    if (cancel := _take_request(pid, descriptor, address)) is None:
-        fcntl.ioctl(listener, _SEND_RESPONSE, _RESPONSE.pack(call_id, 0, 0, _CONTINUE))
-        return
-    fcntl.ioctl(listener, _SEND_RESPONSE, _RESPONSE.pack(call_id, _CANCEL_LENGTH, 0, 0))
-    rights = [(socket.SOL_SOCKET, socket.SCM_RIGHTS, struct.pack("i", cancel.connection.fileno()))]
-    with contextlib.suppress(OSError):  # The supervisor is paused, so the request is dropped.
-        channel.sendmsg([TRAPPED_REQUEST.pack(pid, cancel.packet)], rights, socket.MSG_DONTWAIT)
-    threading.Thread(target=_expire_request, args=[cancel.connection], daemon=True).start()
+    def _send_response(
+        self, call: _TrappedCall, result: int = 0, error: int = 0, flags: int = 0
+    ) -> None:
+        fcntl.ioctl(self._listener, _SEND_RESPONSE, _RESPONSE.pack(call.id, result, -error, flags))
+
+    def _answer_call(self, call: _TrappedCall) -> None:
+        if call.number == self._numbers.connect:
+            self._connections.add_descriptor(call.descriptor)
+        elif cancel := self._take_request(call):
+            self._relay_request(call, cancel)
+            return
+        self._send_response(call, flags=_CONTINUE)
+
+    def _take_request(self, call: _TrappedCall) -> TrappedCancel | None:
+        try:
+            with open(f"/proc/{call.pid}/mem", "rb", buffering=0) as memory:
+                packet = os.pread(memory.fileno(), _CANCEL_LENGTH, call.buffer_address)
+            if not packet.startswith(_CANCEL_PREFIX):
+                return None
+            connection = copy_socket(call.pid, call.descriptor)
+        except PermissionError:  # `check_process_access` reports it.
+            return None
+        try:
+            peer = connection.getpeername()
+        except OSError:  # The server has reset the connection, so the call fails by itself.
+            connection.close()
+            return None
+        is_tcp = connection.family != socket.AF_UNIX
+        positions = self._connections.list_positions(call.pid, peer) if is_tcp else []
+        return TrappedCancel(connection, call.pid, packet, peer, positions)
+
+    def _relay_request(self, call: _TrappedCall, cancel: TrappedCancel) -> None:
+        connection = cancel.connection
+        if self._fails_sends and connection.family != socket.AF_UNIX:
+            self._send_response(call, error=errno.ECANCELED)
+            end_connection(connection)
+        else:
+            self._send_response(call, result=_CANCEL_LENGTH)
+        rights = [(socket.SOL_SOCKET, socket.SCM_RIGHTS, struct.pack("i", connection.fileno()))]
+        with contextlib.suppress(OSError):  # The supervisor is paused, so the request is dropped.
+            self._channel.sendmsg([cancel.encode_message()], rights, socket.MSG_DONTWAIT)
+        threading.Thread(target=_expire_request, args=[connection], daemon=True).start()
 
 
 def _expire_request(connection: socket.socket) -> None:

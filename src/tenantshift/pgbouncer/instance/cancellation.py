@@ -8,16 +8,19 @@ those confirmations the connection is closed. See journal/cancelled-commits.md.
 
 import asyncio
 import contextlib
+import ipaddress
 import socket
-from typing import Any
 
 import structlog
 
 from tenantshift.concurrency.tasks import cancel_tasks, gather_all, get_first_result
-from tenantshift.pgbouncer.instance.cancel_trap import TrappedCancel, end_connection
+from tenantshift.pgbouncer.instance.batches import Rows
+from tenantshift.pgbouncer.instance.cancel_trap import TrappedCancel
 from tenantshift.pgbouncer.instance.console import Console
+from tenantshift.pgbouncer.instance.descriptors import end_connection
 from tenantshift.pgbouncer.instance.leases import PrimaryKey, PrimaryLeases
 from tenantshift.pgbouncer.instance.pooler import Pooler
+from tenantshift.pgbouncer.instance.server_connections import count_written_bytes
 from tenantshift.pgbouncer.instance.sockets import SocketAddresses, find_sockets, hold_packets
 from tenantshift.protocol.cancellation import CANCELLATION_TIMEOUT_SECONDS, ConfirmCancellation
 from tenantshift.protocol.errors import TenantshiftError, UnavailableError
@@ -25,10 +28,13 @@ from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.network import Network
 from tenantshift.protocol.postgres import DatabaseLocation
 
+MAX_CONCURRENT_LISTINGS = 2
+"""Each one needs a console connection, whose login would slow a burst of requests."""
+
 logger = structlog.get_logger()
 
 
-async def _deliver_packet(cancel: TrappedCancel, peer: Any) -> None:
+async def _deliver_packet(cancel: TrappedCancel) -> None:
     """Return once the server has signalled the backend, which it shows by disconnecting.
 
     `cancel.connection` could not show that, because other processes end it too.
@@ -37,9 +43,19 @@ async def _deliver_packet(cancel: TrappedCancel, peer: Any) -> None:
     with socket.socket(cancel.connection.family) as connection:
         connection.setblocking(False)
         async with asyncio.timeout(CANCELLATION_TIMEOUT_SECONDS):
-            await loop.sock_connect(connection, peer)
+            await loop.sock_connect(connection, cancel.peer)
             await loop.sock_sendall(connection, cancel.packet)
             await loop.sock_recv(connection, 1)
+
+
+def _may_have_address(location: DatabaseLocation, host: str, port: int) -> bool:
+    try:
+        return (ipaddress.ip_address(location.host), location.port) == (
+            ipaddress.ip_address(host),
+            port,
+        )
+    except ValueError:  # Only PgBouncer knows what the host name has resolved to.
+        return location.port == port
 
 
 class CancelForwarder:
@@ -52,6 +68,7 @@ class CancelForwarder:
         self._leases = leases
         self._tasks: set[asyncio.Task[None]] = set()
         self._held_connections: set[SocketAddresses] = set()
+        self._listing_slots = asyncio.Semaphore(MAX_CONCURRENT_LISTINGS)
 
     def start_forwarding(self, cancel: TrappedCancel) -> None:
         task = asyncio.create_task(self._forward_cancel(cancel))
@@ -81,18 +98,21 @@ class CancelForwarder:
         location = self._pooler.loaded.locations.get(tenant)
         return location is None or location.timeline != 0
 
+    async def _list_servers(self) -> Rows:
+        async with self._listing_slots:
+            return await self._console.run_command("SHOW SERVERS")
+
     async def _deliver_after_renewal(
-        self, cancel: TrappedCancel, peer: Any, locations: list[DatabaseLocation]
+        self, cancel: TrappedCancel, locations: list[DatabaseLocation]
     ) -> None:
         """Drop the request unless a lease renewal shows that the primary still has its quorum."""
-        keys = set(map(PrimaryKey.from_location, locations))
-        if keys and all(await gather_all(map(self._leases.wait_for_commit, keys))):
-            await _deliver_packet(cancel, peer)
+        keys = {PrimaryKey.from_location(location) for location in locations if location.timeline}
+        if locations and all(await gather_all(map(self._leases.wait_for_commit, keys))):
+            await _deliver_packet(cancel)
 
     async def _forward_over_unix_socket(self, cancel: TrappedCancel) -> None:
         """Such a connection can neither be identified nor held, so its tenant is disconnected."""
-        peer = cancel.connection.getpeername()
-        rows = await self._console.run_command("SHOW SERVERS")
+        rows = await self._list_servers()
         tenants = {
             r["database"] for r in rows if (r["state"], r["addr"]) == ("active_cancel", "unix")
         }
@@ -101,40 +121,42 @@ class CancelForwarder:
             loaded = self._pooler.loaded.locations
             locations = [loaded[tenant] for tenant in replicated if tenant in loaded]
             await self._pooler.apply_changes(disconnected=replicated)
-            await self._deliver_after_renewal(cancel, peer, locations)
+            await self._deliver_after_renewal(cancel, locations)
         elif tenants:
-            await _deliver_packet(cancel, peer)
+            await _deliver_packet(cancel)
 
     async def _forward_over_tcp(self, cancel: TrappedCancel) -> None:
-        row = await self._find_active_server(cancel)
-        if row is None or (key := SocketAddresses.from_row(row)) in self._held_connections:
-            return
-        if not self._has_standbys(row["database"]):
-            await _deliver_packet(cancel, cancel.connection.getpeername())
-            return
-        with contextlib.ExitStack() as cleanup:
-            self._held_connections.add(key)
-            cleanup.callback(self._held_connections.remove, key)
-            sockets = await asyncio.to_thread(find_sockets, cancel.pgbouncer_pid, [key])
-            if connection := sockets.get(key):
-                cleanup.enter_context(connection)
-                await self._cancel_held_statement(cancel, row["database"], connection)
+        host, port = cancel.peer[:2]
+        backend = (host, str(port), str(cancel.backend_pid))
+        rows = await self._list_servers()
+        if row := next((r for r in rows if (r["addr"], r["port"], r["remote_pid"]) == backend), {}):
+            key = SocketAddresses.from_row(row)
+            if row["state"] != "active" or key in self._held_connections:
+                return
+            descriptors = [p.descriptor for p in cancel.positions if p.local_port == key.local_port]
+            if connection := find_sockets(cancel.pgbouncer_pid, [key], descriptors).get(key):
+                with connection, contextlib.ExitStack() as cleanup:
+                    self._held_connections.add(key)
+                    cleanup.callback(self._held_connections.remove, key)
+                    await self._cancel_held_statement(cancel, row["database"], connection)
+                return
+        # The client has disconnected after its request, but its statement still runs.
+        end_connection(cancel.connection)
+        locations = self._pooler.loaded.locations.values()
+        await self._deliver_after_renewal(
+            cancel, [location for location in locations if _may_have_address(location, host, port)]
+        )
 
-    async def _find_active_server(self, cancel: TrappedCancel) -> dict[str, str] | None:
-        """Return the backend's row of SHOW SERVERS, unless its transaction has ended."""
-        rows = await self._console.run_command("SHOW SERVERS")
-        own = SocketAddresses.from_socket(cancel.connection)
-        pools = {
-            (row["database"], row["user"])
-            for row in rows
-            if row["state"] == "active_cancel" and SocketAddresses.from_row(row) == own
-        }
-        for row in rows:
-            is_backend = (row["state"], row["remote_pid"]) == ("active", str(cancel.backend_pid))
-            is_same_server = (row["addr"], int(row["port"])) == (own.peer_host, own.peer_port)
-            if is_backend and is_same_server and (row["database"], row["user"]) in pools:
-                return row
-        return None
+    async def _is_same_statement(self, cancel: TrappedCancel, connection: socket.socket) -> bool:
+        """Whether the backend has received no later statement. `connection` is held."""
+        position = connection.getsockname()[1], count_written_bytes(connection)
+        if any((p.local_port, p.byte_count) == position for p in cancel.positions):
+            return True
+        own = SocketAddresses(cancel.connection.getsockname()[1], *cancel.peer[:2])
+        return any(  # The client is still sending its statement, and waiting for its request.
+            row["state"] == "active_cancel" and SocketAddresses.from_row(row) == own
+            for row in await self._list_servers()
+        )
 
     async def _cancel_held_statement(
         self, cancel: TrappedCancel, tenant: str, connection: socket.socket
@@ -145,6 +167,8 @@ class CancelForwarder:
             raise UnavailableError(f"{tenant=} has no route")
 
         async def confirm_quorum(is_signalled: bool) -> None:
+            if not location.timeline:
+                return
             request = ConfirmCancellation(
                 cancel.backend_pid,
                 *PrimaryKey.from_location(location),
@@ -157,17 +181,19 @@ class CancelForwarder:
                 for address in endpoint.addresses
             )
 
-        peer, is_signalled = connection.getpeername(), False
+        is_signalled = False
         try:
             with hold_packets(connection):
+                if not await self._is_same_statement(cancel, connection):
+                    return
                 end_connection(cancel.connection)  # The hold keeps other statements out now.
                 await confirm_quorum(is_signalled=False)
                 reach_failpoint("sidecar.before_cancel")
                 is_signalled = True
-                await _deliver_packet(cancel, peer)
+                await _deliver_packet(cancel)
                 await confirm_quorum(is_signalled=True)
         except (TenantshiftError, OSError):
             if not is_signalled:  # `connection` has been closed, but its statement still runs.
                 end_connection(cancel.connection)
-                await self._deliver_after_renewal(cancel, peer, [location])
+                await self._deliver_after_renewal(cancel, [location])
             raise

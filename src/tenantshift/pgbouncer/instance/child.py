@@ -12,11 +12,13 @@ from pathlib import Path
 import tenantshift
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.pgbouncer.instance import watchdog
-from tenantshift.pgbouncer.instance.cancel_trap import TRAPPED_REQUEST, TrappedCancel
+from tenantshift.pgbouncer.instance.cancel_trap import TrappedCancel
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.runtime.child_process import ServiceDirectory
 
-MAX_MESSAGE_BYTES = 1024
+MAX_MESSAGE_BYTES = 1 << 18
+"""A cancel request has about 17 bytes for each connection to its server."""
+CHANNEL_BUFFER_BYTES = 4 << 20
 
 
 class WatchdogProcess:
@@ -32,14 +34,18 @@ class WatchdogProcess:
         channel.setblocking(False)
 
     @classmethod
-    def spawn(cls, directory: ServiceDirectory, argv: Sequence[str]) -> "WatchdogProcess":
+    def spawn(
+        cls, directory: ServiceDirectory, argv: Sequence[str], fails_cancel_sends: bool
+    ) -> "WatchdogProcess":
         """`argv` starts with the first `set_deadline`, and dies with this process."""
         channel, peer = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with peer:
             peer.set_inheritable(True)
+            peer.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, CHANNEL_BUFFER_BYTES)
             command = [
                 *("setpriv", "--pdeathsig=KILL", "env", f"--chdir={directory.path.absolute()}"),
                 *(sys.executable, "-P", "-S", "-m", watchdog.__name__, str(peer.fileno())),
+                str(int(fails_cancel_sends)),
                 *directory.build_argv(argv, signal.SIGKILL),
             ]
             variables = {
@@ -83,8 +89,7 @@ class WatchdogProcess:
                 connection = socket.socket(fileno=descriptors[0])
                 connection.set_inheritable(False)
                 connection.setblocking(False)
-                pid, packet = TRAPPED_REQUEST.unpack(message)
-                forward_cancel(TrappedCancel(pid, packet, connection))
+                forward_cancel(TrappedCancel.decode_message(message, connection))
             elif not flags & socket.MSG_CTRUNC:  # Otherwise this process has no free descriptor.
                 self.interception_failure = message[1:].decode()
                 self._replies.release()

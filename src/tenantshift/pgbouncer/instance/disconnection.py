@@ -5,8 +5,8 @@ import contextlib
 from collections.abc import Collection
 
 from tenantshift.pgbouncer.instance.batches import Rows
-from tenantshift.pgbouncer.instance.cancel_trap import end_connection
 from tenantshift.pgbouncer.instance.console import Console, split_commands
+from tenantshift.pgbouncer.instance.descriptors import end_connection
 from tenantshift.pgbouncer.instance.sockets import SocketAddresses, find_sockets
 from tenantshift.protocol.errors import TenantshiftError
 

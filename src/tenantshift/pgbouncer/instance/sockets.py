@@ -5,10 +5,10 @@ import ipaddress
 import os
 import socket
 import struct
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
-from tenantshift.pgbouncer.instance.cancel_trap import copy_descriptor, end_connection
+from tenantshift.pgbouncer.instance.descriptors import copy_socket, end_connection
 
 _LOW_WATER_BYTES = 1 << 16
 _TCP_MD5SIG = 14
@@ -31,18 +31,20 @@ class SocketAddresses(NamedTuple):
 
 
 def find_sockets(
-    pid: int, addresses: Container[SocketAddresses]
+    pid: int, addresses: Container[SocketAddresses], descriptors: Iterable[int] | None = None
 ) -> dict[SocketAddresses, socket.socket]:
-    """Return duplicates of those TCP sockets of the process `pid` that it has, and may share."""
-    sockets, names = {}, []
-    with contextlib.suppress(OSError):
-        names = os.listdir(f"/proc/{pid}/fd")
-    for name in names:
+    """Return duplicates of those TCP sockets of the process `pid` that it has, and may share.
+
+    `descriptors` limits the search.
+    """
+    sockets = {}
+    if descriptors is None:
+        descriptors = []
+        with contextlib.suppress(OSError):
+            descriptors = map(int, os.listdir(f"/proc/{pid}/fd"))
+    for descriptor in descriptors:
         with contextlib.suppress(OSError), contextlib.ExitStack() as cleanup:
-            descriptor = copy_descriptor(pid, int(name))
-            cleanup.callback(os.close, descriptor)
-            candidate = socket.socket(fileno=descriptor)
-            cleanup.callback(candidate.detach)
+            candidate = cleanup.enter_context(copy_socket(pid, descriptor))
             is_tcp = candidate.proto == socket.IPPROTO_TCP
             if is_tcp and (key := SocketAddresses.from_socket(candidate)) in addresses:
                 cleanup.pop_all()

@@ -2,7 +2,8 @@
 
 PgBouncer then gets its parent-death signal. So a lease ends on time whichever processes are paused.
 It also passes PgBouncer's cancel requests to the supervisor.
-Its arguments are CHANNEL_DESCRIPTOR PROGRAM [ARGUMENT...]. It runs without site-packages.
+Its arguments are CHANNEL_DESCRIPTOR FAILS_SENDS PROGRAM [ARGUMENT...], where FAILS_SENDS is 0 or 1
+as in `CancelTrap`. It runs without site-packages.
 """
 
 import ctypes
@@ -17,8 +18,11 @@ import traceback
 from collections.abc import Callable
 from functools import partial
 
-from tenantshift.pgbouncer.instance import cancel_trap
+from tenantshift.pgbouncer.instance.cancel_trap import CancelTrap
+from tenantshift.pgbouncer.instance.descriptors import check_process_access
 
+PROTOCOL_VERSION = 2
+"""Of the channel. A supervisor takes over no watchdog that has another one."""
 DEADLINE = struct.Struct("q")
 """A request: nanoseconds of CLOCK_BOOTTIME, or 0 for no deadline. The reply is a zero byte, and
 then the reason why cancel requests cannot be intercepted, if any."""
@@ -53,10 +57,9 @@ def exit_with_thread(failure: threading.ExceptHookArgs) -> None:
     os.kill(os.getpid(), signal.SIGKILL)
 
 
-def intercept_cancel_requests(channel: socket.socket) -> None:
+def intercept_cancel_requests(channel: socket.socket, fails_sends: bool) -> None:
     threading.excepthook = exit_with_thread
-    arguments = (cancel_trap.install_filter(), channel)
-    threading.Thread(target=cancel_trap.relay_cancel_requests, args=arguments, daemon=True).start()
+    threading.Thread(target=CancelTrap(channel, fails_sends).relay_requests, daemon=True).start()
 
 
 def describe_failure(function: Callable[[], None]) -> bytes:
@@ -67,17 +70,17 @@ def describe_failure(function: Callable[[], None]) -> bytes:
     return b""
 
 
-def run_watchdog(channel: socket.socket, argv: list[str]) -> None:
+def run_watchdog(channel: socket.socket, fails_sends: bool, argv: list[str]) -> None:
     """Start `argv` after the first request. Return when the supervisor closes `channel`."""
     set_deadline, pid = create_kill_timer(), 0
-    filter_failure = describe_failure(partial(intercept_cancel_requests, channel))
+    filter_failure = describe_failure(partial(intercept_cancel_requests, channel, fails_sends))
     signal.signal(signal.SIGCHLD, exit_with_child)
     while request := channel.recv(DEADLINE.size):
         set_deadline(*DEADLINE.unpack(request))
         pid = pid or os.posix_spawnp(argv[0], argv, os.environ)
-        failure = filter_failure or describe_failure(partial(cancel_trap.check_process_access, pid))
+        failure = filter_failure or describe_failure(partial(check_process_access, pid))
         channel.sendmsg([b"\0", failure])
 
 
 if __name__ == "__main__":
-    run_watchdog(socket.socket(fileno=int(sys.argv[1])), sys.argv[2:])
+    run_watchdog(socket.socket(fileno=int(sys.argv[1])), sys.argv[2] == "1", sys.argv[3:])
