@@ -192,3 +192,25 @@ def test_tenant_returns_to_its_source_if_the_target_lost_the_import(create_clust
     assert list_notes(cluster, tenant) == ["before"]
     insert_note(cluster, tenant, "later")
     assert_nothing_leaked(cluster)
+
+
+def test_old_disk_that_lacks_only_a_tenants_write_is_quarantined(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, 1, app_server_count=0)
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    insert_note(cluster, tenant, "before")
+    instance = cluster.get_process("db-0-postgres-0")
+    backup, query = instance.snapshot_disk(), "SELECT log_index FROM tenantshift.server"
+    with connect_to_server(cluster, "db-0") as connection:
+        # An agent has seen each position before it commits the next one.
+        for _ in range(3):
+            log_index = fetch_value(connection, query)
+            insert_note(cluster, tenant, "after")
+            wait_until(lambda i=log_index: fetch_value(connection, query) > i, "it advances", 60)
+
+    instance.restore_disk(backup)
+    instance.start()
+
+    wait_until(lambda: cluster.get_servers()["db-0"]["state"] == "quarantined", "quarantine")
+    cluster.run_json("server", "accept-rollback", "db-0", "--yes")
+    cluster.wait_until_in_sync()
+    assert list_notes(cluster, tenant) == ["before"]

@@ -8,6 +8,7 @@ covers the time before an agent has seen the server.
 from typing import NamedTuple
 
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.server import APPLICATION_NAME
 from tenantshift.postgres.session import SqlSession
 from tenantshift.postgres.settings_check import ADMISSION_FILE_SETTING
 from tenantshift.protocol.types import LogPosition
@@ -24,6 +25,11 @@ _LOCAL_COMMIT = "SET LOCAL synchronous_commit = local"
 _IS_SUPERUSER_TABLE_QUERY = """
 SELECT EXISTS (SELECT FROM pg_class c JOIN pg_roles r ON r.oid = relowner
     WHERE c.oid = to_regclass(%s) AND relkind = 'r' AND rolsuper)
+"""
+# Such a commit holds the lock of the ledger's row, and never ends on a superseded primary.
+_TERMINATE_WAITING_AGENTS = f"""
+SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+WHERE wait_event = 'SyncRep' AND starts_with(application_name, '{APPLICATION_NAME} ')
 """
 _OPEN_DATABASES_QUERY = """
 SELECT datname FROM pg_database
@@ -100,6 +106,7 @@ async def close_old_disk(session: SqlSession, timeline: int, log_end: LogPositio
         f"SELECT 1 / (generation = {log_end.generation} AND log_index = {log_end.index})::int "
         "FROM tenantshift.server FOR UPDATE"
     )
+    await session.execute(_TERMINATE_WAITING_AGENTS)
     await OLD_LEDGER.close_databases(session, timeline, precondition=precondition)
 
 

@@ -18,6 +18,12 @@ from tenantshift.protocol.membership import ServerAssignment
 
 CONFIRMATION_INTERVAL_SECONDS = 0.25
 CONFIRMATION_TIMEOUT_SECONDS = 5.0
+POSITION_INTERVAL_SECONDS = 0.5
+
+_ENDED_TRANSACTIONS_QUERY = """
+SELECT pg_snapshot_xmax(s)::text::int8 - (SELECT count(*) FROM pg_snapshot_xip(s))
+FROM pg_current_snapshot() s
+"""
 
 BuildEffects = Callable[[Record], Awaitable[list[str]]]
 """Returns the statements that commit with a record."""
@@ -36,6 +42,7 @@ class LedgerCommitter:
         self._standbys = standbys
         self._ledger = store.ledger
         self._update_volatile_state = update_volatile_state
+        self._covered_transaction_count = 0
         self.lock = asyncio.Lock()
         server.is_restart_expected = lambda: self._ledger.state.conversion_started
 
@@ -45,6 +52,20 @@ class LedgerCommitter:
     async def store_assignment(self, assignment: ServerAssignment) -> None:
         async with self.lock:
             await self._store.store_assignment(assignment)
+
+    async def cover_tenant_commits(self) -> None:
+        """Advance the reported position after any write, so that a disk without it is refused."""
+        await asyncio.sleep(POSITION_INTERVAL_SECONDS)
+        if self._ledger.state.conversion_started:
+            return
+        async with self._server.borrow_session() as session:
+            count = await session.fetch_value(_ENDED_TRANSACTIONS_QUERY)
+            if count != self._covered_transaction_count:
+                try:
+                    await self._store.advance_position(session)
+                except SessionLostError as error:  # The stored position is unknown.
+                    self._handle_lost_server(str(error))
+                self._covered_transaction_count = count + 1
 
     async def _commit_in_order(self, record: Record, build_effects: BuildEffects) -> None:
         async with self.lock:

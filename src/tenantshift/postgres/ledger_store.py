@@ -38,6 +38,7 @@ _OLDER_SESSIONS_QUERY = rf"""
 SELECT pid FROM pg_stat_activity
 WHERE substring(application_name FROM '^{APPLICATION_NAME} (\d{{1,18}})$')::bigint < %s
 """
+_NEXT_LOG_INDEX = "log_index = log_index + 1"
 _STANDBYS_QUERY = f"""
 SELECT lsn::text, pid::text, flush_lsn::text, (flush_lsn >= lsn)::text
 FROM pg_stat_get_wal_senders() w, coalesce({{}}, pg_current_wal_flush_lsn()) lsn
@@ -126,7 +127,7 @@ def _build_fenced_update(expected_generation: int, generation: int, *assignments
 
 
 async def read_ledger(session: SqlSession) -> tuple[LocalLedger, int]:
-    """Return the ledger and the index of its last record."""
+    """Return the ledger and the index of its position."""
     ((snapshot, log_index, records),) = await session.fetch_rows(
         "SELECT snapshot, log_index, ARRAY(SELECT record FROM tenantshift.log ORDER BY log_index) "
         "FROM tenantshift.server"
@@ -144,8 +145,11 @@ class LedgerStore:
     the asynchronous commits of the agent's other sessions.
     """
 
-    def __init__(self, session: SqlSession, ledger: LocalLedger, position: LogPosition) -> None:
+    def __init__(
+        self, session: SqlSession, ledger: LocalLedger, position: LogPosition, record_count: int = 0
+    ) -> None:
         self._session = session
+        self._record_count = record_count  # in `tenantshift.log`
         self.ledger = ledger
         self.position = position
 
@@ -157,7 +161,8 @@ class LedgerStore:
         session = await server.open_session(server.maintenance_database)
         ledger, log_index = await read_ledger(session)
         await migrate_schema(session, ledger.state)
-        store = cls(session, ledger, LogPosition(server.generation, log_index))
+        record_count = await session.fetch_value("SELECT count(*) FROM tenantshift.log")
+        store = cls(session, ledger, LogPosition(server.generation, log_index), record_count)
         await store._wait_for_standbys(await store._fetch_rows(_STANDBYS_QUERY.format("NULL")))
         return store
 
@@ -166,20 +171,31 @@ class LedgerStore:
 
         `SqlError` means that neither happened.
         """
-        generation, log_index = self.position.generation, self.position.index + 1
-        assignments, statements = [f"log_index = {log_index}"], [*effects]
-        if log_index % RECORDS_PER_SNAPSHOT == 0:
+        generation = self.position.generation
+        assignments, statements = [_NEXT_LOG_INDEX], [*effects]
+        if needs_snapshot := self._record_count >= RECORDS_PER_SNAPSHOT - 1:
             assignments.append(f"snapshot = {_quote_encoded(self.ledger.state)}")
             statements.append("DELETE FROM tenantshift.log")
         statements = [
             _build_fenced_update(generation, generation, *assignments),
             *statements,
-            f"INSERT INTO tenantshift.log VALUES ({log_index}, {_quote_encoded(record)})",
+            f"INSERT INTO tenantshift.log SELECT log_index, {_quote_encoded(record)} "
+            "FROM tenantshift.server",
         ]
         standbys = await self._session.commit_and_query(statements, _STANDBYS_QUERY.format("NULL"))
         standby_count = await self._wait_for_standbys(standbys)
-        self.position = LogPosition(generation, log_index)
+        self._record_count = 1 if needs_snapshot else self._record_count + 1
+        self.position = LogPosition(generation, self.position.index + 1)
         return standby_count
+
+    async def advance_position(self, session: SqlSession) -> None:
+        """Commit a position without a record. A disk that has it has every earlier commit.
+
+        `session` is not the ledger's, so this may run concurrently with `append_record`.
+        """
+        generation = self.position.generation
+        await session.commit_durably(_build_fenced_update(generation, generation, _NEXT_LOG_INDEX))
+        self.position = LogPosition(generation, self.position.index + 1)
 
     async def store_assignment(self, assignment: ServerAssignment) -> None:
         generation, value = self.position.generation, _quote_assignment(assignment)

@@ -63,6 +63,7 @@ class AgentPrimary:
             self.resources.monitor_primary,
             self.resources.monitor_standbys,
             driver.standbys.monitor_count,
+            driver.committer.cover_tenant_commits,
             self.promotion_delay.monitor_instances,
             lambda: monitor_absent_standbys(driver.server, self._host, driver.standbys),
             *other_actions,
