@@ -7,10 +7,11 @@ Found by a model that tested campaigns.
 **Cause.** One region started the new ID, and the other attached to the earlier one. A missing part was an
 error only if a region was down.
 
-**Fix.** `wait` fails unless it finds as many parts as the ID names.
+**Fix.** `wait` fails unless it finds as many parts as the ID names. A repeated command attaches to all parts
+of the earlier operation, if its finished parts succeeded and their servers are still drained. Otherwise it
+gets a new ID, which is an alias in each region that attached (history-2).
 
-**Cost and remainder.** The repeated command still prints a new ID, so the operator must wait for the earlier
-one. Reusing that ID was rejected: its finished part may describe a server that has been refilled since.
+**Cost.** A command for several regions first lists their operations.
 
 **Test.** `tests/operator/test_regions.py`:
 `test_wait_does_not_succeed_while_a_part_is_open_under_another_id`.

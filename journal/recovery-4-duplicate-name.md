@@ -6,11 +6,14 @@ Found by a model that tested the recovery tools.
 
 **Cause.** `tenant adopt` checked only one region, and a lookup returned the first reply.
 
-**Fix.** `tenant adopt` checks the other regions. A tenant's lookup waits for every region, and requires
-`--region` for a duplicate.
+**Fix.** The orchestrator asks the other regions before it creates or adopts a tenant. A tenant's lookup waits
+for every region, and requires `--region` for a duplicate. `tenant delete` and `tenant release` also require it
+if a region does not answer.
 
-**Cost and remainder.** A lookup waits for the timeout of an unavailable region, and adoption needs all
-regions. `--region`, the API or two simultaneous commands can still create a duplicate, which a lookup misses
-while one of its regions is down.
+**Failed attempt.** A check in the command line missed `--region` and the API.
+
+**Cost and remainder.** A lookup waits for the timeout of an unavailable region, and a creation for 3 s.
+Regions must fail independently, so an outage or two simultaneous requests can still create a duplicate.
+No command then removes either tenant without `--region`.
 
 **Test.** `tests/postgres/test_names_across_regions.py`.

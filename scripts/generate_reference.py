@@ -20,6 +20,7 @@ from tenantshift.cli.main import build_application
 from tenantshift.launcher.fleet import FleetConfig, Section
 from tenantshift.orchestrator.api.app import ROUTES
 from tenantshift.orchestrator.api.openapi import build_openapi_document
+from tenantshift.protocol.admin import RequestAttempt
 
 DOCS_DIRECTORY = Path(__file__).parent.parent / "docs"
 MARKER = "<!-- scripts/generate_reference.py writes the rest of this page. -->"
@@ -133,7 +134,8 @@ def generate_api_blocks() -> Iterator[str]:
         )
 
     def describe_route(method: str, path: str, operation: dict[str, Any]) -> str:
-        query = "&".join(p["name"] for p in operation["parameters"] if p["in"] == "query")
+        names = (p["name"] for p in operation["parameters"] if p["in"] == "query")
+        query = "&".join(name for name in names if name not in RequestAttempt.__struct_fields__)
         body = describe_body(operation.get("requestBody"))
         reply = describe_body(operation["responses"].get("200"))
         request = " ".join(

@@ -1,13 +1,21 @@
 """An abandoned admin request cannot act on later state."""
 
 import asyncio
+import http.client
+import json
 import socket
+import time
+import urllib.error
+from collections import defaultdict
 from unittest import mock
+from urllib.parse import urlsplit
 
 import msgspec
 import pytest
 
+from tenantshift.orchestrator.api.app import ROUTES
 from tenantshift.orchestrator.api.dispatch import encode_errors
+from tenantshift.orchestrator.leases import LEASE_TIMEOUT_SECONDS
 from tenantshift.protocol.admin import TenantDeletion
 
 
@@ -27,3 +35,65 @@ def test_change_is_applied_only_while_its_client_is_connected(is_closed):
         request = mock.Mock(method="POST", get_extra_info={"socket": server}.get)
         asyncio.run(encode_errors(request, handler))
     assert handler.called != is_closed
+
+
+@pytest.fixture(scope="module")
+def cluster(create_shared_cluster):
+    return create_shared_cluster(orchestrator_count=2, app_server_count=0)
+
+
+def test_paused_orchestrator_refuses_requests_whose_connections_stay_open(cluster):
+    """A proxy can keep a connection open after its client has given up."""
+    (tenant,) = cluster.create_tenants("db-0")
+    paused = cluster.get_processes("orchestrator")[0]
+    headers = {"Authorization": f"Bearer {cluster.get_endpoints().admin_token}"}
+    requests = [
+        ("PATCH", f"/v1/tenants/{tenant}", {"pinned": False}),
+        ("POST", "/v1/uncordon", {"servers": ["db-1"]}),
+        ("POST", "/v1/tenants", {"tenants": [{"name": "abandoned"}]}),
+        ("PUT", "/v1/region/windows", {"windows": ["01:00-02:00"]}),
+        ("POST", "/v1/servers/db-0/accept-rollback", None),
+    ]
+    connections = [http.client.HTTPConnection(urlsplit(paused.url).netloc) for _ in requests]
+    with paused.keep_paused():
+        for connection, (method, path, body) in zip(connections, requests, strict=True):
+            connection.request(method, path, json.dumps(body), headers)
+        time.sleep(LEASE_TIMEOUT_SECONDS)
+        cluster.run_json("tenant", "pin", tenant)
+        cluster.run_json("cordon", "db-1")
+    statuses = [connection.getresponse().status for connection in connections]
+    for connection in connections:
+        connection.close()
+
+    assert statuses == [503] * len(requests)
+    assert cluster.run_json("tenant", "unpin", tenant)["pinned"] is False
+    assert cluster.get_servers()["db-1"]["state"] == "cordoned"
+    assert "abandoned" not in cluster.get_tenants()
+    cluster.run_json("uncordon", "db-1")
+
+
+def test_every_change_refuses_a_replaced_attempt(cluster):
+    api = cluster.create_admin_client()
+    api.send_request("PUT", "/v1/region/windows?request_id=a&attempt_number=1", {"windows": []})
+    changes = [route for route in ROUTES if not route.is_read_only and route.body_type is None]
+    for route in changes:
+        path = route.path.format_map(defaultdict(lambda: "cancel"))
+        query = "request_id=a&attempt_number=0" + ("&epoch=1" if route.query_type else "")
+        with pytest.raises(urllib.error.HTTPError) as failure:
+            api.send_request(route.method, f"{path}?{query}")
+        assert b"has replaced attempt 0" in failure.value.read(), route.path
+    assert len(changes) > 5
+
+
+def test_repeated_submission_that_attached_to_an_operation_starts_nothing(cluster):
+    api, spec = cluster.create_admin_client(), {"kind": "drain", "servers": ["db-2"]}
+    cluster.create_tenants("db-2")
+    cluster.run_json("region", "pause")
+    api.send_request("PUT", "/v1/operations/first", spec)
+    assert api.send_request("PUT", "/v1/operations/second", spec)["id"] == "first"
+    cluster.run_json("region", "resume")
+    cluster.run_json("wait", "second")
+    cluster.run_json("uncordon", "db-2")
+
+    assert api.send_request("PUT", "/v1/operations/second", spec)["state"] == "succeeded"
+    assert cluster.get_servers()["db-2"]["state"] == "active"

@@ -65,5 +65,16 @@ def test_wait_does_not_succeed_while_a_part_is_open_under_another_id(create_clus
     first_id = cluster.start_operation("drain", "eu-0", "us-0")
     cluster.run_json("wait", first_id, "--region", "eu")
     repeated_id = cluster.run_command("drain", "eu-0", "us-0", "--detach").stdout.strip()
-    assert repeated_id.endswith("-x2")
+    assert repeated_id == first_id
     assert cluster.run_command("wait", repeated_id, "--timeout", 5).returncode == 1
+
+    # The finished part no longer describes eu-0, so only a new ID can stand for both servers.
+    cluster.run_json("uncordon", "eu-0")
+    repeated_id = cluster.start_operation("drain", "us-0", "eu-0")
+    assert repeated_id != first_id
+    cluster.run_json("wait", repeated_id, "--region", "eu")
+    assert cluster.run_command("wait", repeated_id, "--timeout", 1).returncode == 1
+    cluster.run_json("region", "resume")
+    assert cluster.run_json("wait", repeated_id)["id"] == repeated_id
+    drained = cluster.run_json("servers", "--state", "drained")
+    assert [server["name"] for server in drained] == ["eu-0", "us-0"]

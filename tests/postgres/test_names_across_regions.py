@@ -1,7 +1,5 @@
 """A tenant's name identifies one database in the whole fleet."""
 
-from urllib.request import Request, urlopen
-
 from tests.postgres.support import connect_to_server, create_postgres_cluster, fetch_value
 
 
@@ -15,16 +13,24 @@ def test_duplicate_name_is_neither_adopted_nor_resolved(create_cluster):
 
     result = cluster.run_command("tenant", "adopt", "--server", "us-0")
     assert result.returncode == 1
-    assert "region eu" in result.stderr
+    assert "region eu" in result.stdout
+    result = cluster.run_command("tenant", "adopt", "--server", "us-0", "--region", "us")
+    assert result.returncode == 1
+    assert cluster.run_command("tenant", "create", "acme", "--region", "us").returncode == 1
+    api = cluster.create_admin_client("us")
+    reply = api.send_request("POST", "/v1/tenants", {"tenants": [{"name": "acme"}]})
+    assert "region eu" in reply["errors"]["acme"]["message"]
 
-    # A region's API knows only that region.
-    endpoints = cluster.get_endpoints("us")
-    headers = {
-        "Authorization": f"Bearer {endpoints.admin_token}",
-        "Content-Type": "application/json",
-    }
-    url = f"{endpoints.orchestrator_urls[0]}/v1/servers/us-0/adopt"
-    urlopen(Request(url, b'{"include": ["acme"]}', headers)).close()
+    # Regions fail independently, so a duplicate can arise during an outage.
+    for process in cluster.get_processes("orchestrator"):
+        if "-eu-" in process.name:
+            process.kill()
+    api.send_request("POST", "/v1/servers/us-0/adopt", {"include": ["acme"]})
+    for command in ("delete", "release"):
+        result = cluster.run_command("tenant", command, "acme", "--yes")
+        assert result.returncode == 1
+        assert "--region" in result.stderr
+    cluster.start()
     for command in (["show"], ["delete", "--yes"], ["release", "--yes"]):
         result = cluster.run_command("tenant", *command, "acme")
         assert result.returncode == 1

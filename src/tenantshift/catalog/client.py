@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from contextvars import ContextVar
 from functools import partial
+from typing import NamedTuple
 
 from tenantshift.catalog.committer import MAX_KEYS_PER_TRANSACTION, Committer, ResultT
 from tenantshift.catalog.keys import WATCH_BARRIERS
@@ -17,6 +19,26 @@ from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import OutcomeUnknownError, UnavailableError
 
 SYNCHRONIZATION_TIMEOUT_SECONDS = 5.0
+
+
+class _TransactionGuard(NamedTuple):
+    keys: Sequence[AnyKey]
+    check: Callable[[RecordTransaction], None]
+
+
+_TRANSACTION_GUARD = ContextVar[_TransactionGuard | None]("transaction_guard", default=None)
+
+
+@contextlib.contextmanager
+def guard_transactions(
+    keys: Sequence[AnyKey], check: Callable[[RecordTransaction], None]
+) -> Iterator[None]:
+    """Run `check` on `keys` first in each `Catalog.transact` of this task and its new tasks."""
+    token = _TRANSACTION_GUARD.set(_TransactionGuard(keys, check))
+    try:
+        yield
+    finally:
+        _TRANSACTION_GUARD.reset(token)
 
 
 @contextlib.contextmanager
@@ -53,7 +75,14 @@ class Catalog:
         `MAX_KEYS_PER_TRANSACTION` keys. A lost reply is resolved here; `OutcomeUnknownError` is
         raised only if the store then stays down for `TRANSACTION_TIMEOUT_SECONDS`.
         """
-        return await self._committer.transact(keys, function)
+        if (guard := _TRANSACTION_GUARD.get()) is None:
+            return await self._committer.transact(keys, function)
+
+        def run_guarded(transaction: RecordTransaction) -> ResultT:
+            guard.check(transaction)
+            return function(transaction)
+
+        return await self._committer.transact([*keys, *guard.keys], run_guarded)
 
     async def prefetch_records(self, keys: Sequence[AnyKey]) -> None:
         """Read `keys` into the cache, which saves their next transactions a read or a conflict."""
@@ -80,7 +109,7 @@ class Catalog:
         key = self._barrier
         try:
             async with asyncio.timeout(SYNCHRONIZATION_TIMEOUT_SECONDS):
-                await self.transact([key], lambda transaction: transaction.put(key, True))
+                await self._committer.transact([key], lambda change: change.put(key, True))
                 await self.mirror.wait_for_revision(self.mirror.get_version(key))
         except (TimeoutError, OutcomeUnknownError):
             raise UnavailableError(

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from tenantshift.catalog.keys import CREATIONS, DELETIONS, PLACEMENTS
 from tenantshift.catalog.placements import build_tombstone, read_placement, write_placement
 from tenantshift.catalog.records import CreationRecord, DeletionRecord
+from tenantshift.catalog.rollbacks import request_repair
 from tenantshift.catalog.servers import get_server_keys, release_reservations
 from tenantshift.catalog.tables import AnyKey
 from tenantshift.catalog.transaction import RecordTransaction
@@ -69,6 +70,18 @@ def finish_deletion(
     if transaction.get(DELETIONS[deletion.id]) is None:
         return
     tenant = deletion.copy.tenant
-    write_placement(transaction, tenant, build_tombstone(read_placement(transaction, tenant)))
+    tombstone = build_tombstone(read_placement(transaction, tenant))
+    write_placement(transaction, tenant, replace(tombstone, is_released=deletion.keep_data))
     release_reservations(transaction, deletion.server, [], report)
+    transaction.delete(DELETIONS[deletion.id])
+
+
+def abandon_deletion(transaction: RecordTransaction, deletion: DeletionRecord) -> None:
+    """Keep the tenant, and let the repair of its server report the copy."""
+    if transaction.get(DELETIONS[deletion.id]) is None:
+        return
+    placement = read_placement(transaction, deletion.copy.tenant)
+    write_placement(transaction, deletion.copy.tenant, replace(placement, workflow_id=None))
+    release_reservations(transaction, deletion.server, [], None)
+    request_repair(transaction, deletion.server)
     transaction.delete(DELETIONS[deletion.id])

@@ -83,10 +83,12 @@ class FleetClient:
         deadline: float | None = None,
         *,
         require_unique: bool = False,
+        require_all: bool = False,
     ) -> tuple[AdminClient, T]:
         """Return the region that has the resource at `path`.
 
-        Only with `require_unique` does this wait for the other regions.
+        Only with `require_unique` does this wait for the other regions. With `require_all`, each
+        of them must also answer.
         """
         calls = {
             start_thread(partial(client.call, "GET", path, view_type, deadline=deadline)): client
@@ -104,6 +106,12 @@ class FleetClient:
         if len(matches) > 1:
             regions = ", ".join(sorted(client.region for client, _ in matches))
             raise RefusedError(f"{path} exists in the regions {regions}: choose one with --region")
+        failures = [str(error) for error in errors if isinstance(error, UnavailableError)]
+        if matches and failures and require_all:
+            raise UnavailableError(
+                f"{path} exists in region {matches[0][0].region}, and may exist in another: "
+                f"confirm it with --region ({'; '.join(failures)})"
+            )
         if matches:
             return matches[0]
         # The resource may be in an unavailable region, so that error takes precedence.
@@ -117,6 +125,12 @@ class FleetClient:
     ) -> tuple[AdminClient, admin.TenantView]:
         return self.find_resource(
             f"/v1/tenants/{name}", admin.TenantView, deadline, require_unique=True
+        )
+
+    def find_only_tenant(self, name: str) -> tuple[AdminClient, admin.TenantView]:
+        """Like `find_tenant`, but raise if an unavailable region may have a namesake."""
+        return self.find_resource(
+            f"/v1/tenants/{name}", admin.TenantView, require_unique=True, require_all=True
         )
 
     def list_servers(self) -> list[admin.ServerView]:

@@ -2,11 +2,22 @@
 
 import re
 import secrets
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from itertools import starmap
+
+from msgspec.structs import replace
 
 from tenantshift.cli.fleet_client import FleetClient
-from tenantshift.protocol.admin import OperationSpec, OperationState, OperationView
+from tenantshift.protocol.admin import (
+    DrainSpec,
+    OperationSpec,
+    OperationState,
+    OperationView,
+    ServerView,
+)
 from tenantshift.protocol.errors import NotFoundError, RefusedError, TenantshiftError
+from tenantshift.protocol.types import ServerState
 from tenantshift.runtime.admin_client import AdminClient
 
 RegionalSpecs = Mapping[AdminClient, OperationSpec]
@@ -14,9 +25,11 @@ RegionalSpecs = Mapping[AdminClient, OperationSpec]
 
 def submit_operation(specs: RegionalSpecs) -> list[OperationView]:
     """Start one part in each region. The ID of several parts ends with their number."""
+    if len(specs) > 1 and (parts := _find_open_duplicate(specs)):
+        return parts
     kind = next(iter(specs.values())).__struct_config__.tag
     identifier = f"{kind}-{secrets.token_hex(5)}" + (f"-x{len(specs)}" if len(specs) > 1 else "")
-    parts: list[OperationView] = []
+    parts = []
     for client, spec in specs.items():
         try:
             parts.append(client.call("PUT", f"/v1/operations/{identifier}", OperationView, spec))
@@ -25,7 +38,37 @@ def submit_operation(specs: RegionalSpecs) -> list[OperationView]:
                 raise
             regions = ", ".join(part.region for part in parts)
             raise RefusedError(f"{identifier} started only in region {regions}: {error}") from None
-    return parts
+    return parts if len({part.id for part in parts}) == 1 else _replace_ids(parts, identifier)
+
+
+def _find_open_duplicate(specs: RegionalSpecs) -> list[OperationView]:
+    """Return the parts of an unfinished operation with `specs`, if its finished parts still hold.
+
+    A region attaches a repeated request only to an open part, and would repeat a finished one.
+    """
+    parts_by_id: dict[str, dict[AdminClient, OperationView]] = defaultdict(dict)
+    for client, spec in specs.items():
+        for part in client.get("/v1/operations", list[OperationView]):
+            if part.spec == spec and part.id.endswith(f"-x{len(specs)}"):
+                parts_by_id[part.id][client] = part
+    for parts in parts_by_id.values():
+        finished = [(client, part) for client, part in parts.items() if part.state.is_final]
+        if len(finished) < len(parts) == len(specs) and all(starmap(_is_result_current, finished)):
+            return list(parts.values())
+    return []
+
+
+def _is_result_current(client: AdminClient, part: OperationView) -> bool:
+    drained_servers = part.spec.servers if isinstance(part.spec, DrainSpec) else []
+    states = {server.name: server.state for server in client.get("/v1/servers", list[ServerView])}
+    return part.state == OperationState.SUCCEEDED and all(
+        states.get(name) == ServerState.DRAINED for name in drained_servers
+    )
+
+
+def _replace_ids(parts: Sequence[OperationView], identifier: str) -> list[OperationView]:
+    """A part that attached to an earlier operation has that ID, but only `identifier` finds all."""
+    return [replace(part, id=identifier) for part in parts]
 
 
 def find_operation_parts(fleet: FleetClient, identifier: str) -> list[OperationView]:
@@ -37,7 +80,7 @@ def find_operation_parts(fleet: FleetClient, identifier: str) -> list[OperationV
         except NotFoundError:
             return []
 
-    return fleet.merge_lists(get_parts)
+    return _replace_ids(fleet.merge_lists(get_parts), identifier)
 
 
 def require_all_parts(fleet: FleetClient, parts: Sequence[OperationView]) -> None:
@@ -48,7 +91,7 @@ def require_all_parts(fleet: FleetClient, parts: Sequence[OperationView]) -> Non
         if len(fleet.regions) > 1:  # --region selects one part.
             raise RefusedError(
                 f"{parts[0].id} has only {len(parts)} of its {suffix[1]} parts. The others did not "
-                "start, or joined an earlier operation: `tenantshift status` shows its ID"
+                "start: repeat the command that started it"
             )
 
 

@@ -8,6 +8,8 @@ from collections.abc import Callable, Iterator, Sequence
 from datetime import UTC, datetime
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from tenantshift.cli.fleet_client import FleetClient
 from tenantshift.cli.formatting import format_count, format_elapsed, format_names
 from tenantshift.cli.operation_parts import merge_parts
@@ -68,7 +70,8 @@ def _poll_part(
         return part, None
     try:
         path = f"/v1/operations/{part.id}"
-        part = fleet.regions[part.region].get(path, OperationView, wait_seconds=wait_seconds)
+        newest = fleet.regions[part.region].get(path, OperationView, wait_seconds=wait_seconds)
+        part = newest if newest.id == part.id else replace(newest, id=part.id)  # It is an alias.
     except UnavailableError:
         return part, f"Region {part.region} is unavailable. Still waiting."
     except NotFoundError:

@@ -5,7 +5,6 @@ import asyncio
 from tenantshift.catalog.etcd.store import EtcdStore
 from tenantshift.catalog.stores.connect import connect_store
 from tenantshift.orchestrator.api.app import serve_admin_api
-from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.orchestrator import Orchestrator
 from tenantshift.orchestrator.settings import OrchestratorSettings
 from tenantshift.runtime.hooks import HookRunner
@@ -19,14 +18,11 @@ async def serve_orchestrator(settings: OrchestratorSettings, process: ProcessCon
         settings.catalog, settings.catalog_addresses, network, settings.etcd_tls_directory
     ) as store:
         orchestrator = Orchestrator(settings, process.environment, store, hooks.run_hook)
-        context = AdminContext(
-            region=settings.region,
-            region_urls=settings.region_urls,
-            store=store,
-            get_services=orchestrator.get_services,
-        )
         await process.serve_rpc(orchestrator.dispatcher)
-        tasks = [orchestrator.run(), serve_admin_api(context, process)]
+        tasks = [
+            orchestrator.run(),
+            serve_admin_api(settings, store, orchestrator.get_services, process),
+        ]
         if isinstance(store, EtcdStore):
             orchestrator.problem_reporters.append(store.monitor.list_problems)
             tasks.append(store.monitor.run())

@@ -23,6 +23,8 @@ RENEWAL_INTERVAL_SECONDS = 0.5
 MIN_RENEWAL_INTERVAL_SECONDS = 0.1
 LEASE_TIMEOUT_SECONDS = 2.5
 CATALOG_TIMEOUT_SECONDS = 1.5
+BACKLOG_RENEWAL_COUNT = 2
+"""A process that was paused has read its sockets' backlog after this many further renewals."""
 MOVE_SHARD = "moves"
 """One orchestrator both admits and runs the region's moves, so that their changes to a record share
 commits instead of conflicting. See journal/admission.md."""
@@ -41,6 +43,8 @@ class Leases:
         # Each expiry is measured on the local clock, so clocks need not agree.
         self._renewed_at: dict[str, float] = {}
         self._own_renewed_at = asyncio.get_running_loop().time()
+        self.renewal_count = 0
+        self._last_lapse: tuple[float, int] | None = None  # start, and `renewal_count` at its end
         self._unreachable_servers: dict[str, frozenset[str]] = {process_name: frozenset()}
         self._listeners: list[Callable[[], None]] = []
         for name, lease in catalog.mirror.get_records(LEASES).items():
@@ -58,6 +62,18 @@ class Leases:
     def is_catalog_reachable(self) -> bool:
         """Return whether this process has recently renewed its own lease."""
         return asyncio.get_running_loop().time() - self._own_renewed_at < CATALOG_TIMEOUT_SECONDS
+
+    def find_lapse_start(self, renewal_count: int) -> float | None:
+        """Return when this process's lease lapsed, if that can have delayed a request.
+
+        The request was read at `renewal_count`. A pause or a partition from the catalog causes it.
+        """
+        if self._last_lapse and renewal_count < self._last_lapse[1] + BACKLOG_RENEWAL_COUNT:
+            return self._last_lapse[0]
+        return self._own_renewed_at if self._has_lapsed() else None
+
+    def _has_lapsed(self) -> bool:
+        return asyncio.get_running_loop().time() - self._own_renewed_at > LEASE_TIMEOUT_SECONDS
 
     def is_owner(self, shard: str, servers: Collection[str] = ()) -> bool:
         """Whether this process should do the work of `shard`, which needs to reach `servers`.
@@ -84,6 +100,9 @@ class Leases:
                     self._renew_lease, unreachable_servers=tuple(list_unreachable_servers())
                 )
                 await self._catalog.transact([LEASES[self._process_name]], renew)
+                self.renewal_count += 1
+                if self._has_lapsed():
+                    self._last_lapse = self._own_renewed_at, self.renewal_count
                 self._own_renewed_at = asyncio.get_running_loop().time()
                 self._expire_leases()
                 delay_seconds = min([delay_seconds, *self._list_remaining_seconds()])

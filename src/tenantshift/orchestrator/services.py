@@ -4,6 +4,7 @@ import asyncio
 
 from tenantshift.catalog.store import CatalogRestartedError
 from tenantshift.handoff.administration import RunHook
+from tenantshift.orchestrator.admin.attempts import RequestFence
 from tenantshift.orchestrator.admin.moves import MoveAdmin
 from tenantshift.orchestrator.admin.region import RegionAdmin
 from tenantshift.orchestrator.admin.servers import ServerAdmin
@@ -31,6 +32,7 @@ class Services:
         self._failover = Failover(core)
         self._monitor = ServerMonitor(core, self._failover.observe_heartbeat)
         self._poolers = PoolerMonitor(core)
+        self.request_fence = RequestFence(core)
         self.servers = ServerAdmin(core)
         self.tenants = TenantAdmin(core)
         self.operations = OperationService(core, run_hook)

@@ -123,7 +123,7 @@ class ServerUpdate(Input, frozen=True, kw_only=True):
 
 
 class RequestAttempt(Input, frozen=True, kw_only=True):
-    """Once an attempt has been applied, lower attempts with its `request_id` are refused."""
+    """Once an attempt has arrived, lower attempts with its `request_id` are refused."""
 
     request_id: Identifier | None = None
     attempt_number: Annotated[int, Meta(ge=0, le=1_000_000)] = 0
@@ -201,6 +201,12 @@ class TenantBatch(Input, frozen=True, kw_only=True):
     """Tenants to create. Each succeeds or fails independently."""
 
     tenants: Annotated[list[TenantSpec], Meta(max_length=MAX_BATCH_SIZE)]
+
+
+class TenantSelection(Input, frozen=True, kw_only=True):
+    """The names that one request looks up."""
+
+    tenants: Names
 
 
 class TenantUpdate(Input, frozen=True, kw_only=True):

@@ -172,7 +172,7 @@ def _generate_attempt_paths(method: str, path: str) -> Iterator[str]:
     request_id = os.urandom(8).hex()
     for number in itertools.count():
         query = {"request_id": request_id, "attempt_number": number}
-        yield path + _encode_query(query if method in ("POST", "PATCH") else {})
+        yield path if method == "GET" else f"{path}{'&' if '?' in path else '?'}{urlencode(query)}"
 
 
 def _encode_query(query: Mapping[str, Any]) -> str:

@@ -47,11 +47,11 @@ def adopt_tenants(
     spec = postgres_admin.AdoptionSpec(
         include=databases or ["*"], exclude=exclude or [], dry_run=dry_run
     )
-    path, views_type = f"/v1/servers/{server}/adopt", list[postgres_admin.AdoptionView]
-    if other_regions := [other for other in session.fleet.regions.values() if other is not client]:
-        preview = client.call("POST", path, views_type, msgspec.structs.replace(spec, dry_run=True))
-        _check_names_are_unused(other_regions, preview)
-    views = client.call("POST", path, views_type, spec)
+    if len(session.fleet.regions) > 1:  # The orchestrator skips a region that is unavailable.
+        session.fleet.list_servers()
+        session.fleet.require_all_regions()
+    path = f"/v1/servers/{server}/adopt"
+    views = client.call("POST", path, list[postgres_admin.AdoptionView], spec)
     rows = (
         {
             "DATABASE": view.database,
@@ -73,29 +73,13 @@ def adopt_tenants(
         raise RefusedError(f"{failed_count} of {len(views)} databases cannot be adopted")
 
 
-def _check_names_are_unused(
-    regions: list[AdminClient], views: list[postgres_admin.AdoptionView]
-) -> None:
-    databases = {view.tenant: view.database for view in views if view.error is None}
-    conflicts = [
-        f'database "{databases[tenant.name]}" would become tenant {tenant.name}, '
-        f"which exists in region {client.region}"
-        for client in regions
-        for page in client.iterate_pages("/v1/tenants", admin.TenantPage, limit=admin.MAX_PAGE_SIZE)
-        for tenant in page.items
-        if tenant.name in databases
-    ]
-    if conflicts:
-        raise RefusedError(f"{'; '.join(conflicts)}. Rename the database, or use --exclude")
-
-
 def release_tenant(session: CommandSession, name: TenantArgument, yes: YesOption = False) -> None:
     """Stop managing a PostgreSQL tenant, and give its database its original name.
 
     The data stays on the tenant's current server. A rename ends the database's sessions.
     """
     try:
-        client, tenant = session.fleet.find_tenant(name)
+        client, tenant = session.fleet.find_only_tenant(name)
     except NotFoundError:
         return session.print_result({"name": name}, f"Tenant {name} does not exist.")
     session.confirm_action(f"Release {name}? Its connection URL stops working.", assume_yes=yes)

@@ -126,7 +126,7 @@ def _control_workflow(
         path = f"/v1/operations/{identifier}/{action}"
         parts = [clients[part.region].call("POST", path, admin.OperationView) for part in workflow]
         waiting.print_operation(session, parts)
-        require_all_parts(session.fleet, parts)
+        require_all_parts(session.fleet, workflow)
 
 
 def pause_region(

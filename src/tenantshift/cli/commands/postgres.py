@@ -11,7 +11,6 @@ from tenantshift.cli.session import CommandSession
 from tenantshift.launcher.reinstallation import reinstall_instances
 from tenantshift.launcher.secret_files import store_password
 from tenantshift.postgres.instance.settings import Installation
-from tenantshift.protocol.admin import TenantView
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
 from tenantshift.protocol.poolers import PoolMode
 from tenantshift.protocol.postgres import OWNER_ROLE, POOLER_ADMIN_ROLE, SUPERUSER_ROLE
@@ -105,7 +104,7 @@ def set_pool_mode(
     With `session`, a client keeps its settings, locks and notifications, and a move disconnects
     it between two transactions.
     """
-    client, _ = session.fleet.find_resource(f"/v1/tenants/{name}", TenantView)
+    client, _ = session.fleet.find_tenant(name)
     spec = PoolModeSpec(pool_mode=pool_mode)
     client.call("PUT", f"/v1/tenants/{name}/pool-mode", PoolModeSpec, spec)
     session.print_result(spec, f"{name} has {pool_mode} pooling. It applies within 2 s.")

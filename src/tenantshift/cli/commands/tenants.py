@@ -207,7 +207,7 @@ def _update_tenant(session: CommandSession, name: str, update: admin.TenantUpdat
 def delete_tenant(session: CommandSession, name: TenantArgument, yes: YesOption = False) -> None:
     """Delete a tenant and all of its data, permanently."""
     try:
-        client, tenant = session.fleet.find_tenant(name)
+        client, tenant = session.fleet.find_only_tenant(name)
     except NotFoundError:
         return session.print_result({"name": name}, f"Tenant {name} does not exist.")
     question = f"Permanently delete {name} ({format_bytes(tenant.size_bytes)} on {tenant.server})?"

@@ -3,6 +3,7 @@
 import re
 import unicodedata
 from collections import Counter
+from collections.abc import Awaitable, Callable, Sequence
 from fnmatch import fnmatchcase
 
 from msgspec.structs import replace
@@ -25,6 +26,9 @@ from tenantshift.protocol.postgres import (
 from tenantshift.protocol.postgres_admin import AdoptionSpec, AdoptionView
 
 LISTING_TIMEOUT_SECONDS = 120.0
+
+RegionLookup = Callable[[Sequence[str]], Awaitable[dict[str, str]]]
+"""Returns the other region that uses each of some tenant names, if any does."""
 
 
 def get_postgres_recipient(core: OrchestratorCore, name: str) -> Recipient:
@@ -52,9 +56,9 @@ def derive_tenant_name(database: str) -> str:
 
 
 async def adopt_databases(
-    core: OrchestratorCore, server: str, spec: AdoptionSpec
+    core: OrchestratorCore, server: str, spec: AdoptionSpec, find_regions: RegionLookup
 ) -> list[AdoptionView]:
-    views = await _plan_adoption(core, await _select_databases(core, server, spec))
+    views = await _plan_adoption(core, await _select_databases(core, server, spec), find_regions)
     requests = [
         CreationRequest(tenant=view.tenant, server=server, adopted_database=view.database)
         for view in views
@@ -93,11 +97,12 @@ async def _select_databases(
 
 
 async def _plan_adoption(
-    core: OrchestratorCore, databases: list[UnmanagedDatabase]
+    core: OrchestratorCore, databases: list[UnmanagedDatabase], find_regions: RegionLookup
 ) -> list[AdoptionView]:
     tenants = [derive_tenant_name(database.name) for database in databases]
     counts = Counter(tenants)
     placements = await core.catalog.read_records(PLACEMENTS, list(filter(None, counts)))
+    regions = await find_regions(list(filter(None, counts)))
 
     def find_error(name: str, tenant: str) -> str | None:
         if tenant in ("", CONSOLE_DATABASE) or not name.isprintable():
@@ -106,6 +111,8 @@ async def _plan_adoption(
             return f"another database would also be tenant {tenant}: rename one of them"
         if tenant in placements and (server := placements[tenant].server):
             return f"tenant {tenant} already exists on {server}: rename the database"
+        if tenant in regions:
+            return f"tenant {tenant} exists in region {regions[tenant]}: rename the database"
         return None
 
     return [

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.admin.adoption import get_postgres_recipient
+from tenantshift.orchestrator.admin.attempts import check_request_is_current
 from tenantshift.orchestrator.admin.preflight import inspect_databases
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import OrchestratorCore
@@ -41,6 +42,7 @@ async def copy_role_verifier(core: OrchestratorCore, source: str, role: str) -> 
         GetRoleVerifier(role, **get_postgres_recipient(core, source))
     )
     servers = _list_postgres_servers(core)
+    await check_request_is_current(core)
     results = await gather_all(
         core.commands.send(SetRoleVerifier(role, verifier, **get_recipient(s))) for s in servers
     )

@@ -9,7 +9,6 @@ from tenantshift.catalog.keys import FINISHED_MOVES, REGION
 from tenantshift.catalog.records import MoveRecord
 from tenantshift.catalog.servers import check_not_recovering, read_region
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.admin.attempts import transact_unless_repeated
 from tenantshift.orchestrator.admin.audit import run_audit
 from tenantshift.orchestrator.admin.moves import MoveAdmin
 from tenantshift.orchestrator.core import OrchestratorCore
@@ -46,9 +45,7 @@ class RegionAdmin:
         problems = [*_iterate_region_problems(view), *await self._core.problems.list_problems()]
         return replace(view, problems=problems)
 
-    async def update_region(
-        self, update: admin.RegionUpdate, attempt: admin.RequestAttempt | None = None
-    ) -> admin.RegionView:
+    async def update_region(self, update: admin.RegionUpdate) -> admin.RegionView:
         reason = (update.reason or "an operator paused them") if update.moves_paused else None
 
         def write_pause(transaction: RecordTransaction) -> None:
@@ -60,7 +57,7 @@ class RegionAdmin:
                 region = replace(region, expected_server_count=0)
             transaction.put(REGION, replace(region, moves_paused_reason=reason))
 
-        await transact_unless_repeated(self._core.catalog, attempt, [REGION], write_pause)
+        await self._core.catalog.transact([REGION], write_pause)
         return await self.get_region()
 
     async def set_windows(self, body: admin.WindowsUpdate) -> admin.RegionView:

@@ -19,7 +19,6 @@ from tenantshift.catalog.server_lifecycle import (
 from tenantshift.catalog.servers import get_server_keys
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.tasks import map_concurrently
-from tenantshift.orchestrator.admin.attempts import transact_unless_repeated
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.operations.server_states import is_converting
@@ -79,14 +78,10 @@ class ServerAdmin:
         await self._core.catalog.transact(keys, add)
         return self._build_view(spec.name)
 
-    async def update_server(
-        self, name: str, update: admin.ServerUpdate, attempt: admin.RequestAttempt | None = None
-    ) -> admin.ServerView:
+    async def update_server(self, name: str, update: admin.ServerUpdate) -> admin.ServerView:
         """New limits take effect once the server, which knows its exact usage, accepts them."""
         request = partial(server_lifecycle.update_server, name=name, update=update)
-        await transact_unless_repeated(
-            self._core.catalog, attempt, get_lifecycle_keys(name), request
-        )
+        await self._core.catalog.transact(get_lifecycle_keys(name), request)
         server = await self._wait_while_available(name, lambda server: bool(server.pending_limits))
         if not server.pending_limits and override_limits(server.limits, update) != server.limits:
             raise RefusedError(f"server {name} refused the limits: its usage exceeds a new budget")
@@ -120,16 +115,12 @@ class ServerAdmin:
                 request = DropTemplates(**get_recipient(server))
                 await self._core.commands.send(request, SERVER_TIMEOUT_SECONDS)
 
-    async def cordon_servers(
-        self, names: list[str], attempt: admin.RequestAttempt | None = None
-    ) -> list[admin.ServerView]:
-        await self._change_servers(names, server_lifecycle.cordon_server, attempt)
+    async def cordon_servers(self, names: list[str]) -> list[admin.ServerView]:
+        await self._change_servers(names, server_lifecycle.cordon_server)
         return [self._build_view(name) for name in names]
 
-    async def uncordon_servers(
-        self, names: list[str], attempt: admin.RequestAttempt | None = None
-    ) -> list[admin.ServerView]:
-        await self._change_servers(names, server_lifecycle.uncordon_server, attempt)
+    async def uncordon_servers(self, names: list[str]) -> list[admin.ServerView]:
+        await self._change_servers(names, server_lifecycle.uncordon_server)
         for name in names:
             server = await self._wait_while_available(name, lambda server: server.needs_unseal)
             if server.state is ServerState.DRAINED:
@@ -137,16 +128,11 @@ class ServerAdmin:
         return [self._build_view(name) for name in names]
 
     async def _change_servers(
-        self,
-        names: list[str],
-        change: Callable[[RecordTransaction, str], None],
-        attempt: admin.RequestAttempt | None,
+        self, names: list[str], change: Callable[[RecordTransaction, str], None]
     ) -> None:
         async def change_server(name: str) -> None:
             keys = get_lifecycle_keys(name)
-            await transact_unless_repeated(
-                self._core.catalog, attempt, keys, lambda transaction: change(transaction, name)
-            )
+            await self._core.catalog.transact(keys, lambda transaction: change(transaction, name))
 
         await self._core.catalog.synchronize_mirror()
         for name in names:  # A misspelled name changes no server.

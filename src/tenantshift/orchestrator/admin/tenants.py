@@ -21,8 +21,9 @@ from tenantshift.orchestrator.admin.tenant_creation import TenantCreation
 from tenantshift.orchestrator.admin.tenant_views import build_tenant_views, list_live_copies
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.moves import cancel_move
+from tenantshift.orchestrator.recovery.live_copy import confirm_live_copy
 from tenantshift.protocol import admin
-from tenantshift.protocol.errors import PreconditionFailedError, TenantNotFoundError
+from tenantshift.protocol.errors import PreconditionFailedError, RefusedError, TenantNotFoundError
 from tenantshift.protocol.types import CopyId
 
 
@@ -53,6 +54,11 @@ class TenantAdmin:
         if not views:
             raise build_unknown_tenant_error(name)
         return replace(views[0], copies=await list_live_copies(self._core, views[0]))
+
+    async def list_used_names(self, names: Sequence[str]) -> list[str]:
+        """Return those of `names` that a tenant has, or is being created with."""
+        placements = await self._catalog.read_records(PLACEMENTS, names)
+        return [name for name, p in placements.items() if p.server or p.workflow_id]
 
     async def create_tenants(self, specs: list[admin.TenantSpec]) -> admin.TenantBatchResult:
         return await self.create_requested_tenants(list(map(_build_creation_request, specs)))
@@ -85,9 +91,7 @@ class TenantAdmin:
                 break
         return await self.get_tenant(name)
 
-    async def delete_tenant(
-        self, name: str, epoch: int | None = None, *, keep_data: bool = False
-    ) -> None:
+    async def delete_tenant(self, name: str, epoch: int | None = None) -> None:
         """Return once the tenant's files are gone. An open move is cancelled first.
 
         `epoch`, by default the current one, is any epoch that the tenant has had. It keeps a
@@ -98,15 +102,46 @@ class TenantAdmin:
             raise build_unknown_tenant_error(name)
         epoch = placement.last_epoch if epoch is None else epoch
         while placement.server or placement.workflow_id:
-            if placement.first_epoch > epoch:
-                raise PreconditionFailedError(f"tenant {name} was created again after {epoch=}")
+            _check_not_recreated(name, placement, epoch)
             if placement.workflow_id:
                 await self._end_workflow(placement.workflow_id)
             elif placement.server:
-                await self._start_deletion(
-                    CopyId(name, placement.epoch), placement.server, keep_data
-                )
+                copy = CopyId(name, placement.epoch)
+                await self._start_deletion(copy, placement.server, keep_data=False)
             placement = await self._read_placement(name)
+        if placement.is_released:
+            raise RefusedError(f"tenant {name} was released, so its database still exists")
+
+    async def release_tenant(self, copy: CopyId, epoch: int) -> None:
+        """Remove the tenant whose live copy is `copy`, and keep its database.
+
+        `epoch` is as for `delete_tenant`.
+        """
+        name = copy.tenant
+        placement = await self._read_placement(name)
+        _check_not_recreated(name, placement, epoch)
+        if placement.server and placement.epoch == copy.epoch and not placement.workflow_id:
+            await self._confirm_copy_is_releasable(name, placement)
+            await self._start_deletion(copy, placement.server, keep_data=True)
+            placement = await self._read_placement(name)
+        if placement.workflow_id:
+            await self._catalog.synchronize_mirror()
+            await self._catalog.mirror.wait_until_absent(DELETIONS[placement.workflow_id])
+            placement = await self._read_placement(name)
+        if placement.server or placement.workflow_id:
+            raise RefusedError(
+                f"tenant {name} was not released, because it has moved or its copy is not active: "
+                "see `tenantshift status`"
+            )
+        if not placement.is_released:
+            raise RefusedError(f"tenant {name} was deleted before its release")
+
+    async def _confirm_copy_is_releasable(self, name: str, placement: Placement) -> None:
+        """A tombstone lets earlier moves delete their retired copies without this confirmation."""
+        await self._catalog.synchronize_mirror()
+        has_open_move = any(move.tenant == name for move in self._core.fleet.open_moves.values())
+        if has_open_move and not await confirm_live_copy(self._core, name, placement):
+            raise RefusedError(f"server {placement.server} lacks the live copy of tenant {name}")
 
     async def _start_deletion(self, copy: CopyId, server: str, keep_data: bool) -> None:
         deletion_id = self._core.generate_id("deletion")
@@ -145,6 +180,11 @@ class TenantAdmin:
         )
         names = [name.removeprefix(f"{server}/") for name in entries]
         return await self._catalog.read_records(PLACEMENTS, names)
+
+
+def _check_not_recreated(name: str, placement: Placement, epoch: int) -> None:
+    if placement.first_epoch > epoch:
+        raise PreconditionFailedError(f"tenant {name} was created again after {epoch=}")
 
 
 def _build_creation_request(spec: admin.TenantSpec) -> CreationRequest:

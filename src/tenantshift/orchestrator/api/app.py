@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import functools
+from collections.abc import Callable
 from typing import cast
 
 import aiohttp
 import prometheus_client
 from aiohttp import web
 
+from tenantshift.catalog.store import Store
 from tenantshift.orchestrator.api import (
     fleet_routes,
     operation_routes,
@@ -32,7 +34,10 @@ from tenantshift.orchestrator.api.dispatch import (
 from tenantshift.orchestrator.api.event_log import run_event_retention
 from tenantshift.orchestrator.api.fleet_metrics import FleetCollector
 from tenantshift.orchestrator.api.openapi import build_openapi_document
+from tenantshift.orchestrator.api.other_regions import OtherRegions
 from tenantshift.orchestrator.api.webhook import WebhookNotifier
+from tenantshift.orchestrator.services import Services
+from tenantshift.orchestrator.settings import OrchestratorSettings
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.runtime.body_budget import BodyBudget
 from tenantshift.runtime.process import ProcessContext
@@ -51,11 +56,25 @@ ROUTES = [
 ]
 
 
-async def serve_admin_api(context: AdminContext, process: ProcessContext) -> None:
+async def serve_admin_api(
+    settings: OrchestratorSettings,
+    store: Store,
+    get_services: Callable[[], Services],
+    process: ProcessContext,
+) -> None:
     """Serve HTTP at the process's `http_address`, and deliver webhooks, until cancelled."""
     async with contextlib.AsyncExitStack() as stack:
         connector = aiohttp.TCPConnector(ssl=process.client_tls or True)
         fleet_http = await stack.enter_async_context(aiohttp.ClientSession(connector=connector))
+        other_urls = {r: urls for r, urls in settings.region_urls.items() if r != settings.region}
+        other_regions = OtherRegions(other_urls, fleet_http, process.get_credentials)
+        context = AdminContext(
+            region=settings.region,
+            region_urls=settings.region_urls,
+            store=store,
+            get_services=get_services,
+            find_tenant_regions=other_regions.find_tenant_regions,
+        )
         runner = web.AppRunner(
             _build_application(context, process, fleet_http),
             access_log=None,

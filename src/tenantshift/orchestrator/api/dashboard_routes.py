@@ -8,7 +8,7 @@ from aiohttp import web
 
 from tenantshift import dashboard
 from tenantshift.orchestrator.api.authorization import authorize_request
-from tenantshift.orchestrator.api.dispatch import read_body
+from tenantshift.orchestrator.api.dispatch import check_client_connected, read_body
 from tenantshift.protocol.admin import ACTOR_HEADER
 from tenantshift.protocol.errors import NotFoundError, OutcomeUnknownError
 from tenantshift.runtime.credentials import Credentials
@@ -49,6 +49,7 @@ class RegionProxy:
             raise NotFoundError(f"unknown region {region!r}")
         urls, body = self._region_urls[region], await read_body(request, token.id)
         for url in list(urls):
+            check_client_connected(request)
             try:
                 return await self._send_request(url, request, body)
             except (aiohttp.ClientError, TimeoutError):

@@ -4,7 +4,9 @@ import asyncio
 import select
 import time
 from collections.abc import Callable
+from dataclasses import replace
 from datetime import UTC, datetime
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -56,7 +58,7 @@ def _convert_error(error: Exception) -> TenantshiftError:
     return TenantshiftError(f"internal error {error!r}: see the orchestrator's log")
 
 
-def _check_client_connected(request: web.Request) -> None:
+def check_client_connected(request: web.Request) -> None:
     """Refuse a change that waited in a socket buffer until its client timed out.
 
     The client may since have made later changes at another orchestrator. The kernel is asked,
@@ -67,7 +69,7 @@ def _check_client_connected(request: web.Request) -> None:
         poller.register(connection, select.POLLRDHUP)
         if not poller.poll(0):
             return
-    raise UnavailableError("the client closed its connection, so its request was not applied")
+    raise UnavailableError("the client closed its connection, so its request was stopped")
 
 
 @web.middleware
@@ -75,7 +77,7 @@ async def encode_errors(request: web.Request, handler: Handler) -> web.StreamRes
     """Refuse abandoned changes, and give every failure the body of an `ErrorView`."""
     try:
         if request.method != "GET":
-            _check_client_connected(request)
+            check_client_connected(request)
         return await handler(request)
     except web.HTTPError as http_error:
         code = NotFoundError.code if http_error.status == 404 else InvalidRequestError.code
@@ -116,11 +118,21 @@ async def dispatch_request(
     request: web.Request,
 ) -> web.Response:
     token = authorize_request(request, get_credentials(), is_read_only=route.is_read_only)
-    arguments = await _parse_arguments(route, request, token.id)
+    services = None if route.is_read_only else context.get_services()
+    # Reading the body can take long, and a lapse during that time also delays the request.
+    renewal_count = services.core.leases.renewal_count if services else 0
+    arguments, attempt = await _parse_arguments(route, request, token.id)
     received_at = time.time()
     outcome = OutcomeUnknownError.code
     try:
-        reply = await route.handler(context, **arguments)
+        if services:
+            check_client = partial(check_client_connected, request)
+            async with services.request_fence.guard_request(attempt, renewal_count, check_client):
+                reply = await route.handler(
+                    replace(context, get_services=lambda: services), **arguments
+                )
+        else:
+            reply = await route.handler(context, **arguments)
         outcome = "ok"
     except Exception as cause:
         error = _convert_error(cause)
@@ -145,17 +157,22 @@ async def dispatch_request(
     return response
 
 
-async def _parse_arguments(route: HttpRoute, request: web.Request, token_id: str) -> dict[str, Any]:
-    arguments = {}
+async def _parse_arguments(
+    route: HttpRoute, request: web.Request, token_id: str
+) -> tuple[dict[str, Any], RequestAttempt]:
+    arguments, query = {}, dict(request.query)
+    attempt_query = {
+        name: query.pop(name) for name in RequestAttempt.__struct_fields__ if name in query
+    }
     try:
+        subject = "query string"
+        attempt = msgspec.convert(attempt_query, RequestAttempt, strict=False)
         for name, value_type in route.path_types.items():
             subject = f"{name} {request.match_info[name][:80]!r}"
             arguments[name] = msgspec.convert(request.match_info[name], value_type)
         if route.query_type:
             subject = "query string"
-            arguments["query"] = msgspec.convert(
-                dict(request.query), route.query_type, strict=False
-            )
+            arguments["query"] = msgspec.convert(query, route.query_type, strict=False)
         if route.body_type:
             subject = "request body"
             body = await read_body(request, token_id)
@@ -164,7 +181,7 @@ async def _parse_arguments(route: HttpRoute, request: web.Request, token_id: str
         raise InvalidRequestError(
             f"invalid {subject}: {describe_validation_error(error)}"
         ) from None
-    return arguments
+    return arguments, attempt
 
 
 def _summarize_arguments(arguments: dict[str, Any]) -> str:
@@ -174,6 +191,6 @@ def _summarize_arguments(arguments: dict[str, Any]) -> str:
     summary = " ".join(
         f"{name}={msgspec.json.encode(value).decode()}"
         for name, value in values.items()
-        if value not in (None, [], {}, "") and name not in RequestAttempt.__struct_fields__
+        if value not in (None, [], {}, "")
     )
     return summary[:MAX_ARGUMENTS_LENGTH]

@@ -22,11 +22,9 @@ async def get_region(context: AdminContext) -> admin.RegionView:
 
 
 @routes.add_route("PATCH", "/v1/region")
-async def update_region(
-    context: AdminContext, query: admin.RequestAttempt, body: admin.RegionUpdate
-) -> admin.RegionView:
+async def update_region(context: AdminContext, body: admin.RegionUpdate) -> admin.RegionView:
     """Pause or resume all moves in this region."""
-    return await context.get_services().region_admin.update_region(body, query)
+    return await context.get_services().region_admin.update_region(body)
 
 
 @routes.add_route("PUT", "/v1/region/windows")
@@ -67,10 +65,10 @@ async def get_server(context: AdminContext, name: admin.Name) -> admin.ServerVie
 
 @routes.add_route("PATCH", "/v1/servers/{name}")
 async def update_server(
-    context: AdminContext, name: admin.Name, query: admin.RequestAttempt, body: admin.ServerUpdate
+    context: AdminContext, name: admin.Name, body: admin.ServerUpdate
 ) -> admin.ServerView:
     """Change a server's limits or labels."""
-    return await context.get_services().servers.update_server(name, body, query)
+    return await context.get_services().servers.update_server(name, body)
 
 
 @routes.add_route("DELETE", "/v1/servers/{name}")
@@ -81,15 +79,15 @@ async def remove_server(context: AdminContext, name: admin.Name) -> None:
 
 @routes.add_route("POST", "/v1/cordon")
 async def cordon_servers(
-    context: AdminContext, query: admin.RequestAttempt, body: admin.ServerSelection
+    context: AdminContext, body: admin.ServerSelection
 ) -> list[admin.ServerView]:
     """Stop placing tenants on servers."""
-    return await context.get_services().servers.cordon_servers(body.servers, query)
+    return await context.get_services().servers.cordon_servers(body.servers)
 
 
 @routes.add_route("POST", "/v1/uncordon")
 async def uncordon_servers(
-    context: AdminContext, query: admin.RequestAttempt, body: admin.ServerSelection
+    context: AdminContext, body: admin.ServerSelection
 ) -> list[admin.ServerView]:
     """Allow new tenants on servers, and cancel their drains."""
-    return await context.get_services().servers.uncordon_servers(body.servers, query)
+    return await context.get_services().servers.uncordon_servers(body.servers)

@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from tenantshift.orchestrator.api.routes import HttpRoute
-from tenantshift.protocol.admin import ErrorView
+from tenantshift.protocol.admin import ErrorView, RequestAttempt
 
 JsonObject = dict[str, Any]
 
@@ -68,8 +68,9 @@ def _describe_route(route: HttpRoute, schemas: _SchemaCollector) -> JsonObject:
 
 def _describe_parameters(route: HttpRoute, schemas: _SchemaCollector) -> list[JsonObject]:
     parameters = [(name, "path", True, type_) for name, type_ in route.path_types.items()]
-    if route.query_type:
-        fields = msgspec.structs.fields(route.query_type)
+    query_types = [route.query_type, None if route.is_read_only else RequestAttempt]
+    for query_type in filter(None, query_types):
+        fields = msgspec.structs.fields(query_type)
         parameters += [(field.encode_name, "query", field.required, field.type) for field in fields]
     return [
         {"name": name, "in": location, "required": required, "schema": schemas.add_schema(type_)}

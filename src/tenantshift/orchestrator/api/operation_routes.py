@@ -34,13 +34,10 @@ async def get_operation(
 
 @routes.add_route("POST", "/v1/operations/{operation_id}/{action}")
 async def control_operation(
-    context: AdminContext,
-    operation_id: admin.Identifier,
-    action: admin.ControlAction,
-    query: admin.RequestAttempt,
+    context: AdminContext, operation_id: admin.Identifier, action: admin.ControlAction
 ) -> admin.OperationView:
     """Pause, resume or cancel an operation."""
-    return await context.get_services().operations.control_operation(operation_id, action, query)
+    return await context.get_services().operations.control_operation(operation_id, action)
 
 
 @routes.add_route("POST", "/v1/preview", is_read_only=True)

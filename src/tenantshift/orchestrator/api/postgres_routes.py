@@ -1,6 +1,7 @@
 """Routes that apply only to PostgreSQL servers."""
 
 from tenantshift.orchestrator.admin import adoption, doctor
+from tenantshift.orchestrator.admin.attempts import check_request_is_current
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.routes import HttpRouteTable
 from tenantshift.protocol import admin, postgres_admin
@@ -18,7 +19,9 @@ async def adopt_databases(
     context: AdminContext, name: admin.Name, body: postgres_admin.AdoptionSpec
 ) -> list[postgres_admin.AdoptionView]:
     """Make existing databases tenants, without copying, renaming or disconnecting them."""
-    return await adoption.adopt_databases(context.get_services().core, name, body)
+    return await adoption.adopt_databases(
+        context.get_services().core, name, body, context.find_tenant_regions
+    )
 
 
 @routes.add_route("GET", "/v1/servers/{name}/databases")
@@ -52,7 +55,7 @@ async def release_tenant(
     database = await services.core.commands.send(
         GetReleaseName(CopyId(name, tenant.epoch), **recipient)
     )
-    await services.tenants.delete_tenant(name, epoch=body.epoch, keep_data=True)
+    await services.tenants.release_tenant(CopyId(name, tenant.epoch), body.epoch)
     return postgres_admin.ReleaseView(server=tenant.server, database=database)
 
 
@@ -67,6 +70,7 @@ async def set_pool_mode(
     if tenant.move_id:
         raise RefusedError(f"tenant {name} is moving: wait for {tenant.move_id}, or cancel it")
     request = SetPoolMode(CopyId(name, tenant.epoch), body.pool_mode, **recipient)
+    await check_request_is_current(services.core)
     await services.core.commands.send(request)
     return body
 
@@ -80,6 +84,7 @@ async def update_tenant_roles(
     tenant = await services.tenants.get_tenant(name)
     recipient = adoption.get_postgres_recipient(services.core, tenant.server)
     logins = dict.fromkeys(body.add, True) | dict.fromkeys(body.exclude, False)
+    await check_request_is_current(services.core)
     kinds = await services.core.commands.send(
         UpdateTenantRoles(CopyId(name, tenant.epoch), logins, **recipient)
     )
@@ -105,6 +110,7 @@ async def accept_difference(
     recipient = adoption.get_postgres_recipient(services.core, tenant.server)
     copy = CopyId(name, tenant.epoch)
     request = SetDifferenceAcceptance(copy, body.object, body.accepted, **recipient)
+    await check_request_is_current(services.core)
     return postgres_admin.DifferencesView(accepted=await services.core.commands.send(request))
 
 

@@ -1,8 +1,11 @@
 """Routes for tenants."""
 
+from msgspec.structs import replace
+
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.routes import HttpRouteTable
 from tenantshift.protocol import admin
+from tenantshift.protocol.errors import RefusedError
 
 routes = HttpRouteTable()
 
@@ -16,7 +19,26 @@ async def list_tenants(context: AdminContext, query: admin.TenantQuery) -> admin
 @routes.add_route("POST", "/v1/tenants")
 async def create_tenants(context: AdminContext, body: admin.TenantBatch) -> admin.TenantBatchResult:
     """Create tenants, and wait until each accepts writes or has failed."""
-    return await context.get_services().tenants.create_tenants(body.tenants)
+    tenants = context.get_services().tenants
+    regions = await context.find_tenant_regions([spec.name for spec in body.tenants])
+    own_names = set(await tenants.list_used_names(list(regions)))
+    conflicts = {
+        name: admin.ErrorView(
+            code=RefusedError.code,
+            message=f"tenant {name} already exists in region {region}",
+            retryable=False,
+        )
+        for name, region in regions.items()
+        if name not in own_names
+    }
+    result = await tenants.create_tenants([s for s in body.tenants if s.name not in conflicts])
+    return replace(result, errors=result.errors | conflicts)
+
+
+@routes.add_route("POST", "/v1/used-tenant-names", is_read_only=True)
+async def list_used_tenant_names(context: AdminContext, body: admin.TenantSelection) -> list[str]:
+    """List those of the given names that tenants of this region have."""
+    return await context.get_services().tenants.list_used_names(body.tenants)
 
 
 @routes.add_route("GET", "/v1/tenants/{name}")

@@ -17,6 +17,7 @@ from tenantshift.orchestrator.operations.context import (
 from tenantshift.orchestrator.operations.records import (
     FINISHED_OPERATION_NAMES,
     FINISHED_OPERATIONS,
+    OPERATION_ALIASES,
     OPERATIONS,
     PROGRESS,
     FinishedOperation,
@@ -121,5 +122,11 @@ class ArchiveWorkflow(SchedulingWorkflow[OperationRecord]):
                 kept_count += len(page)
                 continue
             name_keys = [FINISHED_OPERATION_NAMES[entry.record.id] for entry in page.values()]
+            await self._delete_aliases({entry.record.id for entry in page.values()})
             await self._catalog.delete_records(name_keys)
             await self._catalog.delete_records([FINISHED_OPERATIONS[name] for name in page])
+
+    async def _delete_aliases(self, operation_ids: set[str]) -> None:
+        async for page in self._catalog.scan_pages(OPERATION_ALIASES):
+            aliases = [alias for alias, attached_id in page.items() if attached_id in operation_ids]
+            await self._catalog.delete_records([OPERATION_ALIASES[alias] for alias in aliases])

@@ -83,6 +83,8 @@ ALLOWANCE = Table("fleet/rebalancer/", AllowanceRecord)["allowance"]
 LAST_REBUILD_ID = Table("fleet/last-rebuild/", str)["id"]  # serializes conflicting submissions
 FINISHED_OPERATIONS = Table("history/operation/", FinishedOperation)  # see `get_history_name`
 FINISHED_OPERATION_NAMES = Table("history/operation-name/", str)  # by operation ID
+OPERATION_ALIASES = Table("history/operation-alias/", str)
+"""By the ID of a submission that attached to an open operation, the ID of that operation."""
 
 
 class OperationStoppedError(RefusedError):

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+from collections.abc import Sequence
 from functools import partial
 
-from tenantshift.catalog.keys import REGION
 from tenantshift.catalog.server_lifecycle import uncordon_server
 from tenantshift.catalog.servers import check_not_recovering, get_server_keys, read_region
+from tenantshift.catalog.tables import AnyKey
 from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.concurrency.batching import split_batches
 from tenantshift.handoff.administration import RunHook
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.operations import server_states, submission
@@ -28,6 +30,7 @@ from tenantshift.orchestrator.operations.rebalancer import Rebalancer
 from tenantshift.orchestrator.operations.records import (
     FINISHED_OPERATION_NAMES,
     LAST_REBUILD_ID,
+    OPERATION_ALIASES,
     OPERATIONS,
     OPERATOR_PAUSE_REASON,
     OperationRecord,
@@ -45,6 +48,7 @@ from tenantshift.protocol.errors import (
 )
 
 MAX_OPEN_OPERATIONS = 10_000
+MAX_UNCORDONS_PER_TRANSACTION = 40
 
 _ACTION_RESULTS = {
     "pause": (OperationState.PAUSED, OPERATOR_PAUSE_REASON),
@@ -96,10 +100,11 @@ class OperationService(OperationReader):
             last_rebuild_id = await self._core.catalog.read_record(LAST_REBUILD_ID)
             await self._core.catalog.synchronize_mirror()
         with contextlib.suppress(NotFoundError):
-            existing = await self.get_operation(self._find_duplicate(spec) or operation_id)
-            if existing.spec != spec:
-                raise RefusedError(f"operation {operation_id} exists with other parameters")
-            return existing
+            return await self._get_submitted_operation(operation_id, spec)
+        if duplicate_id := self._find_duplicate(spec):
+            attach = partial(_attach_submission, operation_id=operation_id, open_id=duplicate_id)
+            await self._core.catalog.transact(_get_id_keys(operation_id), attach)
+            return await self._get_submitted_operation(operation_id, spec)
         servers = await self._prepare_operation(spec)
         record = OperationRecord(
             id=operation_id,
@@ -114,20 +119,26 @@ class OperationService(OperationReader):
             with contextlib.suppress(TenantshiftError):
                 for name in servers:
                     await server_states.claim_server(self._core.catalog, name, operation_id)
-        return await self.get_operation(operation_id)
+        return await self._get_submitted_operation(operation_id, spec)
+
+    async def _get_submitted_operation(
+        self, operation_id: str, spec: admin.OperationSpec
+    ) -> admin.OperationView:
+        operation = await self.get_operation(operation_id)
+        if operation.spec != spec:
+            raise RefusedError(f"operation {operation_id} exists with other parameters")
+        return operation
 
     async def preview_operation(self, spec: admin.OperationSpec) -> admin.PlanView:
         return await submission.preview_operation(self._context, spec)
 
     async def control_operation(
-        self,
-        operation_id: str,
-        action: admin.ControlAction,
-        attempt: admin.RequestAttempt | None = None,
+        self, operation_id: str, action: admin.ControlAction
     ) -> admin.OperationView:
         """Pausing lets open moves finish. Cancelling rolls back those that have not cut over."""
         state, reason = _ACTION_RESULTS[action]
-        await set_state(self._core.catalog, operation_id, state, reason, attempt)
+        operation_id = (await self.get_operation(operation_id)).id  # It may be an alias.
+        await set_state(self._core.catalog, operation_id, state, reason)
         record = self._context.operations.get(operation_id)
         if record is not None and record.state is OperationState.CANCELLED:
             with contextlib.suppress(*TRANSIENT_ERRORS):
@@ -161,22 +172,45 @@ class OperationService(OperationReader):
             case admin.RebuildSpec() | admin.DrainSpec():
                 submission.check_no_campaign(self._context, servers)
             case admin.FillSpec():
-                for name in servers:
-                    uncordon = partial(uncordon_server, name=name)
-                    await self._core.catalog.transact(get_server_keys(name), uncordon)
                 return []
         return servers
 
     async def _create_record(self, record: OperationRecord, last_rebuild_id: str | None) -> None:
-        key, finished_key = OPERATIONS[record.id], FINISHED_OPERATION_NAMES[record.id]
+        """A fill's servers are uncordoned in the same transaction, as far as they fit into it."""
 
-        def create(transaction: RecordTransaction) -> None:
+        def create(transaction: RecordTransaction, servers: Sequence[str], is_last: bool) -> None:
             check_not_recovering(read_region(transaction))
-            if transaction.get(key) is None and transaction.get(finished_key) is None:
-                if record.stages and transaction.get(LAST_REBUILD_ID) != last_rebuild_id:
-                    raise _ConcurrentRebuildError("another rebuild was submitted concurrently")
-                if isinstance(record.spec, admin.RebuildSpec):
-                    transaction.put(LAST_REBUILD_ID, record.id)
-                transaction.put(key, record)
+            if _is_id_used(transaction, record.id):
+                return
+            for name in servers:
+                uncordon_server(transaction, name)
+            if record.stages and transaction.get(LAST_REBUILD_ID) != last_rebuild_id:
+                raise _ConcurrentRebuildError("another rebuild was submitted concurrently")
+            if isinstance(record.spec, admin.RebuildSpec):
+                transaction.put(LAST_REBUILD_ID, record.id)
+            if is_last:
+                transaction.put(OPERATIONS[record.id], record)
 
-        await self._core.catalog.transact([REGION, key, finished_key, LAST_REBUILD_ID], create)
+        filled = record.spec.servers if isinstance(record.spec, admin.FillSpec) else []
+        batches = list(split_batches(filled, MAX_UNCORDONS_PER_TRANSACTION)) or [[]]
+        for batch in batches:
+            keys = [*get_server_keys(*batch), *_get_id_keys(record.id), LAST_REBUILD_ID]
+            change = partial(create, servers=batch, is_last=batch is batches[-1])
+            await self._core.catalog.transact(keys, change)
+
+
+def _get_id_keys(operation_id: str) -> list[AnyKey]:
+    return [
+        OPERATIONS[operation_id],
+        FINISHED_OPERATION_NAMES[operation_id],
+        OPERATION_ALIASES[operation_id],
+    ]
+
+
+def _is_id_used(transaction: RecordTransaction, operation_id: str) -> bool:
+    return any(transaction.get(key) is not None for key in _get_id_keys(operation_id))
+
+
+def _attach_submission(transaction: RecordTransaction, operation_id: str, open_id: str) -> None:
+    if not _is_id_used(transaction, operation_id):
+        transaction.put(OPERATION_ALIASES[operation_id], open_id)

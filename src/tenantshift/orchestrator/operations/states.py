@@ -4,24 +4,19 @@ from functools import partial
 
 from tenantshift.catalog.client import Catalog
 from tenantshift.catalog.transaction import RecordTransaction
-from tenantshift.orchestrator.admin.attempts import transact_unless_repeated
 from tenantshift.orchestrator.operations.records import (
     OPERATIONS,
     OperationRecord,
     set_operation_state,
 )
-from tenantshift.protocol.admin import OperationState, RequestAttempt
+from tenantshift.protocol.admin import OperationState
 
 
 async def set_state(
-    catalog: Catalog,
-    operation_id: str,
-    state: OperationState,
-    reason: str | None = None,
-    attempt: RequestAttempt | None = None,
+    catalog: Catalog, operation_id: str, state: OperationState, reason: str | None = None
 ) -> None:
     change = partial(set_operation_state, operation_id=operation_id, state=state, reason=reason)
-    await transact_unless_repeated(catalog, attempt, [OPERATIONS[operation_id]], change)
+    await catalog.transact([OPERATIONS[operation_id]], change)
 
 
 async def conclude_state(

@@ -11,6 +11,7 @@ from tenantshift.orchestrator.operations.archive import read_finished_operation,
 from tenantshift.orchestrator.operations.context import OperationContext
 from tenantshift.orchestrator.operations.records import (
     FINISHED_OPERATIONS,
+    OPERATION_ALIASES,
     OPERATIONS,
     PROGRESS,
     FinishedOperation,
@@ -47,6 +48,8 @@ class OperationReader:
             return _add_timelines(self._build_open_views(record)[0], record)
         if finished := await read_finished_operation(catalog, operation_id):
             return _add_timelines(self._build_finished_view(finished), finished.record)
+        if attached_id := await catalog.read_record(OPERATION_ALIASES[operation_id]):
+            return await self.get_operation(attached_id)
         raise NotFoundError(
             f"operation {operation_id} does not exist; `tenantshift operations` lists operations"
         )
@@ -58,6 +61,7 @@ class OperationReader:
         view = await self.get_operation(operation_id)
         if view.state.is_final or not timeout_seconds:
             return view
+        operation_id = view.id
         if operation_id not in self._context.operations:
             await self._core.catalog.synchronize_mirror()
         record = self._context.operations.get(operation_id)

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from tenantshift.orchestrator.admin.attempts import check_request_is_current
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.membership import ForceStart
@@ -11,6 +12,7 @@ _TIMEOUT_SECONDS = 5.0
 
 async def force_server_start(core: OrchestratorCore, name: str) -> None:
     await core.catalog.synchronize_mirror()
+    await check_request_is_current(core)
     requests = [
         core.environment.network.call(address, ForceStart(name), _TIMEOUT_SECONDS)
         for address in core.fleet.get_member_addresses(core.fleet.get_server(name)).values()

@@ -1,17 +1,21 @@
 """`server declare-lost`: reports what a server would take with it, and gives the server up."""
 
-from functools import partial
+import asyncio
+import contextlib
 
 from tenantshift.catalog import server_lifecycle
-from tenantshift.catalog.keys import REMOVED_SERVERS, TENANT_INDEX
+from tenantshift.catalog.keys import CAPACITIES, REMOVED_SERVERS, TENANT_INDEX
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.catalog.servers import get_server_keys
+from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.protocol.commands import GetCatalogVersion
-from tenantshift.protocol.errors import RefusedError, TenantshiftError
+from tenantshift.protocol.errors import RefusedError, TenantshiftError, UnavailableError
 from tenantshift.protocol.recovery import AffectedTenant, LossDeclaration, LossReport
 from tenantshift.protocol.types import MovePhase
+
+SERVING_POLL_SECONDS = 0.2
 
 
 async def build_loss_report(core: OrchestratorCore, name: str) -> LossReport:
@@ -34,26 +38,37 @@ async def declare_server_lost(
     """Mark the server. Its workflow then resolves its moves, deletes its tenants and removes it."""
     if await core.catalog.read_record(REMOVED_SERVERS[name]):
         return
+    await core.catalog.synchronize_mirror()
+    server = core.fleet.get_server(name)
+    if not server.is_lost and await _is_serving(core, server):
+        raise RefusedError(
+            f"server {name} is serving; run `tenantshift drain {name}`, or stop it for good first"
+        )
+    listed_version = core.fleet.get_capacity(name).version
     report = await build_loss_report(core, name)
     unconfirmed = {tenant.name for tenant in report.tenants}.difference(declaration.tenants)
     if unconfirmed or report.incarnation != declaration.incarnation:
         raise RefusedError(f"server {name} has changed since its tenants were listed; start again")
-    server = core.fleet.get_server(name)
-    if server.is_lost:
-        return
-    if await _is_serving(core, server):
-        raise RefusedError(
-            f"server {name} is serving; run `tenantshift drain {name}`, or stop it for good first"
-        )
-    declare = partial(
-        server_lifecycle.declare_server_lost, name=name, incarnation=report.incarnation
-    )
-    await core.catalog.transact(get_server_keys(name), declare)
+
+    def declare(transaction: RecordTransaction) -> None:
+        capacity = transaction.get(CAPACITIES[name])
+        if capacity and capacity.version != listed_version:
+            raise UnavailableError(f"server {name} changed while its tenants were checked")
+        server_lifecycle.declare_server_lost(transaction, name, report.incarnation)
+
+    if not core.fleet.is_lost(name):
+        await core.catalog.transact(get_server_keys(name), declare)
 
 
 async def _is_serving(core: OrchestratorCore, server: ServerRecord) -> bool:
-    try:
-        await core.commands.send(GetCatalogVersion(**get_recipient(server)))
-    except TenantshiftError:
-        return False
+    """A failed call proves nothing while the server's heartbeats say that it serves."""
+    get_time = asyncio.get_running_loop().time
+    deadline = get_time() + 2 * core.fleet.heartbeat_timeout_seconds
+    while get_time() < deadline:
+        with contextlib.suppress(TenantshiftError):
+            await core.commands.send(GetCatalogVersion(**get_recipient(server)))
+            break
+        if not core.fleet.is_available(core.fleet.get_server(server.name)):
+            return False
+        await asyncio.sleep(SERVING_POLL_SECONDS)
     return True

@@ -5,6 +5,7 @@ import asyncio
 from tenantshift.catalog.records import Placement
 from tenantshift.catalog.servers import check_not_recovering
 from tenantshift.handoff.records import REVIVABLE_ROLES
+from tenantshift.orchestrator.admin.attempts import check_request_is_current
 from tenantshift.orchestrator.admin.audit import get_open_workflows
 from tenantshift.orchestrator.command_sender import CommandHeader
 from tenantshift.orchestrator.core import OrchestratorCore
@@ -38,6 +39,7 @@ async def delete_unexpected_copy(core: OrchestratorCore, name: str, copy: CopyId
             f"copy {copy} may be the last one, because server {placement.server} lacks the live "
             f"copy; run `tenantshift server revive-copy {name} {copy}`, or delete the tenant first"
         )
+    await check_request_is_current(core)
     command = build_deletion(copy, role, header)
     while (new_role := (await core.commands.send(command)).role) is not None:
         if new_role is not CopyRole.DELETING:

@@ -14,7 +14,14 @@ from tenantshift.orchestrator.recovery.tenant_repair import build_deletion
 from tenantshift.protocol.commands import CreateTenants
 from tenantshift.protocol.errors import RefusedError, StaleEpochError
 from tenantshift.protocol.failpoints import reach_failpoint
-from tenantshift.protocol.types import CopyId, UsageReport
+from tenantshift.protocol.types import CopyId, CopyRole, UsageReport
+
+_UNRELEASABLE_ROLES = (CopyRole.IMPORTING, CopyRole.PREPARED, CopyRole.RETIRED)
+"""Only an old disk has a placed copy in these roles. Their deletion always drops the database."""
+
+
+class _UnreleasableCopyError(RefusedError):
+    """The copy's data must be kept, and its role allows only a deletion."""
 
 
 class CreationWorkflow(Workflow[CreationRecord]):
@@ -76,8 +83,11 @@ class DeletionWorkflow(Workflow[DeletionRecord]):
         return (record.server,)
 
     async def run_step(self, record: DeletionRecord) -> None:
-        report = await _delete_copy(self._core, record, record.copy, record.keep_data)
-        finish = partial(tenants.finish_deletion, deletion=record, report=report)
+        try:
+            report = await _delete_copy(self._core, record, record.copy, record.keep_data)
+            finish = partial(tenants.finish_deletion, deletion=record, report=report)
+        except _UnreleasableCopyError:
+            finish = partial(tenants.abandon_deletion, deletion=record)
         reach_failpoint("orchestrator.before_finish_deletion")
         await self._core.catalog.transact(tenants.get_deletion_keys(record), finish)
         reach_failpoint("orchestrator.after_finish_deletion")
@@ -96,4 +106,6 @@ async def _delete_copy(
         role = status.role
         if status.role is None:
             return status.report
+        if keep_data and role in _UNRELEASABLE_ROLES:
+            raise _UnreleasableCopyError(f"copy {copy} on server {record.server} is {role}")
     return None
