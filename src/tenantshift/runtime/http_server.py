@@ -155,6 +155,9 @@ class _HttpConnection(asyncio.Protocol):
                 if request.refusal:
                     raise request.refusal
                 response = await self._handler(request)
+                if request.owner and request.method == b"GET":
+                    # The size was unknown when the request was admitted. A read has no effect.
+                    self._budget.check_capacity(request.owner, len(response.body))
             except TenantshiftError as error:
                 response = _build_error_response(error)
             except Exception:

@@ -139,3 +139,32 @@ async def test_body_of_a_failed_request_is_freed_without_a_collection():
             tracemalloc.stop()
             gc.enable()
     assert retained_bytes < 10 * len(BODY)
+
+
+async def test_burst_of_unread_responses_stays_within_the_share_of_its_tenant(monkeypatch):
+    """clients-10: every request is admitted before the first response is sent."""
+    value, request_count = bytes(16 << 20), 8  # Larger than the sockets' buffers.
+    budget = BodyBudget(4 * len(value))
+    monkeypatch.setattr(http_server, "BodyBudget", lambda _: budget)
+    barrier = asyncio.Barrier(request_count)
+
+    async def handle_request(request):
+        if request.path == b"/other":
+            return http_server.HttpResponse(200, body=b"small")
+        await barrier.wait()
+        return http_server.HttpResponse(200, body=value)
+
+    async def read_status(path):
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        stack.callback(writer.close)
+        writer.write(b"GET %b HTTP/1.1\r\nHost: test\r\n\r\n" % path)
+        return int((await reader.readline()).split()[1])
+
+    async with contextlib.AsyncExitStack() as stack:
+        port = await stack.enter_async_context(
+            http_server.serve_http("127.0.0.1", 0, handle_request, lambda request: request.path)
+        )
+        statuses = await asyncio.gather(*(read_status(b"/slow") for _ in range(request_count)))
+        assert sorted(statuses) == [200] * 2 + [503] * (request_count - 2)
+        assert budget.total_bytes == 2 * len(value)
+        assert await read_status(b"/other") == 200
