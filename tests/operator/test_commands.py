@@ -1,5 +1,6 @@
 """The command line and the launcher, on real clusters."""
 
+import contextlib
 import json
 import os
 import pty
@@ -174,6 +175,28 @@ def test_supervisor_restarts_a_killed_process_and_stops_all_on_sigterm(create_cl
             supervisor.communicate()
     assert supervisor.returncode == 0
     assert not any(process.is_running() for process in cluster.get_processes())
+
+
+def test_supervisor_restarts_a_process_while_another_command_waits(create_cluster):
+    """deploy-2: `restart` waits for the paused orchestrator."""
+    cluster = create_cluster(1, orchestrator_count=1, app_server_count=1)
+    (orchestrator,) = cluster.get_processes("orchestrator")
+    with cluster.start_command("supervise", cluster.fleet_file) as supervisor:
+        try:
+            assert supervisor.stdout.readline().startswith("Started")
+            with contextlib.ExitStack() as stack:
+                with orchestrator.keep_paused():
+                    command = cluster.start_command("restart", "db-0-0", "--timeout", 1000)
+                    stack.enter_context(command)
+                    stack.callback(command.kill)
+                    assert any(line.startswith("Waiting") for line in command.stderr)
+                    (app_server,) = cluster.get_processes("app_server")
+                    app_server.kill()
+                    wait_until(app_server.is_running, "the app server was restarted")
+                assert command.wait() == 0
+        finally:
+            supervisor.terminate()
+            supervisor.communicate()
 
 
 def test_demo_loses_no_write_and_removes_its_fleet(tmp_path):

@@ -138,7 +138,8 @@ class Cluster:
             if elapsed_seconds > next_note_seconds:
                 print_note(f"Waiting: {problem}")
                 next_note_seconds = elapsed_seconds + NOTE_INTERVAL_SECONDS
-            time.sleep(min(0.05 + elapsed_seconds / 30, 2.0))
+            with self._state.release_process_lock():
+                time.sleep(min(0.05 + elapsed_seconds / 30, 2.0))
         self.save_files()
 
     def _list_records(self) -> list[ProcessRecord]:
@@ -150,7 +151,10 @@ class Cluster:
                 continue
             if record.name in self._started_names:
                 raise RefusedError(describe_exit(record))
-            self._start_process(record)  # It was already exiting when it was found.
+            if restarted := find_processes(self._state).get(record.name):  # By `supervise`.
+                self._processes[record.name] = restarted
+            else:
+                self._start_process(record)  # It was already exiting when it was found.
 
     def _poll_problems(self) -> Iterator[str]:
         """Yield the first reason why the cluster is not healthy, until there is none."""

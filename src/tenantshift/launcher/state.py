@@ -5,7 +5,7 @@ import fcntl
 from collections.abc import Iterator
 from enum import StrEnum
 from pathlib import Path
-from typing import TypeVar
+from typing import TextIO, TypeVar
 
 import msgspec
 
@@ -99,9 +99,33 @@ class StateDirectory:
         return read_json_file(self.cluster_file, ClusterFile)
 
     @contextlib.contextmanager
-    def acquire_lock(self) -> Iterator[None]:
-        """Exclude other commands that start or stop this cluster's processes."""
-        create_directory(self.path)
-        with (self.path / "lock").open("w") as file:
-            fcntl.flock(file, fcntl.LOCK_EX)
+    def acquire_lock(self, *, blocking: bool = True) -> Iterator[None]:
+        """Exclude other commands that start or stop this cluster's processes.
+
+        Without `blocking`, raise `BlockingIOError` if one of them is running.
+        """
+        flags = 0 if blocking else fcntl.LOCK_NB
+        with self._hold_file_lock("lock", flags), self.acquire_process_lock():
             yield
+
+    @contextlib.contextmanager
+    def acquire_process_lock(self) -> Iterator[None]:
+        """Unlike `acquire_lock`, this succeeds while another command only waits for health."""
+        with self._hold_file_lock("process-lock") as self._process_lock_file:
+            yield
+
+    @contextlib.contextmanager
+    def release_process_lock(self) -> Iterator[None]:
+        """Let `supervise` restart processes during the block. The caller holds `acquire_lock`."""
+        fcntl.flock(self._process_lock_file, fcntl.LOCK_UN)
+        try:
+            yield
+        finally:
+            fcntl.flock(self._process_lock_file, fcntl.LOCK_EX)
+
+    @contextlib.contextmanager
+    def _hold_file_lock(self, name: str, flags: int = 0) -> Iterator[TextIO]:
+        create_directory(self.path)
+        with (self.path / name).open("w") as file:
+            fcntl.flock(file, fcntl.LOCK_EX | flags)
+            yield file

@@ -113,7 +113,7 @@ def supervise_fleet(
         start_fleet(session, fleet_path, host, secrets_dir, wait=False)
         is_healthy = False
         while True:
-            if not is_healthy or session.describe_stopped_processes():
+            if not is_healthy or _has_exited_process(session):
                 is_healthy = _start_stopped_processes(session)
             time.sleep(SUPERVISOR_INTERVAL_SECONDS)
     except KeyboardInterrupt:
@@ -123,15 +123,29 @@ def supervise_fleet(
 def _start_stopped_processes(session: CommandSession) -> bool:
     """Use the settings of the last `up`: a half-edited fleet file must not prevent a restart."""
     try:
-        with session.state.acquire_lock():
-            cluster = Cluster(session.state, read_deployment(session.state))
-            for name in cluster.start_processes():
-                session.print_warning(f"{name} had exited and was restarted")
-            cluster.wait_until_healthy(SUPERVISOR_WAIT_SECONDS, session.print_note)
+        try:
+            with session.state.acquire_lock(blocking=False):
+                cluster = _restart_exited_processes(session)
+                cluster.wait_until_healthy(SUPERVISOR_WAIT_SECONDS, session.print_note)
+                return True
+        except BlockingIOError:  # The other command may be waiting for an exited process.
+            with session.state.acquire_process_lock():
+                _restart_exited_processes(session)
     except (TenantshiftError, OSError) as error:
         session.print_warning(str(error))
-        return False
-    return True
+    return False
+
+
+def _restart_exited_processes(session: CommandSession) -> Cluster:
+    cluster = Cluster(session.state, read_deployment(session.state))
+    for name in cluster.start_processes():
+        session.print_warning(f"{name} had exited and was restarted")
+    return cluster
+
+
+def _has_exited_process(session: CommandSession) -> bool:
+    running = find_processes(session.state)
+    return any(record.name not in running for record in session.state.read_cluster_file().processes)
 
 
 def stop_fleet(session: CommandSession, selection: ProcessesArgument = None) -> None:
