@@ -44,9 +44,8 @@ the candidates. Two other tests made an extra write first, which hid the same ga
   request timing out 7 s later; the snapshot probably contains the entry. This delays `/healthz`,
   not writes. The supervisor used to repeat the promotion ten times a second meanwhile, which etcd
   3.5 logs as errors on every member.
-- Until a promoted member answers, its previous directory stays current. If the quorum is lost in
-  that interval and the leader does not return, the new boot can lack recent writes. Switching at the
-  promotion is no better: etcd promotes a learner that has 90% of the log.
+- Until a promoted member answers, its previous directory stays current. Switching at the promotion is
+  no better: etcd promotes a learner that has 90% of the log. See [etcd-lost-writes.md](etcd-lost-writes.md).
 
 ## The quota
 

@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import os
 import random
 import re
+import shutil
 
 import aiohttp
 import pytest
@@ -28,6 +30,7 @@ from tenantshift.catalog.store import (
 )
 from tenantshift.protocol.errors import TRANSIENT_ERRORS
 from tenantshift.runtime.tls import create_client_context
+from tenantshift.verification.polling import wait_until
 from tests.support.catalog_processes import (
     TIMEOUT_SECONDS,
     CatalogProcesses,
@@ -224,6 +227,45 @@ async def test_etcd_member_crashes_while_joining(etcd, tmp_path, failpoint_name)
         etcd.processes[0].kill()
         await traffic.wait_for_progress()
         await etcd.start_processes(etcd.processes)
+
+
+async def test_write_that_only_a_just_promoted_member_confirmed_survives(etcd, tmp_path):
+    async with etcd.run_store() as store:
+        session = await connect_session(store)
+        joining, lagging, lost = etcd.processes
+        failpoint = Failpoint(tmp_path, "etcd.after_promotion", "stop")
+        joining.restart()
+        await asyncio.to_thread(failpoint.wait_until_hit)
+        lagging.kill()
+        await write_key(session, "key/acknowledged")
+        etcd.kill_processes([joining, lost])
+        await etcd.start_processes([joining, lagging])
+        await assert_new_boot(store, session, ["key/acknowledged"])
+
+
+async def test_etcd_that_cannot_start_at_all_keeps_its_directory(tmp_path, monkeypatch):
+    program, fault_file = tmp_path / "bin/etcd", tmp_path / "fault"
+    program.parent.mkdir()
+    program.write_text(
+        "#!/bin/sh\n"
+        f'[ "$1" != --version ] && [ -e {fault_file} ] && echo >> {fault_file} && exit 1\n'
+        f'exec {shutil.which("etcd")} "$@"\n'
+    )
+    program.chmod(0o755)
+    monkeypatch.setenv("PATH", str(program.parent), prepend=os.pathsep)
+    etcd = CatalogProcesses(tmp_path, "etcd")
+    async with etcd.run_store() as store:
+        session = await connect_session(store)
+        await write_key(session, "key/acknowledged")
+        etcd.kill_processes(etcd.processes)
+        fault_file.touch()
+        for process in etcd.processes:
+            process.start()
+        await asyncio.to_thread(wait_until, lambda: fault_file.stat().st_size > 12, "12 failures")
+        assert list(tmp_path.glob("*/unreadable-*")) == []
+        fault_file.unlink()
+        await etcd.start_processes(etcd.processes)
+        await assert_new_boot(store, session, ["key/acknowledged"])
 
 
 async def test_last_voter_of_a_cluster_stops_serving(etcd):

@@ -78,6 +78,7 @@ class EtcdSupervisor:
             raise UnavailableError(f"etcd member {self._member.name} has state={self._state}")
 
     async def run(self) -> None:
+        self._directories.adopt_promoted_directory()
         while True:
             try:
                 await self._take_next_step()
@@ -102,16 +103,24 @@ class EtcdSupervisor:
         directory = self._directories.find_current()
         if directory is None:
             return rules.EMPTY_POSITION
+        with contextlib.suppress(EtcdExitedError, CorruptLogError):
+            return await self._read_position(directory)
+        self._directories.check_free_space(directory)
+        # The directory is at fault only if etcd starts without it, and then fails with it again.
+        await self._detach_data(self._directories.allocate_directory())
         try:
-            log_end = await asyncio.to_thread(commit_whole_log, directory)
-            log_end = self._directories.retain_log_end(directory, log_end)
-            return await self._detach_data(directory), log_end.term, log_end.entry_index
+            return await self._read_position(directory)
         except (EtcdExitedError, CorruptLogError) as error:
             if isinstance(error, EtcdExitedError) and error.was_killed:
                 raise
             logger.error("etcd_data_unreadable", directory=directory, error=str(error))
             self._directories.quarantine_directory(directory)
             return rules.EMPTY_POSITION
+
+    async def _read_position(self, directory: Path) -> DataPosition:
+        log_end = await asyncio.to_thread(commit_whole_log, directory)
+        log_end = self._directories.retain_log_end(directory, log_end)
+        return await self._detach_data(directory), log_end.term, log_end.entry_index
 
     async def _detach_data(self, directory: Path) -> int:
         """Return the number of boots that the data has seen."""
@@ -156,12 +165,17 @@ class EtcdSupervisor:
             "initial-cluster-state": "existing",
         }
         directory = self._directories.allocate_directory()
-        async with self._runner.run_member(directory, flags) as process:
-            await self._wait_until_promoted(process, member_ids[self._member.peer_url])
-            reach_failpoint("etcd.after_promotion")
-            self._position = None
-            self._directories.set_current(directory)
-            await self._monitor_voter(process)
+        self._directories.set_joining(directory)
+        try:
+            async with self._runner.run_member(directory, flags) as process:
+                await self._wait_until_promoted(process, member_ids[self._member.peer_url])
+                reach_failpoint("etcd.after_promotion")
+                self._position = None
+                self._directories.set_current(directory)
+                await self._monitor_voter(process)
+        finally:
+            if self._directories.adopt_promoted_directory():
+                self._position = None
 
     async def _remove_dead_members(self, voter: EtcdClient) -> None:
         """Remove this member's old identity, and a dead learner: etcd allows only one learner."""

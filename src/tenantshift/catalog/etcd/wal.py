@@ -15,7 +15,9 @@ from typing import Any, NamedTuple
 
 import google_crc32c
 
-_ENTRY_TYPE, _STATE_TYPE, _CRC_TYPE, _SNAPSHOT_TYPE = 2, 3, 4, 5
+_METADATA_TYPE, _ENTRY_TYPE, _STATE_TYPE, _CRC_TYPE, _SNAPSHOT_TYPE = 1, 2, 3, 4, 5
+_CONF_CHANGE_ENTRY_TYPE = 1
+_ADD_VOTER_CHANGE_TYPE = 0
 _FRAME_HEADER_BYTES = 8
 _SECTOR_BYTES = 512
 _VARINT_WIRE_TYPE, _BYTES_WIRE_TYPE = 0, 2
@@ -58,6 +60,24 @@ def commit_whole_log(data_directory: Path) -> LogEnd:
         state |= {1: max(state.get(1, 0), log_end.term), 3: log_end.entry_index}
         _append_state(paths[-1], last_record, _encode_fields(state))
     return log_end
+
+
+def has_own_promotion(data_directory: Path) -> bool:
+    """Whether the log has the entry that makes its member, a learner, a voter."""
+    member_id = promotion_index = None
+    for path in sorted(data_directory.glob("member/wal/*.wal")):
+        for record in _read_records(path):
+            if record.record_type == _METADATA_TYPE:
+                member_id = _decode_fields(record.data)[1]  # Metadata(node_id, cluster_id)
+            elif record.record_type == _ENTRY_TYPE:
+                entry = _decode_fields(record.data)
+                if promotion_index is not None and entry[3] <= promotion_index:
+                    promotion_index = None  # A later leader has overwritten it.
+                if entry[1] == _CONF_CHANGE_ENTRY_TYPE:
+                    change = _decode_fields(entry[4])  # ConfChange(id, type, node_id, context)
+                    if (change[2], change[3]) == (_ADD_VOTER_CHANGE_TYPE, member_id):
+                        promotion_index = entry[3]
+    return promotion_index is not None
 
 
 def _advance_log_end(log_end: LogEnd, record: _WalRecord) -> LogEnd:
