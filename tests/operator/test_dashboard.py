@@ -157,3 +157,35 @@ def test_3000_servers_are_drawn_and_filtered(page):
     expect(page.locator(".cell")).to_have_count(3000)
     page.get_by_label("Filter servers").fill("us-1499")
     expect(page.locator("#servers tbody tr")).to_have_count(1)
+
+
+def test_enter_opens_the_tenant_with_the_exact_name(cluster, page):
+    """dashboard-6."""
+    cluster.run_json("tenant", "create", "acme-labs", "--server", "eu-0")
+    cluster.run_json("tenant", "create", "acme", "--server", "us-0")
+    expect(page.get_by_role("status")).to_have_text("live")
+    page.get_by_label("Find a tenant").fill("acme")
+    page.keyboard.press("Enter")
+    expect(page.get_by_label("Details").locator("h2")).to_have_text("acme")
+
+
+def test_paused_server_and_its_tenant_are_shown(cluster, page):
+    """dashboard-5: each of these requests waits 3 s for the server."""
+    (tenant,) = cluster.create_tenants("eu-1")
+    with cluster.get_process("eu-1-0").keep_paused():
+        page.get_by_label("Find a tenant").fill(tenant)
+        expect(page.locator("#search-results")).to_contain_text("eu-1unknown")
+        click_button(page.locator("#search-results"), tenant)
+        click_button(page.get_by_label("Details"), "eu-1")
+        expect(page.get_by_label("Details")).to_contain_text("File budget")
+    cluster.start()
+
+
+def test_region_that_is_added_later_is_shown(page):
+    """dashboard-13."""
+    urls = {"eu": []}
+    page.route("**/v1/regions", lambda route: route.fulfill(json={"region": "eu", "urls": urls}))
+    page.reload()
+    expect(page.locator("#heat-map h3")).to_have_text(["eu"])
+    urls["us"] = []
+    expect(page.locator("#heat-map h3")).to_have_text(["eu", "us"])

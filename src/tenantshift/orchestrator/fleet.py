@@ -114,6 +114,15 @@ class FleetView:
         """Return a reported problem that keeps the server from being the target of a move."""
         return next((p for p in self.list_reported_problems(server) if p.blocks_imports), None)
 
+    def find_unavailable_server(self, move: MoveRecord) -> str | None:
+        servers = filter(None, map(self.servers.get, (move.source, move.target)))
+        return next((server.name for server in servers if not self.is_available(server)), None)
+
+    def describe_wait(self, move: MoveRecord) -> str | None:
+        """Return why the open `move` does not advance."""
+        server = self.find_unavailable_server(move)
+        return f"server {server} is unavailable" if server else self.describe_stall(move)
+
     def describe_stall(self, move: MoveRecord) -> str | None:
         """Return why the copy of `move` does not advance, if its source has reported that."""
         source = self.servers.get(move.source)

@@ -5,24 +5,48 @@ import { createNote, createNotice, createTable } from "./components.js";
 import { createElement, getElement, renderInto } from "./dom.js";
 import { formatBytes, formatCount, formatInteger, sumField } from "./format.js";
 import {
-  describeOperation, fetchOperation, isOpen, listOperationServers, listOperations,
+  describeOperation, fetchOperation, getServerState, isOpen, listOperations, wasUncordoned,
 } from "./operations.js";
-import { findRegion } from "./regions.js";
+import { findRegion, refreshRegion } from "./regions.js";
 
 const createParagraph = (text) => createElement("p", {}, text);
 
-async function confirmAction({ title, loadPreview, sendRequest }) {
+const listWarnings = (preview) =>
+  [...createElement("div", {}, preview).querySelectorAll(".notice")].map((notice) => notice.textContent);
+
+/** With `checksAgain`, a click sends nothing if the preview has gained a warning since it was shown. */
+async function confirmAction({ title, loadPreview, sendRequest, checksAgain = false }) {
   const dialog = getElement("confirmation");
   const button = getElement("confirm");
   const heading = () => createElement("h2", {}, `${title}?`);
+  let shownWarnings = [];
+  const showPreview = (preview) => {
+    shownWarnings = listWarnings(preview);
+    renderInto("confirmation-content", heading(), preview);
+  };
+  // A sent request cannot be taken back, so the dialog stays until it shows the outcome.
+  const setSending = (isSending) => {
+    button.disabled = getElement("back").disabled = isSending;
+    dialog.setAttribute("closedby", isSending ? "none" : "closerequest");
+  };
   const submit = async () => {
+    setSending(true);
+    renderInto("confirmation-error");
     try {
+      const preview = checksAgain && (await loadPreview());
+      if (listWarnings(preview).some((warning) => !shownWarnings.includes(warning))) {
+        showPreview(preview);
+        throw new Error("The fleet has changed, so nothing was sent. Read the new preview, and confirm again.");
+      }
       await sendRequest();
-      dialog.close();
+      if (button.onclick === submit) dialog.close();
     } catch (error) {
-      renderInto("confirmation-error", error.message);
+      if (button.onclick === submit) renderInto("confirmation-error", error.message);
+    } finally {
+      if (button.onclick === submit) setSending(false);
     }
   };
+  setSending(false);
   Object.assign(button, { textContent: title, disabled: true, onclick: submit });
   renderInto("confirmation-content", heading(), createNote("Loading the preview…"));
   renderInto("confirmation-error");
@@ -30,7 +54,7 @@ async function confirmAction({ title, loadPreview, sendRequest }) {
   try {
     const preview = await loadPreview();
     if (button.onclick !== submit) return; // The dialog now belongs to another action.
-    renderInto("confirmation-content", heading(), preview);
+    showPreview(preview);
     button.disabled = false;
   } catch (error) {
     if (button.onclick === submit) renderInto("confirmation-error", error.message);
@@ -79,21 +103,23 @@ function createPlanPreview({ moves, blocked_reason }) {
 
 /** Describes what uncordoning `name` does to one open operation, if anything. */
 function describeUncordonEffect(operation, part, name) {
-  const others = listOperationServers(part).filter((server) => server !== name);
   const subject = `${describeOperation(operation)} (${operation.id})`;
+  const cancellation = part.state === "paused" ? `Once it is resumed, this cancels ${subject}` : `This cancels ${subject}`;
   if (part.kind === "rebuild" && ["draining", "converting"].includes(part.server_steps[name])) {
     const unfinished = Object.keys(part.server_steps).filter((server) => part.server_steps[server] !== "done");
-    return `This cancels ${subject} in region ${part.region}. Not rebuilt yet: ${unfinished.join(", ")}.`;
+    return `${cancellation} in region ${part.region}. Not rebuilt yet: ${unfinished.join(", ")}.`;
   }
   if (part.kind !== "drain" || !part.spec.servers.includes(name)) return null;
-  return others.length ? `${subject} continues only for ${others.join(", ")}.` : `This cancels ${subject}.`;
+  const others = part.spec.servers.filter((server) => server !== name && getServerState(part, server) === "draining");
+  return others.length ? `${subject} continues only for ${others.join(", ")}.` : `${cancellation}.`;
 }
 
 export const uncordonServer = (region, name) =>
   confirmAction({
     title: `Uncordon ${name}`,
+    checksAgain: true,
     loadPreview: async () => {
-      findRegion(region).operations = await callApi(region, "operations");
+      await refreshRegion(findRegion(region));
       const effects = listOperations().flatMap((operation) =>
         operation.parts
           .filter((part) => part.region === region && isOpen(part))
@@ -110,18 +136,23 @@ export const uncordonServer = (region, name) =>
 const CONTROLS = {
   pause: {
     title: "Pause",
-    operationEffect: "Running moves finish, and no others start.",
-    moveEffect: "The copy stops, and the tenant keeps working on its source.",
+    operationEffect: "Running moves and conversions finish, and no others start.",
+    moveEffect: "The copy continues, but the cutover waits for Resume. The tenant keeps working on its source.",
   },
   resume: {
     title: "Resume",
     operationEffect: "The remaining moves start as slots allow.",
-    moveEffect: "The copy continues.",
+    effectsByKind: { rebuild: "The remaining servers are drained and converted, which erases them." },
+    moveEffect: "The cutover follows when the copy has caught up.",
   },
   cancel: {
     title: "Cancel",
-    operationEffect: "No more moves start. Moved tenants do not move back.",
-    moveEffect: "The tenant stays on its source, unless the cutover has happened.",
+    operationEffect: "No more moves start, and those before their cutover roll back. Moved tenants do not move back.",
+    effectsByKind: {
+      drain: "Its servers stay cordoned or drained until you uncordon them.",
+      rebuild: "A running conversion finishes, and its server is not refilled. The other servers return to their earlier state.",
+    },
+    moveEffect: "The move rolls back, unless the cutover has happened.",
   },
 };
 
@@ -129,12 +160,17 @@ export const controlMove = (verb, region, id) =>
   confirmAction({
     title: `${CONTROLS[verb].title} move`,
     loadPreview: async () => {
-      const { tenant, source, target } = await callApi(region, `moves/${id}`);
-      return createParagraph(`${tenant}, from ${source} to ${target}. ${CONTROLS[verb].moveEffect}`);
+      const { tenant, source, target, operation_id } = await callApi(region, `moves/${id}`);
+      const operation = verb === "cancel" && operation_id && (await callApi(region, `operations/${operation_id}`));
+      return [
+        createParagraph(`${tenant}, from ${source} to ${target}. ${CONTROLS[verb].moveEffect}`),
+        operation && operation.kind !== "move" && isOpen(operation) &&
+          createNotice("warning", `The ${operation.kind} ${operation.id} can move ${tenant} again. To prevent that, pause or cancel it.`),
+      ];
     },
     sendRequest: async () => {
       const { phase } = await callApi(region, `moves/${id}/${verb}`, "POST");
-      const expectedPhases = verb === "cancel" ? ["aborted", "rolled_back"] : ["copying"];
+      const expectedPhases = verb === "cancel" ? ["copying", "aborted", "rolled_back"] : ["copying"];
       if (!expectedPhases.includes(phase)) throw new Error(`Too late: the move is already in the phase ${phase}.`);
     },
   });
@@ -142,6 +178,9 @@ export const controlMove = (verb, region, id) =>
 function createControlPreview(verb, operation) {
   const converting = operation.parts.flatMap(({ server_steps }) =>
     Object.keys(server_steps).filter((name) => server_steps[name] === "converting"),
+  );
+  const uncordoned = operation.parts.filter(isOpen).flatMap((part) =>
+    Object.keys(part.server_steps).filter((name) => part.server_steps[name] === "draining" && wasUncordoned(part, name)),
   );
   return [
     createParagraph(`${describeOperation(operation)} (${operation.id})`),
@@ -152,7 +191,10 @@ function createControlPreview(verb, operation) {
       Running: (part) => formatInteger(part.running_move_count),
       Total: (part) => formatInteger(part.total_move_count),
     }),
-    createParagraph(CONTROLS[verb].operationEffect),
+    createParagraph([CONTROLS[verb].operationEffect, " ", CONTROLS[verb].effectsByKind?.[operation.kind]]),
+    verb === "resume" &&
+      uncordoned.length > 0 &&
+      createNotice("warning", `${uncordoned.join(", ")} was uncordoned, so this cancels the rebuild of its region instead.`),
     operation.missingPartCount > 0 &&
       createNotice("bad", `It also runs in ${formatCount(operation.missingPartCount, "unavailable region")}, where nothing changes.`),
     verb === "cancel" &&
@@ -180,7 +222,12 @@ export function controlOperation(verb, id) {
   let operation;
   return confirmAction({
     title: `${CONTROLS[verb].title} operation`,
-    loadPreview: async () => createControlPreview(verb, (operation = await fetchOperation(id))),
+    checksAgain: true,
+    loadPreview: async () => {
+      operation = await fetchOperation(id);
+      if (verb === "resume") await Promise.all(operation.parts.map((part) => refreshRegion(findRegion(part.region))));
+      return createControlPreview(verb, operation);
+    },
     sendRequest: () => sendControlRequests(verb, operation),
   });
 }

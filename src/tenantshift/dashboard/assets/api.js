@@ -38,7 +38,7 @@ function showSignIn(token) {
 }
 
 export async function listRegions() {
-  const directory = await callApi(null, "regions");
+  const directory = await callApi(session.localRegion, "regions");
   session.localRegion = directory.region;
   session.localUrls = directory.urls[directory.region] ?? [];
   return [...new Set([...Object.keys(directory.urls), directory.region])];
@@ -53,6 +53,7 @@ export async function callApi(region, path, method = "GET", body = undefined) {
   try {
     response = await fetch(`${isLocal ? "" : `regions/${region}/`}v1/${path}`, {
       method,
+      cache: "no-store", // The cache would make equal requests wait for each other.
       body: JSON.stringify(body),
       headers: {
         Authorization: `Bearer ${token}`,

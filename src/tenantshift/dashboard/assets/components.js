@@ -8,7 +8,7 @@ const TONES = {
   good: ["active", "healthy", "succeeded", "live", "done"],
   warning: ["cordoned", "drained", "blocked", "paused", "degraded", "lagging", "partial", "waiting", "draining"],
   bad: ["quarantined", "unhealthy", "failed", "aborted", "rolled_back", "disconnected"],
-  neutral: ["cancelled", "connecting", "unknown", "pending"],
+  neutral: ["cancelled", "connecting", "unknown", "pending", "stopped draining", "stopped filling", "stopped checking"],
 };
 
 export const getTone = (state) =>

@@ -7,7 +7,7 @@ import { DETAILS_LOADERS, initializeDetails, refreshDetails, showDetails } from 
 import { getElement, renderInto } from "./dom.js";
 import { createMoveTable } from "./moves.js";
 import { createOperationList } from "./operations.js";
-import { POLL_INTERVAL_MS, isCurrent, listItems, pollRegion, regions, waitForNextPoll } from "./regions.js";
+import { POLL_INTERVAL_MS, isCurrent, listItems, regions, setRegions, waitForNextPoll } from "./regions.js";
 import { METRICS, createHeatMap, createLegend, createServerTable } from "./servers.js";
 import { createAppServerTable, createNotices, createSummary } from "./summary.js";
 import { initializeSearch, refreshSearchResults } from "./tenants.js";
@@ -69,9 +69,17 @@ async function discoverRegions() {
   }
 }
 
+/** Calls do not overlap, because slow ones would take all of the browser's six connections. */
+async function repeatEachPoll(refresh) {
+  for (;;) {
+    await refresh();
+    await waitForNextPoll();
+  }
+}
+
 initializeToken();
 renderInto("connection", createBadge("connecting"));
-for (const name of await discoverRegions()) pollRegion(name, scheduleRender);
+setRegions(await discoverRegions(), scheduleRender);
 initializeSearch();
 initializeDetails();
 document.addEventListener("click", (event) => {
@@ -84,8 +92,7 @@ for (const id of ["metric", "server-filter", "move-filter"]) {
 }
 // Also renders while no reply arrives, because that is what makes figures old.
 setInterval(scheduleRender, POLL_INTERVAL_MS / 2);
-for (;;) {
-  refreshDetails();
-  refreshSearchResults();
-  await waitForNextPoll();
-}
+repeatEachPoll(refreshDetails);
+repeatEachPoll(refreshSearchResults);
+// The local region's own poll reports an orchestrator that does not answer.
+repeatEachPoll(() => listRegions().then((names) => setRegions(names, scheduleRender), () => {}));

@@ -36,7 +36,7 @@ function mergeParts(parts) {
 export const listOperations = () =>
   [...Map.groupBy(listItems((region) => region.operations), (part) => part.id).values()].map(mergeParts);
 
-/** Reads the operation's parts again. Rejects if one of their regions does not answer. */
+/** Reads the operation's parts again. Rejects if none of their regions answers. */
 export async function fetchOperation(id, regionNames = []) {
   const known = listOperations().find((operation) => operation.id === id);
   const names = new Set([...regionNames, ...(known?.parts ?? []).map((part) => part.region)]);
@@ -44,16 +44,23 @@ export async function fetchOperation(id, regionNames = []) {
     callApi(region, `operations/${id}`).catch((error) => {
       throw new Error(`Region ${region}: ${error.message}`);
     });
-  return mergeParts(await Promise.all([...names].map(fetchPart)));
+  const replies = await Promise.allSettled([...names].map(fetchPart));
+  const parts = replies.flatMap(({ value }) => value ?? []);
+  if (!parts.length) throw replies[0].reason;
+  return mergeParts(parts);
 }
 
+export const getServerState = (part, name) =>
+  findRegion(part.region).servers.find((server) => server.name === name)?.state;
+
+/** A server that is cordoned again after its uncordon does not return to the operation. */
+export const wasUncordoned = (part, name) => ["active", "cordoned"].includes(getServerState(part, name));
+
 /** An open drain no longer covers a server that was uncordoned. */
-export function listOperationServers(part) {
+function listOperationServers(part) {
   if (part.kind === "rebuild") return Object.keys(part.server_steps);
-  const isUncordoned = (name) =>
-    findRegion(part.region).servers.some((server) => server.name === name && server.state === "active");
   const names = part.spec.servers ?? [];
-  return part.kind === "drain" && isOpen(part) ? names.filter((name) => !isUncordoned(name)) : names;
+  return part.kind === "drain" && isOpen(part) ? names.filter((name) => !wasUncordoned(part, name)) : names;
 }
 
 export function describeOperation({ kind, parts }) {
@@ -146,14 +153,16 @@ function createCampaignTimeline(operation) {
         style: `left: ${toPercent(Date.parse(time))}; right: calc(100% - ${toPercent(until)})`,
       });
     });
-  const rows = operation.parts.flatMap(({ region, server_steps, server_timelines }) =>
+  const describeStep = (state, step) =>
+    !isOpen({ state }) && ["draining", "filling", "checking"].includes(step) ? `stopped ${step}` : step;
+  const rows = operation.parts.flatMap(({ region, state, server_steps, server_timelines }) =>
     Object.entries(server_steps).map(([name, step]) =>
       createElement(
         "li",
         { "data-key": `${region}/${name}` },
         createLink("show-server", region, name),
         createElement("div", {}, createSegments(server_timelines[name] ?? [])),
-        createBadge(step),
+        createBadge(describeStep(state, step)),
       ),
     ),
   );

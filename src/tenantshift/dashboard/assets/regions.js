@@ -24,16 +24,27 @@ export async function waitForNextPoll() {
   await new Promise(requestAnimationFrame);
 }
 
-export async function pollRegion(name, onChange) {
+export async function refreshRegion(region) {
+  const polledAt = performance.now();
+  const paths = ["region", "servers", "operations", `moves?limit=${MAX_OPEN_MOVES}`];
+  const [view, servers, operations, moves] = await Promise.all(paths.map((path) => callApi(region.name, path)));
+  if (polledAt < region.polledAt) return; // A later poll has already been answered.
+  servers.sort((a, b) => compareNames(a.name, b.name));
+  Object.assign(region, { view, servers, operations, openMoves: moves.items, polledAt, error: null });
+}
+
+/** Polls exactly the regions `names` from now on. */
+export function setRegions(names, onChange) {
+  regions.splice(0, Infinity, ...regions.filter((region) => names.includes(region.name)));
+  for (const name of names) if (!findRegion(name)) pollRegion(name, onChange);
+}
+
+async function pollRegion(name, onChange) {
   const region = { name, view: {}, servers: [], operations: [], polledAt: -Infinity };
   regions.push(region);
-  for (;;) {
-    const polledAt = performance.now();
+  while (regions.includes(region)) {
     try {
-      const paths = ["region", "servers", "operations", `moves?limit=${MAX_OPEN_MOVES}`];
-      const [view, servers, operations, moves] = await Promise.all(paths.map((path) => callApi(name, path)));
-      servers.sort((a, b) => compareNames(a.name, b.name));
-      Object.assign(region, { view, servers, operations, openMoves: moves.items, polledAt, error: null });
+      await refreshRegion(region);
     } catch (error) {
       region.error = error;
     }

@@ -38,6 +38,7 @@ async function searchTenants(prefix) {
   const searchedRegions = NAME_PATTERN.test(prefix) ? regions : [];
   const pages = await Promise.all(searchedRegions.map((region) => searchRegion(region, prefix)));
   const tenants = pages.flatMap((page) => page.items.slice(0, MAX_RESULTS_PER_REGION));
+  tenants.sort((a, b) => (b.name === prefix) - (a.name === prefix)); // Enter opens the first.
   const unsearched = pages.filter((page) => page.isUnsearched);
   return [
     tenants.length > 0 && createTenantTable(tenants),

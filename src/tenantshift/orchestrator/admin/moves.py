@@ -75,7 +75,7 @@ class MoveAdmin:
             paused=move.pause.is_paused and move.phase is MovePhase.COPYING,
             error=move.abort_reason,
             failure_cause=move.failure_cause,
-            waiting_for=self._core.fleet.describe_stall(move),
+            waiting_for=None if move.is_finished else self._core.fleet.describe_wait(move),
             timeline=timeline,
         )
 

@@ -29,6 +29,7 @@ from tenantshift.planner.campaign import Stage, list_servers
 from tenantshift.planner.fleet import PlannedMove, compute_cost
 from tenantshift.protocol.admin import MoveSpec, OperationState, QueuedMoveView, RebuildSpec
 from tenantshift.protocol.errors import TRANSIENT_ERRORS
+from tenantshift.protocol.types import MovePhase
 
 PUBLISH_INTERVAL_SECONDS = 0.5
 MAX_PUBLISHED_MOVES = 200
@@ -158,10 +159,9 @@ class ProgressPublisher:
         )
 
     def _explain_open_move(self, move: MoveRecord) -> str | None:
-        server = self._context.waiter.find_unavailable_server(move)
-        return (
-            f"server {server} is unavailable" if server else self._core.fleet.describe_stall(move)
-        )
+        if move.pause.is_paused and move.phase is MovePhase.COPYING:
+            return f"the move of tenant {move.tenant} is paused; run `tenantshift resume {move.id}`"
+        return self._core.fleet.describe_wait(move)
 
     def _estimate_remaining_work(self, record: OperationRecord, work: _Work) -> tuple[int, float]:
         """Return the count and cost of unfinished moves. An open move is taken to be half done."""

@@ -9,6 +9,7 @@ from tenantshift.orchestrator.operations.scheduler import MoveOptions
 from tenantshift.orchestrator.operations.server_states import (
     check_can_claim,
 )
+from tenantshift.orchestrator.windows import describe_window_wait
 from tenantshift.planner.balance import MEASURED_REBALANCE_POLICY, REFILL_POLICY
 from tenantshift.planner.campaign import choose_max_draining, order_servers
 from tenantshift.planner.dispatch import Priority
@@ -122,7 +123,8 @@ async def preview_operation(context: OperationContext, spec: admin.OperationSpec
         region=context.core.settings.region,
         servers=servers,
         moves=views,
-        blocked_reason=blocked_reason,
+        blocked_reason=blocked_reason
+        or (describe_window_wait(context.core, spec) if views else None),
         estimated_duration_seconds=duration_seconds,
     )
 

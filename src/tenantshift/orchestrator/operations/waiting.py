@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 from collections.abc import Callable
 
-from tenantshift.catalog.records import MoveRecord
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.operations.blockers import Blockers
 from tenantshift.orchestrator.operations.move_history import MoveHistory
@@ -95,11 +94,6 @@ class OperationWaiter:
     def has_running_moves(self, move_ids: list[str]) -> bool:
         """Ignores the moves whose cleanup waits for a server that is down."""
         return any(
-            move.phase in UNPUBLISHED_PHASES or not self.find_unavailable_server(move)
+            move.phase in UNPUBLISHED_PHASES or not self._core.fleet.find_unavailable_server(move)
             for move in filter(None, map(self._core.fleet.open_moves.get, move_ids))
         )
-
-    def find_unavailable_server(self, move: MoveRecord) -> str | None:
-        view = self._core.fleet
-        servers = filter(None, map(view.servers.get, (move.source, move.target)))
-        return next((server.name for server in servers if not view.is_available(server)), None)
