@@ -162,7 +162,7 @@ def test_3000_servers_are_drawn_and_filtered(page):
 def test_enter_opens_the_tenant_with_the_exact_name(cluster, page):
     """dashboard-6."""
     cluster.run_json("tenant", "create", "acme-labs", "--server", "eu-0")
-    cluster.run_json("tenant", "create", "acme", "--server", "us-0")
+    cluster.run_json("tenant", "create", "acme", "--server", "us-1")
     expect(page.get_by_role("status")).to_have_text("live")
     page.get_by_label("Find a tenant").fill("acme")
     page.keyboard.press("Enter")
