@@ -6,6 +6,7 @@ from typing import NamedTuple
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.driver import PostgresDriver
+from tenantshift.postgres.ownership import OWNER_EXPRESSION
 from tenantshift.postgres.primary_lease import PrimaryConfirmer
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.shard_directories import ShardDirectories, read_pool_modes
@@ -23,10 +24,10 @@ from tenantshift.protocol.types import CopyId, CopyRole, Redirect
 MAX_CONCURRENT_QUERIES = 2
 """Each query takes a connection, and every app server asks at once during a cutover."""
 
-_DATABASES_QUERY = """
-SELECT tenant, epoch, oid, name, pg_get_userbyid(datdba)
+_DATABASES_QUERY = f"""
+SELECT tenant, epoch, oid, name, pg_get_userbyid({OWNER_EXPRESSION})
 FROM unnest(%s::text[], %s::bigint[]) copies(tenant, epoch)
-JOIN tenantshift.databases USING (tenant, epoch) JOIN pg_database ON datname = name
+JOIN tenantshift.databases USING (tenant, epoch) JOIN pg_database d ON datname = name
 """
 
 
