@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import threading
 
 import psycopg
@@ -113,6 +114,14 @@ def assert_nothing_leaked(cluster):
             query = "SELECT ARRAY(SELECT slot_name::text FROM pg_replication_slots)"
             standby_slots = {name.replace("-", "_") for name in get_sql_ports(cluster, server)}
             assert set(fetch_value(connection, query)) <= standby_slots
+
+
+def wait_for_problem(cluster, pattern):
+    def find_problem():
+        problems = cluster.run_json("status")["problems"]
+        return next((problem for problem in problems if re.search(pattern, problem)), None)
+
+    return wait_until(find_problem, f"status has a problem that matches {pattern!r}")
 
 
 def get_standby_agent(cluster, server):

@@ -43,7 +43,10 @@ def test_lock_from_another_database_rolls_the_move_back(create_cluster):
         blocker.execute("SELECT pg_get_object_address('database', %s, '{}')", [[tenant]])
         operation_id = cluster.start_operation("move", tenant, "--to=db-1")
         cluster.assert_operation_reaches(operation_id, "failed")
-    assert "lock timeout" in cluster.list_moves(tenant=tenant)[-1]["error"]
+        error = cluster.list_moves(tenant=tenant)[-1]["error"]
+        assert (
+            f"lock timeout, waiting for the transaction of pid {blocker.info.backend_pid}" in error
+        )
     assert_nothing_leaked(cluster)
 
 

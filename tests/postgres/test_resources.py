@@ -1,7 +1,5 @@
 """Moves use only the disk space and replication slots that real PostgreSQL servers have."""
 
-import re
-
 import pytest
 
 from tenantshift.verification.polling import wait_until
@@ -9,16 +7,9 @@ from tests.postgres.support import (
     connect_to_server,
     connect_to_tenant,
     create_postgres_cluster,
+    wait_for_problem,
 )
 from tests.support.mounts import limit_free_space, mount_data_directory
-
-
-def wait_for_problem(cluster, pattern):
-    def find_problem():
-        problems = cluster.run_json("status")["problems"]
-        return next((problem for problem in problems if re.search(pattern, problem)), None)
-
-    return wait_until(find_problem, f"status has a problem that matches {pattern!r}")
 
 
 def test_move_never_fills_its_target(create_cluster):

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import functools
 
-from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.handoff import records
 from tenantshift.handoff.primary import Primary
 from tenantshift.protocol.commands import (
@@ -100,5 +99,7 @@ class CopyLifecycle:
 
     async def _delete_copy(self, entry: CopyEntry) -> None:
         await self._primary.jobs.cancel(("create", entry.copy))
-        await retry_transient_errors(lambda: self._primary.driver.delete_copy(entry))
+        await self._primary.problems.tasks.retry_action(
+            f"deleting copy {entry.copy}", lambda: self._primary.driver.delete_copy(entry)
+        )
         await self._primary.commit(records.DeletionFinished(entry.copy))

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from tenantshift.concurrency.supervision import TaskSupervisor
 from tenantshift.protocol.errors import FailureCause, RefusedError
 from tenantshift.protocol.problems import STANDBY_MISSING, Problem
 
@@ -14,16 +15,19 @@ class ProblemBoard:
 
     def __init__(self) -> None:
         self._problems: dict[str, list[Problem]] = {}
+        self.tasks = TaskSupervisor()
 
     def set_problems(self, reporter: str, problems: Iterable[Problem]) -> None:
         """Replace the problems that `reporter` set earlier. An empty `problems` clears them."""
         self._problems[reporter] = list(problems)[:MAX_PROBLEMS_PER_REPORTER]
 
     def list_problems(self) -> list[Problem]:
-        return [problem for problems in self._problems.values() for problem in problems]
+        reported = [problem for problems in self._problems.values() for problem in problems]
+        return reported + self.tasks.list_problems()
 
     def clear_problems(self) -> None:
         self._problems.clear()
+        self.tasks.clear_problems()
 
     def check_accepts_imports(self) -> None:
         """Raise `RefusedError` if a problem has `blocks_imports` set."""

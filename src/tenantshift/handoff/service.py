@@ -1,7 +1,6 @@
 """The entry point of every command to a server, for both drivers."""
 
 import asyncio
-import contextlib
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -19,7 +18,6 @@ from tenantshift.protocol.errors import (
     NotPrimaryError,
     OutcomeUnknownError,
     StaleIncarnationError,
-    TenantshiftError,
     UnavailableError,
 )
 from tenantshift.protocol.network import Dispatcher
@@ -102,13 +100,13 @@ class ServerService:
             self._start_handlers(primary)
 
     async def _start_after_check(self, primary: Primary, request_verdict: RequestVerdict) -> None:
-        while True:
-            with contextlib.suppress(TenantshiftError):  # The heartbeats log the cause.
-                verdict = await check_ledger(
-                    primary.driver, self._server, primary.incarnation, request_verdict
-                )
-                break
-            await asyncio.sleep(RETRY_SECONDS)
+        verdict = await self.problems.tasks.retry_action(
+            "checking the ledger against the catalog",
+            lambda: check_ledger(
+                primary.driver, self._server, primary.incarnation, request_verdict
+            ),
+            max_delay_seconds=RETRY_SECONDS,
+        )
         primary.set_suspension(verdict.quarantine_reason, verdict.revision)
         self._start_handlers(primary)
 

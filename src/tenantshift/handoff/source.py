@@ -4,7 +4,7 @@ import contextlib
 
 import structlog
 
-from tenantshift.concurrency.retry import retry_transient_errors
+from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff.cutover import Cutover
 from tenantshift.handoff.primary import Primary
 from tenantshift.handoff.records import (
@@ -133,15 +133,21 @@ class Source:
             if primary.state.get_role(move.source_copy) is CopyRole.RETIRED:
                 await cutover.send_token()
 
-        await retry_transient_errors(lambda: primary.driver.close_export(move))
-        await retry_transient_errors(send_token_while_retired)
+        description = f"activating tenant {move.tenant} on {move.target.name} after its handoff"
+        delivery = primary.problems.tasks.retry_action(description, send_token_while_retired)
+        await gather_all([self._close_export(move), delivery])
+
+    async def _close_export(self, move: MoveParameters) -> None:
+        await self._primary.problems.tasks.retry_action(
+            f"closing the export of {move.move_id}", lambda: self._primary.driver.close_export(move)
+        )
 
     async def _roll_back(self, cutover: Cutover, reason: str) -> None:
         move, primary = cutover.move, self._primary
         logger.info("export_aborted", move_id=move.move_id, reason=reason)
         await primary.jobs.cancel(("export", move.target_copy))
         await cutover.unfreeze()
-        await retry_transient_errors(lambda: primary.driver.close_export(move))
+        await self._close_export(move)
         cutover.abort_reason = reason
         await primary.commit(ExportClosed(move))
 

@@ -56,6 +56,7 @@ from tenantshift.replication.control_plane import ControlPlaneClient, merge_assi
 PROBE_INTERVAL_SECONDS = 0.25
 TAKEOVER_TIMEOUT_SECONDS = 15.0
 LOCAL_AGENT_WAIT_SECONDS = 1.5
+ASSIGNMENT_INTERVAL_SECONDS = 5.0
 
 logger = structlog.get_logger()
 
@@ -103,7 +104,7 @@ class Agent:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            with contextlib.suppress(TenantshiftError):
+            with contextlib.suppress(Exception):  # The loop below repeats it, and reports.
                 await self._load_assignment()
             tasks.create_task(self._control_plane.run())
             while True:
@@ -111,6 +112,10 @@ class Agent:
                     await self._follow_or_lead()
                 except TenantshiftError as error:
                     self._set_problem(str(error))
+                except Exception as error:  # The other agent would meet the same data.
+                    if repr(error) != self._problem:
+                        logger.exception("agent_failed")
+                    self._set_problem(repr(error))
                 await self._assignment_wakeup.wait(PROBE_INTERVAL_SECONDS)
 
     def build_report(self) -> membership.MemberReport:
@@ -376,7 +381,12 @@ class Agent:
         etcd = PatroniEtcdMonitor(
             self._network, self._settings.etcd_addresses, self._service.problems
         )
-        await primary.run_actions(etcd.monitor_members, lambda: self._follow_assignment(primary))
+        await primary.run_actions(
+            {
+                "checking Patroni's etcd": etcd.monitor_members,
+                "applying the assignment": partial(self._follow_assignment, primary),
+            }
+        )
 
     async def _follow_assignment(self, primary: AgentPrimary) -> None:
         assignment = self._require_incarnation(primary.incarnation)
@@ -389,7 +399,7 @@ class Agent:
                 self._step_down()
                 raise NotPrimaryError(f"generation={log_end.generation} was superseded") from None
         await primary.apply_assignment(assignment)
-        await self._assignment_wakeup.wait()
+        await self._assignment_wakeup.wait(ASSIGNMENT_INTERVAL_SECONDS)
 
     def _step_down(self) -> None:
         if self._primary:

@@ -5,7 +5,7 @@ After DDL in any database, every idle backend invalidates its caches in catch-up
 """
 
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.session import ConnectionFailedError
 
 _LOCAL_TRANSACTION_ID_QUERY = """
 SELECT split_part(virtualxid, '/', 2)::bigint FROM pg_locks
@@ -14,18 +14,32 @@ WHERE pid = pg_backend_pid() AND locktype = 'virtualxid'
 
 
 class CatchupCounter:
-    """Observes a session of its own, which is idle between calls."""
+    """Observes a session of its own, which is idle between calls.
+
+    On a server without a free connection it has none, and counts nothing.
+    """
 
     def __init__(self, server: PostgresServer) -> None:
         self._server = server
-        self._session: SqlSession | None = None
         self._transaction_id = 0
 
     async def count_new_transactions(self) -> int:
         """Return the number of catch-up transactions since the previous call."""
-        if self._session is None or not self._session.is_idle:
-            self._session = await self._server.open_session(self._server.maintenance_database)
-            self._transaction_id = await self._session.fetch_value(_LOCAL_TRANSACTION_ID_QUERY)
-        expected_id = self._transaction_id + 1
-        self._transaction_id = await self._session.fetch_value(_LOCAL_TRANSACTION_ID_QUERY)
+        pool = self._server.pool
+        session = pool.optional_session
+        if session is None or not session.is_idle:
+            if pool.has_recent_refusal():
+                return 0
+            try:
+                session = await self._server.open_session(self._server.maintenance_database)
+            except ConnectionFailedError:
+                return 0
+            self._transaction_id = await session.fetch_value(_LOCAL_TRANSACTION_ID_QUERY)
+        pool.optional_session, expected_id = None, self._transaction_id + 1
+        try:
+            self._transaction_id = await session.fetch_value(_LOCAL_TRANSACTION_ID_QUERY)
+        except BaseException:
+            session.close()
+            raise
+        pool.optional_session = session
         return max(0, self._transaction_id - expected_id)  # The ID can wrap around.

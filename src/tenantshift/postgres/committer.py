@@ -8,10 +8,21 @@ import asyncio
 from collections.abc import Awaitable, Callable
 
 from tenantshift.concurrency.tasks import discard_future
-from tenantshift.handoff.records import HandoffCommitted, Record
+from tenantshift.handoff.records import (
+    CopyFenced,
+    CopyRevived,
+    HandoffCommitted,
+    ImportActivated,
+    Record,
+)
 from tenantshift.postgres.ledger_store import LedgerStore
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SessionLostError, SqlError
+from tenantshift.postgres.session import (
+    ConnectionFailedError,
+    SessionLostError,
+    SqlBusyError,
+    SqlError,
+)
 from tenantshift.postgres.standbys import StandbyMonitor
 from tenantshift.protocol.errors import NotPrimaryError, OutcomeUnknownError, RefusedError
 from tenantshift.protocol.membership import ServerAssignment
@@ -24,6 +35,9 @@ _ENDED_TRANSACTIONS_QUERY = """
 SELECT pg_snapshot_xmax(s)::text::int8 - (SELECT count(*) FROM pg_snapshot_xip(s))
 FROM pg_current_snapshot() s
 """
+
+_PREEMPTIVE_RECORDS = (ImportActivated, CopyRevived, CopyFenced)
+"""Until one of these commits, its tenant has no writable copy, or two."""
 
 BuildEffects = Callable[[Record], Awaitable[list[str]]]
 """Returns the statements that commit with a record."""
@@ -83,8 +97,12 @@ class LedgerCommitter:
     async def _store_record(self, record: Record, build_effects: BuildEffects) -> None:
         self._ledger.check_record(record)
         try:
-            effects = await build_effects(record)
-            standby_count = await self._store.append_record(record, effects)
+            try:
+                effects = await build_effects(record)
+            except ConnectionFailedError as error:  # The generation can go on.
+                raise SqlBusyError(str(error)) from None
+            is_preemptive = isinstance(record, _PREEMPTIVE_RECORDS)
+            standby_count = await self._store.append_record(record, effects, is_preemptive)
         except (SessionLostError, SqlError):
             if not self._ledger.state.conversion_started:
                 raise
@@ -97,8 +115,11 @@ class LedgerCommitter:
 
     async def confirm_primary(self) -> None:
         try:
-            async with self._server.borrow_session() as session:
-                await self._server.check_generation(session)
+            try:
+                async with self._server.borrow_session(may_wait=False) as session:
+                    await self._server.check_generation(session)
+            except ConnectionFailedError:  # Clients may be using every free connection.
+                await asyncio.shield(self._store.check_generation(self._server))
         except (SessionLostError, SqlError) as error:
             self._handle_lost_server(str(error))
 

@@ -5,6 +5,9 @@ import contextlib
 import math
 from collections.abc import Callable, Mapping
 
+import msgspec
+
+from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff import records
 from tenantshift.handoff.driver import ProgressCallback
@@ -13,6 +16,7 @@ from tenantshift.postgres.access.hba import HbaCheck
 from tenantshift.postgres.access.transfer import AccessExport, AccessImport, ProvideAccess
 from tenantshift.postgres.asynchronous_handoff import AsynchronousFreezes
 from tenantshift.postgres.audit import list_unmanaged_data, scan_server
+from tenantshift.postgres.catalog_text import refuse_invalid_text
 from tenantshift.postgres.checkpoints import ImportCheckpointer
 from tenantshift.postgres.committer import LedgerCommitter
 from tenantshift.postgres.databases import (
@@ -23,10 +27,11 @@ from tenantshift.postgres.databases import (
     format_database_name,
     format_retired_name,
 )
-from tenantshift.postgres.fence import BLOCKED_SQLSTATE, Fence
+from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.ledger_store import LedgerStore
 from tenantshift.postgres.lifecycle import DatabaseLifecycle, build_rename_effects
-from tenantshift.postgres.session import SessionLostError, SqlError
+from tenantshift.postgres.property_guard import build_property_check, read_property_digest
+from tenantshift.postgres.session import BLOCKED_SQLSTATE, SessionLostError, SqlBusyError, SqlError
 from tenantshift.postgres.standbys import StandbyMonitor
 from tenantshift.postgres.transfer.export import Export, ExportContext
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
@@ -56,6 +61,7 @@ TERMINATION_TIMEOUT_SECONDS = 0.05
 """The server's other ledger records wait this long for a cutover's sessions to exit."""
 HANDOFF_LOCK_TIMEOUT_SECONDS = 3
 """A transaction in any database can lock the tenant's. The move then rolls back."""
+ACTIVATION_LOCK_TIMEOUT_MS = 50
 MAX_DUMP_COUNT = 1
 """At once, on a source with traffic. Each keeps three processes busy."""
 
@@ -104,6 +110,7 @@ class PostgresDriver:
         self._exports: dict[CopyId, Export] = {}  # by the target's copy
         self._imports: dict[CopyId, Import] = {}
         self._access_exports: dict[CopyId, AccessExport] = {}  # by the target's copy
+        self._property_digests: dict[CopyId, str] = {}  # by the target's copy
         self._access_imports: dict[CopyId, AccessImport] = {}
         self._interrupted_imports = {
             copy
@@ -134,11 +141,9 @@ class PostgresDriver:
             if export.move.source_copy not in self._freezes.inherited:
                 await self.unfreeze(export.move)
 
-    async def run_maintenance(self) -> None:
-        await self.lifecycle.roles.run_maintenance()
+    async def refresh_usage(self) -> None:
         await self.usage.refresh()
         self._checkpointer.start_checkpoint()
-        await self.templates.drop_idle_templates()
 
     async def wait_for_cutover(self, copy: CopyId) -> None:
         try:
@@ -153,15 +158,16 @@ class PostgresDriver:
         return self.committer.lock.locked() and bool(self._rename and self._rename.copy == copy)
 
     async def commit(self, record: records.Record) -> None:
-        if isinstance(record, records.CopyFenced):
-            await self._get_fence(record.move).set_access(is_allowed=False)
+        if isinstance(record, records.CopyFenced):  # A refusal would leave the copy writable.
+            fence = self._get_fence(record.move)
+            await retry_transient_errors(lambda: fence.set_access(is_allowed=False))
         if isinstance(record, records.HandoffCommitted):
             await self._stop_export(record.move)
         try:
             if await self._commit_cutover(record):
                 return
             if isinstance(record, records.HandoffCommitted):  # Autovacuum ignores the fence.
-                await self._get_fence(record.move).terminate_sessions()
+                await self._terminate_source_sessions(record.move)
             await self.committer.commit_record(record, self._build_effects)
         except StaleEpochError:
             if isinstance(record, records.CopyRevived):
@@ -171,6 +177,12 @@ class PostgresDriver:
             if isinstance(record, records.ImportActivated):  # The source has handed off.
                 raise UnavailableError(f"cannot activate copy {record.copy}: {error}") from None
             raise
+
+    async def _terminate_source_sessions(self, move: MoveParameters) -> None:
+        try:
+            await self._get_fence(move).terminate_sessions(HANDOFF_LOCK_TIMEOUT_SECONDS)
+        except SessionLostError as error:  # The record has not been written.
+            raise SqlBusyError(str(error)) from None
 
     async def _discard_partial_import(self, copy: CopyId) -> None:
         """A later round proves that the source never handed off. The deletion keeps the data."""
@@ -182,7 +194,8 @@ class PostgresDriver:
     async def _commit_cutover(self, record: records.Record) -> bool:
         """Commit a record of the write pause in one round trip, with the end of its sessions.
 
-        Return False for another record, if the new name is taken, or if a session exits slowly.
+        Return False for another record, if the new name is taken, if a session exits slowly, or if
+        a lock delays an activation.
         """
         if type(record) not in (records.HandoffCommitted, records.ImportActivated):
             return False
@@ -190,6 +203,8 @@ class PostgresDriver:
             await self.committer.commit_record(record, self._build_cutover_effects)
         except SqlError as error:
             if error.sqlstate in (BLOCKED_SQLSTATE, _DUPLICATE_DATABASE_SQLSTATE):
+                return False
+            if isinstance(record, records.ImportActivated):
                 return False
             raise
         return True
@@ -205,19 +220,24 @@ class PostgresDriver:
                 return await self._build_effects(record)
             await self._close_import(copy)
             self._rename = self.names.plan_rename(copy, self.names.get_original_name(copy))
-            effects = build_rename_effects(self._rename, is_allowed=True)
+            effects = [
+                f"SET LOCAL lock_timeout = {ACTIVATION_LOCK_TIMEOUT_MS}",
+                *build_rename_effects(self._rename, is_allowed=True, is_exclusive=True),
+            ]
         fence = Fence(self.server, self.names.get_name(copy))
         return [fence.build_termination(TERMINATION_TIMEOUT_SECONDS), *effects]
 
     def _build_handoff_effects(self, record: records.HandoffCommitted, name: str) -> list[str]:
         self._rename = self.names.plan_rename(record.move.source_copy, name)
-        effects = build_rename_effects(self._rename, is_allowed=False)
-        if not isinstance(record, records.CopyFenced):
-            effects.insert(0, f"SET LOCAL lock_timeout = '{HANDOFF_LOCK_TIMEOUT_SECONDS}s'")
+        if isinstance(record, records.CopyFenced):
+            return build_rename_effects(self._rename, is_allowed=False)
         access = self._access_exports.get(record.move.target_copy)
-        if access and not isinstance(record, records.CopyFenced):
-            effects += access.build_password_check()
-        return effects
+        return [
+            f"SET LOCAL lock_timeout = '{HANDOFF_LOCK_TIMEOUT_SECONDS}s'",
+            *build_rename_effects(self._rename, is_allowed=False, is_exclusive=True),
+            build_property_check(name, self._property_digests.get(record.move.target_copy, "")),
+            *(access.build_password_check() if access else []),
+        ]
 
     async def _build_effects(self, record: records.Record) -> list[str]:
         self._rename = None
@@ -318,9 +338,10 @@ class PostgresDriver:
             move.target_copy,
             AccessExport(self.server, self._export_context.network, self.names, move),
         )
+        database = self.names.get_name(move.source_copy)
         if move.target_copy not in self._exports:
+            await read_property_digest(self.server, database)  # It refuses before the copy.
             await access.send_changes()
-            database = self.names.get_name(move.source_copy)
             footprint = await self.usage.measure_database(database)
             original_name = self.names.get_original_name(move.source_copy)
             rate = self.usage.compute_request_rate(database)
@@ -338,6 +359,7 @@ class PostgresDriver:
         await self._exports[move.target_copy].catch_up(report_progress)
         await self.standbys.confirm_cutover(ServerClient(self._export_context.network), move.target)
         await access.prepare_cutover(await self._export_context.poolers.prepare_cutover(move))
+        self._property_digests[move.target_copy] = await read_property_digest(self.server, database)
 
     async def freeze(self, move: MoveParameters) -> FreezePoint:
         self._cutovers[move.source_copy] = asyncio.Event()
@@ -368,6 +390,7 @@ class PostgresDriver:
     async def close_export(self, move: MoveParameters) -> None:
         await self._stop_export(move)
         self._access_exports.pop(move.target_copy, None)
+        self._property_digests.pop(move.target_copy, None)
         # A backend does not notice a closed connection while it runs a query.
         await self.server.terminate_own_sessions(self.names.get_name(move.source_copy))
 
@@ -384,6 +407,8 @@ class PostgresDriver:
 
     async def provide_access(self, request: ProvideAccess) -> None:
         self._require_import(request.copy)
+        roles = msgspec.json.encode([request.access.roles, request.access.logins]).decode()
+        refuse_invalid_text(roles, "the name, comment or a setting of one of the tenant's roles")
         hba = HbaCheck(self.server, self._export_context.poolers, request.move)
         access = AccessImport(self.server, self.names, self.lifecycle.roles, hba, request.copy)
         await self._access_imports.setdefault(request.copy, access).provide_access(request.access)

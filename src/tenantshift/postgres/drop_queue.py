@@ -12,8 +12,8 @@ from collections.abc import Callable
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlSession
 from tenantshift.postgres.usage import UsageTracker
+from tenantshift.protocol.errors import TenantshiftError
 
 BATCH_SIZE = 4
 FILL_TIMEOUT_SECONDS = 0.4
@@ -52,12 +52,7 @@ class DropQueue:
             await self._wait_for_batch()
             batch, self._waiting = self._waiting[:BATCH_SIZE], self._waiting[BATCH_SIZE:]
             started_at = self._get_time()
-            try:
-                await self._drop_batch(batch)
-            except Exception as error:
-                for _, result in batch:
-                    if not result.done():
-                        result.set_exception(error)
+            await self._drop_batch(batch)
             now = self._get_time()
             self._gap_ends_at = now + min(MAX_GAP_SECONDS, (now - started_at) * GAP_FRACTION)
 
@@ -70,19 +65,21 @@ class DropQueue:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def _drop_batch(self, batch: list[tuple[str, asyncio.Future[None]]]) -> None:
-        async def drop_database(
-            session: SqlSession, name: str, result: asyncio.Future[None]
-        ) -> None:
-            await self._usage.drop_database(name, session)
-            result.set_result(None)
+        """Each statement borrows its own session, so a batch also runs with a single one."""
 
-        async with contextlib.AsyncExitStack() as stack:
-            first, *sessions = await gather_all(
-                stack.enter_async_context(self._server.borrow_session())
-                for _ in range(len(batch) + 1)
-            )
-            # Each statement requests a checkpoint. While this one runs, they all get the next one,
-            # and so delete their files at the same time.
-            checkpoints = [first.execute("CHECKPOINT")] if len(batch) > 1 else []
-            drops = (drop_database(s, *item) for s, item in zip(sessions, batch, strict=True))
-            await gather_all([*checkpoints, *drops])
+        async def drop_database(name: str, result: asyncio.Future[None]) -> None:
+            try:
+                await self._usage.drop_database(name)
+            except Exception as error:
+                result.set_exception(error)
+            else:
+                result.set_result(None)
+
+        async def run_checkpoint() -> None:
+            with contextlib.suppress(TenantshiftError):  # It only speeds the batch up.
+                await self._server.execute("CHECKPOINT")
+
+        # Each statement requests a checkpoint. While this one runs, they all get the next one,
+        # and so delete their files at the same time.
+        checkpoints = [run_checkpoint()] if len(batch) > 1 else []
+        await gather_all([*checkpoints, *(drop_database(*item) for item in batch)])

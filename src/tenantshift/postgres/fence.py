@@ -8,11 +8,10 @@ out. The export's own sessions are already connected and never need to reconnect
 from collections.abc import Sequence
 
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
-from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlError
+from tenantshift.postgres.server import TERMINATION_TIMEOUT_SECONDS, PostgresServer
+from tenantshift.postgres.session import BLOCKED_SQLSTATE, SqlBusyError, SqlError
 from tenantshift.protocol.errors import FailureCause, RefusedError, UnavailableError
 
-BLOCKED_SQLSTATE = "TS001"
 _CLOSED_SQLSTATE = "TS002"
 
 # These run on the server, because each round trip would prolong the write pause.
@@ -63,6 +62,7 @@ _BLOCK_WRITES = f"""
 IF NOT (SELECT datallowconn FROM pg_database WHERE datname = target) AND NOT EXISTS (
     SELECT FROM tenantshift.databases WHERE name = target AND is_frozen)
 THEN RAISE SQLSTATE '{_CLOSED_SQLSTATE}'; END IF;
+PERFORM set_config('lock_timeout', ceil(1000 * {{grace_seconds}} + 1)::text, true);
 {{access_statements}};
 COMMIT;
 blocked_at := clock_timestamp();
@@ -119,9 +119,9 @@ class Fence:
             statements = _AWAIT_ADVISORY_LOCK.format(grace_seconds) + statements
         try:
             await self._server.execute(self._build_block(statements))
+        except SqlBusyError as error:
+            raise UnavailableError(str(error)) from None
         except SqlError as error:
-            if error.sqlstate == BLOCKED_SQLSTATE:
-                raise UnavailableError(str(error)) from None
             if error.sqlstate == _CLOSED_SQLSTATE:
                 raise self._build_closed_error() from None
             raise
@@ -154,8 +154,13 @@ class Fence:
             await self.set_access(is_allowed=True)
 
     async def set_access(self, is_allowed: bool) -> None:
-        """A crash may lose this change, but it also ends the generation that relies on it."""
-        await self._server.execute(self._build_access_statements(is_allowed))
+        """A crash may lose this change, but it also ends the generation that relies on it.
+
+        A transaction that has changed the database's row, and stays open, is terminated.
+        """
+        async with self._server.borrow_session() as session:
+            with session.preempt_blockers():
+                await session.execute(self._build_access_statements(is_allowed))
 
     def _build_access_statements(self, is_allowed: bool) -> str:
         return (
@@ -164,12 +169,14 @@ class Fence:
             f"WHERE name = {quote_literal(self._database)}"
         )
 
-    async def terminate_sessions(self) -> None:
-        """Return once every session but the fence's own has exited."""
-        await self._server.execute(self._build_block(_TERMINATE_SESSIONS))
+    async def terminate_sessions(
+        self, timeout_seconds: float = TERMINATION_TIMEOUT_SECONDS
+    ) -> None:
+        """Return once every session but the fence's own has exited, or raise `SqlBusyError`."""
+        await self._server.execute(self.build_termination(timeout_seconds))
 
     def build_termination(self, timeout_seconds: float) -> str:
-        """Return `terminate_sessions` as a statement that fails with `BLOCKED_SQLSTATE` if slow."""
+        """Return `terminate_sessions` as a statement."""
         deadline = f"deadline := clock_timestamp() + make_interval(secs => {timeout_seconds});"
         return self._build_block(deadline + _TERMINATE_SESSIONS)
 

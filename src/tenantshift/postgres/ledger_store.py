@@ -1,6 +1,7 @@
 """The agents' durable state: a log of ledger records, in the server that they manage."""
 
 import asyncio
+import contextlib
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -89,7 +90,7 @@ async def start_generation(
     timeline: int,
 ) -> None:
     """Compare and swap the generation. A new incarnation starts with an empty ledger."""
-    statements = ["SET lock_timeout = '5s'"]
+    statements = []
     if stored:
         statements.append(_build_fenced_update(stored.position.generation, generation))
     disabled_oids = "{}"  # The roles of departed tenants survive a rebuild that does not erase.
@@ -150,6 +151,7 @@ class LedgerStore:
     ) -> None:
         self._session = session
         self._record_count = record_count  # in `tenantshift.log`
+        self._session_lock = asyncio.Lock()
         self.ledger = ledger
         self.position = position
 
@@ -166,10 +168,17 @@ class LedgerStore:
         await store._wait_for_standbys(await store._fetch_rows(_STANDBYS_QUERY.format("NULL")))
         return store
 
-    async def append_record(self, record: Record, effects: Sequence[str]) -> int:
+    async def check_generation(self, server: PostgresServer) -> None:
+        """Needs no other connection, but waits for a commit in progress."""
+        async with self._session_lock:
+            await server.check_generation(self._session)
+
+    async def append_record(
+        self, record: Record, effects: Sequence[str], is_preemptive: bool = False
+    ) -> int:
         """Commit `record` with the statements `effects`, and return how many standbys have it.
 
-        `SqlError` means that neither happened.
+        `SqlError` means that neither happened. For `is_preemptive`, see `preempt_blockers`.
         """
         generation = self.position.generation
         assignments, statements = [_NEXT_LOG_INDEX], [*effects]
@@ -177,12 +186,17 @@ class LedgerStore:
             assignments.append(f"snapshot = {_quote_encoded(self.ledger.state)}")
             statements.append("DELETE FROM tenantshift.log")
         statements = [
+            "SET LOCAL lock_timeout = 0",  # Only another commit of an agent locks this row.
             _build_fenced_update(generation, generation, *assignments),
+            "SET LOCAL lock_timeout TO DEFAULT",
             *statements,
             f"INSERT INTO tenantshift.log SELECT log_index, {_quote_encoded(record)} "
             "FROM tenantshift.server",
         ]
-        standbys = await self._session.commit_and_query(statements, _STANDBYS_QUERY.format("NULL"))
+        query = _STANDBYS_QUERY.format("NULL")
+        async with self._session_lock:
+            with self._session.preempt_blockers() if is_preemptive else contextlib.nullcontext():
+                standbys = await self._session.commit_and_query(statements, query)
         standby_count = await self._wait_for_standbys(standbys)
         self._record_count = 1 if needs_snapshot else self._record_count + 1
         self.position = LogPosition(generation, self.position.index + 1)
@@ -199,13 +213,15 @@ class LedgerStore:
 
     async def store_assignment(self, assignment: ServerAssignment) -> None:
         generation, value = self.position.generation, _quote_assignment(assignment)
-        await self._session.commit_durably(
-            _build_fenced_update(generation, generation, f"assignment = {value}")
-        )
+        async with self._session_lock:
+            await self._session.commit_durably(
+                _build_fenced_update(generation, generation, f"assignment = {value}")
+            )
 
     async def _fetch_rows(self, query: str) -> Sequence[Sequence[str]]:
         try:
-            return await self._session.fetch_rows(query)
+            async with self._session_lock:
+                return await self._session.fetch_rows(query)
         except SqlError as error:  # It must not look like a refusal of the committed record.
             raise NotPrimaryError(f"cannot confirm the standbys: {error}") from None
 

@@ -20,10 +20,10 @@ from tenantshift.postgres.drop_queue import DropQueue
 from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.ownership import build_ownership_statement
 from tenantshift.postgres.partial_imports import PartialImports
-from tenantshift.postgres.quoting import quote_identifier
+from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.row_tables import create_row_table, create_seeded_database
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SessionLostError
+from tenantshift.postgres.session import SessionLostError, SqlBusyError
 from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.commands import CopyEntry
 from tenantshift.protocol.errors import NotFoundError, RefusedError
@@ -32,6 +32,7 @@ from tenantshift.protocol.types import CopyId, InitialCopySpec
 
 MAX_CONCURRENT_CHANGES = 8
 """Bounds the connections that creations, and separately deletions, take from the tenants."""
+ACTIVATION_TERMINATION_SECONDS = 0.5
 
 logger = structlog.get_logger()
 
@@ -43,11 +44,28 @@ def build_rename_statements(old_name: str, new_name: str, is_allowed: bool) -> l
     return [f"{subject} ALLOW_CONNECTIONS {is_allowed}", *renames]
 
 
-def build_rename_effects(rename: Rename, is_allowed: bool, is_closed: bool = False) -> list[str]:
-    """With `is_allowed` the tenant gets the database, which is also opened unless `is_closed`."""
-    name, new_name = rename.entry.name, rename.new_entry.name
+def build_rename_effects(
+    rename: Rename, is_allowed: bool, is_closed: bool = False, is_exclusive: bool = False
+) -> list[str]:
+    """With `is_allowed` the tenant gets the database, which is also opened unless `is_closed`.
+
+    With `is_exclusive` the statements fail unless nobody else uses or locks the database. Otherwise
+    they update its row, which no session, prepared transaction or lock on the database prevents.
+    """
+    name, new_name, is_open = rename.entry.name, rename.new_entry.name, is_allowed and not is_closed
+    update = (
+        f"UPDATE pg_database SET datname = {quote_literal(new_name)}, datallowconn = {is_open} "
+        f"WHERE datname = {quote_literal(name)} RETURNING 1"
+    )
+    checked_update = f"""BEGIN {update} INTO STRICT row_count; EXCEPTION WHEN no_data_found THEN
+        RAISE invalid_catalog_name USING MESSAGE =
+            format('database "%s" does not exist', {quote_literal(name)}); END"""
     return [
-        *build_rename_statements(name, new_name, is_allowed and not is_closed),
+        *(
+            build_rename_statements(name, new_name, is_open)
+            if is_exclusive
+            else [f"DO {quote_literal(f'DECLARE row_count int; {checked_update}')}"]
+        ),
         build_ownership_statement(new_name, is_active=is_allowed),
         *rename.build_entry_statements(),
     ]
@@ -150,7 +168,8 @@ class DatabaseLifecycle:
         """
         name, original_name = self._names.get_name(copy), self._names.get_original_name(copy)
         if name != original_name:
-            await Fence(self._server, name).terminate_sessions()
+            with contextlib.suppress(SqlBusyError):  # A paused backend exits once it resumes.
+                await Fence(self._server, name).terminate_sessions(ACTIVATION_TERMINATION_SECONDS)
             if await self._names.has_database(original_name):
                 logger.warning("database_name_taken", database=name, original_name=original_name)
             else:

@@ -1,10 +1,9 @@
 """What an agent runs while it is the primary in one generation."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
+from functools import partial
 from typing import Any
-
-import structlog
 
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.access.commands import RoleCommands
@@ -27,7 +26,13 @@ MAINTENANCE_INTERVAL_SECONDS = 1.0
 
 Action = Callable[[], Awaitable[None]]
 
-logger = structlog.get_logger()
+
+def _add_delay(action: Action) -> Action:
+    async def run_after_delay() -> None:
+        await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
+        await action()
+
+    return run_after_delay
 
 
 class AgentPrimary:
@@ -55,39 +60,41 @@ class AgentPrimary:
         self._service = service
         self._stored_assignment: ServerAssignment | None = None
 
-    async def run_actions(self, *other_actions: Action) -> None:
+    async def run_actions(self, other_actions: Mapping[str, Action]) -> None:
         """Repeat the monitors, the maintenance and `other_actions` until the generation ends."""
         driver = self.driver
-        actions = (
-            self._run_maintenance,
-            self.resources.monitor_primary,
-            self.resources.monitor_standbys,
-            driver.standbys.monitor_count,
-            driver.committer.cover_tenant_commits,
-            self.promotion_delay.monitor_instances,
-            lambda: monitor_absent_standbys(driver.server, self._host, driver.standbys),
-            *other_actions,
-        )
-        tasks = [asyncio.create_task(self._repeat_action(action)) for action in actions]
+        actions: dict[str, Action] = {
+            "maintaining roles": _add_delay(driver.lifecycle.roles.run_maintenance),
+            "measuring databases": _add_delay(driver.refresh_usage),
+            "dropping idle templates": _add_delay(driver.templates.drop_idle_templates),
+            "measuring the primary's resources": self.resources.monitor_primary,
+            "measuring the standbys' disks": self.resources.monitor_standbys,
+            "counting standbys": driver.standbys.monitor_count,
+            "advancing the ledger's position": driver.committer.cover_tenant_commits,
+            "checking the promotion delay": self.promotion_delay.monitor_instances,
+            "comparing absent standbys": partial(
+                monitor_absent_standbys, driver.server, self._host, driver.standbys
+            ),
+            **other_actions,
+        }
+        repeat_action = self._service.problems.tasks.repeat_action
+        tasks = [
+            asyncio.create_task(repeat_action(description, partial(self._run_action, action)))
+            for description, action in actions.items()
+        ]
         try:
             await asyncio.gather(driver.committer.confirm_periodically(), *tasks)
         finally:
             for task in tasks:
                 task.cancel()
 
-    async def _repeat_action(self, action: Action) -> None:
-        """Run `action` forever. It sets its own pace while it succeeds."""
-        while True:
-            try:
-                await action()
-            except TenantshiftError as error:
-                if not self.driver.ledger.state.conversion_started:
-                    logger.warning("maintenance_failed", error=str(error))
-                await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
-
-    async def _run_maintenance(self) -> None:
-        await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
-        await self.driver.run_maintenance()
+    async def _run_action(self, action: Action) -> None:
+        try:
+            await action()
+        except TenantshiftError:
+            if not self.driver.ledger.state.conversion_started:  # Its hook may stop the server.
+                raise
+            await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
 
     async def confirm_standbys(self, request: postgres.ConfirmStandbys) -> None:
         await self.driver.standbys.confirm_redundancy()

@@ -4,18 +4,20 @@ import asyncio
 import contextlib
 import os
 import weakref
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 from psycopg.conninfo import make_conninfo
 
+from tenantshift.postgres.lock_waits import LockWaitMonitor
 from tenantshift.postgres.programs import find_client_program
-from tenantshift.postgres.session import SESSION_OPTIONS, SqlError, SqlSession
+from tenantshift.postgres.session import SESSION_OPTIONS, SqlBusyError, SqlError, SqlSession
+from tenantshift.postgres.session_pool import SessionPool
 from tenantshift.protocol.errors import NotPrimaryError
 from tenantshift.protocol.postgres import START_TIME_EXPRESSION
 
 APPLICATION_NAME = "tenantshift-agent"
-MAX_IDLE_SESSIONS = 5
+TERMINATION_TIMEOUT_SECONDS = 5.0
 POLL_INTERVAL_SECONDS = 0.002
 DEFAULTS_MAX_AGE_SECONDS = 1.0
 
@@ -25,6 +27,12 @@ SELECT name, CASE WHEN source NOT IN ('database', 'user', 'database user') THEN 
     ELSE coalesce((SELECT setting FROM pg_catalog.pg_file_settings f
                    WHERE lower(f.name) = lower(s.name) AND applied), boot_val) END
 FROM pg_catalog.pg_settings s WHERE context = 'user'
+"""
+_TERMINATION_QUERY = """
+SELECT pid FROM unnest(%s::int[]) pid WHERE pg_terminate_backend(pid)
+"""
+_BUSY_BACKENDS_QUERY = """
+SELECT pid FROM pg_stat_activity WHERE pid = ANY(%s::int[]) AND state IS DISTINCT FROM 'idle'
 """
 _COMPRESSION_QUERY = """
 SELECT method FROM pg_settings, unnest('{zstd,lz4,pglz}'::text[]) WITH ORDINALITY m(method, rank)
@@ -53,7 +61,8 @@ class PostgresServer:
         # A login event trigger would call a function of the tenant as superuser.
         self._options = SESSION_OPTIONS + (" -c event_triggers=off" if major_version >= 17 else "")
         self._sessions: weakref.WeakSet[SqlSession] = weakref.WeakSet()
-        self._idle_sessions: list[SqlSession] = []
+        self.pool = SessionPool(self._open_pooled_session)
+        self._lock_waits = LockWaitMonitor(self.fetch_rows)
         self._is_closed = False
         self._default_settings: dict[str, str] = {}
         self._defaults_expiry_time = 0.0
@@ -73,13 +82,15 @@ class PostgresServer:
 
     def close(self) -> None:
         self._is_closed = True
-        self._idle_sessions.clear()
+        self.pool.clear_sessions()
         for session in list(self._sessions):
             session.close()
 
     async def _connect(self, **parameters: str) -> SqlSession:
         if not self._is_closed:
-            session = await SqlSession.connect(self._parameters | parameters)
+            is_strict = parameters.get("dbname") not in (None, self.maintenance_database)
+            session = await SqlSession.connect(self._parameters | parameters, is_strict)
+            session.watch_statement = self._lock_waits.watch_statement
             self._sessions.add(session)
         if self._is_closed:
             self.close()
@@ -113,22 +124,23 @@ class PostgresServer:
             raise
         return session
 
-    @contextlib.asynccontextmanager
-    async def borrow_session(self) -> AsyncIterator[SqlSession]:
-        """Yield a pooled session on the maintenance database."""
-        is_new = not self._idle_sessions
-        session = await self._connect() if is_new else self._idle_sessions.pop()
+    async def _open_pooled_session(self) -> SqlSession:
+        session = await self._connect()
         try:
-            if is_new:
-                await self.check_generation(session)
-            yield session
+            await self.check_generation(session)
         except BaseException:
             session.close()
             raise
-        if session.is_idle and len(self._idle_sessions) < MAX_IDLE_SESSIONS:
-            self._idle_sessions.append(session)
-        else:
-            session.close()
+        return session
+
+    def borrow_session(
+        self, may_wait: bool = True
+    ) -> contextlib.AbstractAsyncContextManager[SqlSession]:
+        """Yield a pooled session on the maintenance database.
+
+        With `may_wait`, a server without a free connection causes a wait for a session in use.
+        """
+        return self.pool.borrow_session(may_wait)
 
     async def execute(self, *statements: str) -> None:
         async with self.borrow_session() as session:
@@ -156,9 +168,18 @@ class PostgresServer:
         return self._default_settings
 
     async def terminate_backends(self, pids: list[int]) -> None:
-        """Return once the processes have exited. A signalled backend can still commit."""
-        query = "SELECT pid FROM unnest(%s::int[]) pid WHERE pg_terminate_backend(pid)"
-        while pids and (pids := await self.fetch_column(query, pids)):
+        """Return once none of the processes can commit, as a signalled backend still can.
+
+        Raise `SqlBusyError` after `TERMINATION_TIMEOUT_SECONDS`, unless those that remain are idle.
+        An idle backend handles the signal before its next statement, even if it is paused now.
+        """
+        get_time = asyncio.get_running_loop().time
+        deadline = get_time() + TERMINATION_TIMEOUT_SECONDS
+        while pids and (pids := await self.fetch_column(_TERMINATION_QUERY, pids)):
+            if get_time() > deadline:
+                if pids := await self.fetch_column(_BUSY_BACKENDS_QUERY, pids):
+                    raise SqlBusyError(f"the terminated PostgreSQL backends {pids} do not exit")
+                return
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def terminate_own_sessions(self, database: str) -> None:
@@ -171,7 +192,7 @@ class PostgresServer:
     ) -> bytes:
         """Run `pg_dump` or `psql`, with the password in its environment, and return its output."""
         # A dump sets its own path, but the script of postgis_topology returns to this one.
-        options = f"{self._options} -c search_path=public"
+        options = f"{self._options} -c search_path=public -c lock_timeout=0"
         if self.major_version >= 17:
             options += " -c transaction_timeout=0"
         parameters = self._parameters | {"dbname": database, "options": options}

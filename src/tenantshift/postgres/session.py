@@ -9,6 +9,7 @@ from typing import Any
 import psycopg
 from psycopg import pq
 
+from tenantshift.postgres.catalog_text import escape_invalid_text
 from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.runtime.libpq import (
     Connection,
@@ -24,6 +25,12 @@ from tenantshift.runtime.libpq import (
 
 COPY_CHUNK_BYTES = 256 << 10
 PACED_COPY_BYTES = 32 << 10
+LOCK_TIMEOUT_SECONDS = 5
+"""Any role can hold a lock on a shared catalog. Only the sessions of a copy turn this off."""
+LOCK_TIMEOUT_SQLSTATE = "55P03"
+BLOCKED_SQLSTATE = "TS001"
+"""Raised by the agents' own procedures, when another session outlasts their deadline."""
+_CATALOG_CONFLICT_FUNCTIONS = ("simple_heap_update", "simple_heap_delete")  # They have no SQLSTATE.
 
 # Python has no codec for this server encoding. Latin-1 returns any bytes to the server unchanged.
 psycopg._encodings.py_codecs.setdefault(b"EUCTW", "iso8859-1")
@@ -51,7 +58,7 @@ _SETTINGS = {
     "default_transaction_read_only": "off",
     "default_transaction_isolation": r"read\ committed",
     "statement_timeout": "0",
-    "lock_timeout": "0",
+    "lock_timeout": f"{LOCK_TIMEOUT_SECONDS}s",
     "idle_in_transaction_session_timeout": "0",
     "idle_session_timeout": "0",
     "wal_sender_timeout": "60s",
@@ -77,8 +84,20 @@ class SqlError(RefusedError):
     sqlstate: str | None = None
 
 
+class SqlBusyError(SqlError, UnavailableError):
+    """Another session kept the statement from running, so a repetition may succeed."""
+
+    code = UnavailableError.code
+    http_status = UnavailableError.http_status
+    retryable = True
+
+
 class SessionLostError(UnavailableError):
     """The connection failed. A statement in progress may have committed."""
+
+
+class ConnectionFailedError(SessionLostError):
+    """No session was opened, so no statement ran. The server may only lack a free connection."""
 
 
 class SqlSession:
@@ -92,19 +111,28 @@ class SqlSession:
         self._prepared_names: set[str] = set()
         self.pace_copy: Callable[[int], Awaitable[None]] | None = None
         """`copy_in` awaits this with the size of each piece of its data."""
+        self.watch_statement: Callable[[SqlSession], contextlib.AbstractContextManager[object]] = (
+            contextlib.nullcontext
+        )
+        self.lock_holders = ""
+        """Describes the transactions that the latest statement was seen to wait for."""
+        self.is_preemptive = False
         self.info = connection.info
         self.pid = connection.info.backend_pid
         self.major_version = connection.info.server_version // 10_000
 
     @classmethod
-    async def connect(cls, parameters: Mapping[str, Any]) -> "SqlSession":
+    async def connect(cls, parameters: Mapping[str, Any], is_strict: bool = False) -> "SqlSession":
+        """With `is_strict`, a result that is not valid UTF-8 is an error instead of escaped."""
         try:
             connection = await open_connection(
                 prepare_threshold=None, **{"options": SESSION_OPTIONS, **parameters}
             )
         except psycopg.Error as error:
             cause = describe_error(error)
-            raise SessionLostError(f"cannot connect to PostgreSQL: {cause}") from None
+            raise ConnectionFailedError(f"cannot connect to PostgreSQL: {cause}") from None
+        if not is_strict and connection.info.encoding == "utf-8":
+            escape_invalid_text(connection)
         session = cls(connection)
         try:
             # An older server would reject it as a start-up option. A physical walsender has no SQL.
@@ -134,16 +162,38 @@ class SqlSession:
             abort_connection(self._connection)
 
     @contextlib.contextmanager
+    def preempt_blockers(self) -> Iterator[None]:
+        """Have the clients terminated whose locks delay a statement of the block.
+
+        Only for a statement on which a tenant's availability or its single writer depends.
+        """
+        self.is_preemptive = True
+        try:
+            yield
+        finally:
+            self.is_preemptive = False
+
+    def _build_rejection(self, error: psycopg.Error) -> SqlError:
+        message = describe_error(error)
+        if error.sqlstate == LOCK_TIMEOUT_SQLSTATE and self.lock_holders:
+            message += f", waiting for {self.lock_holders}"
+        is_busy = (
+            error.sqlstate in (LOCK_TIMEOUT_SQLSTATE, BLOCKED_SQLSTATE)
+            or error.diag.source_function in _CATALOG_CONFLICT_FUNCTIONS
+        )
+        rejection = SqlBusyError(message) if is_busy else SqlError(message)
+        rejection.sqlstate = error.sqlstate
+        return rejection
+
+    @contextlib.contextmanager
     def _run_operation(self) -> Iterator[None]:
         self._operation_count += 1
         try:
             yield
         except psycopg.Error as error:
-            message = describe_error(error)
             if error.diag.severity_nonlocalized == "ERROR":
-                rejection = SqlError(message)
-                rejection.sqlstate = error.sqlstate
-                raise rejection from None
+                raise self._build_rejection(error) from None
+            message = describe_error(error)
             raise SessionLostError(f"lost the connection to PostgreSQL: {message}") from None
         finally:
             self._operation_count -= 1
@@ -155,7 +205,7 @@ class SqlSession:
 
     async def execute(self, *statements: str) -> None:
         """Run `statements` in one round trip, and in one transaction unless they control it."""
-        with self._run_operation():
+        with self._run_operation(), self.watch_statement(self):
             await self._connection.execute(self._encode_statements(statements))
 
     async def commit_durably(self, *statements: str) -> None:
@@ -170,7 +220,11 @@ class SqlSession:
         """
         results: list[pq.abc.PGresult] = []
         try:
-            with self._run_operation(), require_replication(self._connection):
+            with (
+                self._run_operation(),
+                self.watch_statement(self),
+                require_replication(self._connection),
+            ):
                 # This BEGIN includes the earlier statements, whose errors then need no ROLLBACK.
                 await self.send_statements(
                     *_DURABLE_SETTINGS, *statements, "BEGIN", "COMMIT", query
@@ -188,7 +242,7 @@ class SqlSession:
         ]
 
     async def fetch_rows(self, query: str, *parameters: object) -> list[tuple[Any, ...]]:
-        with self._run_operation():
+        with self._run_operation(), self.watch_statement(self):
             cursor = await self._connection.execute(query, parameters or None)
             return await cursor.fetchall()
 

@@ -8,11 +8,11 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from tenantshift.handoff.load import LoadMeter, RateMeter
+from tenantshift.postgres.catalog_text import has_invalid_bytes, restore_bytes
 from tenantshift.postgres.catchup_counter import CatchupCounter
 from tenantshift.postgres.databases import TEMPLATE_PREFIX
 from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlSession
 from tenantshift.protocol.types import CopyId, Footprint, TenantUsage
 
 MARGIN_FILE_COUNT = 256
@@ -33,7 +33,7 @@ SELECT oid,
            pg_ls_dir('pg_tblspc/' || tablespace) version,
            pg_ls_dir(concat_ws('/', 'pg_tblspc', tablespace, version, oid), true, false)),
     coalesce(pg_database_size(oid), 0)
-FROM pg_database WHERE datname = %s
+FROM pg_database WHERE {condition}
 ON CONFLICT (database_oid) DO UPDATE
     SET file_count = excluded.file_count, size_bytes = excluded.size_bytes
 RETURNING file_count, size_bytes
@@ -146,14 +146,20 @@ class UsageTracker:
 
     async def measure_database(self, name: str) -> Footprint:
         self._outdated.pop(name, None)
-        for row in await self._server.fetch_rows(_MEASURE_QUERY, name):
+        if has_invalid_bytes(name):
+            query = _MEASURE_QUERY.format(condition="namesend(datname) = %s")
+            rows = await self._server.fetch_rows(query, restore_bytes(name))
+        else:
+            query = _MEASURE_QUERY.format(condition="datname = %s")
+            rows = await self._server.fetch_rows(query, name)
+        for row in rows:
             self._set_footprint(name, Footprint(*row))
             self._changed_during_refresh.add(name)
         return self.get_footprint(name)
 
-    async def drop_database(self, name: str, session: SqlSession | None = None) -> None:
+    async def drop_database(self, name: str) -> None:
         statement = f"DROP DATABASE IF EXISTS {quote_identifier(name)} WITH (FORCE)"
-        await (session or self._server).execute(statement)
+        await self._server.execute(statement)
         self._remove_database(name)
         self._changed_during_refresh.add(name)
 

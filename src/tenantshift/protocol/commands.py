@@ -53,7 +53,7 @@ class Command(ServerRequest[ReplyT], frozen=True, kw_only=True):
 def is_final_refusal(error: BaseException) -> bool:
     """Whether the server refused the work itself, rather than the sender or the timing."""
     temporary = (MoveLimitError, CatalogMismatchError, StaleIncarnationError, UnauthorizedError)
-    return isinstance(error, RefusedError) and not isinstance(error, temporary)
+    return isinstance(error, RefusedError) and not (isinstance(error, temporary) or error.retryable)
 
 
 class CopyStatus(Struct, frozen=True):

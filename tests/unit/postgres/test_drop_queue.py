@@ -1,24 +1,20 @@
 import asyncio
-import contextlib
 
 from tenantshift.postgres.drop_queue import BATCH_SIZE, DropQueue
 from tenantshift.postgres.session import SqlError
 
 
 class FakeServer:
-    """Also serves as its own session and usage tracker."""
+    """Also serves as its own usage tracker."""
 
     def __init__(self):
         self.running_counts = []
         self._running = set()
 
-    def borrow_session(self):
-        return contextlib.nullcontext(self)
-
     async def execute(self, statement):
         pass
 
-    async def drop_database(self, name, session):
+    async def drop_database(self, name):
         self._running.add(name)
         self.running_counts.append(len(self._running))
         for _ in range(100 + int(name)):

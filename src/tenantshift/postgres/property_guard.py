@@ -1,0 +1,49 @@
+"""Keeps a handoff from committing over a change of the database's own properties.
+
+A transaction in any database can make one, so the fence does not exclude it.
+"""
+
+import hashlib
+
+from tenantshift.postgres.catalog_text import refuse_invalid_text
+from tenantshift.postgres.ownership import OWNER_EXPRESSION
+from tenantshift.postgres.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.server import PostgresServer
+
+_PROPERTIES_QUERY = f"""
+SELECT ROW(
+    {OWNER_EXPRESSION}, datacl, datconnlimit, datistemplate, shobj_description(oid, 'pg_database'),
+    ARRAY(SELECT (provider, label) FROM pg_shseclabel
+          WHERE objoid = d.oid AND classoid = d.tableoid ORDER BY provider),
+    ARRAY(SELECT (setrole, setconfig) FROM pg_db_role_setting
+          WHERE setdatabase = d.oid ORDER BY setrole))::text
+FROM pg_database d WHERE datname = {{}}
+"""
+# An uncommitted ALTER DATABASE ... SET keeps no lock on the database, but its row conflicts.
+_CHECK = """
+DECLARE is_changed bool := false;
+BEGIN
+    BEGIN
+        ALTER DATABASE {identifier} SET tenantshift.handoff = on;
+        ALTER DATABASE {identifier} RESET tenantshift.handoff;
+    EXCEPTION WHEN unique_violation OR internal_error THEN is_changed := true;
+    END;
+    IF is_changed OR sha256(textsend(({query}))) <> '\\x{digest}' THEN
+        RAISE 'a property of the database changed during the cutover: move the tenant again';
+    END IF;
+END
+"""
+
+
+async def read_property_digest(server: PostgresServer, database: str) -> str:
+    """Call this before the copy's last comparison of the properties."""
+    text = "".join(await server.fetch_column(_PROPERTIES_QUERY.format("%s"), database))
+    refuse_invalid_text(text, f'the comment, a setting or a grantee of database "{database}"')
+    return hashlib.sha256(text.encode()).hexdigest()
+
+
+def build_property_check(database: str, digest: str) -> str:
+    """Return a statement for a transaction that has renamed, and so locked, `database`."""
+    query = _PROPERTIES_QUERY.format(quote_literal(database))
+    check = _CHECK.format(identifier=quote_identifier(database), query=query, digest=digest)
+    return f"DO {quote_literal(check)}"
