@@ -7,6 +7,7 @@ from tenantshift.launcher.fleet import FleetConfig
 from tenantshift.launcher.secret_files import store_password
 from tenantshift.launcher.state import StateDirectory
 from tenantshift.postgres.hosts import build_connection_parameters, connect_to_primaries
+from tenantshift.postgres.instance_marker import refuse_other_ledgers
 from tenantshift.postgres.ledger_store import read_identity
 from tenantshift.postgres.takeover import build_ownership_error
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
@@ -38,3 +39,5 @@ async def _check_connection(server: str, connection_string: str, password: str |
         stored = await read_identity(session)
         if stored and stored.assignment.server != server:
             raise build_ownership_error(session, stored)
+        if stored is None:
+            await refuse_other_ledgers(primaries[0])

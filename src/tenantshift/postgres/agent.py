@@ -26,13 +26,15 @@ from tenantshift.postgres.hosts import (
     build_connection_parameters,
     connect_to_primaries,
 )
+from tenantshift.postgres.import_names import restore_original_names
+from tenantshift.postgres.instance_marker import mark_instance, refuse_other_ledgers
 from tenantshift.postgres.ledger_store import LedgerStore, read_identity, start_generation
 from tenantshift.postgres.peers import AgentStatus, ProbeAgent, probe_agents
 from tenantshift.postgres.poolers import PoolerClient
 from tenantshift.postgres.primary import REQUEST_ROUTES, AgentPrimary
 from tenantshift.postgres.promotion_notice import PromotionNotice
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.session import SqlBusyError, SqlSession
 from tenantshift.postgres.settings import AgentSettings
 from tenantshift.postgres.stale_primary import check_primary_is_current
 from tenantshift.postgres.standbys import StandbyMonitor
@@ -196,7 +198,12 @@ class Agent:
         """A hook may erase the ledger, so only the catalog can stop an agent that was paused."""
         await self._control_plane.call(membership.ReadAssignment(server))
         self._require_incarnation(incarnation)
-        await self._run_hook(name, server, incarnation)
+        try:
+            await self._run_hook(name, server, incarnation)
+        except Exception:
+            if self._primary:
+                await self._primary.driver.conversion_check.record_hook_failure()
+            raise
 
     def _get_connection_parameters(self) -> dict[str, Any]:
         key = self._settings.password_key or format_password_key(self._settings.server)
@@ -252,6 +259,8 @@ class Agent:
             await check_primary_is_current(session, host)
             asyncio.get_running_loop().call_later(TAKEOVER_TIMEOUT_SECONDS, session.close)
             stored = await read_identity(session)
+            if stored is None:
+                await refuse_other_ledgers(host)
             takeover.check_single_primary(primaries, stored)
             stored_generation = stored.position.generation if stored else 0
             timeline_start = takeover.compute_timeline_start(assignment, host.timeline)
@@ -354,7 +363,13 @@ class Agent:
         )
         await standbys.start(len(host.other_hosts))
         driver = PostgresDriver(
-            self._settings.name, self._service, store, standbys, context, self._get_passwords
+            self._settings.name,
+            self._service,
+            store,
+            standbys,
+            context,
+            self._get_passwords,
+            self._get_connection_parameters,
         )
         await driver.start()
         if self._needs_ledger_check:
@@ -366,6 +381,8 @@ class Agent:
         async with server.borrow_session() as session:
             await admit_clients(session)
         await driver.undo_freezes()
+        with contextlib.suppress(SqlBusyError):  # The next generation repeats it.
+            await mark_instance(server)
         primary = AgentPrimary(
             driver, self._service, incarnation, host, self._get_connection_parameters
         )
@@ -378,13 +395,14 @@ class Agent:
         )
         self._set_problem(None)
         self._control_plane.report_change()
-        etcd = PatroniEtcdMonitor(
-            self._network, self._settings.etcd_addresses, self._service.problems
-        )
+        problems = self._service.problems
+        etcd = PatroniEtcdMonitor(self._network, self._settings.etcd_addresses, problems)
         await primary.run_actions(
             {
                 "checking Patroni's etcd": etcd.monitor_members,
                 "applying the assignment": partial(self._follow_assignment, primary),
+                "restoring database names": partial(restore_original_names, driver, problems),
+                "watching the converted server": driver.conversion_check.monitor_return,
             }
         )
 

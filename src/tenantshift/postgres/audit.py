@@ -1,16 +1,26 @@
 """Compares a server's real databases and replication slots with its ledger."""
 
 import contextlib
+from collections.abc import Awaitable, Callable
 
 from tenantshift.handoff.state import LedgerState
 from tenantshift.postgres.databases import DatabaseNames, parse_database_name
+from tenantshift.postgres.orphan_directories import DATA_DIRECTORIES
 from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import SqlSession
 from tenantshift.postgres.transfer.change_stream import SLOT_PREFIX
 from tenantshift.protocol.types import CopyId, CopyRole
 
 _DATABASES_QUERY = """
 SELECT datname, NOT datallowconn AND datname IN (
     SELECT name FROM tenantshift.databases WHERE is_frozen) FROM pg_database
+"""
+# No session can enter a closed database, but only a user's relation has a file number this high.
+_BUILT_IN_QUERY = f"""
+SELECT datname, datallowconn, NOT datallowconn AND EXISTS (
+    SELECT FROM {DATA_DIRECTORIES}, pg_ls_dir(parent || '/' || d.oid, true, false) name
+    WHERE substring(name FROM '^[0-9]+')::bigint >= 16384)
+FROM pg_database d WHERE datname IN ('template1', 'postgres', current_database())
 """
 _USER_TABLE_QUERY = """
 SELECT oid::regclass::text FROM pg_class c
@@ -45,12 +55,18 @@ async def scan_server(
 async def list_unmanaged_data(server: PostgresServer, names: DatabaseNames) -> list[str]:
     """Return the unmanaged databases, and the built-in ones in which a user has created tables."""
     found = await names.list_unmanaged_databases()
-    query = (
-        "SELECT datname FROM pg_database "
-        "WHERE datname IN ('template1', 'postgres', current_database()) AND datallowconn"
-    )
-    for database in await server.fetch_column(query):
-        with contextlib.closing(await server.open_session(database)) as session:
-            if table := await session.fetch_value(_USER_TABLE_QUERY):
-                found.append(f"{database} (table {table})")
+    return found + await list_built_in_data(server, server.open_session)
+
+
+async def list_built_in_data(
+    maintenance: PostgresServer | SqlSession, open_session: Callable[[str], Awaitable[SqlSession]]
+) -> list[str]:
+    found = []
+    for database, is_open, has_user_files in await maintenance.fetch_rows(_BUILT_IN_QUERY):
+        if has_user_files:
+            found.append(f"{database} (may have tables, and has ALLOW_CONNECTIONS false)")
+        elif is_open:
+            with contextlib.closing(await open_session(database)) as session:
+                if table := await session.fetch_value(_USER_TABLE_QUERY):
+                    found.append(f"{database} (table {table})")
     return found

@@ -11,17 +11,29 @@ from typing import NamedTuple
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.protocol.errors import InvalidRequestError, RefusedError
+from tenantshift.postgres.session import SqlSession
+from tenantshift.protocol.errors import InvalidRequestError, RefusedError, UnavailableError
 from tenantshift.protocol.postgres import CONSOLE_DATABASE
 from tenantshift.protocol.types import CopyId
 
 TEMPLATE_PREFIX = "tenantshift_template_"
+TEMPLATE_PATTERN = f"^{TEMPLATE_PREFIX}([0-9]+|spare|trial)_[0-9a-f]{{16,}}$"
+"""The names that agents generate. Any other database with the prefix is unmanaged."""
 BUILT_IN_DATABASES = ("template0", "template1", "postgres")
 
-_DATABASES_QUERY = """
+_IS_USER_DATABASE = f"""
+datname <> ALL(ARRAY{list(BUILT_IN_DATABASES)}::name[]) AND datname <> current_database()
+AND NOT (starts_with(datname, '{TEMPLATE_PREFIX}') AND datname ~ '{TEMPLATE_PATTERN}')
+"""
+_DATABASES_QUERY = f"""
 SELECT datname, tenant, epoch FROM pg_database LEFT JOIN tenantshift.databases ON name = datname
-WHERE datname <> ALL(%s::name[]) AND datname <> current_database() AND NOT starts_with(datname, %s)
-ORDER BY 1
+WHERE {_IS_USER_DATABASE} ORDER BY 1
+"""
+# An interrupted DROP DATABASE leaves the connection limit -2.
+_IDENTITY_QUERY = """
+SELECT name, oid IS NOT NULL AND datconnlimit <> -2, coalesce(oid <> recorded_oid, false)
+FROM tenantshift.databases LEFT JOIN pg_database ON datname = name
+WHERE (tenant, epoch) = (%s, %s)
 """
 
 
@@ -57,6 +69,12 @@ def check_tenant_name(copy: CopyId) -> None:
         raise InvalidRequestError(f"the name {copy.tenant} is reserved on PostgreSQL: use another")
 
 
+async def list_user_databases(session: SqlSession) -> list[str]:
+    """Unlike `DatabaseNames.list_databases`, this does not need the schema `tenantshift`."""
+    query = f"SELECT datname FROM pg_database WHERE {_IS_USER_DATABASE} ORDER BY 1"
+    return [name for (name,) in await session.fetch_rows(query)]
+
+
 class DatabaseEntry(NamedTuple):
     """A row of `tenantshift.databases`. It is stored before the database is created."""
 
@@ -80,12 +98,28 @@ class Rename(NamedTuple):
     new_entry: DatabaseEntry
 
     def build_entry_statements(self) -> list[str]:
-        return [_build_deletion(self.copy), self.new_entry.build_upsert(self.new_copy)]
+        return [
+            _build_deletion(self.copy),
+            self.new_entry.build_upsert(self.new_copy),
+            build_oid_update(self.new_copy),
+        ]
+
+
+def _format_key_condition(copy: CopyId) -> str:
+    return f"(tenant, epoch) = ({quote_literal(copy.tenant)}, {copy.epoch})"
 
 
 def _build_deletion(copy: CopyId) -> str:
-    key = f"({quote_literal(copy.tenant)}, {copy.epoch})"
-    return f"DELETE FROM tenantshift.databases WHERE (tenant, epoch) = {key}"
+    return f"DELETE FROM tenantshift.databases WHERE {_format_key_condition(copy)}"
+
+
+def build_oid_update(copy: CopyId) -> str:
+    """Return a statement that records which database has the name of `copy` now, or 0."""
+    return (
+        "UPDATE tenantshift.databases SET recorded_oid = coalesce("
+        "(SELECT oid FROM pg_database WHERE datname = name), 0) "
+        f"WHERE {_format_key_condition(copy)}"
+    )
 
 
 class DatabaseNames:
@@ -117,6 +151,34 @@ class DatabaseNames:
 
     def get_copies_by_name(self) -> dict[str, CopyId]:
         return {self.get_name(copy): copy for copy in self._ledger.state.copies}
+
+    def list_provisional_copies(self) -> list[CopyId]:
+        """Return the copies that have the name of an import or of a retired copy."""
+        return [
+            copy
+            for copy, entry in self._entries.items()
+            if entry.name != entry.original_name and entry.name.endswith((".new", ".old"))
+        ]
+
+    async def is_replaced(self, copy: CopyId) -> bool:
+        """Return whether another database has taken the name since the last rename or deletion."""
+        rows = await self._server.fetch_rows(_IDENTITY_QUERY, copy.tenant, copy.epoch)
+        return any(is_replaced for _, _, is_replaced in rows)
+
+    async def confirm_database(self, copy: CopyId) -> None:
+        """Raise unless the database that was activated as `copy` still exists."""
+        rows = await self._server.fetch_rows(_IDENTITY_QUERY, copy.tenant, copy.epoch)
+        name, exists, is_replaced = rows[0] if rows else (self.get_name(copy), False, False)
+        if not exists:
+            raise UnavailableError(
+                f'database "{name}" does not exist, so the earlier copies of its tenant are kept'
+            )
+        if is_replaced:
+            raise UnavailableError(
+                f'database "{name}" was dropped and created again, so the earlier copies of its '
+                "tenant are kept. Once it has the tenant's data, run UPDATE tenantshift.databases "
+                f"SET recorded_oid = NULL WHERE name = {quote_literal(name)}"
+            )
 
     async def store_entry(self, copy: CopyId, entry: DatabaseEntry) -> None:
         await self._server.execute(entry.build_upsert(copy))
@@ -170,7 +232,5 @@ class DatabaseNames:
 
     async def _read_databases(self) -> list[tuple[str, CopyId | None]]:
         """One snapshot has both names, even while a rename commits."""
-        rows = await self._server.fetch_rows(
-            _DATABASES_QUERY, list(BUILT_IN_DATABASES), TEMPLATE_PREFIX
-        )
+        rows = await self._server.fetch_rows(_DATABASES_QUERY)
         return [(name, CopyId(tenant, epoch) if tenant else None) for name, tenant, epoch in rows]

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 from collections.abc import Callable, Mapping
+from typing import Any
 
 import msgspec
 
@@ -19,10 +20,12 @@ from tenantshift.postgres.audit import list_unmanaged_data, scan_server
 from tenantshift.postgres.catalog_text import refuse_invalid_text
 from tenantshift.postgres.checkpoints import ImportCheckpointer
 from tenantshift.postgres.committer import LedgerCommitter
+from tenantshift.postgres.conversion_check import ConversionCheck
 from tenantshift.postgres.databases import (
-    TEMPLATE_PREFIX,
+    TEMPLATE_PATTERN,
     DatabaseNames,
     Rename,
+    build_oid_update,
     check_tenant_name,
     format_database_name,
     format_retired_name,
@@ -77,14 +80,17 @@ class PostgresDriver:
         standbys: StandbyMonitor,
         context: ExportContext,
         get_passwords: Callable[[], Mapping[str, str]],
+        get_connection_parameters: Callable[[], Mapping[str, Any]],
     ) -> None:
         self._member = member
+        self._tasks = service.problems.tasks
         self.get_passwords = get_passwords
         self.store = store
         self.standbys = standbys
         self.ledger = store.ledger
         self.server = server = context.server
         self.names = DatabaseNames(server, self.ledger)
+        self.conversion_check = ConversionCheck(self.names, get_connection_parameters)
         self.usage = UsageTracker(server)
         self.lifecycle = DatabaseLifecycle(
             server, service, self.ledger, self.names, self.usage, get_passwords
@@ -132,8 +138,8 @@ class PostgresDriver:
         for copy in self.ledger.state.copies:
             self._track_reservation(copy)
         await self.usage.refresh()
-        query = "SELECT datname FROM pg_database WHERE starts_with(datname, %s)"
-        self.templates.discard_templates(await self.server.fetch_column(query, TEMPLATE_PREFIX))
+        query = "SELECT datname FROM pg_database WHERE datname ~ %s"
+        self.templates.discard_templates(await self.server.fetch_column(query, TEMPLATE_PATTERN))
 
     async def undo_freezes(self) -> None:
         """End the freezes that the previous primary left, unless that needs their target."""
@@ -252,6 +258,10 @@ class PostgresDriver:
                 await self._close_import(copy)
                 await self.lifecycle.partial_imports.check_revival(copy)
                 self._rename = await self.lifecycle.plan_activation(copy, revived)
+            case records.TenantDeleted(copy=copy):
+                # An operator may have restored the tenant's database under its name.
+                if self.ledger.state.get_role(copy) is CopyRole.ACTIVE:
+                    return [build_oid_update(copy)]
             case (
                 records.ImportStarted(move=MoveParameters(target_copy=copy))
                 | records.CreationStarted(spec=InitialCopySpec(copy=copy))
@@ -285,6 +295,8 @@ class PostgresDriver:
 
     async def confirm_redundancy(self, copy: CopyId) -> None:
         await self.standbys.confirm_redundancy()
+        with self._tasks.track_failures(f"confirming copy {copy}"):
+            await self.names.confirm_database(copy)
         await self.confirm_primary()
 
     def get_usage(self) -> Footprint:
@@ -306,9 +318,8 @@ class PostgresDriver:
 
     async def list_unmanaged_databases(self) -> list[str]:
         if self.ledger.state.conversion_started:  # The hook may have stopped or erased the server.
-            with contextlib.suppress(SessionLostError, SqlError):
-                return await list_unmanaged_data(self.server, self.names)
-            return []
+            with self._tasks.track_failures("checking the server before its conversion hook"):
+                return await self.conversion_check.list_unmanaged_data()
         # The server is being sealed. If its hook will erase copies, it also erases the templates.
         if not any(entry.is_deferred for entry in self.ledger.state.copies.values()):
             await self.templates.drop_idle_templates(idle_seconds=0)

@@ -7,7 +7,7 @@ out. The export's own sessions are already connected and never need to reconnect
 
 from collections.abc import Sequence
 
-from tenantshift.postgres.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.server import TERMINATION_TIMEOUT_SECONDS, PostgresServer
 from tenantshift.postgres.session import BLOCKED_SQLSTATE, SqlBusyError, SqlError
 from tenantshift.protocol.errors import FailureCause, RefusedError, UnavailableError
@@ -163,10 +163,11 @@ class Fence:
                 await session.execute(self._build_access_statements(is_allowed))
 
     def _build_access_statements(self, is_allowed: bool) -> str:
+        """Unlike ALTER DATABASE, an UPDATE also accepts the rest of an interrupted DROP."""
+        database = self._literals["database"]
         return (
-            f"ALTER DATABASE {quote_identifier(self._database)} ALLOW_CONNECTIONS {is_allowed}; "
-            f"UPDATE tenantshift.databases SET is_frozen = {not is_allowed} "
-            f"WHERE name = {quote_literal(self._database)}"
+            f"UPDATE pg_database SET datallowconn = {is_allowed} WHERE datname = {database}; "
+            f"UPDATE tenantshift.databases SET is_frozen = {not is_allowed} WHERE name = {database}"
         )
 
     async def terminate_sessions(

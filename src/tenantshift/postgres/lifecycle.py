@@ -16,6 +16,7 @@ from tenantshift.postgres.databases import (
     Rename,
     format_partial_name,
 )
+from tenantshift.postgres.drop_obstacles import remove_drop_obstacles
 from tenantshift.postgres.drop_queue import DropQueue
 from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.ownership import build_ownership_statement
@@ -136,24 +137,35 @@ class DatabaseLifecycle:
                     await self._usage.measure_database(name)
 
     async def delete_database(self, entry: CopyEntry) -> None:
-        """A database whose adoption did not finish is never dropped."""
+        """Never drop a database whose adoption did not finish, or that only has the copy's name."""
         copy, names = entry.copy, self._names
+        is_creation = entry.reservation is not None and entry.move is None
+        is_half_created = is_creation and not names.has_original_name(copy)
         async with self._deletion_slots:
-            if entry.keep_data:
+            if await names.is_replaced(copy):
+                logger.warning("replaced_database_kept", database=names.get_name(copy))
+            elif entry.keep_data and not is_half_created:
                 await terminate_router_sessions(self._server, names.get_name(copy))
                 await self._restore_name(copy)
             elif not entry.is_kept and await self.partial_imports.is_last_copy(copy):
                 await self._rename_database(copy, format_partial_name(copy), is_allowed=False)
             elif not (names.has_original_name(copy) and entry.reservation):
-                role_names = await self.roles.release_roles(copy, entry.reservation is None)
-                # A repeated DROP of the original name could reach somebody else's new database.
-                if names.has_original_name(copy):
-                    retired_name = await names.choose_retired_name(copy)
-                    await self._rename_database(copy, retired_name, is_allowed=False)
-                await self.drop_queue.drop_database(names.get_name(copy))
-                await self.roles.disable_unused_roles(role_names)
+                await self._drop_database(entry)
             await names.delete_entry(copy)
             await self.partial_imports.remove_copy(copy)
+
+    async def _drop_database(self, entry: CopyEntry) -> None:
+        copy, names = entry.copy, self._names
+        role_names = await self.roles.release_roles(copy, entry.reservation is None)
+        # A repeated DROP of the original name could reach somebody else's new database.
+        if names.has_original_name(copy):
+            retired_name = await names.choose_retired_name(copy)
+            await self._rename_database(copy, retired_name, is_allowed=False)
+        if not names.has_original_name(copy):
+            name = names.get_name(copy)
+            await remove_drop_obstacles(self._server, name, was_live=entry.move is None)
+            await self.drop_queue.drop_database(name)
+        await self.roles.disable_unused_roles(role_names)
 
     async def get_release_name(self, copy: CopyId) -> str:
         name = self._names.get_original_name(copy)
@@ -180,6 +192,12 @@ class DatabaseLifecycle:
         self._names.apply_rename(rename)
         self._usage.rename_database(rename.entry.name, rename.new_entry.name)
 
+    async def restore_active_name(self, copy: CopyId) -> None:
+        """Give a database that serves its original name. Its sessions stay connected."""
+        is_closed = await Fence(self._server, self._names.get_name(copy)).is_closed()
+        rename = self._names.plan_rename(copy, self._names.get_original_name(copy))
+        await self._commit_rename(rename, is_allowed=True, is_closed=is_closed)
+
     async def _restore_name(self, copy: CopyId) -> None:
         """The database keeps its current name if the original has been taken meanwhile."""
         if not self._names.has_original_name(copy):
@@ -187,6 +205,8 @@ class DatabaseLifecycle:
                 await self._rename_database(
                     copy, await self.get_release_name(copy), is_allowed=True
                 )
+            except SqlBusyError:
+                raise
             except RefusedError:
                 name = self._names.get_name(copy)
                 await self._server.execute(build_ownership_statement(name, is_active=True))
@@ -199,10 +219,13 @@ class DatabaseLifecycle:
         is_closed = await fence.is_closed()
         await fence.set_access(is_allowed=False)
         await fence.terminate_sessions()
-        rename = self._names.plan_rename(copy, new_name)
-        try:
-            await self._server.execute(*build_rename_effects(rename, is_allowed, is_closed))
-        except SessionLostError:  # The next generation reads whether the rename committed.
-            self._server.close()
-            raise
+        await self._commit_rename(self._names.plan_rename(copy, new_name), is_allowed, is_closed)
+
+    async def _commit_rename(self, rename: Rename, is_allowed: bool, is_closed: bool) -> None:
+        async with self._server.borrow_session() as session:
+            try:
+                await session.execute(*build_rename_effects(rename, is_allowed, is_closed))
+            except SessionLostError:  # The next generation reads whether the rename committed.
+                self._server.close()
+                raise
         self.apply_rename(rename)

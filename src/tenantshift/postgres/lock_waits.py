@@ -21,8 +21,8 @@ _BLOCKERS_QUERY = """
 SELECT waiter, blocker, CASE WHEN blocker = 0 THEN 'a prepared transaction' ELSE
         format('the transaction of pid %%s (role %%s, database %%s%%s)', blocker, usename, datname,
                ', application ' || quote_literal(nullif(a.application_name, ''))) END,
-    a.backend_type = 'client backend'
-        AND (usename, a.application_name) <> (session_user, current_setting('application_name'))
+    a.backend_type = 'client backend' AND NOT (usename = session_user AND starts_with(
+        a.application_name, split_part(current_setting('application_name'), ' ', 1)))
 FROM unnest(%s::int[]) waiter, pg_stat_get_activity(waiter) w,
     unnest(CASE w.wait_event_type WHEN 'Lock' THEN pg_blocking_pids(waiter) END) blocker
     LEFT JOIN pg_stat_activity a ON a.pid = blocker

@@ -20,7 +20,19 @@ CREATE TABLE tenantshift.roles (role_oid oid PRIMARY KEY, is_disabled boolean NO
 """
 
 
+_HAS_OID_COLUMN_QUERY = """
+SELECT count(*) FROM pg_attribute
+WHERE attrelid = 'tenantshift.databases'::regclass AND attname = 'recorded_oid'
+"""
+
+
 async def migrate_schema(session: SqlSession, state: LedgerState) -> None:
+    await _migrate_version_1(session, state)
+    if not await session.fetch_value(_HAS_OID_COLUMN_QUERY):  # Earlier agents can ignore it.
+        await session.execute("ALTER TABLE tenantshift.databases ADD recorded_oid oid")
+
+
+async def _migrate_version_1(session: SqlSession, state: LedgerState) -> None:
     """Version 1 derived most names from the epoch. Each database keeps its name until it moves."""
     if await session.fetch_value("SELECT format_version FROM tenantshift.server") != 1:
         return

@@ -165,6 +165,8 @@ class ResourceMonitor:
                 message=f"the free disk space of {instance} is unknown: {self._disk_error}",
                 next_step="install `df` on its host, or run `tenantshift server set --byte-budget`",
             )
+        if limits:
+            yield from self._driver.usage.orphans.list_problems(limits.file_budget)
         if self._max_moves == 0:
             yield Problem(
                 kind="connections_exhausted",

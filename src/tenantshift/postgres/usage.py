@@ -11,6 +11,7 @@ from tenantshift.handoff.load import LoadMeter, RateMeter
 from tenantshift.postgres.catalog_text import has_invalid_bytes, restore_bytes
 from tenantshift.postgres.catchup_counter import CatchupCounter
 from tenantshift.postgres.databases import TEMPLATE_PREFIX
+from tenantshift.postgres.orphan_directories import DATA_DIRECTORIES, OrphanDirectories
 from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.protocol.types import CopyId, Footprint, TenantUsage
@@ -25,15 +26,12 @@ MIN_TENANT_RATE = 1.0
 ASSUMED_RATE_SECONDS = 30.0
 
 # Sizes are stored, so that a new primary need not list millions of files before it can serve.
-_MEASURE_QUERY = """
+_MEASURE_QUERY = f"""
 INSERT INTO tenantshift.footprints
 SELECT oid,
-    1 + (SELECT count(*) FROM pg_ls_dir('base/' || oid, true, false))
-    + (SELECT count(*) FROM pg_ls_dir('pg_tblspc') tablespace,
-           pg_ls_dir('pg_tblspc/' || tablespace) version,
-           pg_ls_dir(concat_ws('/', 'pg_tblspc', tablespace, version, oid), true, false)),
+    1 + (SELECT count(*) FROM {DATA_DIRECTORIES}, pg_ls_dir(parent || '/' || d.oid, true, false)),
     coalesce(pg_database_size(oid), 0)
-FROM pg_database WHERE {condition}
+FROM pg_database d WHERE {{condition}}
 ON CONFLICT (database_oid) DO UPDATE
     SET file_count = excluded.file_count, size_bytes = excluded.size_bytes
 RETURNING file_count, size_bytes
@@ -70,6 +68,7 @@ class UsageTracker:
     def __init__(self, server: PostgresServer) -> None:
         self._server = server
         self._catchup_counter = CatchupCounter(server)
+        self.orphans = OrphanDirectories(server)
         self._get_time = asyncio.get_running_loop().time
         self._databases: dict[str, _DatabaseUsage] = {}
         self._total = self._overhead = self._pending = Footprint()
@@ -183,7 +182,8 @@ class UsageTracker:
             self._update_database(name, *rows[name])
         self._sum_rates()
         (file_count,) = await self._server.fetch_column(_OVERHEAD_QUERY)
-        self._overhead = Footprint(file_count + MARGIN_FILE_COUNT)
+        await self.orphans.refresh()
+        self._overhead = Footprint(file_count + MARGIN_FILE_COUNT) + self.orphans.get_footprint()
         await self._measure_outdated_databases()
 
     async def measure_new_databases(self, names: Iterable[str]) -> None:

@@ -261,11 +261,15 @@ class DatabaseRole(Struct, frozen=True):
 
     def _compare_definitions(self, other: "DatabaseRole") -> RoleConflict | None:
         subject = f'role "{self.name}"'
-        if (self.attributes, self.settings) != (other.attributes, other.settings):
-            expected, actual = (" ".join([r.attributes, *r.settings]) for r in (self, other))
+        fix = "make them equal with ALTER ROLE"
+        if self.attributes != other.attributes:
             return RoleConflict(
-                f"{subject} is {actual} instead of {expected}", "make them equal with ALTER ROLE"
+                f"{subject} is {other.attributes} instead of {self.attributes}", fix
             )
+        if self.settings != other.settings:  # A value can be a secret.
+            changed = set(self.settings) ^ set(other.settings) or self.settings
+            names = sorted({setting.partition("=")[0] for setting in changed})
+            return RoleConflict(f"{subject} has other values for the settings {names}", fix)
         for grant in self.parameter_grants:
             if grant not in other.parameter_grants:
                 return RoleConflict(f"{subject} lacks a privilege", f"run {grant}")

@@ -1,0 +1,52 @@
+"""A conversion hook does not run over data that no tenant has."""
+
+import pytest
+
+from tests.postgres.support import connect_to_server, create_postgres_cluster, wait_for_problem
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    hooks = {"convert": ["sh", "-c", "echo run >> runs; test -e repaired"]}
+    return create_postgres_cluster(create_cluster, 1, app_server_count=0, hooks=hooks)
+
+
+def fail_conversion(cluster):
+    operation_id = cluster.start_operation("rebuild", "db-0", "--hook=convert")
+    cluster.assert_operation_reaches(operation_id, "paused")
+    (cluster.directory / "repaired").touch()
+    return operation_id
+
+
+def count_runs(cluster):
+    return (cluster.directory / "runs").read_text().count("run")
+
+
+def test_retry_sees_a_database_although_the_schema_is_erased(cluster):
+    operation_id = fail_conversion(cluster)
+    with connect_to_server(cluster, "db-0") as connection:
+        connection.execute("DROP SCHEMA tenantshift CASCADE")
+        connection.execute("CREATE DATABASE reports")
+    cluster.run_json("resume", operation_id)
+    assert "reports" in str(cluster.wait_for_operation(operation_id, "paused", "blocked"))
+    assert count_runs(cluster) == 1
+
+
+def test_retry_waits_for_a_server_that_the_hook_did_not_stop(cluster):
+    operation_id = fail_conversion(cluster)
+    with connect_to_server(cluster, "db-0") as connection:
+        connection.execute("CREATE DATABASE reports")
+    cluster.get_process("db-0-postgres-0").kill()
+    cluster.run_json("resume", operation_id)
+    wait_for_problem(cluster, "cannot look for unmanaged databases")
+    assert count_runs(cluster) == 1
+
+
+def test_table_of_a_closed_built_in_database_prevents_the_hook(cluster):
+    with connect_to_server(cluster, "db-0", "template1") as connection:
+        connection.execute("CREATE TABLE note AS SELECT 1")
+    with connect_to_server(cluster, "db-0") as connection:
+        connection.execute("ALTER DATABASE template1 ALLOW_CONNECTIONS false")
+    operation_id = cluster.start_operation("rebuild", "db-0", "--hook=convert")
+    assert "template1" in str(cluster.wait_for_operation(operation_id, "paused", "blocked"))
+    assert not (cluster.directory / "runs").exists()

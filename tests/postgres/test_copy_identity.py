@@ -1,0 +1,77 @@
+"""The ledger's entry for a copy is no evidence of its database, nor a name of its owner."""
+
+import pytest
+
+from tenantshift.verification.polling import wait_until
+from tests.postgres.external_server import add_external_server, run_external_server
+from tests.postgres.support import (
+    assert_nothing_leaked,
+    connect_to_server,
+    connect_to_tenant,
+    create_postgres_cluster,
+    fetch_value,
+    get_standby_agent,
+    list_databases,
+    wait_for_problem,
+)
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_postgres_cluster(create_cluster, app_server_count=0, orchestrator_count=1)
+
+
+@pytest.mark.parametrize("is_recreated", [False, True], ids=["dropped", "recreated"])
+def test_retired_copy_stays_if_the_target_has_lost_its_database(cluster, is_recreated):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    orchestrator = cluster.get_processes("orchestrator")[0]
+    with cluster.pause_operation_at("server.before_handoff_committed", "move", tenant, "--to=db-1"):
+        orchestrator.kill()
+    wait_until(lambda: tenant in list_databases(cluster, "db-1"), "the target is active")
+    with connect_to_server(cluster, "db-1") as connection:
+        connection.execute(f'DROP DATABASE "{tenant}" WITH (FORCE)')
+        if is_recreated:
+            connection.execute(f'CREATE DATABASE "{tenant}"')
+        orchestrator.start()
+
+        problem = wait_for_problem(cluster, "the earlier copies of its tenant are kept")
+        assert f"{tenant}.1.old" in list_databases(cluster, "db-0")
+        if is_recreated:
+            connection.execute(problem[problem.index("UPDATE") : problem.rindex("'") + 1])
+            assert_nothing_leaked(cluster)
+
+
+def test_tenant_gets_its_name_once_that_is_free(cluster):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    get_standby_agent(cluster, "db-0").kill()
+    with connect_to_server(cluster, "db-1") as connection:
+        with cluster.pause_operation_at(
+            "server.before_handoff_committed", "move", tenant, "--to=db-1"
+        ) as move:
+            connection.execute(f'CREATE DATABASE "{tenant}"')
+        move.assert_ends_in("succeeded")
+        wait_for_problem(cluster, f'is served as database "{tenant}.2.new"')
+        connection.execute(f'DROP DATABASE "{tenant}"')
+    wait_until(lambda: tenant in list_databases(cluster, "db-1"), "the database is renamed")
+    with connect_to_tenant(cluster, tenant) as client:
+        assert fetch_value(client, "SELECT current_database()") == tenant
+
+
+def test_takeover_keeps_a_database_with_the_prefix_of_templates(cluster):
+    with connect_to_server(cluster, "db-0") as connection:
+        connection.execute("CREATE DATABASE tenantshift_template_backup")
+    for index in range(2):
+        cluster.get_process(f"db-0-{index}").restart()
+    cluster.create_tenants("db-0", file_count=0)
+    operation_id = cluster.start_operation("drain", "db-0")
+    assert "tenantshift_template_backup" in str(cluster.wait_for_operation(operation_id, "blocked"))
+    assert "tenantshift_template_backup" in list_databases(cluster, "db-0")
+
+
+def test_instance_cannot_be_added_through_a_second_database(create_cluster):
+    with run_external_server(standby_count=0) as (primary,):
+        cluster = add_external_server(create_cluster, [primary])
+        url = f"postgresql://postgres@{primary.address}/template1"
+        result = cluster.run_command("server", "add", "db-1", f"--connection-string={url}")
+        assert "belongs to server=db-0" in result.stderr
+        assert list(cluster.get_servers()) == ["db-0"]
