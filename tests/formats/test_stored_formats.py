@@ -11,6 +11,7 @@ from tenantshift.launcher.state import StateDirectory
 from tenantshift.postgres.ledger_store import read_identity, read_ledger
 from tenantshift.postgres.session import SqlSession
 from tenantshift.protocol.types import CopyId, CopyRole
+from tenantshift.verification.polling import wait_until
 from tests.formats.generate_fixtures import (
     ETCD_FLEET_KEYS,
     FIXTURES_DIRECTORY,
@@ -49,7 +50,14 @@ def test_data_directories_catalog_and_backup_open(create_cluster, fixture_direct
     cluster.assert_converged()
 
     cluster.run_json("catalog", "restore", fixture_directory / "catalog-backup.jsonl")
-    assert cluster.get_tenants()["pinned"]["pinned"]
+    assert not cluster.get_tenants()["pinned"]["pinned"], "the unpin is later than the backup"
+
+    cluster.stop()
+    cluster.get_processes("catalog")[0].wipe_disk()
+    cluster.start()
+    assert not wait_until(lambda: cluster.get_tenants().get("pinned"), "the recovery")["pinned"]
+    cluster.run_json("catalog", "restore", fixture_directory / "catalog-backup.jsonl")
+    assert wait_until(lambda: cluster.get_tenants().get("pinned"), "the restore")["pinned"]
 
 
 def test_etcd_directory_opens(create_cluster, fixture_directory):

@@ -1,5 +1,6 @@
 """Tokens, limits, the event log, metrics and the webhook, on a real cluster."""
 
+import asyncio
 import contextlib
 import gzip
 import http.client
@@ -11,9 +12,13 @@ import selectors
 import socket
 import threading
 import urllib.error
+from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest import mock
 
+import aiohttp
 import pytest
+from aiohttp import test_utils, web
 
 from tenantshift.orchestrator.api.app import (
     MAX_CONNECTION_COUNT,
@@ -21,6 +26,8 @@ from tenantshift.orchestrator.api.app import (
     MAX_TOTAL_BODY_BYTES,
     ROUTES,
 )
+from tenantshift.orchestrator.api.webhook import WebhookNotifier
+from tenantshift.protocol.admin import OperationState, OperationView, RebalanceSpec
 from tenantshift.runtime.addresses import split_address
 
 
@@ -168,6 +175,33 @@ def test_webhook_reports_a_blocked_and_then_finished_drain(cluster, webhook):
     cluster.run_json("uncordon", "db-0")
     cluster.run_json("move", cluster.tenants[1], "--to", "db-0")
     assert "secret-path" not in (cluster.state_directory / "cluster.json").read_text()
+
+
+def test_redirect_that_drops_the_notification_is_no_delivery():
+    async def redirect_request(_request):
+        raise web.HTTPFound("/login")
+
+    async def get_login_page(_request):
+        return web.Response()
+
+    async def deliver_state():
+        application = web.Application()
+        application.add_routes([web.post("/", redirect_request), web.get("/login", get_login_page)])
+        operation = OperationView(
+            id="id",
+            region="region",
+            kind="rebalance",
+            state=OperationState.SUCCEEDED,
+            blocked_reason=None,
+            spec=RebalanceSpec(),
+            created_at=datetime.now(UTC),
+        )
+        async with test_utils.TestServer(application) as server, aiohttp.ClientSession() as http:
+            notifier, url = WebhookNotifier(mock.Mock(), http), str(server.make_url("/"))
+            await notifier._deliver_state(url, mock.AsyncMock(), operation, 0)
+
+    with pytest.raises(aiohttp.ClientResponseError, match="302"):
+        asyncio.run(deliver_state())
 
 
 def test_metrics_cover_the_alert_rules_and_name_no_tenant(cluster, pytestconfig):

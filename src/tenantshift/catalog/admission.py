@@ -177,6 +177,7 @@ def admit_creations(
             workflow_id=creation_id,
             pinned=request.pinned,
             selector=request.selector,
+            has_pin_decision=previous.epoch > 0,  # A backup may have the pin of a namesake.
         )
         write_placement(transaction, request.tenant, placement)
         specs.append(_build_tenant_spec(request, copy))

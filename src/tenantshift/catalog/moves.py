@@ -83,10 +83,14 @@ class MoveTransitions:
         if self.move.phase is MovePhase.COPYING and not self.move.is_source_suspect:
             self._save(replace(self.move, is_source_suspect=True), "source_restarted", "")
 
-    def record_handoff(self, token: bytes, write_pause_ms: float | None) -> None:
+    def record_handoff(
+        self, token: bytes, write_pause_ms: float | None, handoff_time: float | None = None
+    ) -> None:
         """The source committed its handoff. `token` may be empty if the target is active."""
         move = replace(self.move, token=token, write_pause_ms=write_pause_ms, abort_reason=None)
-        self._enter_phase(replace(move, failure_cause=None), MovePhase.HANDED_OFF)
+        self._enter_phase(
+            replace(move, failure_cause=None, handoff_time=handoff_time), MovePhase.HANDED_OFF
+        )
 
     def publish_route(self, target_report: UsageReport) -> None:
         """The target committed its activation."""
@@ -187,7 +191,7 @@ class MoveTransitions:
         assert placement.workflow_id == self.move.id, f"{self.move.id} does not own {placement}"
         if server != placement.server:
             placement = replace(placement, moved_at=self._transaction.wall_time)
-            record_handoff_entry(self._transaction, self.move, epoch)
+            record_handoff_entry(self._transaction, self.move, placement, epoch)
         placement = replace(placement, server=server, epoch=epoch, workflow_id=None)
         write_placement(self._transaction, self.move.tenant, placement)
 

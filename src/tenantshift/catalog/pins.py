@@ -59,6 +59,7 @@ def write_pin(
         placement,
         pinned=placement.pinned if pinned is None else pinned,
         selector=placement.selector if selector is None else selector,
+        has_pin_decision=True,
     )
     write_placement(transaction, tenant, placement)
     write_pin_expiry(transaction, tenant, placement, expires_at)

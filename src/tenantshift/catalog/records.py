@@ -59,6 +59,9 @@ class ServerRecord(Record, frozen=True, kw_only=True):
     is_lost: bool = False  # declared lost; the record is removed once its tenants are resolved
 
     version: int = 0  # `CapacityRecord.version` of the last decision that changed this record
+    adoption_revision: int = 0  # at which the server adopted the catalog's identity in a recovery
+    was_uncordoned: bool = False  # since the last recovery, so a backup's cordon is obsolete
+    cordon_operation_id: str | None = None  # this rebuild leaves the server cordoned
     confirmed_boot_id: str | None = None
     """The boot of the store in which the server confirmed its records. None until it first runs."""
 
@@ -139,6 +142,7 @@ class Placement(Record, frozen=True, kw_only=True, gc=False):
     workflow_id: str | None = None  # the open move, creation or deletion
     pinned: bool = False
     selector: dict[str, str] = {}  # labels that the tenant's server must have
+    has_pin_decision: bool = False  # since the last recovery, so a backup's pin is obsolete
     moved_at: float | None = None
     revival_epoch: int | None = None  # a copy that is active at this epoch gets the route
     creation_error: tuple[str, str] | None = None  # code and message
@@ -178,6 +182,7 @@ class MoveRecord(Record, frozen=True, kw_only=True):
     failure_cause: FailureCause | None = None  # of `abort_reason`; None: unknown, or cancelled
     token: bytes = b""  # only in `handed_off`
     write_pause_ms: float | None = None
+    handoff_time: float | None = None  # by the source's clock; None: it has not reported one
     pause: PauseState = PauseState()  # set by an operator; matters only in `copying`
     is_source_suspect: bool = False  # its disk may be old, so only the target can confirm an abort
     keeps_source_copy: bool = False  # the tenant was lost with a later server
@@ -239,3 +244,4 @@ class LeaseRecord(Record, frozen=True, kw_only=True):
     renewal_count: int
     rpc_address: str
     unreachable_servers: tuple[str, ...] = ()
+    problems: tuple[Problem, ...] = ()  # that only this orchestrator knows

@@ -141,9 +141,14 @@ def declare_server_lost(transaction: RecordTransaction, name: str, incarnation: 
         transaction.put(REGION, replace(region, recovery_attempt_id=None))
 
 
-def cordon_server(transaction: RecordTransaction, name: str) -> None:
-    if read_server(transaction, name).server.state is ServerState.ACTIVE:
-        set_server_state(transaction, name, ServerState.CORDONED)
+def cordon_server(transaction: RecordTransaction, name: str, rebuild_id: str | None = None) -> None:
+    """The cordon outlasts the open `rebuild_id`, or else the operation that owns the server."""
+    server = read_server(transaction, name).server
+    if server.state is ServerState.ACTIVE:
+        server = set_server_state(transaction, name, ServerState.CORDONED)
+    operation_id = rebuild_id or server.operation_id
+    if operation_id != server.cordon_operation_id:
+        write_server(transaction, replace(server, cordon_operation_id=operation_id))
 
 
 def uncordon_server(transaction: RecordTransaction, name: str) -> None:

@@ -30,7 +30,7 @@ SERVER_TRANSITIONS: dict[ServerState, set[ServerState]] = {
     },
     ServerState.REBUILDING: {
         ServerState.ACTIVE,  # its conversion has finished
-        ServerState.CORDONED,  # a recovery finds it refilled
+        ServerState.CORDONED,  # it was cordoned meanwhile, or a recovery finds it refilled
     },
 }
 """`QUARANTINED` is never stored: `ServerRecord.visible_state` derives it."""
@@ -42,4 +42,6 @@ def change_server_state(
     """Return `server` in `state`, which may be its current one. Refuse an illegal change."""
     if state is not server.state and state not in SERVER_TRANSITIONS[server.state]:
         raise RefusedError(f"server {server.name} is {server.state}, and cannot become {state}")
+    if state is ServerState.ACTIVE and server.state is not ServerState.ACTIVE:
+        server = replace(server, was_uncordoned=True, cordon_operation_id=None)
     return replace(server, state=state, state_reason=reason)

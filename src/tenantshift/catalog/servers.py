@@ -52,6 +52,12 @@ def check_confirmed(server: ServerRecord, boot_id: str) -> None:
         )
 
 
+def check_placements_current(region: RegionRecord, server: ServerRecord, boot_id: str) -> None:
+    """Raise `UnavailableError` while the placements on `server` may be an old catalog's."""
+    check_not_recovering(region)
+    check_confirmed(server, boot_id)
+
+
 def read_server(transaction: RecordTransaction, name: str) -> ServerRecords:
     """Return records that may be changed. Raises `UnavailableError` while they may be old."""
     check_not_recovering(read_region(transaction))

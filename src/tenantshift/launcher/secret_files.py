@@ -13,7 +13,7 @@ import msgspec
 from tenantshift.launcher.certificates import CertificateAuthority
 from tenantshift.launcher.fleet import FleetConfig
 from tenantshift.launcher.state import StateDirectory, write_json_file, write_private_file
-from tenantshift.protocol.errors import InvalidRequestError
+from tenantshift.protocol.errors import InvalidRequestError, RefusedError
 from tenantshift.protocol.postgres import OWNER_ROLE, POOLER_ADMIN_ROLE, SUPERUSER_ROLE
 from tenantshift.runtime.credentials import Credentials, read_credentials
 from tenantshift.runtime.tls import CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME
@@ -112,6 +112,11 @@ def apply_rotation_step(directory: Path, kind: TokenKind, step: RotationStep) ->
     if step == RotationStep.ADD:
         tokens = (*tokens, generate_token())
     elif step == RotationStep.REVOKE:
+        if tokens[0] != tokens[-1]:
+            raise RefusedError(
+                f"the newest {kind} token is not active, so it would be revoked instead of the "
+                f"earlier ones: run `tenantshift token rotate {kind} --activate` first"
+            )
         tokens = tokens[:1]
     elif tokens[0] != tokens[-1]:
         tokens = (tokens[-1], *tokens)

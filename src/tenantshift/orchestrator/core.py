@@ -37,6 +37,7 @@ class OrchestratorCore:
         self.commands = CommandSender(environment.network, self.fleet)
         self.pending_releases = PendingReleases()
         self.problems = ProblemRegistry(self.fleet)
+        self.problems.register_reporter(self.leases.list_problems)
 
     def generate_id(self, kind: str) -> str:
         return generate_id(kind, self.environment.get_wall_time(), self.environment.random)
@@ -45,7 +46,9 @@ class OrchestratorCore:
         retention = Retention(self.environment, self.settings, self.catalog)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.catalog.run())
-            tasks.create_task(self.leases.run(self.commands.list_unreachable_servers))
+            tasks.create_task(
+                self.leases.run(self.commands.list_unreachable_servers, self.engine.list_failures)
+            )
             tasks.create_task(self.engine.run())
             tasks.create_task(retention.run(self.leases))
 

@@ -7,6 +7,7 @@ so any orchestrator can continue after a crash. See journal/workflow-engine.md.
 
 import asyncio
 import contextlib
+import itertools
 from abc import ABC, abstractmethod
 from collections.abc import Collection
 from functools import partial
@@ -23,10 +24,14 @@ from tenantshift.orchestrator.leases import Leases
 from tenantshift.orchestrator.metrics import STEP_FAILURES
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import TenantshiftError, UnavailableError
+from tenantshift.protocol.problems import Problem
 
 INITIAL_RETRY_DELAY_SECONDS = 0.02
 MAX_RETRY_DELAY_SECONDS = 1.0
 FINAL_STEP_TIMEOUT_SECONDS = 2.0
+REPORTED_FAILURE_SECONDS = 10.0
+MAX_REPORTED_FAILURES = 10
+MAX_FAILURE_LENGTH = 500
 
 logger = structlog.get_logger()
 
@@ -36,6 +41,8 @@ class Workflow(ABC, Generic[RecordT]):
 
     kind: str
     table: Table[RecordT]
+    reports_failures = False
+    """Whether `status` lists a step that keeps failing. It always lists an unexpected exception."""
 
     @abstractmethod
     async def run_step(self, record: RecordT) -> None:
@@ -86,6 +93,7 @@ class WorkflowEngine:
         self._tasks: dict[_WorkflowKey, asyncio.Task[None]] = {}
         self._changed_keys: dict[_WorkflowKey, None] = {}
         self._has_changes = Wakeup()
+        self._failures: dict[tuple[str, str], Problem] = {}
         leases.subscribe(self._mark_all_changed)
         mirror.subscribe(REGION.table, lambda *_: self._mark_all_changed())
 
@@ -93,6 +101,22 @@ class WorkflowEngine:
         self._workflows.append(workflow)
         self._mirror.subscribe(workflow.table, partial(self._observe_change, workflow))
         self._mark_all_changed()
+
+    def record_failure(self, kind: str, name: str, error: Exception) -> None:
+        """List `error` as a problem until `clear_failure`."""
+        cause = str(error) if isinstance(error, TenantshiftError) else repr(error)
+        self._failures[kind, name] = Problem(
+            kind="workflow_failing",
+            message=f"the {kind} workflow of {name} keeps failing: {cause[:MAX_FAILURE_LENGTH]}",
+            next_step="remove that cause; the workflow retries by itself",
+            subject=name,
+        )
+
+    def clear_failure(self, kind: str, name: str) -> None:
+        self._failures.pop((kind, name), None)
+
+    def list_failures(self) -> tuple[Problem, ...]:
+        return tuple(itertools.islice(self._failures.values(), MAX_REPORTED_FAILURES))
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -158,7 +182,10 @@ class WorkflowEngine:
         except UnavailableError:  # The session has ended.
             return
         while self._find_open_record(key) is not None:
-            await self._retry_step(key)
+            try:
+                await self._retry_step(key)
+            finally:
+                self.clear_failure(workflow.kind, name)
             await asyncio.sleep(0)
 
     async def _retry_step(self, key: _WorkflowKey) -> None:
@@ -172,14 +199,28 @@ class WorkflowEngine:
                 STEP_FAILURES.labels(workflow.kind).inc()
                 if repr(error) != last_failure:
                     last_failure = repr(error)
-                    _log_failure(error)
+                    log_failure(error)
+                is_lasting = get_time() - started_at > REPORTED_FAILURE_SECONDS
+                if is_lasting and self._is_reportable(workflow, record, error):
+                    self.record_failure(workflow.kind, key.name, error)
+                else:
+                    self.clear_failure(workflow.kind, key.name)
                 with contextlib.suppress(TenantshiftError):
                     await workflow.handle_failure(record, error, get_time() - started_at)
             await asyncio.sleep(retry_delay * self._environment.random.uniform(0.5, 1.0))
             retry_delay = min(2 * retry_delay, MAX_RETRY_DELAY_SECONDS)
 
+    def _is_reportable(self, workflow: Workflow[Any], record: Any, error: Exception) -> bool:
+        """A server that is unavailable has a problem of its own."""
+        if not isinstance(error, TenantshiftError):
+            return True
+        servers = filter(None, map(self._fleet.servers.get, workflow.get_servers(record)))
+        return workflow.reports_failures and all(
+            server.is_lost or self._fleet.is_available(server) for server in servers
+        )
 
-def _log_failure(error: Exception) -> None:
+
+def log_failure(error: Exception) -> None:
     if isinstance(error, TenantshiftError):
         logger.warning("workflow_step_failed", code=error.code, error=str(error))
     else:

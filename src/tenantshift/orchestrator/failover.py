@@ -181,7 +181,8 @@ class Failover:
         self._core = core
         self._catalog = core.catalog
         self._fleet = core.fleet
-        self._positions: ReportedPositions = {}
+        # They outlive the catalog session, so they expose an old disk also to an old catalog.
+        self._positions: ReportedPositions = core.fleet.heartbeats.reported_positions
         self._unapplied_heartbeats: dict[str, Heartbeat] = {}
         self._positions_wakeup = Wakeup()
         self._heartbeats_wakeup = Wakeup()

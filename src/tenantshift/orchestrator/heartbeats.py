@@ -11,6 +11,7 @@ from tenantshift.catalog.records import ServerRecord
 from tenantshift.orchestrator.pooler_registry import PoolerRegistry
 from tenantshift.protocol.membership import Heartbeat, get_heartbeat_interval
 from tenantshift.protocol.resources import ServerResources, combine_resources
+from tenantshift.protocol.types import LogPosition
 
 _TIMEOUT_INTERVAL_COUNT = 3.5
 
@@ -51,6 +52,7 @@ class HeartbeatTable:
         self._recent: dict[str, RecentHeartbeats] = {}
         self.received_count = 0
         self._latest_numbers: dict[str, int] = {}  # by server, in increasing order
+        self.reported_positions: dict[str, tuple[int, LogPosition]] = {}  # see `Failover`
         self.poolers = PoolerRegistry()
         self._serving_events: dict[str, asyncio.Event] = {}
 

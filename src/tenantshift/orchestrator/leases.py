@@ -18,6 +18,7 @@ from tenantshift.catalog.records import LeaseRecord
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.fleet import FleetView
 from tenantshift.protocol.errors import TRANSIENT_ERRORS
+from tenantshift.protocol.problems import Problem
 
 RENEWAL_INTERVAL_SECONDS = 0.5
 MIN_RENEWAL_INTERVAL_SECONDS = 0.1
@@ -91,13 +92,25 @@ class Leases:
 
         return min(self._unreachable_servers, key=get_rank) == self._process_name
 
-    async def run(self, list_unreachable_servers: Callable[[], list[str]]) -> None:
+    async def list_problems(self) -> list[Problem]:
+        """Return what the live orchestrators have published with their leases."""
+        leases = self._catalog.mirror.get_records(LEASES)
+        live = filter(None, map(leases.get, self._unreachable_servers))
+        return [problem for lease in live for problem in lease.problems]
+
+    async def run(
+        self,
+        list_unreachable_servers: Callable[[], list[str]],
+        list_problems: Callable[[], tuple[Problem, ...]],
+    ) -> None:
         while True:
             delay_seconds = RENEWAL_INTERVAL_SECONDS
             # While the catalog is down nobody can renew, so no lease expires either.
             with contextlib.suppress(*TRANSIENT_ERRORS):
                 renew = partial(
-                    self._renew_lease, unreachable_servers=tuple(list_unreachable_servers())
+                    self._renew_lease,
+                    unreachable_servers=tuple(list_unreachable_servers()),
+                    problems=list_problems(),
                 )
                 await self._catalog.transact([LEASES[self._process_name]], renew)
                 self.renewal_count += 1
@@ -109,7 +122,10 @@ class Leases:
             await asyncio.sleep(max(delay_seconds, MIN_RENEWAL_INTERVAL_SECONDS))
 
     def _renew_lease(
-        self, transaction: RecordTransaction, unreachable_servers: tuple[str, ...]
+        self,
+        transaction: RecordTransaction,
+        unreachable_servers: tuple[str, ...],
+        problems: tuple[Problem, ...],
     ) -> None:
         key = LEASES[self._process_name]
         previous = transaction.get(key)
@@ -118,6 +134,7 @@ class Leases:
             renewal_count=count,
             rpc_address=self._rpc_address,
             unreachable_servers=unreachable_servers,
+            problems=problems,
         )
         transaction.put(key, lease)
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 
 from tenantshift.catalog.client import Catalog
+from tenantshift.catalog.copy_history import HANDOFF_HISTORY, MIN_HANDOFFS_PER_TENANT
 from tenantshift.catalog.keys import FINISHED_MOVES, generate_id, get_history_name
 from tenantshift.catalog.store import MAX_READ_KEYS
 from tenantshift.orchestrator.leases import Leases
@@ -44,7 +45,18 @@ class Retention:
         await self._count_new_records()
         last_kept_name = self._find_last_kept_name()
         while page := await self._catalog.read_page(FINISHED_MOVES, after_name=last_kept_name):
+            for move in page.values():
+                if move.epoch % MIN_HANDOFFS_PER_TENANT == 0:  # Few moves then need a read.
+                    await self._delete_expired_handoffs(move.tenant)
             await self._catalog.delete_records([FINISHED_MOVES[name] for name in page])
+
+    async def _delete_expired_handoffs(self, tenant: str) -> None:
+        entries = await self._catalog.read_table(HANDOFF_HISTORY, f"{tenant}/")
+        names = sorted(entries, key=lambda name: entries[name].epoch)[:-MIN_HANDOFFS_PER_TENANT]
+        oldest_time = self._environment.get_wall_time() - self._settings.history_max_age_seconds
+        await self._catalog.delete_records(
+            [HANDOFF_HISTORY[f"{tenant}/{n}"] for n in names if entries[n].time < oldest_time]
+        )
 
     async def _count_new_records(self) -> None:
         counted_name, newest_name, pages = self._newest_counted_name, None, []

@@ -117,6 +117,15 @@ def order_servers(fleet: FleetArrays, names: Collection[str]) -> list[str]:
     return ordered
 
 
+def describe_unavailable_targets(fleet: FleetArrays, source: str) -> str:
+    """Return the start of a sentence about a shortage, which names the servers that are down."""
+    names = fleet.list_names(fleet.is_unavailable & ~fleet.build_mask([source]))
+    if not names:
+        return ""
+    others = f", as are {len(names) - 1} more" if len(names) > 1 else ""
+    return f"server {names[0]} is unavailable{others}. Until that ends, "
+
+
 def describe_excluded_targets(fleet: FleetArrays, source: str) -> str:
     """Return clauses that name the active servers which the version of `source` excludes."""
     source_index = fleet.indexes[source]
@@ -185,6 +194,7 @@ def select_drains(
             is_draining = would_drain
         elif blocked_reason is None:
             blocked_reason = (
+                f"{describe_unavailable_targets(fleet, name)}"
                 f"cannot drain {name}: the other active servers lack capacity for "
                 f"{describe_resources(missing)}; add or uncordon a server, or raise a limit"
                 f"{describe_excluded_targets(fleet, name)}"

@@ -13,6 +13,7 @@ from tenantshift.planner.campaign import (
     Stages,
     count_withdrawn,
     describe_excluded_targets,
+    describe_unavailable_targets,
     list_servers,
 )
 from tenantshift.planner.fleet import (
@@ -309,6 +310,7 @@ def _describe_shortage(
         "add disk space or byte budget" if is_disk_full else "raise a file budget or tenant limit"
     )
     return (
+        f"{describe_unavailable_targets(fleet, source)}"
         f"{needed[TENANTS]:,.0f} tenant(s) with {needed[FILES]:,.0f} files fit on no server: "
         f"{detail}; add or uncordon a server, or {remedy}"
         f"{describe_excluded_targets(fleet, source)}"

@@ -58,6 +58,7 @@ class Server:
     labels: Labels = field(default_factory=dict)
     hosts: Collection[str] = ()  # of its members
     is_active: bool = True
+    is_unavailable: bool = False  # it would be active if it were running
     is_draining: bool = False
     is_avoided: bool = False
     major_version: int = 0
@@ -172,6 +173,7 @@ class FleetArrays:
         self.names = [server.name for server in self.servers]
         self.indexes = {name: index for index, name in enumerate(self.names)}
         self.is_active: Mask = np.array([server.is_active for server in self.servers], dtype=bool)
+        self.is_unavailable: Mask = np.array([s.is_unavailable for s in self.servers], dtype=bool)
         self.is_draining: Mask = np.array([s.is_draining for s in self.servers], dtype=bool)
         self.is_avoided: Mask = np.array([s.is_avoided for s in self.servers], dtype=bool)
         self.major_versions = np.array([s.major_version for s in self.servers], dtype=np.intp)

@@ -131,7 +131,7 @@ def remove_server(session: CommandSession, name: ServerArgument, yes: YesOption 
     try:
         client, _ = session.fleet.find_server(name)
     except NotFoundError:
-        _check_region_was_searched(session, name)
+        _check_server_has_left(session, name)
         message = f"Server {name} is not in the fleet."
     else:
         client.delete(f"/v1/servers/{name}")
@@ -140,11 +140,13 @@ def remove_server(session: CommandSession, name: ServerArgument, yes: YesOption 
     session.print_result({"name": name}, message)
 
 
-def _check_region_was_searched(session: CommandSession, name: str) -> None:
-    """A server outside --region is not found, but its members must keep running."""
-    for process in () if session.api_url else session.state.read_cluster_file().processes:
-        if process.server == name and process.region not in session.fleet.regions:
-            raise InvalidRequestError(f"server {name} is in region {process.region}")
+def _check_server_has_left(session: CommandSession, name: str) -> None:
+    """A server outside --region, or one that an old catalog lacks, must keep its members."""
+    processes = () if session.api_url else session.state.read_cluster_file().processes
+    for region in {process.region for process in processes if process.server == name}:
+        if region not in session.fleet.regions:
+            raise InvalidRequestError(f"server {name} is in region {region}")
+        session.fleet.regions[region].delete(f"/v1/servers/{name}")
 
 
 def stop_local_server(session: CommandSession, name: str) -> None:

@@ -14,6 +14,7 @@ from tenantshift.orchestrator.admin.moves import MoveAdmin
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.routing import RoutingService
 from tenantshift.orchestrator.windows import list_region_windows, write_region_windows
+from tenantshift.orchestrator.witnesses import advance_witness_versions
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.problems import Problem
@@ -58,10 +59,12 @@ class RegionAdmin:
             transaction.put(REGION, replace(region, moves_paused_reason=reason))
 
         await self._core.catalog.transact([REGION], write_pause)
+        await advance_witness_versions(self._core)
         return await self.get_region()
 
     async def set_windows(self, body: admin.WindowsUpdate) -> admin.RegionView:
         await write_region_windows(self._core, body.windows)
+        await advance_witness_versions(self._core)
         return await self.get_region()
 
     async def run_audit(self) -> admin.AuditView:

@@ -21,6 +21,7 @@ from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import OrchestratorCore
+from tenantshift.orchestrator.operations.records import OPERATIONS, find_campaign
 from tenantshift.orchestrator.operations.server_states import is_converting
 from tenantshift.orchestrator.workflows.server_removal import remove_server
 from tenantshift.protocol import admin
@@ -90,6 +91,8 @@ class ServerAdmin:
     async def remove_server(self, name: str) -> None:
         await self._core.catalog.synchronize_mirror()
         if self._core.catalog.mirror.get_record(REMOVED_SERVERS[name]) is None:
+            if name not in self._fleet.servers:  # Its caller stops the members of an unknown one.
+                self._fleet.check_catalog_complete()
             server = self._fleet.get_server(name)
             await self._check_no_kept_copies(server)
             await self._drop_templates(server)
@@ -116,7 +119,13 @@ class ServerAdmin:
                 await self._core.commands.send(request, SERVER_TIMEOUT_SECONDS)
 
     async def cordon_servers(self, names: list[str]) -> list[admin.ServerView]:
-        await self._change_servers(names, server_lifecycle.cordon_server)
+        operations = self._core.catalog.mirror.get_records(OPERATIONS)
+
+        def cordon_server(transaction: RecordTransaction, name: str) -> None:
+            campaign = find_campaign(operations.values(), name)
+            server_lifecycle.cordon_server(transaction, name, campaign.id if campaign else None)
+
+        await self._change_servers(names, cordon_server)
         return [self._build_view(name) for name in names]
 
     async def uncordon_servers(self, names: list[str]) -> list[admin.ServerView]:

@@ -41,7 +41,7 @@ async def build_tenant_views(
 
 async def list_live_copies(core: OrchestratorCore, tenant: TenantView) -> list[LiveCopyView]:
     """Follow the handoffs back from the tenant's epoch. Return the copies, oldest first."""
-    entries = await core.catalog.read_page(HANDOFF_HISTORY, name_prefix=f"{tenant.name}/")
+    entries = await core.catalog.read_table(HANDOFF_HISTORY, name_prefix=f"{tenant.name}/")
     handoffs = {entry.epoch: entry for entry in entries.values()}
     copies = []
     server, epoch, until = tenant.server, tenant.epoch, None

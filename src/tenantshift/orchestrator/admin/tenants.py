@@ -1,5 +1,6 @@
 """Creates, lists, pins and deletes tenants."""
 
+import asyncio
 import contextlib
 from collections.abc import Sequence
 from functools import partial
@@ -8,13 +9,14 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.admission import AdmissionError, CreationRequest, admit_deletion
 from tenantshift.catalog.keys import CREATIONS, DELETIONS, PLACEMENTS, TENANT_INDEX
-from tenantshift.catalog.pins import get_pin_keys, write_pin
+from tenantshift.catalog.pins import find_pin_expiry, get_pin_keys, write_pin
 from tenantshift.catalog.placements import (
     build_unknown_tenant_error,
 )
 from tenantshift.catalog.records import Placement
 from tenantshift.catalog.servers import (
     check_not_recovering,
+    check_placements_current,
     get_server_keys,
 )
 from tenantshift.orchestrator.admin.tenant_creation import TenantCreation
@@ -23,8 +25,15 @@ from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.moves import cancel_move
 from tenantshift.orchestrator.recovery.live_copy import confirm_live_copy
 from tenantshift.protocol import admin
-from tenantshift.protocol.errors import PreconditionFailedError, RefusedError, TenantNotFoundError
+from tenantshift.protocol.errors import (
+    OutcomeUnknownError,
+    PreconditionFailedError,
+    RefusedError,
+    TenantNotFoundError,
+)
 from tenantshift.protocol.types import CopyId
+
+CANCELLATION_TIMEOUT_SECONDS = 10.0
 
 
 class TenantAdmin:
@@ -66,8 +75,11 @@ class TenantAdmin:
     async def create_requested_tenants(
         self, requests: Sequence[CreationRequest]
     ) -> admin.TenantBatchResult:
-        creation = TenantCreation(self._core, requests)
+        fleet, creation = self._core.fleet, TenantCreation(self._core, requests)
+        check_not_recovering(fleet.region)
         await creation.run()
+        for server in {p.server for p in creation.placements.values() if p.server}:
+            check_placements_current(fleet.region, fleet.get_server(server), fleet.boot_id)
         errors = {
             name: admin.ErrorView(code=error.code, message=str(error), retryable=error.retryable)
             for name, error in creation.errors.items()
@@ -76,6 +88,48 @@ class TenantAdmin:
         return admin.TenantBatchResult(tenants=views, errors=errors)
 
     async def update_tenant(self, name: str, update: admin.TenantUpdate) -> admin.TenantView:
+        """An open move that the new constraints forbid is cancelled."""
+        previous = await self._read_placement(name)
+        previous_expiry = find_pin_expiry(self._catalog.mirror, name, previous)
+        await self._write_pin(name, update)
+        if target := await self._cancel_forbidden_move(name, previous):
+            restored = admin.TenantUpdate(
+                pinned=previous.pinned, selector=previous.selector, pin_expires_at=previous_expiry
+            )
+            await self._write_pin(name, restored)
+            raise RefusedError(f"tenant {name} has already cut over to server {target}")
+        return await self.get_tenant(name)
+
+    async def _cancel_forbidden_move(self, name: str, previous: Placement) -> str | None:
+        """Return the server that the tenant has left for in spite of its new pin, if it has."""
+        await self._catalog.synchronize_mirror()
+        placement, moves = await self._read_placement(name), self._core.fleet.open_moves
+
+        def is_forbidden(target: str) -> bool:
+            labels = self._core.fleet.get_server(target).labels
+            return placement.pinned or not placement.selector.items() <= labels.items()
+
+        move = moves.get(placement.workflow_id or "")
+        if move and is_forbidden(move.target):
+            await cancel_move(self._core, move, "the tenant was pinned")
+            try:
+                async with asyncio.timeout(CANCELLATION_TIMEOUT_SECONDS):
+                    await self._wait_until_decided(move.id)
+            except TimeoutError:
+                raise OutcomeUnknownError(
+                    f"the pin is stored, but {move.id} may have cut over: its servers do not answer"
+                ) from None
+            placement = await self._read_placement(name)
+        server = placement.server
+        return server if server and server != previous.server and is_forbidden(server) else None
+
+    async def _wait_until_decided(self, move_id: str) -> None:
+        moves = self._core.fleet.open_moves
+        await self._catalog.mirror.wait_until(
+            lambda: move_id not in moves or moves[move_id].is_decided
+        )
+
+    async def _write_pin(self, name: str, update: admin.TenantUpdate) -> None:
         expires_at = update.pin_expires_at.timestamp() if update.pin_expires_at else None
         while server := (await self._read_placement(name)).server:
             keys = get_pin_keys(name, server)
@@ -89,7 +143,6 @@ class TenantAdmin:
             )
             if await self._catalog.transact(keys, write):
                 break
-        return await self.get_tenant(name)
 
     async def delete_tenant(self, name: str, epoch: int | None = None) -> None:
         """Return once the tenant's files are gone. An open move is cancelled first.
@@ -158,7 +211,7 @@ class TenantAdmin:
         mirror, moves = self._catalog.mirror, self._core.fleet.open_moves
         if move := moves.get(workflow_id):
             await cancel_move(self._core, move, "the tenant is being deleted")
-            await mirror.wait_until(lambda: move.id not in moves or moves[move.id].is_decided)
+            await self._wait_until_decided(move.id)
         await mirror.wait_until_absent(CREATIONS[workflow_id])
         await mirror.wait_until_absent(DELETIONS[workflow_id])
 

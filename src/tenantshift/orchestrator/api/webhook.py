@@ -79,7 +79,10 @@ class WebhookNotifier:
             text = f"{operation.kind} {operation.id} in {operation.region}: {operation.state}"
             payload = {"text": text + reason, "operation": msgspec.to_builtins(operation)}
             async with self._http.post(url, json=payload, timeout=POST_TIMEOUT) as response:
-                response.raise_for_status()
+                # After 301, 302 or 303, the client repeats the request as a GET without the body.
+                if response.method != "POST" or response.status // 100 != 2:
+                    status = (*response.history, response)[0].status
+                    raise aiohttp.ClientResponseError(response.request_info, (), status=status)
         await _write_record(session, operation, version, attempted_at=None)
 
 

@@ -7,6 +7,7 @@ from collections.abc import Callable, Collection
 from dataclasses import replace
 from functools import partial
 
+from tenantshift.catalog.keys import SERVERS
 from tenantshift.orchestrator.operations.context import OperationContext, OperationWorkflow
 from tenantshift.orchestrator.operations.records import OperationRecord
 from tenantshift.orchestrator.operations.scheduler import POLL_INTERVAL_SECONDS, MoveOptions
@@ -41,8 +42,8 @@ async def balance_servers(
 ) -> None:
     """Run rounds of moves, only onto `targets` if given, until the planner finds no more.
 
-    The servers in `filled`, and those that they need as donors, are awaited if they are down. Each
-    tenant moves at most once.
+    The servers in `filled`, and those that they need as donors, are awaited if they are down.
+    Without `filled`, every active server is. Each tenant moves at most once.
     """
     operation_id = options.operation_id
     moved_tenants: set[str] = set()
@@ -51,15 +52,18 @@ async def balance_servers(
         fleet, servers = snapshot.fleet, context.core.fleet.servers
         inactive = fleet.list_names(~fleet.is_active)
         down = [name for name in inactive if servers[name].state is ServerState.ACTIVE]
-        if missing := [name for name in down if name in filled]:
-            return Plan([], f"server {missing[0]} is unavailable")
+        if missing := [name for name in down if name in filled or not filled]:
+            return Plan([], f"server {missing[0]} is unavailable: start or cordon it")
         if filled and (donor := find_missing_donor(fleet, fleet.build_mask(down))):
             return Plan([], f"server {donor} is unavailable, and the fill needs its tenants")
         snapshot.constraints.cooling_down.update(moved_tenants)
         is_repeated = round_count > 0 and campaign is not None
         round_policy = REPEATED_REFILL_POLICY if is_repeated else policy
         plan = partial(plan_balance, fleet, round_policy, filled=targets, campaign=campaign)
-        return (yield from _plan_around_failures(fleet, snapshot.constraints, plan))
+        result = yield from _plan_around_failures(fleet, snapshot.constraints, plan)
+        if result.moves or result.blocked_reason or result.is_delayed:
+            return result
+        return (yield from _find_closed_target(fleet, snapshot.constraints, plan, filled))
 
     for driver in context.list_drivers(list(filled)):
         round_count = 0
@@ -81,6 +85,24 @@ async def balance_servers(
             has_rollbacks = context.history.rollback_counts[operation_id] > rollback_count
             if not has_rollbacks and 0 < len(result.admitted_tenants) == result.planned_count:
                 round_count += result.planned_count < SMALL_ROUND_MOVE_COUNT
+
+
+def _find_closed_target(
+    fleet: FleetArrays,
+    constraints: Constraints,
+    plan_moves: Callable[[Constraints], Planning[Plan]],
+    filled: Collection[str],
+) -> Planning[Plan]:
+    """Return a plan without moves. It is blocked if the goal needs a server without slots."""
+    is_closed = fleet.is_active & ~fleet.has_inbound_slots
+    if filled:
+        is_closed &= fleet.build_mask(filled)
+    if closed := fleet.list_names(is_closed):
+        fleet.has_inbound_slots |= is_closed
+        for move in (yield from plan_moves(constraints)).moves:
+            if move.target in closed:
+                return Plan([], f"max_inbound_moves=0 on {move.target}: raise it, or cordon it")
+    return Plan([])
 
 
 def _plan_around_failures(
@@ -126,6 +148,20 @@ class BalanceOperationWorkflow(OperationWorkflow):
         if isinstance(record.spec, FillSpec):
             servers = record.spec.servers
             await balance_servers(self._context, options, REFILL_POLICY, servers, servers)
+            if reason := await self._describe_unfilled_server(servers):
+                await conclude_state(self._catalog, record, OperationState.CANCELLED, reason)
+                return
         else:
             await balance_servers(self._context, options, MEASURED_REBALANCE_POLICY)
         await conclude_state(self._catalog, record, OperationState.SUCCEEDED)
+
+    async def _describe_unfilled_server(self, names: list[str]) -> str | None:
+        servers = await self._catalog.read_records(SERVERS, names)
+        for name in names:
+            if (server := servers.get(name)) is None:
+                return f"server {name} was removed"
+            if server.state is not ServerState.ACTIVE:
+                return ": ".join(
+                    filter(None, [f"server {name} is {server.state}", server.state_reason])
+                )
+        return None

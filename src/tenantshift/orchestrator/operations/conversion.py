@@ -144,7 +144,10 @@ def _activate_server(
         return
     labels = merge_labels(server, campaign.rebuild_spec.set_labels)
     write_server(transaction, replace(server, labels=labels))
-    set_server_state(transaction, server.name, ServerState.ACTIVE)
+    is_cordoned = server.cordon_operation_id == campaign.id
+    set_server_state(
+        transaction, server.name, ServerState.CORDONED if is_cordoned else ServerState.ACTIVE
+    )
     incarnations = dict(campaign.converted_incarnations)
     del incarnations[server.name]
     succeeded = tuple(name for name in campaign.hook_succeeded_servers if name != server.name)

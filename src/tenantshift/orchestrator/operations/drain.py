@@ -4,7 +4,7 @@ from functools import partial
 
 from tenantshift.catalog.keys import SERVERS
 from tenantshift.catalog.records import ServerRecord
-from tenantshift.catalog.servers import set_server_state
+from tenantshift.catalog.servers import check_confirmed, set_server_state
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.fleet import FleetView
 from tenantshift.orchestrator.operations.context import (
@@ -80,15 +80,21 @@ class ServerDrainWorkflow(SchedulingWorkflow[ServerRecord]):
 
         def plan_moves(snapshot: PlanningSnapshot) -> Planning[Plan]:
             fleet = snapshot.fleet
+            snapshot.moving_tenants -= stalled_tenants.difference(
+                move.tenant for move in self._fleet.open_moves.values() if not move.is_decided
+            )
             if isinstance(operation.spec, DrainSpec):
                 fleet.is_active &= ~fleet.build_mask(list_servers(operation.stages, Stage.PENDING))
             stages = context.get_campaign_stages()
             return plan_drain(fleet, server.name, snapshot.constraints, stages)
 
         options = MoveOptions(operation.id, Priority.DRAIN)
-        source = await context.reader.read_source_ahead(
-            server.name, must_wait=context.rounds.is_planning()
-        )
+        # Another operation's move that cannot start must not keep its tenant on this server.
+        stalled_tenants, source = context.scheduler.list_stalled_tenants(server.name), None
+        if not stalled_tenants:
+            source = await context.reader.read_source_ahead(
+                server.name, must_wait=context.rounds.is_planning()
+            )
         result = await context.rounds.run_round(server.driver, plan_moves, options, source=source)
         context.blockers.set_blocker(operation.id, server.name, result.blocked_reason)
         if result.blocked_reason or not result.planned_count:
@@ -157,6 +163,8 @@ class DrainOperationWorkflow(OperationWorkflow):
     async def _record_outcome(self, record: OperationRecord) -> None:
         """Success tells the operator that the servers may be erased, so the mirror is not used."""
         servers = await self._catalog.read_records(SERVERS, list(record.stages))
+        for server in servers.values():
+            check_confirmed(server, self._fleet.boot_id)
         states = {server.visible_state: name for name, server in servers.items()}
         if ServerState.DRAINING in states or ServerState.QUARANTINED in states:
             return

@@ -6,6 +6,7 @@ from tenantshift.catalog.admission import AdmissionError, Constraint, admit_move
 from tenantshift.catalog.keys import PLACEMENTS
 from tenantshift.catalog.placements import build_unknown_tenant_error
 from tenantshift.catalog.records import MoveTotals
+from tenantshift.catalog.servers import check_placements_current
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import OrchestratorCore
@@ -45,6 +46,8 @@ async def plan_manual_move(
         raise build_unknown_tenant_error(spec.tenant)
     if placement.server == spec.target:
         if placement.workflow_id is None:
+            target = core.fleet.get_server(spec.target)
+            check_placements_current(core.fleet.region, target, core.fleet.boot_id)
             return None
         raise UnavailableError(f"tenant {spec.tenant} is busy with {placement.workflow_id}")
     recipient = get_recipient(core.fleet.get_server(placement.server))

@@ -42,6 +42,13 @@ class MoveGates:
             is_target_delayed=self._failures.find_target_delay(name, now) is not None,
         )
 
+    def accepts_moves(self, target: str) -> bool:
+        """Whether `target` has a free slot, or gets one when its open moves finish."""
+        slots = self.count_slots(target, 0, 0)
+        capacity = self._fleet.get_capacity(target)
+        has_slot = slots.free_inbound_count + capacity.inbound_move_count > 0
+        return has_slot and not slots.is_target_delayed
+
     def explain_wait(self, source: str, target: str) -> str | None:
         """Name what keeps a move between these servers from starting."""
         view, now = self._fleet, self._get_time()

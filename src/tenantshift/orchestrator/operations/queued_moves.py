@@ -66,6 +66,9 @@ class QueuedMoves:
             if target in self.by_target:
                 yield from self.by_target[target].moves
 
+    def iterate_moves_from(self, queue: MoveQueue, source: str) -> Iterator[PlannedMove]:
+        return (move for move in self._by_queue.get(queue, {}).values() if move.source == source)
+
     def apply_to_fleet(self, fleet: FleetArrays) -> None:
         """Change the usage to what it will be after these moves, and add their inbound costs."""
         for totals, sign in ((self.by_source, -1), (self.by_target, 1)):

@@ -1,13 +1,13 @@
 """Continuous rebalancing: starts an automatic `rebalance` operation when an imbalance lasts."""
 
 import asyncio
-import contextlib
 import math
 from functools import partial
 
 from tenantshift.catalog.keys import CREATIONS
 from tenantshift.catalog.records import CreationRecord
 from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.orchestrator.engine import log_failure
 from tenantshift.orchestrator.operations.context import OperationContext, OperationWorkflow
 from tenantshift.orchestrator.operations.records import (
     ALLOWANCE,
@@ -72,10 +72,18 @@ class Rebalancer(OperationWorkflow):
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
             if not self._may_start_operation():
                 self._imbalanced_since.clear()
+                self._context.core.engine.clear_failure("rebalancer", "region")
                 continue
-            with contextlib.suppress(*TRANSIENT_ERRORS):
+            try:
                 if any([await self._needs_moves(d) for d in self._context.list_drivers()]):
                     await self._start_operation()
+            except TRANSIENT_ERRORS:
+                pass
+            except Exception as error:  # Exiting would stop every orchestrator in turn.
+                log_failure(error)
+                self._context.core.engine.record_failure("rebalancer", "region", error)
+            else:
+                self._context.core.engine.clear_failure("rebalancer", "region")
 
     async def run_step(self, record: OperationRecord) -> None:
         context = self._context
@@ -93,21 +101,30 @@ class Rebalancer(OperationWorkflow):
         if previous is not None and _is_seeding(previous):
             self._imbalanced_since.clear()
 
-    def _may_start_operation(self) -> bool:
-        is_rebalancing = any(
+    def _is_rebalancing(self) -> bool:
+        return any(
             isinstance(record.spec, RebalanceSpec) and not record.state.is_final
             for record in self._context.operations.values()
         )
+
+    def _may_start_operation(self) -> bool:
         is_paused = self._fleet.region.moves_paused_reason or describe_window_wait(
             self._context.core, RebalanceSpec()
         )
         is_seeding = any(map(_is_seeding, self._catalog.mirror.get_records(CREATIONS).values()))
-        return self._context.is_scheduling() and not (is_rebalancing or is_paused or is_seeding)
+        return self._context.is_scheduling() and not (is_paused or is_seeding)
 
     async def _needs_moves(self, driver: DriverName) -> bool:
-        """Whether an imbalance has lasted long enough, and a plan can reduce it."""
+        """Whether an imbalance has lasted long enough, and a plan can reduce it.
+
+        Beside an open rebalance, which one slow move can prolong, only file pressure counts.
+        """
         context, settings, now = self._context, self._settings, asyncio.get_running_loop().time()
         fleet = context.reported.build_fleet(driver)
+        is_rebalancing = self._is_rebalancing()
+        if is_rebalancing and not has_file_pressure(fleet, settings.rebalancer_dead_band):
+            self._imbalanced_since.pop(driver, None)
+            return False
         previous = self._imbalanced_since.get(driver, {})
         names = list_imbalanced_servers(fleet, settings.rebalancer_dead_band)
         since = self._imbalanced_since[driver] = {name: previous.get(name, now) for name in names}
@@ -117,7 +134,7 @@ class Rebalancer(OperationWorkflow):
         imbalance_seconds = now - min(since.values(), default=math.inf)
         if now < self._next_plan_times.get(driver, now):
             return False
-        self._is_sustained[driver] = imbalance_seconds >= sustain_seconds
+        self._is_sustained[driver] = imbalance_seconds >= sustain_seconds and not is_rebalancing
         if self._is_sustained[driver]:
             since.clear()
         elif imbalance_seconds <= 0 or not has_file_pressure(fleet, settings.rebalancer_dead_band):

@@ -48,6 +48,7 @@ def describe_server(
         labels=server.labels,
         hosts={address.rpartition(":")[0] for address in server.member_addresses.values()},
         is_active=view.accepts_tenants(server),
+        is_unavailable=server.state is ServerState.ACTIVE and not view.accepts_tenants(server),
         is_avoided=is_avoided,
         major_version=resources.major_version,
         free_bytes=resources.free_bytes

@@ -6,6 +6,7 @@ transaction decides, and it also checks that the move's operation is still runni
 
 import asyncio
 import contextlib
+import functools
 import heapq
 import itertools
 from collections import Counter
@@ -200,6 +201,20 @@ class MoveScheduler:
         if not self._is_running(operation_id):
             return self.describe_window_wait(operation_id) or "the operation is paused"
         return self.gates.explain_wait(source, target)
+
+    def list_stalled_tenants(self, source: str) -> set[str]:
+        """Return the tenants of `source` whose queued moves wait for more than a running move."""
+        if source not in self.queued.by_source:
+            return set()
+        is_running = functools.cache(self._is_running)
+        accepts_moves = functools.cache(self.gates.accepts_moves)
+        manual_queues = self._manual_queues.by_source.get(source, {}).values()
+        return {
+            move.tenant
+            for queue in itertools.chain(self._plan_queues, *manual_queues)
+            for move in self.queued.iterate_moves_from(queue, source)
+            if not (is_running(queue.options.operation_id) and accepts_moves(move.target))
+        }
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:

@@ -78,7 +78,8 @@ def release_server(
         is_unverified = previous is ServerState.DRAINING or (
             previous is ServerState.DRAINED and server.state is ServerState.DRAINING
         )
-        state = ServerState.CORDONED if is_unverified else previous
+        is_cordoned = previous is ServerState.ACTIVE and server.cordon_operation_id == owner.id
+        state = ServerState.CORDONED if is_unverified or is_cordoned else previous
         set_server_state(transaction, server.name, state)
     elif server.state is ServerState.DRAINING:
         set_server_state(transaction, server.name, ServerState.CORDONED)

@@ -37,6 +37,7 @@ from tenantshift.orchestrator.operations.records import (
 )
 from tenantshift.orchestrator.operations.states import set_state
 from tenantshift.orchestrator.operations.views import OperationReader
+from tenantshift.orchestrator.witnesses import advance_witness_versions
 from tenantshift.planner.campaign import Stage, list_servers
 from tenantshift.protocol import admin
 from tenantshift.protocol.admin import OperationState
@@ -137,12 +138,15 @@ class OperationService(OperationReader):
     ) -> admin.OperationView:
         """Pausing lets open moves finish. Cancelling rolls back those that have not cut over."""
         state, reason = _ACTION_RESULTS[action]
-        operation_id = (await self.get_operation(operation_id)).id  # It may be an alias.
+        operation = await self.get_operation(operation_id)
+        operation_id = operation.id  # The argument may be an alias.
         await set_state(self._core.catalog, operation_id, state, reason)
         record = self._context.operations.get(operation_id)
         if record is not None and record.state is OperationState.CANCELLED:
             with contextlib.suppress(*TRANSIENT_ERRORS):
                 await stop_operation_work(self._context, record)
+        if action != "resume" and not isinstance(operation.spec, admin.MoveSpec):
+            await advance_witness_versions(self._core)
         return await self.get_operation(operation_id)
 
     def _find_duplicate(self, spec: admin.OperationSpec) -> str | None:

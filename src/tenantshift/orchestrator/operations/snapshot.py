@@ -140,7 +140,9 @@ class SnapshotReader:
             measured.values(), open_tenants, asyncio.get_running_loop().time()
         )
         fleet = self._reported.build_fleet(driver)
-        fleet.is_active &= ~fleet.build_mask(name for name in names if name not in usage_by_server)
+        is_unreachable = fleet.build_mask(name for name in names if name not in usage_by_server)
+        fleet.is_unavailable |= fleet.is_active & is_unreachable
+        fleet.is_active &= ~is_unreachable
         now = self._core.environment.get_wall_time()
         snapshot = PlanningSnapshot(
             fleet,

@@ -108,8 +108,9 @@ def _restore_server(
         server = replace(server, incarnation=backup.incarnation, version=backup.version)
         restore_server_record(transaction, server)
         begin_recovery(transaction, RECOVERY_REASON, new_identity)
-    lost_cordon = (ServerState.ACTIVE, backup.incarnation)
-    if server and backup.cordoned and (server.state, server.incarnation) == lost_cordon:
+    if server is None or server.was_uncordoned or server.incarnation != backup.incarnation:
+        return
+    if backup.cordoned and server.state is ServerState.ACTIVE:
         cordoned = change_server_state(server, ServerState.CORDONED, RECOVERY_REASON)
         transaction.put(SERVERS[name], cordoned)
 
@@ -123,7 +124,7 @@ def _restore_tenants(
         if backup.server and current.epoch == 0:  # This catalog has never routed the tenant.
             restored = replace(restored, server=backup.server, epoch=backup.epoch)
             begin_recovery(transaction, RECOVERY_REASON, new_identity)
-        if restored.server and not (current.pinned or current.selector):
+        if restored.server and not (current.pinned or current.selector or current.has_pin_decision):
             restored = replace(restored, pinned=backup.pinned, selector=backup.selector)
             if expires_at := backup.pin_expires_at:
                 write_pin_expiry(transaction, backup.name, restored, expires_at.timestamp())

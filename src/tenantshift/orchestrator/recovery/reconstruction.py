@@ -51,8 +51,14 @@ class Reconstruction:
     One call over a large region's inventories would block the event loop for longer than a lease.
     """
 
-    def __init__(self, servers: Mapping[str, ServerRecord], wall_time: float) -> None:
+    def __init__(
+        self,
+        servers: Mapping[str, ServerRecord],
+        capacities: Mapping[str, CapacityRecord],
+        wall_time: float,
+    ) -> None:
         self._servers = servers
+        self._previous_capacities = capacities
         self._inventories: dict[str, ServerInventory] = {}  # without their copies
         self._wall_time = wall_time
         self._locations: dict[str, _Location] = {}
@@ -112,8 +118,12 @@ class Reconstruction:
         is_on_lost_server = previous.server is not None and self._is_lost(previous.server)
         if previous.server and is_on_lost_server and location is None:
             location = _Location(previous.epoch, previous.server)
+        elif previous.server and location is None and self._is_copy_missing(tenant, previous):
+            location = _Location(previous.epoch, previous.server)
+            self._servers_to_repair.add(previous.server)
         placement = replace(
             previous,
+            has_pin_decision=False,
             server=location.server if location else None,
             epoch=location.epoch if location else previous.epoch,
             last_epoch=max(previous.last_epoch, self.last_epochs.get(tenant, 0)),
@@ -139,7 +149,12 @@ class Reconstruction:
             reservations=self._reservations[server.name],
             outbound_move_ids=tuple(self._outbound_move_ids[server.name]),
         )
-        server = replace(server, limits=inventory.limits or server.limits, pending_limits=None)
+        server = replace(
+            server,
+            limits=inventory.limits or server.limits,
+            pending_limits=None,
+            was_uncordoned=False,
+        )
         if server.name in self._servers_to_repair:
             server = replace(server, repair_requested_at=self._wall_time)
         return ServerRecords(_match_seal(server, inventory), capacity)
@@ -155,6 +170,19 @@ class Reconstruction:
 
     def _is_lost(self, server: str) -> bool:
         return server in self._servers and server not in self._inventories
+
+    def _is_copy_missing(self, tenant: str, placement: Placement) -> bool:
+        """Whether the placed copy's server has never had it, so that its disk is the older one.
+
+        A copy that has left raises its server's floor. A new incarnation has no floors, and its
+        capacity record counts no placements.
+        """
+        inventory = self._inventories.get(placement.server or "")
+        capacity = self._previous_capacities.get(placement.server or "")
+        if not (inventory and capacity and capacity.placement_count):
+            return False
+        floor = max(inventory.epoch_floors.get(tenant, 0), inventory.pruned_epoch)
+        return max(floor, self._deleted_epochs.get(tenant, 0)) < placement.epoch
 
     def _has_successor(self, copy: CopyId) -> bool:
         location = self._locations.get(copy.tenant)

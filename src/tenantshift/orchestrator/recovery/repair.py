@@ -39,6 +39,7 @@ PASS_INTERVAL_SECONDS = 2.0
 class RepairWorkflow(Workflow[ServerRecord]):
     kind = "repair"
     table = SERVERS
+    reports_failures = True
 
     def __init__(self, core: OrchestratorCore) -> None:
         self._core = core

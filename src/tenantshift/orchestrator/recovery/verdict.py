@@ -17,6 +17,7 @@ from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff.records import ACTIVATED_ROLES
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.moves import advance_move
+from tenantshift.orchestrator.recovery.detection import is_catalog_replaced
 from tenantshift.orchestrator.recovery.live_copy import build_fence_spec, fetch_copy_status
 from tenantshift.protocol.errors import StaleIncarnationError, TenantshiftError
 from tenantshift.protocol.membership import CheckLedger, LedgerVerdict
@@ -32,7 +33,10 @@ async def build_verdict(core: OrchestratorCore, request: CheckLedger) -> LedgerV
     await core.catalog.synchronize_mirror()
     superseded, aborted = [], []
     # Otherwise a recovery takes the placements from the servers, and aborts every export.
-    follows_catalog = request.catalog and request.catalog.identity == core.fleet.identity
+    follows_catalog = request.catalog and (
+        request.catalog.identity == core.fleet.identity
+        or is_catalog_replaced(server, request.catalog)
+    )
     if follows_catalog and core.fleet.region.recovery_reason is None:
         superseded = await _list_superseded_copies(core, request)
         aborted = [move for move in request.exports if _has_ended(core, move)]

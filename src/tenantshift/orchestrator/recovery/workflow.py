@@ -84,7 +84,8 @@ class _Attempt:
         survivors = {name: server for name, server in servers.items() if not server.is_lost}
         await map_concurrently(self._fence_server, survivors.values(), MAX_CONCURRENT_CALLS)
         reach_failpoint("orchestrator.after_recovery_fence")
-        rebuilt = Reconstruction(servers, self._core.environment.get_wall_time())
+        capacities = await self._catalog.read_table(CAPACITIES)
+        rebuilt = Reconstruction(servers, capacities, self._core.environment.get_wall_time())
         add_inventory = partial(self._add_inventory, rebuilt)
         await map_concurrently(add_inventory, survivors.values(), MAX_CONCURRENT_CALLS)
         rebuilt.resolve_copies()
@@ -195,6 +196,8 @@ class _Attempt:
             server, capacity = transaction.get(SERVERS[name]), transaction.get(CAPACITIES[name])
             assert server and capacity, f"server {name} was removed during a recovery"
             server, capacity = rebuilt.build_server(server, capacity)
+            if adopted := self._adopted_versions.get(name):
+                server = replace(server, adoption_revision=adopted.revision)
             transaction.put(CAPACITIES[name], capacity)
             write_server(transaction, replace(server, confirmed_boot_id=transaction.boot_id))
 

@@ -15,9 +15,10 @@ from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.engine import Workflow
-from tenantshift.orchestrator.recovery.detection import confirm_server
+from tenantshift.orchestrator.recovery.detection import confirm_server, is_catalog_replaced
 from tenantshift.orchestrator.workflows.server_removal import remove_lost_server
 from tenantshift.protocol.commands import (
+    AdoptCatalog,
     Command,
     FenceCatalogBoot,
     SetLimits,
@@ -33,6 +34,7 @@ WITNESS_POLL_COUNT = 35
 class ServerWorkflow(Workflow[ServerRecord]):
     kind = "server"
     table = SERVERS
+    reports_failures = True
 
     def __init__(self, core: OrchestratorCore) -> None:
         self._core = core
@@ -78,8 +80,16 @@ class ServerWorkflow(Workflow[ServerRecord]):
             fence = await core.commands.send(
                 FenceCatalogBoot(identity, previous_boot_id, boot_id, **get_recipient(server))
             )
-            if fence.boot_id == boot_id or (fence.catalog and fence.catalog.identity != identity):
-                return fence.catalog
+            seen = fence.catalog
+            if seen and seen.identity != identity and is_catalog_replaced(server, seen):
+                adopted = CatalogVersion(identity, seen.revision)
+                await core.commands.send(
+                    AdoptCatalog(seen.identity, adopted, **get_recipient(server))
+                )
+                previous_boot_id = None
+                continue
+            if fence.boot_id == boot_id or (seen and seen.identity != identity):
+                return seen
             # The read fails if this boot has ended, in which case `fence.boot_id` may be later.
             await core.catalog.read_record(REGION)
             previous_boot_id = fence.boot_id

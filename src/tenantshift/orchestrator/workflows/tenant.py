@@ -27,6 +27,7 @@ class _UnreleasableCopyError(RefusedError):
 class CreationWorkflow(Workflow[CreationRecord]):
     kind = "creation"
     table = CREATIONS
+    reports_failures = True
 
     def __init__(self, core: OrchestratorCore) -> None:
         self._core = core
@@ -75,6 +76,7 @@ class CreationWorkflow(Workflow[CreationRecord]):
 class DeletionWorkflow(Workflow[DeletionRecord]):
     kind = "deletion"
     table = DELETIONS
+    reports_failures = True
 
     def __init__(self, core: OrchestratorCore) -> None:
         self._core = core
