@@ -295,6 +295,24 @@ async def test_superseded_primary_answers_no_client_that_has_not_heard_of_the_pr
     )
 
 
+async def test_block_that_has_read_a_superseded_primary_fails(cluster, packet_filter, tenant):
+    old_primary = get_primary_instance(cluster, "db-0")
+    standbys = find_processes(cluster, "source-standbys")
+    async with contextlib.AsyncExitStack() as cleanup:
+        client = await cleanup.enter_async_context(open_library_client(cluster))
+        block = await cleanup.enter_async_context(contextlib.AsyncExitStack())
+        connection = await block.enter_async_context(client.begin_transaction(tenant))
+        cleanup.enter_context(partition_processes(packet_filter, [old_primary], standbys))
+        cleanup.callback(old_primary.kill)
+        new_primary = promote_standby(cluster, old_primary)
+        with connect_to_instance(cluster, new_primary, tenant, "tenant_owner") as writer:
+            writer.execute("CREATE TABLE added ()")
+
+        with pytest.raises(psycopg.OperationalError):
+            await connection.execute("SELECT to_regclass('added')")
+            await block.aclose()
+
+
 def test_pgbouncer_cannot_use_a_lease_from_before_the_promotion(cluster, packet_filter, tenant):
     """Only PgBouncer itself runs: its sidecars are killed, and its other processes paused."""
     old_primary, pooler = get_primary_instance(cluster, "db-0"), cluster.get_process(POOLER)

@@ -66,8 +66,11 @@ def test_deleted_tenant_loses_its_route_and_can_be_created_again(cluster):
 
 
 def test_login_that_outlasts_its_tenant_is_rejected(cluster):
-    """Before 1.26.2, such a login would continue with the freed pool."""
-    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    """Before 1.26.2, such a login would continue with the freed pool.
+
+    The other tenant keeps the role's password valid, so that the login gets that far.
+    """
+    tenant, _ = cluster.create_tenants("db-0", count=2, file_count=0)
     url = cluster.get_tenants()[tenant]["connection_url"]
     connect_to_tenant(cluster, tenant).close()
     login = pq.PGconn.connect_start(make_conninfo(url, password=get_password(cluster)).encode())
