@@ -18,6 +18,7 @@ from tests.postgres.support import (
     list_databases,
     list_instances,
     promote_standby,
+    wait_for_standbys,
 )
 
 WAIT_SECONDS = 6  # A move takes about 1 s, and the agent disconnects a silent standby after 2.5 s.
@@ -74,24 +75,27 @@ def test_cutover_waits_for_an_absent_standby(cluster, tenant, server, step):
     assert_nothing_leaked(cluster)
 
 
-def test_target_is_not_activated_before_the_standby_of_the_source_has_the_handoff(cluster, tenant):
+def test_target_is_activated_once_the_standby_of_the_source_has_the_freeze(cluster, tenant):
     standby = get_standby(cluster, "db-0")
+    query = "SELECT count(*) FROM pg_database WHERE datname = %s AND datallowconn"
     with pause_move_at(cluster, tenant, "server.before_handoff_committed") as operation:
+        with connect_to_instance(cluster, standby) as connection:
+            wait_until(lambda: fetch_value(connection, query, tenant) == 0, "its copy is closed")
         standby.kill()
-    time.sleep(WAIT_SECONDS)
-    assert tenant not in list_databases(cluster, "db-1")
+    wait_until(lambda: tenant in list_databases(cluster, "db-1"), "the target is activated", 90)
 
     standby.start()
 
     operation.assert_ends_in("succeeded")
+    wait_for_standbys(cluster, "db-0")
     with connect_to_instance(cluster, standby) as connection:
         query = "SELECT count(*) FROM pg_database WHERE datname = %s"
         wait_until(lambda: fetch_value(connection, query, tenant) == 0, "its copy is retired")
 
 
-@pytest.mark.parametrize("is_target_activated", [True, False])
+@pytest.mark.parametrize("target_state", ["activated", "prepared", "lost"])
 def test_standby_that_is_promoted_without_the_handoff_stays_frozen_until_the_target_answers(
-    create_cluster, is_target_activated
+    create_cluster, target_state
 ):
     """The catalog has not heard of the handoff, and the target is down at the promotion."""
     servers = [{"name": "db-0", "replica_count": 2}, {"name": "db-1"}]
@@ -104,8 +108,7 @@ def test_standby_that_is_promoted_without_the_handoff_stays_frozen_until_the_tar
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     primary, standby = get_primary_instance(cluster, "db-0"), get_standby(cluster, "db-0")
     target_agents = [cluster.get_process(f"db-1-{index}") for index in range(2)]
-    if is_target_activated:  # Like the end of the handoff's wait, which takes 2 minutes.
-        cluster.run_json("server", "set", "db-0", "--allow-degraded-evacuation")
+    is_target_activated = target_state == "activated"
 
     with pause_move_at(cluster, tenant, "server.before_handoff_committed"):
         with connect_to_instance(cluster, standby) as connection:
@@ -114,6 +117,9 @@ def test_standby_that_is_promoted_without_the_handoff_stays_frozen_until_the_tar
         standby.kill()
         for orchestrator in cluster.get_processes("orchestrator"):
             orchestrator.kill()
+        if not is_target_activated:  # PgBouncer would deliver the token later.
+            for process in (*target_agents, cluster.get_process("pgbouncer-default-0-0")):
+                process.kill()
     server = "db-1" if is_target_activated else "db-0"
     name = tenant if is_target_activated else f"{tenant}.1.old"
     wait_until(lambda: name in list_databases(cluster, server), "the handoff has committed")
@@ -136,6 +142,15 @@ def test_standby_that_is_promoted_without_the_handoff_stays_frozen_until_the_tar
     with pytest.raises(psycopg.OperationalError, match="not currently accepting"):
         connect_to_server(cluster, "db-0", tenant)
 
+    if target_state == "lost":
+        for instance in list_instances(cluster, "db-1"):
+            instance.kill()
+        declaration = ("server", "declare-lost", "db-1", "--yes")
+        wait_until(lambda: cluster.run_command(*declaration).returncode == 0, "db-1 is lost")
+        query = "SELECT datallowconn FROM pg_database WHERE datname = %s"
+        with connect_to_server(cluster, "db-0") as connection:
+            wait_until(lambda: fetch_value(connection, query, tenant), "the freeze has ended")
+        return
     for agent in target_agents:
         agent.start()
 

@@ -51,6 +51,7 @@ class Cutover:
         self.copied_bytes = 0
         self.stall = StallTracker()
         self.abort_reason = ""
+        self.is_target_lost = False
         self.failure_cause: FailureCause | None = None
         self.write_pause_ms: float | None = None
         self.activation_report: UsageReport | None = None

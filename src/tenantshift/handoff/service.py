@@ -23,7 +23,14 @@ from tenantshift.protocol.errors import (
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.resources import ServerResources
-from tenantshift.protocol.types import CatalogVersion, CopyId, Footprint, ServerLimits, UsageReport
+from tenantshift.protocol.types import (
+    CatalogVersion,
+    CopyId,
+    Footprint,
+    MoveParameters,
+    ServerLimits,
+    UsageReport,
+)
 
 
 class _Handlers:
@@ -155,6 +162,9 @@ class ServerService:
         if handlers.primary.is_closed:  # The reply may reflect a ledger that is being replaced.
             raise OutcomeUnknownError(f"the primary of server {self._server} stepped down")
         return reply
+
+    def is_target_lost(self, move: MoveParameters) -> bool:
+        return self._handlers is not None and self._handlers.source.is_target_lost(move)
 
     def build_report(self) -> UsageReport | None:
         """Return the report for a heartbeat, or None on a standby."""

@@ -57,6 +57,9 @@ class Source:
         problems = (self._get_cutover(move).stall.find_problem(move) for move in moves)
         return [problem for problem in problems if problem]
 
+    def is_target_lost(self, move: MoveParameters) -> bool:
+        return self._get_cutover(move).is_target_lost
+
     async def run_export(self, command: RunExport) -> ExportStatus:
         move, primary = command.move, self._primary
         if not primary.state.server_key:
@@ -70,6 +73,8 @@ class Source:
         return await self._wait_for_status(move, command.wait_seconds)
 
     async def abort_export(self, command: AbortExport) -> ExportStatus:
+        if command.is_target_lost:
+            self._get_cutover(command.move).is_target_lost = True
         await self._abort(command.move, command.reason, command.catalog)
         return await self._wait_for_status(command.move, command.wait_seconds)
 
@@ -146,7 +151,7 @@ class Source:
         move, primary = cutover.move, self._primary
         logger.info("export_aborted", move_id=move.move_id, reason=reason)
         await primary.jobs.cancel(("export", move.target_copy))
-        await cutover.unfreeze()
+        await primary.problems.tasks.retry_action(f"unfreezing {move.tenant}", cutover.unfreeze)
         await self._close_export(move)
         cutover.abort_reason = reason
         await primary.commit(ExportClosed(move))

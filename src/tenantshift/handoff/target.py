@@ -81,7 +81,13 @@ class Target:
         return await self._discard_import(record, command.wait_seconds)
 
     async def revoke_import(self, request: RevokeImport) -> CopyStatus:
-        record = records.ImportDiscarded(request.copy, source_aborted=True)
+        """A copy that was activated is reported as retired, even if it is gone by now."""
+        copy, state = request.copy, self._primary.state
+        handoff = state.handoffs.get(copy.tenant)
+        has_left = handoff is not None and handoff.epoch > copy.epoch
+        if has_left or state.deleted_epochs.get(copy.tenant, 0) >= copy.epoch:
+            return CopyStatus(CopyRole.RETIRED, self._primary.build_report())
+        record = records.ImportDiscarded(copy, source_aborted=True)
         return await self._discard_import(record, wait_seconds=0)
 
     async def _discard_import(

@@ -4,6 +4,8 @@ The standbys store the freeze before the handoff can commit. After a promotion, 
 knows whether it did, so the freeze ends only once the target has discarded its import.
 """
 
+from collections.abc import Callable
+
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.standbys import StandbyMonitor
@@ -25,8 +27,14 @@ WHERE is_frozen AND timeline <> ({TIMELINE_QUERY})
 
 class AsynchronousFreezes:
     def __init__(
-        self, server: PostgresServer, standbys: StandbyMonitor, client: ServerClient
+        self,
+        server: PostgresServer,
+        standbys: StandbyMonitor,
+        client: ServerClient,
+        is_target_lost: Callable[[MoveParameters], bool],
     ) -> None:
+        self._is_target_lost = is_target_lost
+        self._replicated: set[CopyId] = set()
         self._server = server
         self._standbys = standbys
         self._client = client
@@ -39,8 +47,9 @@ class AsynchronousFreezes:
         )
         self.inherited = {CopyId(*row) for row in await self._server.fetch_rows(_INHERITED_QUERY)}
 
-    async def replicate_freeze(self, database: str) -> None:
-        """Call this between the freeze of `database` and its handoff."""
+    async def replicate_freeze(self, copy: CopyId, database: str) -> None:
+        """Call this between the freeze of `copy` and its handoff."""
+        self._replicated.discard(copy)
         if self._standbys.required_count and not await self._standbys.is_synchronous():
             name = quote_literal(database)
             await self._server.execute(
@@ -48,9 +57,22 @@ class AsynchronousFreezes:
                 f"INSERT INTO {_TABLE} SELECT {name}, ({TIMELINE_QUERY})",
             )
             await self._standbys.confirm_source_redundancy()
+            self._replicated.add(copy)
+
+    async def wait_for_handoff(self, move: MoveParameters, standby_count: int) -> None:
+        """Return once no promotion can make the source's copy writable again.
+
+        `standby_count` standbys have the handoff. One that has only the freeze keeps that.
+        """
+        if move.source_copy in self._replicated:
+            self._replicated.remove(move.source_copy)
+        else:
+            await self._standbys.wait_for_handoff(standby_count)
 
     async def exclude_handoff(self, move: MoveParameters) -> None:
         """Raise unless the freeze may end: `StaleEpochError` if the handoff has happened."""
+        if self._is_target_lost(move):  # As after a handoff, the tenant returns to this copy.
+            self.inherited.discard(move.source_copy)
         if move.source_copy not in self.inherited:
             return
         target = move.target

@@ -15,6 +15,7 @@ from tenantshift.handoff.records import (
     ImportActivated,
     Record,
 )
+from tenantshift.postgres.asynchronous_handoff import AsynchronousFreezes
 from tenantshift.postgres.ledger_store import LedgerStore
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import (
@@ -23,7 +24,6 @@ from tenantshift.postgres.session import (
     SqlBusyError,
     SqlError,
 )
-from tenantshift.postgres.standbys import StandbyMonitor
 from tenantshift.protocol.errors import NotPrimaryError, OutcomeUnknownError, RefusedError
 from tenantshift.protocol.membership import ServerAssignment
 
@@ -48,12 +48,12 @@ class LedgerCommitter:
         self,
         server: PostgresServer,
         store: LedgerStore,
-        standbys: StandbyMonitor,
+        freezes: AsynchronousFreezes,
         update_volatile_state: Callable[[Record], Awaitable[None]],
     ) -> None:
         self._server = server
         self._store = store
-        self._standbys = standbys
+        self._freezes = freezes
         self._ledger = store.ledger
         self._update_volatile_state = update_volatile_state
         self._covered_transaction_count = 0
@@ -109,7 +109,7 @@ class LedgerCommitter:
             return
         if type(record) is HandoffCommitted:  # Applying it releases the target's token.
             try:
-                await self._standbys.wait_for_handoff(standby_count)
+                await self._freezes.wait_for_handoff(record.move, standby_count)
             except SqlError as error:  # It must not look like a refusal of the committed record.
                 raise NotPrimaryError(f"cannot confirm the standbys: {error}") from None
 

@@ -48,6 +48,7 @@ from tenantshift.protocol.errors import (
     StaleEpochError,
     UnavailableError,
 )
+from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import (
     CopyId,
@@ -83,7 +84,7 @@ class PostgresDriver:
         get_connection_parameters: Callable[[], Mapping[str, Any]],
     ) -> None:
         self._member = member
-        self._tasks = service.problems.tasks
+        self._problems, self._tasks = service.problems, service.problems.tasks
         self.get_passwords = get_passwords
         self.store = store
         self.standbys = standbys
@@ -99,7 +100,9 @@ class PostgresDriver:
         self.templates = TemplateCache(server, self.ledger, self.usage, pacer)
         self._checkpointer = ImportCheckpointer(server, self.usage)
         self._export_context = context
-        self._freezes = AsynchronousFreezes(server, standbys, ServerClient(context.network))
+        self._freezes = AsynchronousFreezes(
+            server, standbys, ServerClient(context.network), service.is_target_lost
+        )
         self._export_gate = WorkGate(
             lambda: MAX_DUMP_COUNT if self.usage.has_traffic() else math.inf
         )
@@ -125,7 +128,7 @@ class PostgresDriver:
         }
         self._cutovers: dict[CopyId, asyncio.Event] = {}  # by the source's copy
         self._rename: Rename | None = None  # commits with the committer's current record
-        self.committer = LedgerCommitter(server, store, standbys, self._update_volatile_state)
+        self.committer = LedgerCommitter(server, store, self._freezes, self._update_volatile_state)
         self.can_stream = False
 
     async def start(self) -> None:
@@ -137,7 +140,7 @@ class PostgresDriver:
         self.can_stream = await self.server.fetch_column("SHOW wal_level") == ["logical"]
         for copy in self.ledger.state.copies:
             self._track_reservation(copy)
-        await self.usage.refresh()
+        await self.refresh_usage()
         query = "SELECT datname FROM pg_database WHERE datname ~ %s"
         self.templates.discard_templates(await self.server.fetch_column(query, TEMPLATE_PATTERN))
 
@@ -145,10 +148,25 @@ class PostgresDriver:
         """End the freezes that the previous primary left, unless that needs their target."""
         for export in self.ledger.state.exports.values():
             if export.move.source_copy not in self._freezes.inherited:
-                await self.unfreeze(export.move)
+                with contextlib.suppress(SqlError):  # The export's job repeats it.
+                    await self.unfreeze(export.move)
 
     async def refresh_usage(self) -> None:
-        await self.usage.refresh()
+        """A server whose files cannot be counted serves its tenants, but accepts no import."""
+        try:
+            await self.usage.refresh()
+        except SqlBusyError:
+            raise
+        except SqlError as error:
+            problem = Problem(
+                kind="usage_unknown",
+                message=f"the files of PostgreSQL's databases cannot be counted: {error}",
+                next_step="remove that cause",
+                blocks_imports=True,
+            )
+            self._problems.set_problems("usage", [problem])
+            return
+        self._problems.set_problems("usage", [])
         self._checkpointer.start_checkpoint()
 
     async def wait_for_cutover(self, copy: CopyId) -> None:
@@ -379,7 +397,9 @@ class PostgresDriver:
             [self._exports[move.target_copy].freeze(), access.send_changes()]
         )
         assert point is not None
-        await self._freezes.replicate_freeze(self.names.get_name(move.source_copy))
+        await self._freezes.replicate_freeze(
+            move.source_copy, self.names.get_name(move.source_copy)
+        )
         return point
 
     async def unfreeze(self, move: MoveParameters) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import os
 import weakref
 from collections.abc import Callable, Mapping
@@ -56,6 +57,8 @@ class PostgresServer:
         self.major_version = major_version
         self.generation = generation
         self.start_time = 0
+        self.confirmed_at = math.inf
+        """The event loop's time of the latest successful `check_generation`."""
         self.has_standbys = False
         self.is_restart_expected: Callable[[], bool] = lambda: False
         # A login event trigger would call a function of the tenant as superuser.
@@ -108,6 +111,7 @@ class PostgresServer:
         if stored != self.generation:
             self.close()
             raise NotPrimaryError(f"generation={stored} has replaced {self.generation}")
+        self.confirmed_at = asyncio.get_running_loop().time()
 
     async def open_session(
         self, database: str, encoding: str = "UTF8", **parameters: str

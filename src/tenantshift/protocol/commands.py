@@ -97,6 +97,7 @@ class AbortExport(Command[ExportStatus], frozen=True):
     move: MoveParameters
     reason: str
     wait_seconds: float
+    is_target_lost: bool = False  # It was declared lost, so it will never answer.
 
 
 class FreezePoint(Struct, frozen=True):

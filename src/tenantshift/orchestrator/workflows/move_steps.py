@@ -118,7 +118,8 @@ class MoveSteps:
     async def abort_export(self) -> None:
         reason = self._move.abort_reason or "the target was declared lost"
         spec, header = self._build_spec(), self._get_source_header()
-        status = await self._send(AbortExport(spec, reason, LONG_POLL_SECONDS, **header))
+        is_lost = self._core.fleet.is_lost(self._move.target)
+        status = await self._send(AbortExport(spec, reason, LONG_POLL_SECONDS, is_lost, **header))
         await self._record_export_status(status)
 
     async def discard_import(self) -> None:
