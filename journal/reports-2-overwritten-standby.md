@@ -7,13 +7,17 @@ Found by a model that tested public reports and intermittent tests.
 **Cause.** Closing the databases stopped clients but not replication, and itself wrote WAL at positions that
 the standby had replayed.
 
-**Fix.** Before closing, the agent prefixes `primary_conninfo` of each standby that is ahead with an option
-that libpq refuses. It removes the prefix once the standby is no longer ahead. Clearing the setting was
-rejected, because that loses the operator's value. The check for overwritten WAL also no longer trusts one
-sample in which the startup process runs.
+**Fix.** Before closing, the agent puts a rule that rejects replication first in the primary's `pg_hba.conf`. The standbys
+are compared concurrently, and every one that is ahead is recorded. Only the operator or the latest disk ends that state,
+because Patroni's rewind looks like an operator's clone. If the WAL is already overwritten, `status` advises a dump.
 
-**Cost and remainder.** A standby that reconnects before an agent's first check can still be overwritten, and
-Patroni can reset the setting. A check of a standby with paused replay takes 1.5 s longer.
+The first fix prefixed the standby's `primary_conninfo` with an invalid option. That missed standbys that were down, and
+did not stop Patroni. It remains for a read-only `pg_hba.conf`, and is now removed from a promoted standby too.
 
-**Test.** `tests/postgres/test_external_standbys.py`:
-`test_old_disk_is_closed_until_the_standby_is_promoted[True]` forces the race.
+**Cost and remainder.** A closed primary cannot be cloned or backed up. A standby that reconnects before an agent's first
+check can still be overwritten, unless the start script adds the rule: nothing on an old disk can tell that it is old, and
+PostgreSQL runs no command at its start. Suspending every standby whenever a primary is unreachable was rejected, because
+`ALTER SYSTEM` would race with each failover's own change of `primary_conninfo`.
+
+**Test.** tests/postgres/test_external_standbys.py: `test_old_disk_is_closed_until_the_standby_is_promoted[True]` forces
+the race. `test_standby_that_reconnects_before_any_check_can_be_promoted` shows the remainder.

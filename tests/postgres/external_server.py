@@ -59,6 +59,14 @@ class ExternalInstance:
         os.kill(checkpointer_pid, signal.SIGKILL)
         wait_until(has_recovered, f"{self.address} has recovered")
 
+    def change_setting(self, name, value):
+        with self.connect() as connection:
+            connection.execute(f"ALTER SYSTEM SET {name} = '{value}'")
+            connection.execute("SELECT pg_reload_conf()")
+
+    def promote(self):
+        run_program("pg_ctl", "promote", "-D", self.pgdata, "--timeout=180")
+
     def clone(self, primary):
         self.crash()
         shutil.rmtree(self.pgdata, ignore_errors=True)

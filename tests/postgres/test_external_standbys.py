@@ -1,15 +1,18 @@
 """Servers that `up` did not start: a primary behind its standby, and an absent standby."""
 
 import contextlib
+import os
 import re
 import shutil
 import subprocess
+from pathlib import Path
 
 import psycopg
 import pytest
 
 from tenantshift.verification.polling import wait_until
 from tests.postgres.external_server import add_external_server, run_external_server
+from tests.postgres.limited_relay import relay_connections
 from tests.postgres.support import (
     connect_to_tenant,
     connect_to_url,
@@ -72,6 +75,13 @@ def assert_primary_serves_nobody(cluster, primary, standby):
     assert count_rows(primary) is None
 
 
+def give_up_commits(cluster):
+    def find_path():
+        return re.search("`touch (.*?)`", cluster.run_command("status").stdout)
+
+    Path(wait_until(find_path, "status names the file")[1]).touch()
+
+
 def restart_with_old_disk(primary, standby):
     """Returns the directory of the latest disk."""
     backup = primary.data_directory / "backup"
@@ -85,6 +95,14 @@ def restart_with_old_disk(primary, standby):
     backup.rename(primary.pgdata)
     primary.start()
     return latest_disk
+
+
+def make_rules_read_only(instance):
+    directory = instance.data_directory / "read-only"
+    directory.mkdir()
+    instance.change_setting("hba_file", shutil.copy(instance.pgdata / "pg_hba.conf", directory))
+    (directory / "pg_hba.conf").chmod(0o444)
+    directory.chmod(0o555)
 
 
 def wait_for_streaming_attempt(standby):
@@ -179,12 +197,17 @@ def test_flipped_wal_bit_is_found_after_the_primary_has_passed_the_standby(
             wait_until(lambda: fetch_value(connection, query), "the standby's WAL is overwritten")
 
     assert_primary_serves_nobody(cluster, primary, standby)
+    if has_standby_reconnected and byte_count == 1000:
+        assert "neither restart nor promote" in cluster.run_command("status").stdout
+        assert count_rows(standby) == 1
     standby.crash()  # Without the evidence, the primary is still stale.
     kill_agents(cluster)
     assert_primary_serves_nobody(cluster, primary, standby)
+    give_up_commits(cluster)
+    wait_until(lambda: count_rows(primary) == 0, "the operator has given up the row")
     standby.clone(primary)
     standby.start()
-    wait_until(lambda: count_rows(primary) == 0, "the operator has given up the row")
+    insert_replicated_row(primary, standby, "")
 
 
 def test_pgbouncer_does_not_use_a_restarted_primary_before_an_agent_has(cluster, instances):
@@ -260,8 +283,70 @@ def test_unlisted_standby_is_remembered_across_restarts(instances, create_cluste
     wait_until(lambda: "standby_count=1" in cluster.run_command("status").stdout, "it is reported")
 
 
-def test_old_disk_is_closed_although_its_standby_refuses_alter_system(cluster, instances):
+def test_old_disk_is_closed_although_neither_instance_accepts_a_change(cluster, instances):
     primary, standby = instances
+    make_rules_read_only(primary)
     (standby.pgdata / "postgresql.auto.conf.tmp").mkdir()
     restart_with_old_disk(primary, standby)
     assert_primary_serves_nobody(cluster, primary, standby)
+
+
+def test_standby_is_suspended_until_its_promotion_if_the_rules_are_read_only(cluster, instances):
+    primary, standby = instances
+    make_rules_read_only(primary)
+    restart_with_old_disk(primary, standby)
+    assert_primary_serves_nobody(cluster, primary, standby)
+    write_wal(primary, 500_000)
+    wait_for_streaming_attempt(standby)
+    primary.crash()
+
+    standby.promote()
+
+    wait_until(lambda: cluster.get_servers()["db-0"]["healthy"], "the agents serve the standby")
+    assert count_rows(standby) == 1
+    with standby.connect() as connection:
+        assert "tenantshift" not in fetch_value(connection, "SHOW primary_conninfo")
+
+
+def test_standby_that_lacks_a_switched_segments_padding_is_not_ahead(cluster, instances):
+    primary, standby = instances
+    with primary.connect() as source:
+        source.execute("SELECT pg_switch_wal()")  # The relay passes only a segment's beginning.
+    insert_replicated_row(primary, standby, "")
+    query = "SELECT pg_last_wal_replay_lsn() > pg_last_wal_receive_lsn()"
+    with primary.connect() as source, standby.connect() as own:
+        name = fetch_value(source, "SELECT pg_walfile_name(pg_current_wal_lsn())")
+        with (standby.pgdata / "pg_wal" / name).open("r+b") as file:
+            file.seek(-8192, os.SEEK_END)
+            file.write(b"x" * 8192)  # as in a recycled file
+        with relay_connections(primary.port, max_reply_bytes=4 << 20) as port:
+            standby.change_setting("wal_receiver_timeout", "0")
+            standby.change_setting("primary_conninfo", f"user=postgres host=127.0.0.1 port={port}")
+            receiver = "SELECT count(*) FROM pg_stat_wal_receiver WHERE sender_port = %s"
+            wait_until(lambda: fetch_value(own, receiver, port), "it streams through the relay")
+            source.execute("SELECT pg_switch_wal()")
+            wait_until(lambda: fetch_value(own, query), "it has replayed the switch")
+            generation = cluster.get_servers()["db-0"]["generation"]
+
+            kill_agents(cluster)
+            cluster.start()
+
+            assert cluster.get_servers()["db-0"]["generation"] > generation
+            assert count_rows(primary) == 1
+
+
+@pytest.mark.xfail(reason="reports-2", strict=True, raises=subprocess.CalledProcessError)
+def test_standby_that_reconnects_before_any_check_can_be_promoted(cluster, instances):
+    primary, standby = instances
+    kill_agents(cluster)
+    restart_with_old_disk(primary, standby)
+    write_wal(primary, 500_000)
+    with standby.connect() as connection:
+        query = "SELECT pg_last_wal_receive_lsn() > pg_last_wal_replay_lsn()"
+        wait_until(lambda: fetch_value(connection, query), "the standby's WAL is overwritten")
+    assert_primary_serves_nobody(cluster, primary, standby)
+    primary.crash()
+
+    standby.promote()
+
+    assert count_rows(standby) == 1

@@ -5,6 +5,7 @@ The admission file, which `pg_hba.conf` includes, is reset before PostgreSQL sta
 covers the time before an agent has seen the server.
 """
 
+from collections.abc import Collection
 from typing import NamedTuple
 
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
@@ -51,29 +52,39 @@ class DatabaseClosure(NamedTuple):
         return f"information_schema.{self.table_name}"
 
     async def close_databases(
-        self, session: SqlSession, timeline: int, standby: str = "", precondition: str = "SELECT"
+        self,
+        session: SqlSession,
+        timeline: int,
+        standbys: Collection[str] = (),
+        precondition: str = "SELECT",
     ) -> None:
-        """Close nothing if the statement `precondition` fails."""
-        if names := [name for (name,) in await session.fetch_rows(_OPEN_DATABASES_QUERY)]:
+        """Close nothing if the statement `precondition` fails. `standbys` are the cause."""
+        names = [name for (name,) in await session.fetch_rows(_OPEN_DATABASES_QUERY)]
+        new_standbys = {*standbys} - await self.list_standbys(session, timeline)
+        if names or new_standbys:
             await session.execute(
                 _LOCAL_COMMIT,
                 precondition,
                 f"CREATE TABLE IF NOT EXISTS {self.table} "
                 "(datname name, standby text, timeline int)",
-                f"INSERT INTO {self.table} SELECT datname, {quote_literal(standby)}, {timeline} "
+                f"INSERT INTO {self.table} SELECT datname, '', {timeline} "
                 f"FROM ({_OPEN_DATABASES_QUERY}) open_databases",
+                *(
+                    f"INSERT INTO {self.table} VALUES (NULL, {quote_literal(standby)}, {timeline})"
+                    for standby in new_standbys
+                ),
                 *(_build_access_statement(name, is_allowed=False) for name in names),
             )
         if await self._has_table(session):
             condition = f"NOT datallowconn AND d.datname IN (SELECT datname FROM {self.table})"
             await session.execute(TERMINATE_CLIENTS.format(condition=condition))
 
-    async def list_standbys(self, session: SqlSession, timeline: int) -> set[str]:
-        """Return the `standby` arguments of `close_databases` on `timeline`."""
+    async def list_standbys(self, session: SqlSession, first_timeline: int) -> set[str]:
+        """Return the `standbys` arguments of `close_databases` since `first_timeline`."""
         if not await self._has_table(session):
             return set()
-        query = f"SELECT standby FROM {self.table} WHERE timeline = %s"
-        return {standby for (standby,) in await session.fetch_rows(query, timeline)}
+        query = f"SELECT standby FROM {self.table} WHERE timeline >= %s"
+        return {standby for (standby,) in await session.fetch_rows(query, first_timeline)}
 
     async def open_databases(self, session: SqlSession) -> None:
         """A database that has been renamed since, as a fenced copy is, stays closed."""

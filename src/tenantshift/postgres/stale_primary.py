@@ -1,17 +1,19 @@
-"""Closes the databases of a primary that lacks WAL which one of its standbys has replayed.
+"""Closes a primary that `up` did not start, unless it is known to have its standbys' WAL.
 
-That follows a restart from an old disk or a damaged WAL. The primary soon writes new WAL at the
-same positions, so comparing positions is not enough.
+It may have restarted from an old disk or a damaged WAL, and Patroni may then have promoted it.
 """
 
 import asyncio
 import contextlib
-import struct
+import shlex
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
+import psycopg
 import structlog
+from psycopg.conninfo import conninfo_to_dict
 
+from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.closed_databases import OLD_LEDGER, STALE_PRIMARY
 from tenantshift.postgres.hosts import (
     PrimaryHost,
@@ -19,50 +21,233 @@ from tenantshift.postgres.hosts import (
     connect_with_timeout,
     read_history,
 )
+from tenantshift.postgres.quoting import quote_literal
+from tenantshift.postgres.replication_block import set_replication_blocked
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SessionLostError, SqlSession
-from tenantshift.postgres.settings_check import LAUNCHED_SETTING
-from tenantshift.postgres.standbys import StandbyMonitor
-from tenantshift.postgres.streaming_suspension import (
-    is_streaming_suspended,
-    set_streaming_suspended,
+from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
+from tenantshift.postgres.settings_check import read_settings_manager
+from tenantshift.postgres.standby_comparison import (
+    StandbyComparison,
+    StandbyState,
+    read_timeline_ends,
 )
-from tenantshift.protocol.errors import RefusedError, TenantshiftError
+from tenantshift.postgres.standbys import StandbyMonitor
+from tenantshift.postgres.streaming_suspension import set_streaming_suspended
+from tenantshift.postgres.synchronous_standbys import parse_synchronous_standbys
+from tenantshift.protocol.errors import RefusedError
 
-POLL_INTERVAL_SECONDS = 0.1
-REPLAY_TIMEOUT_SECONDS = 3.0
-CHECK_TIMEOUT_SECONDS = 8.0
+STANDBY_TIMEOUT_SECONDS = 8.0
+CHECK_TIMEOUT_SECONDS = 2 * STANDBY_TIMEOUT_SECONDS
+"""The standbys are compared concurrently."""
 MONITOR_INTERVAL_SECONDS = 2.0
 
-_REPLAY_QUERY = """
-SELECT (pg_last_wal_replay_lsn() - '0/0')::int8, (pg_last_wal_receive_lsn() - '0/0')::int8, EXISTS (
-    SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
-    AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval'))
+_TABLE = "tenantshift.checked_primary"
+# The checkpointer also restarts in the recovery that follows a backend's crash.
+_START_QUERY = """
+SELECT start_time, path, (pg_stat_file(path, true)).size IS NOT NULL,
+    pg_last_wal_receive_lsn() IS NOT NULL, current_setting('synchronous_standby_names')
+FROM pg_stat_activity, CAST(extract(epoch FROM backend_start) * 1000000 AS int8) start_time,
+    concat(current_setting('data_directory'), '/tenantshift-accept-', start_time) path
+WHERE backend_type = 'checkpointer'
 """
-_FLUSH_QUERY = "SELECT pg_current_wal_flush_lsn() - '0/0'"
-_WAL_FILE_QUERY = "SELECT * FROM pg_walfile_name_offset('0/0'::pg_lsn + %s::numeric)"
-_WAL_BYTES_QUERY = "SELECT pg_read_binary_file('pg_wal/' || %s, %s, %s, true)"
-_PAGE_BYTES = 8192
-_RECORD_HEADER = struct.Struct("<IIQ")  # xl_tot_len, xl_xid, xl_prev
-_MAX_RECORD_BYTES = 1 << 30
 
 logger = structlog.get_logger()
 
 
 class StalePrimaryError(RefusedError):
-    def __init__(self, standby: str) -> None:
-        super().__init__(
-            f"the standby {standby} has WAL that the primary lacks, so the primary's databases are "
-            "closed: stop the primary and promote that standby without restarting it. "
-            "To give up that WAL instead, "
-            "clone the standby again, or remove it from the connection string"
+    pass
+
+
+class _CheckedPrimary(NamedTuple):
+    address: str
+    start_time: int
+    first_timeline: int  # It has written this timeline and the later ones itself.
+
+
+class _StandbyResult(NamedTuple):
+    state: StandbyState
+    application_name: str | None = None
+
+
+class PrimaryCheck:
+    """Call `compare_standbys`, and `admit_standbys` once the catalog has accepted the primary."""
+
+    def __init__(self, primary: SqlSession, host: PrimaryHost) -> None:
+        self._primary = primary
+        self._host = host
+        self._is_launched = self._is_restarted = False
+        self._stored: _CheckedPrimary | None = None
+        self._block_lock = asyncio.Lock()
+        self.may_lack_commits = True
+        """Whether its timeline is allowed to lack commits of an earlier one."""
+
+    async def compare_standbys(self) -> None:
+        """Raise `StalePrimaryError` after closing the databases and blocking replication."""
+        with close_after_timeout(self._primary, CHECK_TIMEOUT_SECONDS):
+            manager = await read_settings_manager(self._primary)
+            self._is_launched, self._has_patroni = manager.is_launched, bool(manager.patroni_scope)
+            if not self._is_launched:  # Otherwise its supervisor has compared it.
+                await self._read_start()
+                await self._close_unless_current()
+
+    async def admit_standbys(self) -> None:
+        if self._is_launched:
+            return
+        with close_after_timeout(self._primary, CHECK_TIMEOUT_SECONDS):
+            if self._current != self._stored:
+                await self._store_check()
+            await STALE_PRIMARY.open_databases(self._primary)
+            await _remove_protection(self._primary)
+
+    async def block_replication(self) -> bool:
+        """Return False if that has failed, or does not apply to this server."""
+        if self._is_launched or not self._host.other_hosts:
+            return False
+        try:
+            async with self._block_lock:
+                await set_replication_blocked(self._primary, True)
+        except SqlError as error:  # A stale primary must be closed regardless.
+            logger.warning("replication_block_failed", error=str(error))
+            return False
+        return True
+
+    async def _read_start(self) -> None:
+        (
+            (start_time, self._acceptance_file, self._is_accepted, self._was_standby, setting),
+        ) = await self._primary.fetch_rows(_START_QUERY)
+        self._synchronous = parse_synchronous_standbys(setting)
+        self._current = _CheckedPrimary(str(self._host), start_time, self._host.timeline)
+        if await self._primary.fetch_value("SELECT to_regclass(%s)", _TABLE):
+            (row,) = await self._primary.fetch_rows(f"TABLE {_TABLE}")
+            self._stored = stored = _CheckedPrimary(*row)
+            if stored.address == self._current.address and not self._was_standby:
+                self._is_restarted = stored.start_time != start_time
+                if not self._is_accepted:
+                    first_timeline = min(stored.first_timeline, self._host.timeline)
+                    self._current = self._current._replace(first_timeline=first_timeline)
+        self.may_lack_commits = self._is_accepted or not (
+            self._synchronous.quorum_size or (self._is_restarted and self._has_patroni)
         )
+
+    async def _store_check(self) -> None:
+        if await self._primary.fetch_value("SELECT to_regnamespace('tenantshift')"):
+            address, start_time, first_timeline = self._current
+            await self._primary.execute(
+                "SET LOCAL synchronous_commit = local",
+                f"CREATE TABLE IF NOT EXISTS {_TABLE} "
+                "(address text, start_time bigint, first_timeline bigint)",
+                f"LOCK {_TABLE} IN EXCLUSIVE MODE",
+                f"DELETE FROM {_TABLE}",
+                f"INSERT INTO {_TABLE} VALUES "
+                f"({quote_literal(address)}, {start_time}, {first_timeline})",
+            )
+
+    async def _close_unless_current(self) -> None:
+        """A standby that was once ahead counts as such, because Patroni may have rewound it."""
+        addresses = list(self._host.other_hosts)
+        witnesses = await STALE_PRIMARY.list_standbys(self._primary, self._current.first_timeline)
+        results = await gather_all(map(self._check_standby, addresses))
+        if self._is_accepted:
+            return
+        states = {a: result.state for a, result in zip(addresses, results, strict=True)}
+        intact = [a for a in addresses if states[a] is StandbyState.AHEAD]
+        overwritten = [a for a in addresses if states[a] is StandbyState.OVERWRITTEN]
+        ahead = list(dict.fromkeys([*intact, *overwritten, *sorted(witnesses & {*addresses})]))
+        absent = [a for a in addresses if states[a] is StandbyState.UNKNOWN]
+        names = [r.application_name for r in results if r.state is StandbyState.CURRENT]
+        if ahead:
+            problem = _describe_missing_wal(ahead, states)
+        elif self._is_restarted and self._synchronous.may_have_quorum(len(absent), names):
+            problem = (
+                "the primary has restarted, and may lack commits that only "
+                f"{' or '.join(absent)} has. Start that standby, so that an agent can compare them"
+            )
+        else:
+            return
+        await self.block_replication()
+        await STALE_PRIMARY.close_databases(self._primary, self._host.timeline, ahead)
+        raise StalePrimaryError(
+            f"{problem}. The databases of the primary {self._host} are closed. To continue without "
+            f"those commits, run `touch {shlex.quote(self._acceptance_file)}` on its host, and "
+            "clone that standby again"
+        )
+
+    async def _check_standby(self, address: str) -> _StandbyResult:
+        result = _StandbyResult(StandbyState.UNKNOWN)
+        parameters = {**self._host.other_hosts[address], "target_session_attrs": "standby"}
+        replication = {**parameters, "replication": "database"}
+        try:
+            async with (
+                connect_with_timeout(parameters, STANDBY_TIMEOUT_SECONDS) as standby,
+                connect_with_timeout(replication, STANDBY_TIMEOUT_SECONDS) as sender,
+            ):
+                name = await _read_application_name(standby)
+                comparison = StandbyComparison(self._primary, self._host, standby, sender)
+                state = await comparison.compare_wal(await self._find_first_timeline(address, name))
+                result = _StandbyResult(state, name)
+                if self._is_accepted or state is StandbyState.CURRENT:
+                    await _remove_protection(standby)
+                elif state is not StandbyState.UNKNOWN and not await self.block_replication():
+                    await set_streaming_suspended(standby, True)
+        except SqlError as error:
+            logger.warning("standby_check_failed", standby=address, error=str(error))
+        except SessionLostError:
+            pass
+        return result
+
+    async def _find_first_timeline(self, address: str, application_name: str | None) -> int:
+        """Return the first timeline on which that standby can have a commit that is missing.
+
+        Patroni promotes only a standby with all commits, and another may have later WAL.
+        """
+        timeline, stored = self._host.timeline, self._stored
+        if not self._was_standby:
+            return self._current.first_timeline
+        is_unchecked = stored is not None and stored != self._current and stored.address != address
+        if (
+            is_unchecked
+            and not self._has_patroni
+            and self._synchronous.may_include(application_name)
+        ):
+            return max(await read_timeline_ends(self._primary, timeline), default=timeline)
+        return timeline + 1
+
+
+def _describe_missing_wal(ahead: list[str], states: Mapping[str, StandbyState]) -> str:
+    finding = "; ".join(f"the standby {item} has WAL that the primary lacks" for item in ahead)
+    match states[ahead[0]]:
+        case StandbyState.OVERWRITTEN:
+            return (
+                f"{finding}. Streaming has overwritten its WAL files, so neither restart nor "
+                "promote it: copy the missing data from it with pg_dump"
+            )
+        case StandbyState.CURRENT:
+            return f"{finding}, or had it before it was rewound. Restore the primary's latest disk"
+        case _:
+            return (
+                f"{finding}. Stop the primary, promote the most advanced standby without "
+                "restarting it, and clone the old primary from that"
+            )
+
+
+async def _read_application_name(standby: SqlSession) -> str | None:
+    with contextlib.suppress(psycopg.ProgrammingError):
+        parameters = conninfo_to_dict(await standby.fetch_value("SHOW primary_conninfo"))
+        return str(parameters.get("application_name", "")) or None
+    return None
+
+
+async def _remove_protection(instance: SqlSession) -> None:
+    """An instance keeps both kinds of protection when its role changes."""
+    await set_replication_blocked(instance, False)
+    await set_streaming_suspended(instance, False)
 
 
 async def check_primary_is_current(primary: SqlSession, host: PrimaryHost) -> None:
-    """The databases stay closed until the standby that was ahead answers and no longer is."""
-    with close_after_timeout(primary, CHECK_TIMEOUT_SECONDS * (1 + len(host.other_hosts))):
-        await _compare_with_standbys(primary, host.timeline, host.other_hosts)
+    """For a primary that the catalog has accepted."""
+    check = PrimaryCheck(primary, host)
+    await check.compare_standbys()
+    await check.admit_standbys()
 
 
 async def monitor_absent_standbys(
@@ -70,7 +255,7 @@ async def monitor_absent_standbys(
 ) -> None:
     """End the generation if a standby returns that is ahead. Such a standby cannot stream."""
     await asyncio.sleep(MONITOR_INTERVAL_SECONDS)
-    if standbys.streaming_count < len(host.other_hosts):
+    if standbys.streaming_count < len(host.other_hosts) and not server.is_restart_expected():
         try:
             async with server.borrow_session() as session:
                 await check_primary_is_current(session, host)
@@ -84,102 +269,7 @@ async def monitor_absent_standbys(
 async def _close_superseded_primary(current: PrimaryHost, parameters: Mapping[str, Any]) -> None:
     """Otherwise its direct clients would read old data until the operator stops it."""
     with contextlib.suppress(SessionLostError):  # It is down, or a standby.
-        async with connect_with_timeout(parameters, CHECK_TIMEOUT_SECONDS) as session:
+        async with connect_with_timeout(parameters, STANDBY_TIMEOUT_SECONDS) as session:
             system_identifier, timeline = await read_history(session)
             if system_identifier == current.system_identifier and timeline < current.timeline:
                 await OLD_LEDGER.close_databases(session, timeline)
-
-
-async def _compare_with_standbys(
-    primary: SqlSession, timeline: int, standbys: Mapping[str, Mapping[str, Any]]
-) -> None:
-    if await primary.fetch_value("SELECT current_setting(%s, true)", LAUNCHED_SETTING) == "on":
-        return  # Its supervisor has compared it with the standbys before its promotion.
-    witnesses = await STALE_PRIMARY.list_standbys(primary, timeline)
-    ahead_addresses = []
-    for address, parameters in standbys.items():
-        try:
-            is_ahead = await _is_standby_ahead(primary, timeline, parameters)
-        except SessionLostError:
-            is_ahead = address in witnesses
-        if is_ahead:
-            ahead_addresses.append(address)
-    if ahead_addresses:  # Closing writes WAL, so it follows the suspension of every such standby.
-        await STALE_PRIMARY.close_databases(primary, timeline, ahead_addresses[0])
-        raise StalePrimaryError(ahead_addresses[0])
-    await STALE_PRIMARY.open_databases(primary)
-
-
-async def _is_standby_ahead(
-    primary: SqlSession, timeline: int, parameters: Mapping[str, Any]
-) -> bool:
-    """Suspend the streaming of a standby that is ahead, and resume it once it no longer is."""
-    parameters = {**parameters, "target_session_attrs": "standby"}
-    standby_timeline = await _read_standby_timeline(parameters)
-    if standby_timeline > timeline:
-        return True  # It follows another primary.
-    async with connect_with_timeout(parameters, CHECK_TIMEOUT_SECONDS) as standby:
-        if standby_timeline < timeline:
-            await set_streaming_suspended(standby, False)  # A new timeline has its own WAL files.
-            return False
-        replay_lsn = await standby.fetch_value(_REPLAY_QUERY)
-        flush_lsn = await primary.fetch_value(_FLUSH_QUERY)
-        is_ahead = replay_lsn > flush_lsn or await _has_different_wal(primary, standby, replay_lsn)
-        if is_ahead is None:
-            is_ahead = await is_streaming_suspended(standby)
-        else:
-            try:
-                if not is_ahead or await _read_standby_timeline(parameters) == timeline:
-                    await set_streaming_suspended(standby, is_ahead)
-            except TenantshiftError as error:  # A stale primary must be closed regardless.
-                logger.warning("streaming_suspension_failed", error=str(error))
-        return is_ahead or await _rejects_received_wal(primary, standby, replay_lsn)
-
-
-async def _read_standby_timeline(parameters: Mapping[str, Any]) -> int:
-    """No SQL function returns a standby's timeline."""
-    replication = {**parameters, "replication": "database"}
-    async with connect_with_timeout(replication, CHECK_TIMEOUT_SECONDS) as sender:
-        ((_, timeline, *_),) = await sender.fetch_rows("IDENTIFY_SYSTEM")
-    return int(timeline)
-
-
-async def _has_different_wal(primary: SqlSession, standby: SqlSession, end_lsn: int) -> bool | None:
-    """Compare the last WAL that the standby has replayed. Return None unless both have its file."""
-    ((file_name, last_offset),) = await primary.fetch_rows(_WAL_FILE_QUERY, end_lsn - 1)
-    byte_count = min(last_offset + 1, _PAGE_BYTES)
-    arguments = file_name, last_offset + 1 - byte_count, byte_count
-    contents = {await item.fetch_value(_WAL_BYTES_QUERY, *arguments) for item in (primary, standby)}
-    return None if None in contents else len(contents) > 1
-
-
-async def _rejects_received_wal(primary: SqlSession, standby: SqlSession, replay_lsn: int) -> bool:
-    """Streaming overwrites the standby's WAL, which then has no record at `replay_lsn`."""
-    poll_count = int(REPLAY_TIMEOUT_SECONDS / POLL_INTERVAL_SECONDS)
-    active_count = 0  # The startup process of a blocked standby also runs, for each retry.
-    for _ in range(poll_count):
-        ((lsn, receive_lsn, is_waiting),) = await standby.fetch_rows(_REPLAY_QUERY)
-        active_count += not is_waiting
-        if (
-            active_count > poll_count // 2
-            or not lsn == replay_lsn < (receive_lsn or 0)
-            or await _may_be_incomplete_record(primary, replay_lsn, receive_lsn)
-        ):
-            return False
-        await asyncio.sleep(POLL_INTERVAL_SECONDS)
-    return True
-
-
-async def _may_be_incomplete_record(primary: SqlSession, start_lsn: int, end_lsn: int) -> bool:
-    """A sender splits a record only at a page boundary."""
-    if end_lsn % _PAGE_BYTES:
-        return False
-    if not 0 < start_lsn % _PAGE_BYTES <= _PAGE_BYTES - _RECORD_HEADER.size:
-        return True  # A page header interrupts the record header.
-    ((file_name, offset),) = await primary.fetch_rows(_WAL_FILE_QUERY, start_lsn)
-    header = await primary.fetch_value(_WAL_BYTES_QUERY, file_name, offset, _RECORD_HEADER.size)
-    if header is None:
-        return True
-    record_bytes, _, previous_lsn = _RECORD_HEADER.unpack(header)
-    is_header = 0 < start_lsn - previous_lsn < _MAX_RECORD_BYTES
-    return bool(is_header and end_lsn - start_lsn < 2 * record_bytes)  # with its page headers

@@ -1,5 +1,6 @@
 """Keeps a standby from streaming, so that a stale primary cannot overwrite its WAL.
 
+It is used only if the primary's `pg_hba.conf` is read-only. See replication_block.py.
 libpq refuses an unknown option. So a prefix disables `primary_conninfo`, survives restarts,
 appears in the standby's log, and preserves the operator's value.
 """
