@@ -1,5 +1,6 @@
 """psycopg connections that follow a tenant as it moves. See docs/postgresql.md."""
 
+import asyncio
 import contextlib
 import functools
 from collections.abc import AsyncIterator
@@ -7,6 +8,7 @@ from typing import Any
 
 import psycopg
 
+from tenantshift.concurrency.tasks import discard_future
 from tenantshift.protocol.errors import InvalidRequestError, UnavailableError
 from tenantshift.protocol.names import validate_name
 from tenantshift.protocol.postgres import CONFIRM_PRIMARY, CUTOVER_LOCK_KEY
@@ -18,6 +20,7 @@ from tenantshift.router.router import Router
 from tenantshift.runtime.libpq import (
     Connection,
     abort_after_timeout,
+    abort_connection,
     describe_error,
     require_replication,
 )
@@ -43,12 +46,30 @@ async def _run_confirmed_transaction(connection: Connection) -> AsyncIterator[No
     `DEFAULT_TIMEOUT_SECONDS` limits that wait for a block without writes.
     """
     with require_replication(connection), contextlib.ExitStack() as timeout:
-        async with connection.transaction():
+        async with contextlib.AsyncExitStack() as transaction:
+            await transaction.enter_async_context(connection.transaction())
             yield
             if connection.info.transaction_status is psycopg.pq.TransactionStatus.INTRANS:
                 cursor = await connection.execute(_LAST_STATEMENTS, prepare=False)
                 if cursor.rowcount:
                     timeout.enter_context(abort_after_timeout(connection, DEFAULT_TIMEOUT_SECONDS))
+            await _commit_transaction(connection, transaction.pop_all())
+
+
+async def _commit_transaction(
+    connection: Connection, transaction: contextlib.AsyncExitStack
+) -> None:
+    """A cancellation only disconnects. psycopg would send a cancel request, which ends the wait
+    for the standbys, and lets other sessions read a commit that a promotion can still undo.
+    """
+    commit = asyncio.create_task(transaction.aclose())
+    try:
+        await asyncio.shield(commit)
+    except asyncio.CancelledError:
+        abort_connection(connection)
+        commit.add_done_callback(discard_future)
+        await asyncio.wait([commit])
+        raise
 
 
 class PostgresClient:

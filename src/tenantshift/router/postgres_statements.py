@@ -4,6 +4,7 @@ It calls libpq directly, because an app server's CPU time is what limits the req
 """
 
 import contextlib
+import weakref
 
 import psycopg
 from psycopg import pq
@@ -17,6 +18,7 @@ from tenantshift.protocol.errors import (
 )
 from tenantshift.protocol.postgres import CONFIRM_PRIMARY, CUTOVER_LOCK_KEY, LSN_SEQUENCE
 from tenantshift.router.postgres_primary import confirm_primary
+from tenantshift.router.postgres_sequence import ADVANCE_SEQUENCE
 from tenantshift.router.postgres_superuser import build_table_checks
 from tenantshift.runtime.libpq import (
     Connection,
@@ -58,6 +60,8 @@ _STATEMENTS = {
     ),
 }
 
+_writing_connections: weakref.WeakSet[Connection] = weakref.WeakSet()
+
 
 async def execute_request(connection: Connection, request: RowRequest, server: str) -> RowResult:
     """After a `psycopg.Error`, the request was not applied. Only a PUT needs its table to exist."""
@@ -87,6 +91,9 @@ async def _read_row(connection: Connection, request: RowRequest) -> tuple[int, b
 
 async def _write_row(connection: Connection, request: RowRequest) -> int:
     """Return the LSN. Only a write with a precondition takes a second round trip."""
+    if connection not in _writing_connections:
+        await _run_statements(connection, ADVANCE_SEQUENCE)
+        _writing_connections.add(connection)
     statements, precondition = await _format_statements(connection, request), request.precondition
     if precondition:
         *_, result = await _run_statements(connection, statements)

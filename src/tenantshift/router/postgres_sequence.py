@@ -1,0 +1,20 @@
+"""Keeps a data API's LSN, and so its ETag, from recurring after a server has lost commits.
+
+The sequence goes back with those commits. Such a loss ends every session, so each session's first
+write moves the sequence to the server's clock, in microseconds. Writes are slower than that clock.
+"""
+
+from tenantshift.protocol.postgres import CUTOVER_LOCK_KEY, LSN_SEQUENCE, ROUTER_LOCK_KEY
+
+_LOCK_KEY = ROUTER_LOCK_KEY + 1
+_CLOCK = "(extract(epoch FROM statement_timestamp()) * 1000000)::int8"
+# The margin keeps concurrent calls of `nextval` below the new value.
+_IS_BEHIND = f"coalesce(pg_sequence_last_value('{LSN_SEQUENCE}'), 0) < {_CLOCK} - 1000000"
+
+ADVANCE_SEQUENCE = [
+    "SET LOCAL search_path = pg_catalog, pg_temp",
+    "SET LOCAL synchronous_commit = off",  # The write's own commit flushes this one.
+    f"SELECT pg_advisory_xact_lock_shared({CUTOVER_LOCK_KEY})",
+    f"SELECT pg_advisory_xact_lock({_LOCK_KEY})",
+    f"SELECT setval('{LSN_SEQUENCE}', {_CLOCK}) WHERE {_IS_BEHIND}",
+]

@@ -1,0 +1,106 @@
+"""What the data API and the library show of commits that no standby has."""
+
+import asyncio
+import contextlib
+
+import psycopg
+import pytest
+
+from tenantshift.verification.polling import wait_until
+from tests.postgres.replicated_server import (
+    COUNT_QUERY,
+    crash_instances,
+    create_server,
+    create_tenant,
+    disconnect_standbys,
+    get_instances,
+)
+from tests.postgres.support import (
+    connect_to_instance,
+    create_postgres_cluster,
+    fetch_value,
+    open_library_client,
+    promote_standby,
+    wait_for_standbys,
+)
+
+WAITING_QUERY = (
+    "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND datname = %s"
+)
+
+
+@pytest.fixture(scope="module")
+def lost_write(create_shared_cluster):
+    """Yields the value after a promotion, the ETags of the lost writes, and later ETags."""
+    cluster = create_postgres_cluster(
+        create_shared_cluster,
+        1,
+        {"replica_count": 2},
+        app_server_count=1,
+        postgres={"parameters": {"synchronous_standby_names": ""}},
+    )
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    api, row = cluster.get_data_api(), (tenant, "note", "key")
+
+    def put_value(value):
+        return wait_until(lambda: api.put_row(*row, value).headers.get("etag"), "it is written")
+
+    put_value(b"old")
+    wait_for_standbys(cluster, "db-0")
+    primary, _ = get_instances(cluster)
+    with connect_to_instance(cluster, primary) as connection:
+        disconnect_standbys(primary, connection)
+    etags = {put_value(b"new") for _ in range(40)}  # PostgreSQL logs 32 values in advance.
+    crash_instances(primary)
+    promote_standby(cluster, primary)
+    wait_until(lambda: api.get_row(*row).status == 200, "the standby serves")
+    yield api.get_row(*row).body, etags, {put_value(b"other") for _ in range(40)}
+    cluster.stop()
+
+
+def test_etag_does_not_recur_after_an_asynchronous_promotion(lost_write):
+    _, lost_etags, later_etags = lost_write
+    assert not lost_etags & later_etags
+
+
+@pytest.mark.xfail(reason="history-17", strict=True, raises=AssertionError)
+def test_asynchronous_promotion_keeps_acknowledged_writes(lost_write):
+    assert lost_write[0] == b"new"
+
+
+async def test_commit_that_the_library_abandons_stays_invisible_without_its_quorum(create_cluster):
+    cluster = create_server(create_cluster, 2)
+    tenant = create_tenant(cluster)
+    primary, _ = get_instances(cluster)
+
+    async def insert_row():
+        async with client.begin_transaction(tenant) as connection:
+            await connection.execute("INSERT INTO note DEFAULT VALUES")
+            disconnect_standbys(primary, monitor)
+
+    with contextlib.closing(connect_to_instance(cluster, primary, tenant)) as monitor:
+        async with open_library_client(cluster) as client:
+            writer = asyncio.create_task(insert_row())
+            while not writer.done() and not fetch_value(monitor, WAITING_QUERY, tenant):
+                await asyncio.sleep(0.05)
+
+            writer.cancel()
+
+            with pytest.raises(asyncio.CancelledError):
+                await writer
+        assert fetch_value(monitor, COUNT_QUERY) == 0
+
+
+async def test_library_block_that_reads_an_unreplicated_row_fails(create_cluster):
+    cluster = create_server(create_cluster, 2)
+    tenant = create_tenant(cluster)
+    primary, _ = get_instances(cluster)
+    async with open_library_client(cluster) as client, contextlib.AsyncExitStack() as block:
+        connection = await block.enter_async_context(client.begin_transaction(tenant))
+        with connect_to_instance(cluster, primary, tenant) as writer:
+            disconnect_standbys(primary, writer)
+            writer.execute("INSERT INTO note DEFAULT VALUES")
+        assert await (await connection.execute(COUNT_QUERY)).fetchone() == (1,)
+
+        with pytest.raises(psycopg.OperationalError):
+            await block.aclose()
