@@ -122,15 +122,43 @@ def test_standby_that_is_slow_to_reconnect_is_not_erased(cluster, tenant):
     assert_instances_have_rows(cluster, tenant, 0)
 
 
-def test_standby_with_a_damaged_control_file_is_cloned(cluster, tenant):
+@pytest.mark.parametrize("offset", [0, 24], ids=["system_identifier", "timestamp"])
+def test_standby_with_a_damaged_control_file_is_cloned(cluster, tenant, offset):
     _, standby, _ = get_instances(cluster)
     standby.kill()
     path = standby.data_directory / "pgdata/global/pg_control"
     contents = bytearray(path.read_bytes())
-    contents[24] ^= 1  # in its timestamp
+    contents[offset] ^= 1
     path.write_bytes(contents)
 
     assert_instances_have_rows(cluster, tenant, 0)
+
+
+def test_standby_whose_every_start_fails_is_cloned(cluster, tenant):
+    _, standby, _ = get_instances(cluster)
+    standby.kill()
+    (standby.data_directory / "pgdata/pg_logical/replorigin_checkpoint").write_text("damaged" * 9)
+
+    assert_instances_have_rows(cluster, tenant, 0)
+
+
+def test_supervisor_that_is_killed_during_an_erasure_starts_again(cluster, tenant):
+    """The many files make the deletion outlast the kill."""
+    _, standby, _ = get_instances(cluster)
+    standby.kill()
+    pgdata = standby.data_directory / "pgdata"
+    for name in ("base/1", "pg_xact", "pg_logical"):  # Some are deleted after `global`.
+        for index in range(20_000):
+            os.link(pgdata / "PG_VERSION", pgdata / name / f"filler-{index}")
+    (standby.data_directory / "incomplete-copy").touch()
+    with (pgdata / "PG_VERSION").open() as file:
+        standby.start()
+        wait_until(lambda: os.fstat(file.fileno()).st_nlink <= 60_000, "the deletion has begun")
+    crash_instances(standby)
+    assert not list(pgdata.glob("**/filler-*"))
+
+    assert_instances_have_rows(cluster, tenant, 0)
+    wait_until(lambda: not list(standby.data_directory.glob("erased-*")), "the old files are gone")
 
 
 def test_old_primary_whose_pages_are_ahead_of_its_damaged_wal_is_cloned(create_cluster):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import shutil
+import signal
 
 import pytest
 
@@ -13,6 +14,7 @@ from tenantshift.runtime.credentials import read_credentials
 from tenantshift.runtime.rpc import TcpNetwork
 from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
 from tenantshift.verification.polling import wait_until
+from tests.postgres.patroni import run_patronictl
 from tests.postgres.replicated_server import (
     COUNT_QUERY,
     assert_instances_have_rows,
@@ -27,7 +29,9 @@ from tests.postgres.support import (
     connect_to_instance,
     connect_to_tenant,
     create_postgres_cluster,
+    is_primary_instance,
     list_instances,
+    promote_standby,
 )
 
 
@@ -99,13 +103,50 @@ def test_up_without_a_fleet_file_creates_missing_certificates(create_cluster):
     assert_instances_have_rows(cluster, tenant, 0)
 
 
-@pytest.mark.xfail(reason="pgfault-11", strict=True, raises=AssertionError)
-def test_clean_restart_keeps_unlogged_tables(create_cluster):
-    cluster = create_server(create_cluster, 2)
+def create_unlogged_row(cluster, *statements):
     tenant = create_tenant(cluster)
     with connect_to_tenant(cluster, tenant) as connection:
-        connection.execute("ALTER TABLE note SET UNLOGGED")
+        connection.execute("; ".join(["ALTER TABLE note SET UNLOGGED", *statements]))
     insert_row(cluster, tenant)
+    return tenant
+
+
+@pytest.mark.parametrize("replica_count", [2, 3])
+def test_clean_restart_keeps_unlogged_tables(create_cluster, replica_count):
+    cluster = create_server(create_cluster, replica_count)
+    tenant = create_unlogged_row(cluster)
+
+    for row_count in (1, 2):
+        cluster.stop()
+        cluster.start()
+
+        assert execute_when_available(cluster, tenant, COUNT_QUERY) == row_count
+        assert insert_row(cluster, tenant) > row_count  # Its sequence is unlogged too.
+    query = "SELECT count(*) FROM note WHERE id = 1"
+    with connect_to_instance(cluster, get_instances(cluster)[0], tenant) as connection:
+        connection.execute("SET enable_seqscan = off")
+        assert connection.execute(query).fetchone() == (1,)
+
+
+def test_unlogged_rows_do_not_return_after_another_primary(create_cluster):
+    cluster = create_server(create_cluster)
+    tenant = create_unlogged_row(cluster)
+    first = get_instances(cluster)[0]
+    first.kill(signal.SIGTERM)
+    second = promote_standby(cluster, first)
+    cluster.start()
+
+    run_patronictl(second, "switchover", f"--candidate={first.name}", "--force")
+
+    wait_until(lambda: is_primary_instance(cluster, first), f"{first} is promoted")
+    assert execute_when_available(cluster, tenant, COUNT_QUERY) == 0
+    assert not (first.data_directory / "unlogged-files").exists()
+
+
+@pytest.mark.xfail(reason="pgfault-11", strict=True, raises=AssertionError)
+def test_clean_restart_keeps_an_unlogged_table_with_a_gist_index(create_cluster):
+    cluster = create_server(create_cluster, 2)
+    tenant = create_unlogged_row(cluster, "CREATE INDEX ON note USING gist (int4range(id, id + 1))")
 
     cluster.stop()
     cluster.start()

@@ -4,6 +4,8 @@ import fcntl
 import sys
 from pathlib import Path
 
+from tenantshift.postgres.instance.tablespaces import TablespaceDirectories
+from tenantshift.postgres.instance.unlogged_files import UnloggedFiles
 from tenantshift.runtime.child_process import write_service_file
 
 
@@ -13,6 +15,9 @@ class DataFiles:
     def __init__(self, directory: Path) -> None:
         self.pgdata = directory / "pgdata"
         self.wal_directory = self.pgdata / "pg_wal"
+        self.tablespaces = TablespaceDirectories(directory)
+        self.unlogged = UnloggedFiles(directory)
+        self.has_invalid_control_file = False
         self._marker = directory / "incomplete-copy"
         self._lock_file = directory / "copy.lock"
 
@@ -46,7 +51,7 @@ class DataFiles:
                 identifier = int.from_bytes(file.read(8), sys.byteorder)
         except FileNotFoundError:
             return None
-        return None if self.is_incomplete else identifier or None
+        return None if self.is_incomplete or self.has_invalid_control_file else identifier or None
 
     def list_wal_segments(self) -> list[Path]:
         return sorted(self.wal_directory.glob("[0-9A-F]" * 24))

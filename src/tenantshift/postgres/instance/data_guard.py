@@ -7,6 +7,7 @@ from pathlib import Path
 import structlog
 from psycopg.conninfo import conninfo_to_dict
 
+from tenantshift.postgres.instance.control_file import read_control_fields
 from tenantshift.postgres.instance.data_files import DataFiles
 from tenantshift.postgres.instance.promotion import has_all_commits
 from tenantshift.postgres.instance.settings import InstanceSettings, PeerStatuses
@@ -21,6 +22,15 @@ logger = structlog.get_logger()
 
 def _parse_address(connection_string: str) -> str:
     return "{host}:{port}".format_map(conninfo_to_dict(connection_string))
+
+
+async def erase_tablespaces(
+    files: DataFiles, probe_peers: Callable[[], Awaitable[PeerStatuses]]
+) -> None:
+    if files.is_empty and files.tablespaces.list_erasable():
+        peers = (await probe_peers()).values()
+        used_identities = {item for peer in peers for item in peer.tablespace_identities}
+        await asyncio.to_thread(files.tablespaces.erase_directories, used_identities)
 
 
 class DataGuard:
@@ -47,7 +57,10 @@ class DataGuard:
         if self.files.is_incomplete:
             return False
         self.files.remove_unused_histories()
-        if error := await asyncio.to_thread(find_wal_damage, self.files, self._programs):
+        self.files.tablespaces.clear_marks()
+        control = await asyncio.to_thread(read_control_fields, self.files.pgdata, self._programs)
+        await asyncio.to_thread(self.files.unlogged.save_files, control)
+        if error := await asyncio.to_thread(find_wal_damage, self.files, self._programs, control):
             logger.warning("wal_is_damaged", error=error)
             empty_count = sum(peer.is_empty for peer in (await self._probe_peers()).values())
             self.is_damaged = empty_count < len(self._settings.list_peers())
@@ -57,7 +70,11 @@ class DataGuard:
 
     async def prepare_clone(self, source: str) -> bool:
         """Patroni's leader may create the slot only after it has removed the clone's WAL."""
-        await self._wal_reader.provide_slot(_parse_address(source), self._settings.slot_name)
+        address = _parse_address(source)
+        await self._wal_reader.provide_slot(address, self._settings.slot_name)
+        paths = await self._wal_reader.list_tablespace_directories(address)
+        await erase_tablespaces(self.files, self._probe_peers)
+        self.files.tablespaces.mark_erasable(path for path in paths if not path.exists())
         return True
 
     async def check_rewind(self, source: str) -> bool:

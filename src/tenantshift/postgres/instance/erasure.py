@@ -7,10 +7,14 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+import structlog
+
 from tenantshift.runtime.data_directory import sync_directory
 
 THREAD_COUNT = 4
 _PREFIX = "erased-"
+
+logger = structlog.get_logger()
 
 
 def _delete_directories(paths: list[Path]) -> None:
@@ -20,6 +24,8 @@ def _delete_directories(paths: list[Path]) -> None:
         with ThreadPoolExecutor(THREAD_COUNT) as executor:
             executor.map(delete_tree, [path / "pg_wal", *path.glob("base/*")])
         delete_tree(path)
+        if path.exists():  # The next start tries again.
+            logger.warning("erasure_incomplete", path=str(path))
 
 
 class DataEraser:

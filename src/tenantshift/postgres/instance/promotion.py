@@ -12,7 +12,7 @@ from tenantshift.postgres.instance.settings import InstanceStatus, WalState
 
 class PromotionVerdict(Enum):
     APPROVED = auto()
-    BEHIND = auto()  # Another instance has WAL that the candidate lacks.
+    BEHIND = auto()  # Another instance has WAL or unlogged data that the candidate lacks.
     UNDECIDED = auto()  # Too few instances have answered.
 
 
@@ -53,7 +53,10 @@ def judge_promotion(
                 return PromotionVerdict.BEHIND
             if peer.wal.position <= own.position:
                 witnesses.append(False)  # It can still write, so it replaces no other witness.
-        elif peer.wal.position > own.position:
+        elif (peer.wal.position, peer.has_unlogged_data) > (
+            own.position,
+            candidate.has_unlogged_data,
+        ):
             return PromotionVerdict.BEHIND
         elif _has_read_local_wal(peer.wal) and peer.wal.upstream_addresses <= {candidate_address}:
             witnesses.append(peer.wal.is_verified)

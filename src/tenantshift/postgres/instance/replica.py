@@ -29,6 +29,7 @@ from tenantshift.postgres.instance.settings import (
     PeerStatuses,
     WalState,
 )
+from tenantshift.postgres.instance.unlogged_files import RESTORE_COMMAND
 from tenantshift.postgres.instance.wal_reader import WalReader
 from tenantshift.postgres.session import SqlError
 from tenantshift.postgres.settings_check import FENCED_TIMELINE_SETTING
@@ -156,6 +157,10 @@ class PatroniReplica:
         if own.wal is None or not await self._reserve_timeline(own.wal):
             return False
         self._force_file.unlink(missing_ok=True)
+        if own.has_unlogged_data:
+            await self._wal_reader.change_setting("recovery_end_command", RESTORE_COMMAND)
+        else:
+            self._guard.files.unlogged.discard_files()
         if verdict is PromotionVerdict.APPROVED:
             await self._wal_reader.change_setting(FENCED_TIMELINE_SETTING, str(own.wal.timeline))
         return True
@@ -193,6 +198,8 @@ class PatroniReplica:
         ]
         if own.wal:
             self._guard.start_count = 0
+        if own.is_ready and not own.has_unlogged_data:
+            self._guard.files.unlogged.discard_files()
         with contextlib.suppress(UnavailableError, SqlError):
             if own.wal is None and primaries:
                 return await self._check_failed_starts(peers)

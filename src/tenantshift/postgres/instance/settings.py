@@ -93,6 +93,8 @@ class InstanceStatus(Struct, frozen=True):
     wal: WalState | None  # None while PostgreSQL does not answer
     may_be_primary: bool = True  # by its files, so also if it is paused
     is_damaged: bool = False  # It has files, but they are known to be unusable.
+    has_unlogged_data: bool = False  # Only its promotion would keep that.
+    tablespace_identities: frozenset[str] = frozenset()
 
     @property
     def is_empty(self) -> bool:

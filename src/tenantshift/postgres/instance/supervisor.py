@@ -13,8 +13,9 @@ import structlog
 
 from tenantshift.concurrency.tasks import cancel_tasks
 from tenantshift.postgres.instance.admission import AdmissionFile
+from tenantshift.postgres.instance.control_file import has_invalid_checksum
 from tenantshift.postgres.instance.data_files import DataFiles
-from tenantshift.postgres.instance.data_guard import DataGuard
+from tenantshift.postgres.instance.data_guard import DataGuard, erase_tablespaces
 from tenantshift.postgres.instance.erasure import DataEraser
 from tenantshift.postgres.instance.parameters import build_parameters, format_flags
 from tenantshift.postgres.instance.patroni import Patroni
@@ -28,6 +29,7 @@ from tenantshift.postgres.instance.settings import (
     ProbeInstance,
     ReinstallInstance,
 )
+from tenantshift.postgres.instance.tablespaces import identify_directory
 from tenantshift.postgres.instance.wal_reader import WalReader
 from tenantshift.postgres.programs import find_server_directory
 from tenantshift.protocol.errors import RefusedError, UnavailableError
@@ -85,13 +87,24 @@ class Supervisor:
             (self._pgdata / name).exists() for name in ("postmaster.pid", "standby.signal")
         )
         status = InstanceStatus(
-            installation, system_identifier, wal, is_running and not is_standby, self._is_damaged()
+            installation,
+            system_identifier,
+            wal,
+            is_running and not is_standby,
+            self._is_damaged(),
+            self._files.unlogged.are_current(wal),
+            self._identify_tablespaces(),
         )
         if wal is None:
             self._problem = "PostgreSQL does not accept connections"
         else:
             self._problem = None if status.is_ready else "this standby has not caught up"
         return status
+
+    def _identify_tablespaces(self) -> frozenset[str]:
+        with contextlib.suppress(FileNotFoundError):  # One is being dropped.
+            return frozenset(map(identify_directory, self._files.tablespaces.list_directories()))
+        return frozenset()
 
     def _is_damaged(self) -> bool:
         if self._files.read_system_identifier():
@@ -161,7 +174,10 @@ class Supervisor:
                 self._erase_data(self._requested_installation)
 
     def _erase_data(self, installation: Installation) -> None:
+        self._files.tablespaces.mark_erasable(self._files.tablespaces.list_directories())
+        self._files.unlogged.discard_files()
         self._eraser.start_erasure(self._pgdata)
+        self._files.has_invalid_control_file = False
         self._files.remove_marker()
         self._guard, self._needs_clone = None, False
         self._store_installation(installation)
@@ -179,14 +195,23 @@ class Supervisor:
     def _get_password(self) -> str:
         return self._context.get_credentials().passwords[SUPERUSER_ROLE]
 
+    def _read_version(self) -> int:
+        return int((self._pgdata / "PG_VERSION").read_text())
+
     async def _run_instance(self) -> None:
         get_time = asyncio.get_running_loop().time
         rejoin_time = get_time() + REJOIN_DELAY_SECONDS
+        await erase_tablespaces(self._files, self._probe_peers)
+        if self._settings.list_peers() and self._files.read_system_identifier():
+            # The system identifier itself may be wrong, and Patroni would then find no leader.
+            self._files.has_invalid_control_file = await asyncio.to_thread(
+                has_invalid_checksum, self._pgdata, find_server_directory(self._read_version())
+            )
         while not (system_identifier := await self._prepare_data(get_time() > rejoin_time)):
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
         major_version = self._installation.major_version
         if self._pgdata.exists():
-            major_version = int((self._pgdata / "PG_VERSION").read_text())
+            major_version = self._read_version()
         # An empty peer learns the version from this instance's status.
         self._installation = Installation(self._installation.ended_incarnation, major_version)
         self._requested_installation = self._installation
@@ -317,7 +342,9 @@ class Supervisor:
         empty_peer_count = sum(status.is_empty for status in statuses)
         if first.name == self._settings.name and empty_peer_count == len(others):
             if self._pgdata.exists():
-                raise RefusedError(f"{self._pgdata} has no global/pg_control: restore or remove it")
+                raise RefusedError(
+                    f"{self._pgdata} has no valid global/pg_control: restore or remove it"
+                )
             await self._initialize_data()
         return self._files.read_system_identifier()
 

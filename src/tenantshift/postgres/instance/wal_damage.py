@@ -6,9 +6,9 @@ would undo those, and they would take effect when a new timeline reuses their tr
 
 import os
 import struct
-import subprocess
 from pathlib import Path
 
+from tenantshift.postgres.instance.control_file import run_program
 from tenantshift.postgres.instance.data_files import DataFiles
 from tenantshift.postgres.instance.wal_positions import format_lsn, parse_history, parse_lsn
 
@@ -16,11 +16,8 @@ _CRASHED_STATES = {"in production", "shutting down", "in crash recovery"}
 _PAGE_ADDRESS = struct.Struct("=8xQ")  # XLogPageHeaderData.xlp_pageaddr
 
 
-def find_wal_damage(files: DataFiles, programs: Path) -> str | None:
+def find_wal_damage(files: DataFiles, programs: Path, control: dict[str, str]) -> str | None:
     """Return pg_waldump's error, if any. A standby has a minimum recovery point instead."""
-    output = _run_program(programs / "pg_controldata", files.pgdata).stdout
-    fields = (line.partition(":") for line in output.splitlines())
-    control = {name: value.strip() for name, _, value in fields}
     is_backup = (files.pgdata / "backup_label").exists()
     if is_backup or control.get("Database cluster state") not in _CRASHED_STATES:
         return None
@@ -33,19 +30,15 @@ def find_wal_damage(files: DataFiles, programs: Path) -> str | None:
     )
     if end_lsn <= start_lsn:
         return None
-    result = _run_program(
+    result = run_program(
         programs / "pg_waldump",
         *("--quiet", f"--path={files.wal_directory}", f"--timeline={timeline}"),
         *(f"--start={format_lsn(start_lsn)}", f"--end={format_lsn(end_lsn)}"),
     )
     if result.returncode and "could not find a valid record" in result.stderr:
         # That includes a valid first record which ends after `end_lsn`.
-        result = _run_program(*result.args[:-1], "--limit=1")
+        result = run_program(*result.args[:-1], "--limit=1")
     return result.stderr.strip() if result.returncode > 0 else None
-
-
-def _run_program(*argv: str | Path) -> subprocess.CompletedProcess[str]:
-    return subprocess.run(argv, capture_output=True, text=True, env={"LC_ALL": "C"}, check=False)
 
 
 def _find_last_page(files: DataFiles, timeline: int, segment_size: int, page_size: int) -> int:

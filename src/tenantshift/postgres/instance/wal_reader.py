@@ -6,6 +6,7 @@ import os
 import signal
 from collections.abc import AsyncIterator, Callable
 from datetime import datetime
+from pathlib import Path
 
 from msgspec.structs import replace
 from psycopg.conninfo import conninfo_to_dict
@@ -38,6 +39,12 @@ SELECT NOT EXISTS (
     SELECT FROM pg_ls_waldir() WHERE substr(name, 9) = substr(pg_walfile_name('{lsn}'), 9))
 """
 _INCARNATION_QUERY = "SELECT max((assignment ->> 'incarnation')::int) FROM tenantshift.server"
+_TABLESPACES_QUERY = """
+SELECT location,
+    concat_ws('_', 'PG', current_setting('server_version_num')::int / 10000, catalog_version_no)
+FROM pg_tablespace, pg_tablespace_location(oid) location, pg_control_system()
+WHERE starts_with(location, '/')
+"""
 _PROVIDE_SLOT = """
 SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
 WHERE slot_name = {name} AND NOT active AND (wal_status = 'lost' OR restart_lsn IS NULL);
@@ -130,6 +137,10 @@ class WalReader:
         with contextlib.suppress(SqlError):  # Patroni can create it concurrently.
             async with self._open_session(sql_address) as session:
                 await session.execute(_PROVIDE_SLOT.format(name=quote_literal(name)))
+
+    async def list_tablespace_directories(self, sql_address: str) -> list[Path]:
+        async with self._open_session(sql_address) as session:
+            return [Path(*row) for row in await session.fetch_rows(_TABLESPACES_QUERY)]
 
     async def read_incarnation(self) -> int:
         """Return the server's incarnation, or 0 if no agent has stored one."""
