@@ -1,10 +1,16 @@
-# pgfault-11: A clean restart empties unlogged tables (open)
+# pgfault-11: A clean restart emptied unlogged tables
 
 **Found by** the `pgfault` tester, a model. `down` and `up` left 0 of 100 rows.
 
 **Cause.** Every instance starts as a standby, and recovery resets unlogged relations.
 
-**Fix.** None was built. A start as a primary would bypass the promotion check. Restoring saved files after
-the promotion needs proof that no other primary ran in between.
+**Fix.** Before a cleanly stopped primary starts, its unlogged files get hard links. If its WAL still ends with that
+shutdown checkpoint at its promotion, `recovery_end_command` links them back: after the reset, and before any access. The
+others yield to it at an equal position. A start as a primary was rejected, because it would bypass the promotion check.
 
-**Test.** `test_clean_restart_keeps_unlogged_tables` in tests/postgres/test_reinstallation.py.
+**Cost and remainder.** Such a start lists every database's directory, and can take a second election. A database's
+unlogged tables are still emptied if one is in a tablespace, which a hard link cannot reach, or has a GiST index: recovery
+resets the counter that orders its page splits. A rolling `restart` fails over, and a standby has no unlogged data.
+
+**Test.** tests/postgres/test_reinstallation.py: `test_clean_restart_keeps_unlogged_tables`,
+`test_unlogged_rows_do_not_return_after_another_primary`, and an expected failure for GiST.

@@ -4,4 +4,6 @@
 
 **Cause.** It deleted the directory in place.
 
-**Fix.** `erasure.py` renames it durably first. The original case passes; no test was added.
+**Fix.** `erasure.py` renames it durably first.
+
+**Test.** `test_supervisor_that_is_killed_during_an_erasure_starts_again` in tests/postgres/test_clones.py.

@@ -19,6 +19,8 @@ STEPS = [
 ]
 SERVERS = {"source": "db-0", "target": "db-1"}
 FAULT_SECONDS = 7  # longer than max_write_pause and than every failure timeout
+MAX_CUTOVER_SECONDS = 180
+MAX_PROCESS_FAILURE_SECONDS = 5
 
 
 def list_cases(faults):
@@ -40,3 +42,9 @@ def assert_move_ends(cluster, tenant, operation):
     state = cluster.wait_for_operation(operation.id)["state"]
     assert_nothing_leaked(cluster)
     assert cluster.get_tenants()[tenant]["server"] == {"succeeded": "db-1", "failed": "db-0"}[state]
+
+
+def assert_write_gap(writers, max_seconds, case):
+    gap_seconds = writers.get_longest_gap_seconds()
+    print(f"longest write gap: {gap_seconds:.2f} s {case}")
+    assert gap_seconds <= max_seconds

@@ -13,8 +13,11 @@ import pytest
 from tenantshift.verification.polling import wait_until
 from tests.postgres.cutover_steps import (
     FAULT_SECONDS,
+    MAX_CUTOVER_SECONDS,
+    MAX_PROCESS_FAILURE_SECONDS,
     SERVERS,
     assert_move_ends,
+    assert_write_gap,
     list_cases,
     pause_move_at,
 )
@@ -23,7 +26,7 @@ from tests.postgres.support import (
     get_primary_instance,
     promote_standby,
 )
-from tests.postgres.writers import Write, check_writers, find_violations
+from tests.postgres.writers import Write, check_writers, find_violations, list_forfeited_writes
 
 REDUNDANT_FAULT_TARGETS = ["source-agent", "target-agent", "sidecar"]
 FAULT_TARGETS = [
@@ -75,7 +78,7 @@ def inject_fault(cluster, tenant, step, fault_targets, action, repairs):
     ("step", "fault_target", "action"),
     list_cases(itertools.product(FAULT_TARGETS, ["kill", "pause"])),
 )
-def test_fault_during_cutover(cluster, tenant, step, fault_target, action):
+def test_fault_during_cutover(request, cluster, tenant, step, fault_target, action):
     fault_targets = find_fault_targets(cluster, fault_target)
     # A crash of PostgreSQL may lose asynchronous commits with or without a move.
     synchronous_commit = "on" if fault_target.endswith("postgres") and action == "kill" else "off"
@@ -96,8 +99,12 @@ def test_fault_during_cutover(cluster, tenant, step, fault_target, action):
                 writers.wait_for_pooled_write()
         assert_move_ends(cluster, tenant, operation)
 
-    gap_seconds = writers.get_longest_gap_seconds()
-    print(f"longest write gap: {gap_seconds:.2f} s {fault_target} {action} {step}")
+    # The default suite runs on an overloaded machine, which the shorter bound excludes.
+    is_timed = fault_target in REDUNDANT_FAULT_TARGETS and request.node.get_closest_marker(
+        "extended"
+    )
+    max_seconds = MAX_PROCESS_FAILURE_SECONDS if is_timed else MAX_CUTOVER_SECONDS
+    assert_write_gap(writers, max_seconds, f"{fault_target} {action} {step}")
 
 
 @pytest.mark.parametrize(("step", "side"), list_cases([["source"], ["target"]]))
@@ -122,3 +129,9 @@ def test_checker_detects_a_lost_write_and_a_second_writer():
     late = first._replace(server_time=3.0)
     assert len(find_violations([first, second, late], rows, "target")) == 1
     assert len(find_violations([second, late], rows, "target")) == 1
+
+
+def test_checker_excuses_only_the_last_writes_before_an_asynchronous_promotion():
+    writes = [Write(token, index, "source", index) for index, token in enumerate("abcde")]
+    assert list_forfeited_writes(writes, {"c": 2}, (1, 3)) == [writes[3]]
+    assert list_forfeited_writes(writes, {}, (0.5, 2)) == [writes[2], writes[1]]

@@ -3,7 +3,7 @@
 import json
 
 from tenantshift.verification.polling import wait_until
-from tests.postgres.external_server import run_external_server
+from tests.postgres.external_server import add_external_server, run_external_server
 
 
 def test_doctor_names_a_pg_hba_rule_that_rejects_the_lease_role(create_cluster):
@@ -26,3 +26,17 @@ def test_doctor_names_a_pg_hba_rule_that_rejects_the_lease_role(create_cluster):
         path.write_text(original)
         connection.execute("SELECT pg_reload_conf()")
         wait_until(lambda: not list_problems(), "doctor accepts the original rules")
+
+
+def test_status_names_the_cause_if_the_lease_role_cannot_be_provided(create_cluster):
+    def is_reported():
+        return "cannot renew its lease" in cluster.run_command("status").stdout
+
+    with run_external_server() as instances, instances[0].connect() as connection:
+        connection.execute("CREATE ROLE tenantshift_sidecar")
+        with connection.transaction():
+            connection.execute("ALTER ROLE tenantshift_sidecar CONNECTION LIMIT 1")
+            cluster = add_external_server(create_cluster, instances)
+            cluster.run_json("tenant", "create", "acme")
+            wait_until(is_reported, "status reports the role")
+        wait_until(lambda: not is_reported(), "the role is provided")

@@ -20,8 +20,10 @@ from tenantshift.verification.faults.partitions import PacketFilter
 from tenantshift.verification.polling import wait_until
 from tests.postgres.cutover_steps import (
     FAULT_SECONDS,
+    MAX_CUTOVER_SECONDS,
     SERVERS,
     assert_move_ends,
+    assert_write_gap,
     list_cases,
     pause_move_at,
 )
@@ -151,7 +153,7 @@ def test_partition_during_cutover(
         assert_move_ends(cluster, tenant, operation)
 
     case = f"{isolated} {others} {direction} {step}"
-    print(f"longest write gap: {writers.get_longest_gap_seconds():.2f} s {case}")
+    assert_write_gap(writers, MAX_CUTOVER_SECONDS, case)
 
 
 @pytest.mark.parametrize(
@@ -195,7 +197,7 @@ def test_power_loss_of_a_primary_and_its_agent(cluster, packet_filter, tenant, o
             time.sleep(off_seconds)
         start_processes(cluster, packet_filter)
 
-    print(f"longest write gap: {writers.get_longest_gap_seconds():.2f} s {off_seconds=}")
+    assert_write_gap(writers, MAX_CUTOVER_SECONDS, f"{off_seconds=}")
 
 
 @pytest.mark.parametrize("is_agent_isolated", [False, True])
@@ -252,7 +254,7 @@ async def read_through_library(client, tenant):
 async def test_superseded_primary_answers_no_client_that_has_not_heard_of_the_promotion(
     cluster, packet_filter, tenant
 ):
-    """Only the standbys are partitioned, so every agent and route still names the old primary."""
+    """No agent reaches the standbys, so every agent and route still names the old primary."""
     old_primary = get_primary_instance(cluster, "db-0")
     standbys = find_processes(cluster, "source-standbys")
     api, table = cluster.get_data_api(), (tenant, "load-0")
@@ -271,7 +273,8 @@ async def test_superseded_primary_answers_no_client_that_has_not_heard_of_the_pr
         pooled = cleanup.enter_context(connect_to_tenant(cluster, tenant))
         assert fetch_value(pooled, MARKER_QUERY) == b"old"
         assert await read_through_library(client, tenant) == b"old"
-        cleanup.enter_context(partition_processes(packet_filter, [old_primary], standbys))
+        isolated = [old_primary, *map(cluster.get_process, ("db-0-0", "db-0-1"))]
+        cleanup.enter_context(partition_processes(packet_filter, isolated, standbys))
         cleanup.callback(old_primary.kill)
         new_primary = promote_standby(cluster, old_primary)
         with connect_to_instance(cluster, new_primary, tenant, "tenant_owner") as writer:

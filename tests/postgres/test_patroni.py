@@ -285,3 +285,20 @@ def test_invalid_setting_fails_up(create_cluster):
     )
     assert cluster.run_command("up", cluster.fleet_file).returncode == 1
     assert any("work_mem" in item.log_file.read_text() for item in list_instances(cluster, "db-0"))
+
+
+def test_status_reports_a_patroni_that_keeps_exiting(cluster, tenant):
+    _, standby, _ = get_instances(cluster)
+
+    def is_reported():
+        return "so that instance cannot fail over" in cluster.run_command("status").stdout
+
+    patroni = find_patroni(standby)
+    reaper = patroni.parent()
+    reaper.suspend()  # It would start Patroni again.
+    try:
+        patroni.kill()
+        wait_until(is_reported, "status names the instance")
+    finally:
+        reaper.resume()
+    wait_until(lambda: not is_reported(), "the problem has ended")

@@ -77,3 +77,18 @@ def test_only_own_unshared_directories_are_erased(tmp_path):
     tablespaces.erase_directories({identify_directory(paths[2])})
 
     assert [path.exists() for path in paths] == [False, True, True]
+
+
+def test_tablespace_with_an_unreadable_directory_stops_no_agent(create_cluster, directory):
+    """The root of an ext4 file system has `lost+found`."""
+    cluster = create_server(create_cluster, 1)
+    tenant = create_tenant(cluster)
+    (create_location(directory / "disk") / "lost+found").mkdir(0)
+    with connect_to_server(cluster, "db-0") as connection:
+        connection.execute(f"CREATE TABLESPACE archive LOCATION '{directory}/disk'")
+    cluster.run_json("tenant", "create", "later")
+    crash_instances(*get_instances(cluster))
+
+    cluster.start()
+
+    assert_instances_have_rows(cluster, tenant, 0)

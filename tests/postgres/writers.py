@@ -57,6 +57,13 @@ def find_violations(writes, stored_rows, final_copy):
     return violations
 
 
+def list_forfeited_writes(writes, stored_rows, loss_window):
+    """An asynchronous promotion may lose one client's last writes within `loss_window`."""
+    start_time, end_time = loss_window
+    recent = [write for write in writes if start_time <= write.server_time <= end_time]
+    return list(itertools.takewhile(lambda w: w.token not in stored_rows, reversed(recent)))
+
+
 class Writers:
     """One client goes through PgBouncer. One for each server connects to any copy there.
 
@@ -74,6 +81,7 @@ class Writers:
         self.direct_writes = []
         self.connections = {}
         self.stale_reads = []
+        self.loss_window = (0.0, 0.0)
         self.last_read_times = {}
 
     def wait_for_pooled_write(self):
@@ -144,7 +152,7 @@ class Writers:
     def _record_read(self, reader, write, is_visible):
         self.last_read_times[reader] = time.time()
         if not is_visible:
-            self.stale_reads.append(f"the {reader} reader missed {write}")
+            self.stale_reads.append((reader, write))
 
     def run_direct_client(self, server):
         while not self.stopped.wait(RECONNECT_INTERVAL_SECONDS):
@@ -192,9 +200,15 @@ def check_writers(cluster, tenant, synchronous_commit="on"):
         writers.stopped.set()
     for client in clients:
         client.result()
-    assert writers.stale_reads == []
     with connect_to_tenant(cluster, tenant) as connection:
         stored_rows = dict(connection.execute("SELECT token, id FROM event").fetchall())
         (final_copy,) = connection.execute(f"SELECT {COPY_IDENTITY}").fetchone()
-    writes = writers.pooled_writes + writers.direct_writes
-    assert find_violations(writes, stored_rows, final_copy) == []
+    clients = writers.pooled_writes, writers.direct_writes
+    forfeited = {
+        write
+        for writes in clients
+        for write in list_forfeited_writes(writes, stored_rows, writers.loss_window)
+    }
+    assert [item for item in writers.stale_reads if item[1] not in forfeited] == []
+    stored_rows |= {write.token: write.row_id for write in forfeited}
+    assert find_violations([*itertools.chain(*clients)], stored_rows, final_copy) == []

@@ -29,6 +29,12 @@ from tenantshift.postgres.hosts import (
 from tenantshift.postgres.import_names import restore_original_names
 from tenantshift.postgres.instance_marker import mark_instance, refuse_other_ledgers
 from tenantshift.postgres.ledger_store import LedgerStore, read_identity, start_generation
+from tenantshift.postgres.lost_commits import (
+    clear_lost_commits,
+    has_lost_commits,
+    mark_lost_commits,
+)
+from tenantshift.postgres.patroni_monitor import PatroniMonitor
 from tenantshift.postgres.peers import AgentStatus, ProbeAgent, probe_agents
 from tenantshift.postgres.poolers import PoolerClient
 from tenantshift.postgres.primary import REQUEST_ROUTES, AgentPrimary
@@ -36,8 +42,9 @@ from tenantshift.postgres.promotion_notice import PromotionNotice
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlBusyError, SqlSession
 from tenantshift.postgres.settings import AgentSettings
-from tenantshift.postgres.stale_primary import check_primary_is_current
+from tenantshift.postgres.stale_primary import PrimaryCheck, check_primary_is_current
 from tenantshift.postgres.standbys import StandbyMonitor
+from tenantshift.postgres.superseded_primary import list_rival_primaries
 from tenantshift.postgres.transfer.export import ExportContext
 from tenantshift.postgres.transfer.messages import ApplyBatch
 from tenantshift.protocol import membership
@@ -256,12 +263,12 @@ class Agent:
         """Return None if the other agent is the primary."""
         async with connect_to_primaries(self._get_connection_parameters()) as primaries:
             host, session = primaries[0], primaries[0].session
-            await check_primary_is_current(session, host)
+            await (check := PrimaryCheck(session, host)).compare_standbys()
             asyncio.get_running_loop().call_later(TAKEOVER_TIMEOUT_SECONDS, session.close)
             stored = await read_identity(session)
             if stored is None:
                 await refuse_other_ledgers(host)
-            takeover.check_single_primary(primaries, stored)
+            takeover.check_single_primary(await list_rival_primaries(primaries), stored)
             stored_generation = stored.position.generation if stored else 0
             timeline_start = takeover.compute_timeline_start(assignment, host.timeline)
             try:
@@ -271,15 +278,20 @@ class Agent:
                 if log_end == EMPTY_LOG_POSITION and await self._yield_to_local_agent(session):
                     return None
                 self._is_leading = True
-                last_position = await self._request_approval(assignment, log_end, timeline_start)
+                allowed_loss = timeline_start if check.may_lack_commits else EMPTY_LOG_POSITION
+                last_position = await self._request_approval(assignment, log_end, allowed_loss)
             except (membership.QuarantinedError, takeover.EndedIncarnationError):
                 if stored:
                     await close_old_disk(session, host.timeline, stored.position)
+                    await check.block_replication()
                 raise
             if last_position is None:
                 return None
             if EMPTY_LOG_POSITION < log_end < max(last_position, timeline_start):
                 self._needs_ledger_check = True
+            if EMPTY_LOG_POSITION < log_end < last_position:
+                await mark_lost_commits(session)
+            await check.admit_standbys()
             generation = takeover.choose_generation(
                 max(stored_generation, last_position.generation), assignment, host.timeline
             )
@@ -372,12 +384,7 @@ class Agent:
             self._get_connection_parameters,
         )
         await driver.start()
-        if self._needs_ledger_check:
-            # A ledger that is known to be old is also repaired once the control plane is back.
-            with contextlib.suppress(*TRANSIENT_ERRORS):
-                name, request_verdict = self._settings.server, self._control_plane.call
-                await check_ledger(driver, name, incarnation, request_verdict)
-                self._needs_ledger_check = False
+        await self._check_ledger(driver, incarnation)
         async with server.borrow_session() as session:
             await admit_clients(session)
         await driver.undo_freezes()
@@ -399,12 +406,23 @@ class Agent:
         etcd = PatroniEtcdMonitor(self._network, self._settings.etcd_addresses, problems)
         await primary.run_actions(
             {
+                "checking Patroni": PatroniMonitor(host, problems).monitor_instances,
                 "checking Patroni's etcd": etcd.monitor_members,
                 "applying the assignment": partial(self._follow_assignment, primary),
                 "restoring database names": partial(restore_original_names, driver, problems),
                 "watching the converted server": driver.conversion_check.monitor_return,
             }
         )
+
+    async def _check_ledger(self, driver: PostgresDriver, incarnation: int) -> None:
+        """Only a server that is known to lack commits waits for the control plane."""
+        is_required = await has_lost_commits(driver.server)
+        if is_required or self._needs_ledger_check:
+            with contextlib.suppress(*(() if is_required else TRANSIENT_ERRORS)):
+                name, request_verdict = self._settings.server, self._control_plane.call
+                await check_ledger(driver, name, incarnation, request_verdict)
+                await clear_lost_commits(driver.server)
+                self._needs_ledger_check = False
 
     async def _follow_assignment(self, primary: AgentPrimary) -> None:
         assignment = self._require_incarnation(primary.incarnation)

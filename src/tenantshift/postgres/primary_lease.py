@@ -38,6 +38,8 @@ class PrimaryConfirmer:
         self._commit: asyncio.Task[None] | None = None
         self._has_role = self._is_suspended = False
         self._role_lock = asyncio.Lock()
+        self.role_error: str | None = None
+        """Why PgBouncer's supervisors have no role with which to renew their leases."""
         self.is_timeline_read = False
         self.timeline = 0
         """As in `DatabaseLocation`. Once it is not 0, it stays."""
@@ -88,8 +90,12 @@ class PrimaryConfirmer:
             self._confirmed_at = start_time
             async with self._role_lock:
                 if not (self._has_role or self._is_suspended):
-                    await self._provide_role(session)
-                    self._has_role = True
+                    try:
+                        await self._provide_role(session)
+                    except SqlError as error:  # The next commit repeats it.
+                        self.role_error = str(error)
+                    else:
+                        self._has_role, self.role_error = True, None
 
     async def _provide_role(self, session: SqlSession) -> None:
         """Create the role, without privileges, with which a supervisor renews its lease itself."""

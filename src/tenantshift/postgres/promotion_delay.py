@@ -20,7 +20,7 @@ from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.settings_check import SettingsManager, read_settings_manager
-from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS
+from tenantshift.protocol.postgres import POOLER_ADMIN_ROLE, PRIMARY_LEASE_SECONDS
 from tenantshift.protocol.problems import Problem
 
 SETTING = "recovery_end_command"
@@ -70,6 +70,13 @@ class PromotionDelayMonitor:
             await self._check_instances()
 
     async def monitor_instances(self) -> None:
+        error = self._confirmer.role_error
+        problem = Problem(
+            kind="lease_role_missing",
+            message=f"PgBouncer cannot renew its lease while no agent runs: {error}",
+            next_step=f"remove that cause, so that the agent can provide {POOLER_ADMIN_ROLE}",
+        )
+        self._problems.set_problems("lease_role", [problem] if error else [])
         await self._check_instances()
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
 

@@ -7,20 +7,15 @@ import asyncio
 import contextlib
 import shlex
 from collections.abc import Mapping
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import psycopg
 import structlog
 from psycopg.conninfo import conninfo_to_dict
 
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.postgres.closed_databases import OLD_LEDGER, STALE_PRIMARY
-from tenantshift.postgres.hosts import (
-    PrimaryHost,
-    close_after_timeout,
-    connect_with_timeout,
-    read_history,
-)
+from tenantshift.postgres.closed_databases import STALE_PRIMARY
+from tenantshift.postgres.hosts import PrimaryHost, close_after_timeout, connect_with_timeout
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.replication_block import set_replication_blocked
 from tenantshift.postgres.server import PostgresServer
@@ -33,6 +28,7 @@ from tenantshift.postgres.standby_comparison import (
 )
 from tenantshift.postgres.standbys import StandbyMonitor
 from tenantshift.postgres.streaming_suspension import set_streaming_suspended
+from tenantshift.postgres.superseded_primary import resolve_other_primary
 from tenantshift.postgres.synchronous_standbys import parse_synchronous_standbys
 from tenantshift.protocol.errors import RefusedError
 
@@ -263,13 +259,4 @@ async def monitor_absent_standbys(
             server.close()
             raise
         for parameters in host.other_hosts.values():
-            await _close_superseded_primary(host, parameters)
-
-
-async def _close_superseded_primary(current: PrimaryHost, parameters: Mapping[str, Any]) -> None:
-    """Otherwise its direct clients would read old data until the operator stops it."""
-    with contextlib.suppress(SessionLostError):  # It is down, or a standby.
-        async with connect_with_timeout(parameters, STANDBY_TIMEOUT_SECONDS) as session:
-            system_identifier, timeline = await read_history(session)
-            if system_identifier == current.system_identifier and timeline < current.timeline:
-                await OLD_LEDGER.close_databases(session, timeline)
+            await resolve_other_primary(server, host, parameters)
