@@ -114,7 +114,7 @@ recur even if a disk has lost writes. A restart loads the checkpoint and replays
 
 | Bound, per member | Value |
 |---|---|
-| Changes in memory | flushed above 16 MiB or after 5 minutes; writes wait above 32 MiB and imports above 48 MiB; none applies until a new primary's first write |
+| Changes in memory | flushed above 16 MiB or after 5 minutes; writes wait above 32 MiB ([64 MiB](core-4-compaction-stall.md) while another copy is delayed) and imports above 48 MiB; none applies until a new primary's first write |
 | Cached table indexes | 250,000 rows, and 2 million more for tables above 31,250 rows; a larger index is cached alone |
 | Tables of one tenant | 500,000; one more answers 507 |
 | Open table files | none between requests |

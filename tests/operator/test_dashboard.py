@@ -175,6 +175,8 @@ def test_paused_server_and_its_tenant_are_shown(cluster, page):
     with cluster.get_process("eu-1-0").keep_paused():
         page.get_by_label("Find a tenant").fill(tenant)
         expect(page.locator("#search-results")).to_contain_text("eu-1unknown")
+        for _ in range(3):  # The later ones were queued behind the first, until they timed out.
+            page.wait_for_event("requestfinished", lambda request: "prefix=" in request.url)
         click_button(page.locator("#search-results"), tenant)
         click_button(page.get_by_label("Details"), "eu-1")
         expect(page.get_by_label("Details")).to_contain_text("File budget")

@@ -205,6 +205,9 @@ class VirtualDisk:
     def get_file_size(self, descriptor):
         return len(self._open_files[descriptor].contents)
 
+    def get_free_bytes(self):
+        return 0 if self._volume.is_full else 1 << 40
+
     def truncate_file(self, descriptor, size):
         self._process.check_alive()
         self._open_files[descriptor].change((size, None))

@@ -1,5 +1,6 @@
 """The process of one member of a stand-in database server."""
 
+import asyncio
 import contextlib
 import os
 import sys
@@ -24,6 +25,7 @@ from tenantshift.runtime.process import ProcessContext, run_process
 
 LOCK_TIMEOUT_SECONDS = 5.0
 """The workers of a killed member hold its lock until they have exited too."""
+DIRECTORY_CHECK_INTERVAL_SECONDS = 1.0
 
 
 def register_metrics(member: Member, workers: ProcessPool) -> None:
@@ -57,6 +59,14 @@ def restart_if_erased(directory: Path, lock_descriptor: int) -> None:
     os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 
 
+async def monitor_directory(member: Member, directory: Path, lock_descriptor: int) -> None:
+    """A sealed server may be erased at any time, so it is checked only before its reuse."""
+    while True:
+        await asyncio.sleep(DIRECTORY_CHECK_INTERVAL_SECONDS)
+        if member.incarnation and not member.incarnation.engine.store.ledger.state.sealed:
+            restart_if_erased(directory, lock_descriptor)
+
+
 async def serve_member(settings: DbServerSettings, context: ProcessContext) -> None:
     directory = Path(settings.data_directory)
     with lock_data_directory(directory, LOCK_TIMEOUT_SECONDS) as lock_descriptor:
@@ -79,7 +89,8 @@ async def serve_member(settings: DbServerSettings, context: ProcessContext) -> N
         register_metrics(member, workers)
         data_api = DataApi(context.get_credentials, member.execute_row_request, requires_epoch=True)
         await context.serve_rpc(member.dispatcher)
-        async with serve_process_http(context, data_api):
+        async with serve_process_http(context, data_api), asyncio.TaskGroup() as tasks:
+            tasks.create_task(monitor_directory(member, directory, lock_descriptor))
             await member.run()
 
 

@@ -85,10 +85,10 @@ class StorageEngine:
         self._runner = JobRunner(disk, network, member.rpc_address)
         workers = workers or self._runner
         self._traffic = traffic = workers.traffic
-        cache = TableCache(store, disk)
+        cache = TableCache(store, disk, log)
         self._files = FileManager(store, disk, cache, self._runner, workers)
         self._applier = RecordApplier(store, self._files, on_unseal)
-        self.scrubber = Scrubber(store, disk, self._files, cache, log, traffic, random)
+        self.scrubber = Scrubber(store, disk, self._files, cache, traffic, random)
         self._peer_service = PeerService(member.name, disk, store, self._files, cache)
         members = InSyncMembers(log, network, self._peer_service)
         self._parts = MemberParts(
@@ -125,7 +125,7 @@ class StorageEngine:
     async def run(self) -> None:
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(Flusher(self.store, self._files).run())
+                tasks.create_task(Flusher(self.store, self._files, self._parts.log).run())
                 tasks.create_task(Repairer(self.store, self._files, self._parts.log).run())
                 tasks.create_task(self.scrubber.run())
                 tasks.create_task(
@@ -185,7 +185,7 @@ class StorageEngine:
             self._parts.service.stop_primary()
             self._driver.data_path.close()
             self._driver = None
-            self._files.is_primary = False
+            self._files.end_primary_role()
 
     def encode_snapshot(self) -> bytes:
         return encode_envelope(self.store.build_snapshot())
@@ -203,6 +203,9 @@ class StorageEngine:
 
     def notify_caught_up(self) -> None:
         self._files.resume()
+
+    def get_flush_problem(self) -> str | None:
+        return self.store.get_flush_problem()
 
     def is_repairing(self) -> bool:
         return bool(self.store.incomplete_copies)

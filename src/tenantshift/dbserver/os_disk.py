@@ -97,6 +97,10 @@ class OsDisk:
     def get_file_size(self, descriptor: int) -> int:
         return os.fstat(descriptor).st_size
 
+    def get_free_bytes(self) -> int:
+        status = os.fstatvfs(self._root)
+        return status.f_bavail * status.f_frsize if status.f_blocks else sys.maxsize
+
     def truncate_file(self, descriptor: int, size: int) -> None:
         os.ftruncate(descriptor, size)
 

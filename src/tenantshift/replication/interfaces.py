@@ -59,6 +59,9 @@ class ReplicatedLog(Protocol):
     def get_primary(self) -> Peer | None:
         """Return the primary that this standby follows; None on the primary or if unknown."""
 
+    def is_out_of_sync(self) -> bool:
+        """Return whether this member follows a primary whose commits do not count on it."""
+
 
 class StateMachine(Protocol):
     """What the log asks of the state machine. The log calls it on the event loop."""
@@ -105,6 +108,9 @@ class StateMachine(Protocol):
 
         Until then its files may be newer than the applied state.
         """
+
+    def get_flush_problem(self) -> str | None:
+        """Return why this member cannot keep its files current, unless a retry may still do so."""
 
     def is_complete(self) -> bool:
         """Return whether this disk holds verified files for every live or prepared copy."""

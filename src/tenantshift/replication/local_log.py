@@ -107,9 +107,15 @@ class LocalLog:
             self._write_finished.clear()
             await self._write_finished.wait()
 
+    def get_storage_problem(self) -> str | None:
+        return self.checkpoint_problem or self._state_machine.get_flush_problem()
+
+    def has_only_reserve(self) -> bool:
+        """While checkpoints fail, half of the WAL is kept for the records that free disk space."""
+        return bool(self.checkpoint_problem) and self._wal.used_bytes > self._wal.size_bytes // 2
+
     def require_space(self) -> None:
-        """While checkpoints fail, keep half of the WAL for the records that free disk space."""
-        if self.checkpoint_problem and self._wal.used_bytes > self._wal.size_bytes // 2:
+        if self.has_only_reserve():
             raise UnavailableError(
                 f"the server {self.checkpoint_problem}; free disk space, or move tenants off it"
             )

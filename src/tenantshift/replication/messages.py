@@ -57,6 +57,7 @@ class StandbyState(Struct, frozen=True, array_like=True, gc=False):
     sync_state: SyncState
     file_state: FileState
     revoked_order: ConfigurationOrder  # as stored on its disk
+    has_only_reserve: bool  # see `LocalLog.has_only_reserve`
 
     @property
     def is_complete(self) -> bool:

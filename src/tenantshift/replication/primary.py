@@ -136,6 +136,17 @@ class LogPrimary:
         if not self.is_serving or self._blocked_ticks >= REFUSAL_TICKS:
             raise self._build_refusal()
 
+    def require_standby_space(self) -> None:
+        """Keep the WAL reserve of a standby with a full disk, if the majority needs it."""
+        for link in self.in_sync.required_links:
+            if link.state and link.state.has_only_reserve:
+                other_count = sum(other.is_healthy() for other in self.in_sync.required_links)
+                if 1 + other_count < rules.count_majority(len(self._links) + 1):
+                    raise UnavailableError(
+                        f"member {link.name} cannot write a checkpoint; free disk space, "
+                        "or move tenants off the server"
+                    )
+
     def append_record(self, record: bytes) -> asyncio.Future[None]:
         self.require_serving()
         if not self._is_ready():
@@ -173,7 +184,7 @@ class LogPrimary:
         is_stuck = max(self._blocked_ticks, self._slow_disk_ticks) >= STALL_TICKS
         if self._repair_ticks >= STALL_TICKS:  # A standby that has the files should take over.
             is_stuck |= any(link.is_healthy() for link in self.in_sync.required_links)
-        return is_stuck or self._log.checkpoint_problem is not None
+        return is_stuck or self._log.get_storage_problem() is not None
 
     def build_autonomy_notice(self) -> AutonomyNotice:
         return self.in_sync.autonomy.build_notice()
@@ -256,7 +267,9 @@ class LogPrimary:
             self.review_links()
             await self._wait_for_tick()
             self._blocked_ticks = self._blocked_ticks + 1 if self.in_sync.is_blocked() else 0
-            is_repairing = self.is_serving and not self._is_ready()
+            is_repairing = self.is_serving and not (
+                self._is_ready() and self._state_machine.is_complete()
+            )
             self._repair_ticks = self._repair_ticks + 1 if is_repairing else 0
             is_disk_slow = log.durable.index < due_index or not log.is_fence_durable()
             self._slow_disk_ticks = self._slow_disk_ticks + 1 if is_disk_slow else 0

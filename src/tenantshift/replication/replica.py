@@ -98,6 +98,7 @@ class Replica:
         primary = self._require_primary()
         if not may_use_reserve:
             self._log.require_space()
+            primary.require_standby_space()
         return primary.append_record(record)
 
     def expedite_commit(self) -> None:
@@ -114,6 +115,10 @@ class Replica:
     def get_primary(self) -> Peer | None:
         return self._standby.primary
 
+    def is_out_of_sync(self) -> bool:
+        is_listed = self.group.own.name in self.group.configuration.in_sync
+        return self._standby.primary is not None and not is_listed
+
     def observe_assignment(self, reply: AssignmentReply) -> None:
         if reply.assignment.incarnation == self.group.incarnation:
             self.group.addresses.update(reply.member_addresses)
@@ -128,7 +133,7 @@ class Replica:
             committed=self._log.applied,
             problem=self._restart.problem
             or self._election.quarantine_reason
-            or self._log.checkpoint_problem,
+            or self._log.get_storage_problem(),
         )
 
     def _require_primary(self) -> LogPrimary:

@@ -99,7 +99,7 @@ class Standby:
     def get_file_state(self) -> FileState:
         if self.state < SyncState.REPAIRING or not self._state_machine.is_complete():
             return FileState.INCOMPLETE
-        return FileState.DISK_FULL if self._log.checkpoint_problem else FileState.COMPLETE
+        return FileState.DISK_FULL if self._log.get_storage_problem() else FileState.COMPLETE
 
     def is_complete(self) -> bool:
         """Return whether this member holds the files of every copy, and can keep them current."""
@@ -278,4 +278,5 @@ class Standby:
             self.state,
             self.get_file_state(),
             self._log.get_durable_revocation(),
+            self._log.has_only_reserve(),
         )

@@ -122,6 +122,9 @@ class Member:
         is_primary = self is self.server.primary
         return [member.peer for member in self.server.members if is_primary and member is not self]
 
+    def is_out_of_sync(self):
+        return self in self.server.out_of_sync_members
+
     def get_primary(self):
         return None if self is self.server.primary else self.server.primary.peer
 
@@ -135,6 +138,7 @@ class Server:
         self.entries = []
         self.uncommitted = []
         self.holds_commits = False
+        self.out_of_sync_members = []
         self._generations = itertools.count(1)
         names = [f"{name}-{index}" for index in range(member_count)]
         self.members = [Member(self, name, directory / name) for name in names]

@@ -124,6 +124,17 @@ async def test_killed_worker_fails_its_job_and_is_replaced(pool, tmp_path):
     assert os.listdir(tmp_path / "tenants") == []
 
 
+async def test_paused_worker_is_replaced_without_a_timeout(pool, tmp_path, monkeypatch):
+    """core-3."""
+    monkeypatch.setattr("tenantshift.dbserver.workers.pool._RESPONSE_TIMEOUT_SECONDS", 3600)
+    task = await start_endless_job(pool, tmp_path)
+    list_workers(tmp_path)[0].suspend()
+    with pytest.raises(TRANSIENT_ERRORS):
+        await asyncio.wait_for(task, 60)
+    await pool.run_job(DeleteJob(FIRST_COPY))
+    assert os.listdir(tmp_path / "tenants") == []
+
+
 async def test_running_job_stops_using_large_batches_when_traffic_starts(
     pool, network, tmp_path, monkeypatch
 ):

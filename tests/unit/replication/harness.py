@@ -77,6 +77,9 @@ class RecordList:
         self.checkpoint_position = position
         self.snapshot_count += 1
 
+    def get_flush_problem(self):
+        return None
+
     def is_complete(self):
         return self.has_files
 

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.tasks import discard_future
 from tenantshift.concurrency.wakeup import Wakeup
+from tenantshift.dbserver.disk import open_descriptor
 from tenantshift.dbserver.envelope import CorruptDataError
 from tenantshift.dbserver.jobs.compaction import compact_tables, needs_compaction
 from tenantshift.dbserver.jobs.context import JobContext
@@ -33,6 +34,7 @@ from tenantshift.dbserver.jobs.writer import TableWriter
 from tenantshift.dbserver.tables.index import TableIndex
 from tenantshift.dbserver.tables.manifest import (
     COPY_OVERHEAD_FILE_COUNT,
+    MANIFEST_NAME,
     CopySummary,
     Manifest,
     TableEntry,
@@ -50,6 +52,8 @@ _READ_AHEAD_COUNT = 16  # batches that are requested, in flight, or received but
 _READ_BATCH_BYTES = 256 * 1024  # Tenants' requests queue on the network behind each reply.
 _MIN_RANGE_COST_BYTES = 2048  # Bounds the number of files in one read.
 _MIN_MIRRORED_BYTES = 4 * _READ_BATCH_BYTES
+MIN_RESUMED_BYTES = 8 * MAX_READ_BYTES
+"""An interrupted table is resumed this far before the end of its file, which may not be synced."""
 
 
 class _TableTransfer(Struct, gc=False):
@@ -89,6 +93,10 @@ async def _pull_from_sender(
         manifest = read_manifest(context.disk, job.copy)
     except CorruptDataError:
         manifest = Manifest()
+    except OSError:
+        if MANIFEST_NAME not in job.corrupt_tables:
+            raise
+        manifest = Manifest()
     context.copied_bytes = sum(entry.size for entry in manifest.tables.values())
     with TableWriter(context, job.copy) as writer:
         await _Pull(context, job, writer, manifest, timeout_seconds).run(primary_address)
@@ -112,6 +120,7 @@ class _Pull:
         self._get_time = asyncio.get_running_loop().time
         self._committed_at = self._get_time()
         self._missing_tables: dict[str, None] = {}
+        self._resumed_transfers: dict[str, _TableTransfer] = {}
         self._mirrors: Mirrors = {}
         self._read_queue, self._read_ended, self._read_count = asyncio.Lock(), Wakeup(), 0
         self._min_lsn = max(job.min_lsn, manifest.summary.lsn)
@@ -120,6 +129,9 @@ class _Pull:
         remote, read_address = await self._fetch_manifest()
         tables = self._find_outdated_tables(remote)
         self._missing_tables = dict.fromkeys(tables)
+        for table in tables:
+            if remote.tables[table].size > MIN_RESUMED_BYTES:
+                await self._resume_transfer(self._plan_transfer(table, remote.tables[table], True))
         try:
             async with self._use_mirrors(primary_address, remote, tables):
                 await self._receive_tables(remote, read_address, reuse_prefixes=True)
@@ -131,6 +143,29 @@ class _Pull:
         await self._writer.commit_manifest(self._manifest)
         compacted_tables = list(filter(self._should_compact, tables))
         await compact_tables(self._writer, self._manifest, compacted_tables)
+
+    async def _resume_transfer(self, transfer: _TableTransfer) -> None:
+        """Take over the bytes that an interrupted run left after the manifest's end of a table.
+
+        Nothing vouches for them, so only the checksum of the whole table accepts them.
+        """
+        disk, path = self._context.disk, self._writer.get_path(transfer.table)
+        with contextlib.suppress(OSError):
+            with open_descriptor(disk, path) as descriptor:
+                stored_bytes = disk.get_file_size(descriptor) - transfer.offset
+            size = min(stored_bytes, transfer.remote.size) - MIN_RESUMED_BYTES
+            for start in range(transfer.size, size, MAX_READ_BYTES):
+                # The page cache may hold bytes whose writeback has failed.
+                data = await disk.read_from_device(
+                    path, transfer.offset + start, min(MAX_READ_BYTES, size - start)
+                )
+                self._add_received_bytes(transfer, data)
+            self._resumed_transfers[transfer.table] = transfer
+
+    def _add_received_bytes(self, transfer: _TableTransfer, data: bytes) -> None:
+        self._context.copied_bytes += len(data) or 1  # An empty table is progress too.
+        transfer.size += len(data)
+        transfer.crc = zlib.crc32(data, transfer.crc)
 
     @contextlib.asynccontextmanager
     async def _use_mirrors(
@@ -209,7 +244,8 @@ class _Pull:
     ) -> Iterator[tuple[_TableTransfer, TableRange]]:
         for table in list(self._missing_tables):
             entry = remote.tables[table]
-            transfer = self._plan_transfer(table, entry, reuse_prefixes)
+            resumed = self._resumed_transfers.pop(table, None)
+            transfer = resumed or self._plan_transfer(table, entry, reuse_prefixes)
             start, end = entry.offset + transfer.size, entry.end
             for offset in range(start, end, MAX_READ_BYTES) or [start]:
                 size = min(MAX_READ_BYTES, end - offset)
@@ -265,9 +301,7 @@ class _Pull:
         chunks = await reply
         for (transfer, table_range), data in zip(batch, chunks, strict=True):
             await self._writer.write_table(transfer.table, transfer.offset + transfer.size, data)
-            self._context.copied_bytes += len(data) or 1  # An empty table is progress too.
-            transfer.size += len(data)
-            transfer.crc = zlib.crc32(data, transfer.crc)
+            self._add_received_bytes(transfer, data)
             is_last_range = table_range.offset + table_range.size == transfer.remote.end
             if is_last_range and _is_verified(transfer, data):
                 self._manifest.tables[transfer.table] = replace(

@@ -27,10 +27,18 @@ async def read_tables(disk: Disk, request: ReadTables) -> list[bytes]:
             (f"{directory}/{validate_name('table', item.table)}", item.offset, item.size)
             for item in group
         ]
-        for item, data in zip(group, await disk.read_ranges(file_ranges), strict=True):
+        for item, data in zip(group, await _read_ranges(disk, file_ranges), strict=True):
             chunks.append(_select_live_records(item.table, data) if item.live_rows_only else data)
     nonempty_chunks = iter(chunks)
     return [next(nonempty_chunks) if item.size else b"" for item in ranges]
+
+
+async def _read_ranges(disk: Disk, ranges: list[tuple[str, int, int]]) -> list[bytes]:
+    """After a read error, the receiver's mismatch makes this member verify and repair the files."""
+    try:
+        return await disk.read_ranges(ranges)
+    except OSError:
+        return [b""] * len(ranges)
 
 
 def _select_live_records(table: str, data: bytes) -> bytes:

@@ -38,6 +38,7 @@ class TableWriter:
     def __init__(self, context: JobContext, copy: CopyId) -> None:
         self.disk = context.disk
         self._pacer = context.pacer
+        self.copy = copy
         self._directory = get_copy_directory(copy)
         self._unsynced_paths: dict[str, None] = {}
         self._step_cost = 0  # since the last call of the pacer

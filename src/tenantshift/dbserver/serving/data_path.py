@@ -119,7 +119,7 @@ class DataPath:
                 return self._queue_read(copy_id, request)
             write_state = self.write_states.get_state(copy.id)
             must_wait = write_state.unfrozen or write_state.write_interval_seconds
-            can_append = not must_wait and self._store.memory_available.is_set()
+            can_append = not must_wait and self._store.get_memory_event(copy).is_set()
             if can_append and (loaded := self._find_table(copy, request)):
                 return self._write_row(copy, write_state, loaded, request)
         return self._execute_with_waits(copy_id, request)
@@ -260,10 +260,10 @@ class DataPath:
         """Return None if the request must start over."""
         if write_state.write_interval_seconds:
             await write_state.throttle_write()
-        if not self._store.memory_available.is_set():
-            await _hold_request(
-                self._store.memory_available.wait(), "a flush to the table files", deadline
-            )
+        while not (memory_event := self._store.get_memory_event(copy)).is_set():
+            await _hold_request(memory_event.wait(), "a flush to the table files", deadline)
+            if memory_event is self._store.get_memory_event(copy):
+                break
         loaded = self._find_table(copy, request) or await self._cache.load_table(
             copy, request.table
         )

@@ -25,6 +25,7 @@ from tenantshift.protocol.commands import FreezePoint
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, RefusedError, UnavailableError
 from tenantshift.protocol.server_client import ServerClient
 from tenantshift.protocol.types import MoveParameters, Strategy
+from tenantshift.replication.interfaces import Peer
 
 _CALL_TIMEOUT_SECONDS = POLL_TIMEOUT_SECONDS + 1.0
 _UNTHROTTLED_ROUND_COUNT = 3
@@ -133,6 +134,8 @@ class CopyExport:
         self._own_address = own_address
         self._target_lsn = -1  # unknown
         self._reported_bytes = 0
+        self._target_members: tuple[Peer, ...] = ()
+        self._highest_bytes = 0  # that `_target_members` have all reached
         self._has_flush_failed = False
         self._throttle = _ExportThrottle(write_state)
 
@@ -224,7 +227,11 @@ class CopyExport:
             request = ImportFiles(job, server=target.name, incarnation=target.incarnation)
             progress = await self._client.call(target, request, _CALL_TIMEOUT_SECONDS)
             new_bytes = max(0, progress.copied_bytes - self._reported_bytes)
-            if new_bytes or progress.lsn > self._target_lsn:
+            # A member that has joined may start from nothing. A pull that only repeats is stuck.
+            is_rising = progress.copied_bytes > self._highest_bytes
+            if is_rising or progress.members != self._target_members:
+                self._target_members, self._highest_bytes = progress.members, progress.copied_bytes
+            if is_rising or progress.lsn > self._target_lsn:
                 report(new_bytes)
             self._throttle.observe_progress(new_bytes)
             self._reported_bytes += new_bytes

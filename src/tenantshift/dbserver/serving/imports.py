@@ -20,7 +20,7 @@ from tenantshift.handoff.service import ServerService
 from tenantshift.protocol.commands import FreezePoint, ServerRequest
 from tenantshift.protocol.errors import StaleEpochError, UnavailableError
 from tenantshift.protocol.types import CopyId, Footprint
-from tenantshift.replication.interfaces import ReplicatedLog
+from tenantshift.replication.interfaces import Peer, ReplicatedLog
 
 _CHANGE_BATCH_BYTES = 128 * 1024
 _TABLE_CREATION_COST_BYTES = 4096  # Applying such a change creates a file on the event loop.
@@ -28,7 +28,10 @@ _TABLE_CREATION_COST_BYTES = 4096  # Applying such a change creates a file on th
 
 class ImportProgress(Struct, frozen=True):
     lsn: int  # committed on the target
-    copied_bytes: int
+    copied_bytes: int  # by the slowest member
+    members: tuple[
+        Peer, ...
+    ] = ()  # the standbys among those, which have a new boot ID after a restart
 
 
 class ImportFiles(ServerRequest[ImportProgress], frozen=True):
@@ -99,12 +102,12 @@ class Importer:
         if copy.summary.lsn < job.min_lsn:
             await self._reserve(copy, job.footprint)
             copied_bytes = await self._members.store_files(job)
-        return ImportProgress(copy.summary.lsn, copied_bytes)
+        return ImportProgress(copy.summary.lsn, copied_bytes, tuple(self._log.get_required_peers()))
 
     async def import_changes(self, request: ImportChanges) -> int:
         self._service.check_request(request)
         copy = await self._get_import(request.copy)
-        if not self._store.has_memory_for_import():
+        if not self._store.has_memory_for_import(copy):
             raise UnavailableError(
                 f"import {request.copy} waits for a flush: the target has "
                 f"change_bytes={self._store.change_bytes} in memory"

@@ -38,7 +38,9 @@ class TenantCopy:
         "changes",
         "corrupt_files",
         "file_summary",
+        "has_slow_job",
         "id",
+        "is_delayed",
         "latest_changes",
         "revived_from",
         "summary",
@@ -53,6 +55,8 @@ class TenantCopy:
         self.changes: list[RowChange] = []  # without a gap, ending at `summary.lsn`
         self.latest_changes: dict[str, dict[bytes, RowChange]] = {}  # by table and key
         self.change_bytes = 0
+        self.has_slow_job = False
+        self.is_delayed = False  # whether its changes count in `MemberStore.delayed_bytes`
         for change in stored.changes:
             self._retain_change(change)
 

@@ -31,12 +31,14 @@ from tenantshift.dbserver.tables.manifest import (
     list_copy_directories,
 )
 from tenantshift.handoff.records import IMPORT_ROLES
-from tenantshift.protocol.errors import UnavailableError
+from tenantshift.protocol.errors import TenantshiftError, UnavailableError
 from tenantshift.protocol.types import CopyId, Footprint
 
 # A job of at most this size costs less than starting a worker process.
 _MAX_INLINE_FOOTPRINT = Footprint(file_count=32, size_bytes=256 * 1024)
 _MAX_FLUSH_BYTES = 4 * 1024 * 1024
+SLOW_JOB_SECONDS = 1.0
+"""After this, other copies' writes and flushes no longer wait for a job, such as a compaction."""
 
 logger = structlog.get_logger()
 
@@ -99,6 +101,11 @@ class FileManager:
         self.is_resumed = False
         await cancel_tasks(*(job.task for job in self._jobs.values()), *self._releases.values())
 
+    def end_primary_role(self) -> None:
+        """The next primary may finish the running deletions first, and reuse their budget."""
+        self.is_primary = False
+        self._blocking_releases |= self._releases
+
     def has_obsolete_copies(self) -> bool:
         self._obsolete_copies = [copy for copy in self._obsolete_copies if copy in self._releases]
         return bool(self._obsolete_copies)
@@ -160,6 +167,18 @@ class FileManager:
         raise UnavailableError(f"this member lacks copy {copy_id} at lsn={lsn}")
 
     async def _run_job(self, job: Job) -> None:
+        copy = self._store.get_copy(job.copy)
+        record_slow_job = functools.partial(self._store.record_slow_job, copy)
+        timer = asyncio.get_running_loop().call_later(
+            SLOW_JOB_SECONDS, lambda: record_slow_job(is_running=True)
+        )
+        try:
+            await self._execute_job(job)
+        finally:
+            timer.cancel()
+            record_slow_job(is_running=False)
+
+    async def _execute_job(self, job: Job) -> None:
         if self._blocking_releases and not _only_appends(job):
             await asyncio.wait(list(self._blocking_releases.values()))
         copy = self._store.get_copy(job.copy)
@@ -168,6 +187,10 @@ class FileManager:
         except CorruptDataError:
             if not isinstance(job, PullJob):  # There the sender is at fault.
                 self._store.mark_corrupt(copy, MANIFEST_NAME)
+            raise
+        except TenantshiftError as error:
+            if isinstance(job, FlushJob):
+                self._store.record_flush_failure(copy, error)
             raise
         if isinstance(job, FlushJob):
             await self._cache.index_flushed_changes(copy, job.changes)

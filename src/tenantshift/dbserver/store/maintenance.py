@@ -8,27 +8,31 @@ from collections.abc import Iterator, Sequence
 
 from tenantshift.dbserver.jobs.messages import InspectJob, PullJob
 from tenantshift.dbserver.store.copy import TenantCopy
-from tenantshift.dbserver.store.files import FileManager
+from tenantshift.dbserver.store.files import SLOW_JOB_SECONDS, FileManager
 from tenantshift.dbserver.store.state import MemberStore
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.types import CopyId, CopyRole, Footprint
 from tenantshift.replication.interfaces import Peer, ReplicatedLog
 
 _CONCURRENT_JOB_COUNT = 4
+_MAX_FLUSH_COUNT = 32  # with the slow ones
 _RETRY_DELAY_SECONDS = 0.5
+_POLL_INTERVAL_SECONDS = 0.05
 
 
 class Flusher:
     """Bounds the changes in memory. They are durable without it, in the WAL or a checkpoint."""
 
-    def __init__(self, store: MemberStore, files: FileManager) -> None:
+    def __init__(self, store: MemberStore, files: FileManager, log: ReplicatedLog) -> None:
         self._store = store
         self._files = files
+        self._log = log
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._flush_periodically())
-            tasks.create_task(self._flush_above_threshold())
+            tasks.create_task(self._retry_failed_flushes())
+            tasks.create_task(self._flush_above_threshold(tasks))
 
     async def _flush_periodically(self) -> None:
         while True:
@@ -37,13 +41,50 @@ class Flusher:
                 if not self._is_leaving(copy):
                     await self._flush_copy(copy)
 
-    async def _flush_above_threshold(self) -> None:
+    async def _flush_above_threshold(self, tasks: asyncio.TaskGroup) -> None:
+        store = self._store
+        running: set[asyncio.Task[bool]] = set()
         while True:
-            await self._store.flush_needed.wait()
-            candidates = filter(self._can_flush, self._store.copies.values())
+            await store.flush_needed.wait()
+            self._discard_unflushable_changes()
+            running = {task for task in running if not task.done()}
+            if len(running) >= _MAX_FLUSH_COUNT or self._has_only_small_flushes():
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+                continue
+            candidates = (
+                c for c in store.copies.values() if not c.is_delayed and self._can_flush(c)
+            )
             largest = heapq.nlargest(_CONCURRENT_JOB_COUNT, candidates, self._get_priority)
-            if not any(await asyncio.gather(*map(self._flush_copy, largest))):
+            flushes = [tasks.create_task(self._flush_copy(copy)) for copy in largest]
+            running.update(flushes)
+            if flushes:
+                await asyncio.wait(flushes, timeout=SLOW_JOB_SECONDS)
+            if all(task.done() and not task.result() for task in flushes):
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
+
+    def _has_only_small_flushes(self) -> bool:
+        """Delayed copies can keep the total above the threshold for as long as they last."""
+        store = self._store
+        free_bytes = 4 * store.limits.flush_threshold_bytes - store.delayed_bytes
+        return store.change_bytes - store.delayed_bytes <= max(0, free_bytes // 4)
+
+    async def _retry_failed_flushes(self) -> None:
+        store = self._store
+        while True:
+            await store.flush_needed.wait()
+            await asyncio.sleep(_RETRY_DELAY_SECONDS)
+            for copy_id in list(store.flush_failures):
+                if (copy := store.copies.get(copy_id)) and not await self._flush_copy(copy):
+                    break
+
+    def _discard_unflushable_changes(self) -> None:
+        """Nothing slows the writes for a member that catches up, and no commit depends on it."""
+        store = self._store
+        limit_bytes = 4 * store.limits.flush_threshold_bytes
+        if store.delayed_bytes > limit_bytes and self._log.is_out_of_sync():
+            for copy in list(store.incomplete_copies.values()):
+                if copy.change_bytes * len(store.incomplete_copies) > limit_bytes // 2:
+                    store.discard_changes(copy)
 
     def _is_leaving(self, copy: TenantCopy) -> bool:
         state = self._store.ledger.state

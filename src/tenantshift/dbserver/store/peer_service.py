@@ -99,6 +99,8 @@ class PeerService:
         except CorruptDataError:
             self._store.mark_corrupt(copy, MANIFEST_NAME)
             raise
+        except OSError as error:
+            raise self._cache.report_failure(copy, MANIFEST_NAME, error) from error
 
     async def store_files(self, request: StoreFiles) -> FileProgress:
         job = request.job

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import errno
 import itertools
 import zlib
 from collections.abc import Iterator
@@ -26,7 +25,6 @@ from tenantshift.dbserver.tables.manifest import (
 )
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.types import CopyRole
-from tenantshift.replication.interfaces import ReplicatedLog
 
 _CHUNK_BYTES = 128 * 1024
 _BULK_WORK_SLOWDOWN = 10
@@ -42,7 +40,6 @@ class Scrubber:
     disk: Disk
     files: FileManager
     cache: TableCache
-    log: ReplicatedLog
     traffic: TrafficMonitor
     random: Random
 
@@ -101,11 +98,7 @@ class Scrubber:
 
     @contextlib.contextmanager
     def _report_damage(self, copy: TenantCopy, name: str) -> Iterator[None]:
-        """Without another member, a read error marks nothing, because it may be temporary."""
         try:
             yield
         except (CorruptDataError, OSError) as error:
             self.cache.report_failure(copy, name, error)
-            has_peers = self.log.get_primary() or self.log.get_required_peers()
-            if has_peers and isinstance(error, OSError) and error.errno == errno.EIO:
-                self.store.mark_corrupt(copy, name)

@@ -6,6 +6,7 @@ and a file counts as corrupt only if it contradicts the manifest that is on disk
 
 import asyncio
 import contextlib
+import errno
 import itertools
 from collections import Counter, OrderedDict
 from collections.abc import Sequence
@@ -28,6 +29,7 @@ from tenantshift.dbserver.tables.manifest import (
 from tenantshift.dbserver.tables.records import RowChange, extract_value
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.types import CopyId
+from tenantshift.replication.interfaces import ReplicatedLog
 
 _ITEM_OVERHEAD_WEIGHT = 4
 _HEAVY_BUDGET_FACTOR = 8
@@ -35,6 +37,7 @@ _LARGE_TABLE_BYTES = 128 * 1024  # Loading more can take several milliseconds.
 _LARGE_RECORD_COUNT = 512
 _RECENT_TABLE_COUNT = 2048
 _NEWEST_TABLE_COUNT = 16
+_DAMAGE_ERROR_NUMBERS = (errno.EIO, errno.EUCLEAN, errno.EBADMSG, errno.ENODATA)
 
 KeyT = TypeVar("KeyT")
 ValueT = TypeVar("ValueT")
@@ -110,8 +113,9 @@ class _CachedTable(NamedTuple):
 
 
 class TableCache:
-    def __init__(self, store: MemberStore, disk: Disk) -> None:
+    def __init__(self, store: MemberStore, disk: Disk, log: ReplicatedLog) -> None:
         self._store = store
+        self._log = log
         self._disk = disk
         self._tables = _SegmentedCache[tuple[CopyId, str], _CachedTable](
             store.limits.cached_row_count
@@ -258,7 +262,10 @@ class TableCache:
         if self._store.copies.get(copy.id) is not copy:  # A request has outlasted its deletion.
             return UnavailableError(f"copy {copy.id} has left this server")
         logger.error("file_unreadable", copy=str(copy.id), file=name, error=str(error))
-        if isinstance(error, CorruptDataError):
+        # Without another member, a read error marks nothing, because it may be temporary.
+        has_peers = self._log.get_primary() or self._log.get_required_peers()
+        is_unreadable = isinstance(error, OSError) and error.errno in _DAMAGE_ERROR_NUMBERS
+        if isinstance(error, CorruptDataError) or (is_unreadable and has_peers):
             self._store.mark_corrupt(copy, name)
         return UnavailableError(f"cannot read file {name} of copy {copy.id}: {error}")
 

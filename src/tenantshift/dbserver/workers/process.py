@@ -7,6 +7,8 @@ import socket
 import subprocess
 import sys
 
+import psutil
+
 from tenantshift.concurrency.tasks import cancel_tasks
 from tenantshift.dbserver.workers.messages import WorkerSettings
 from tenantshift.dbserver.workers.priority import lower_starting_priority
@@ -14,6 +16,8 @@ from tenantshift.protocol.errors import UnavailableError
 from tenantshift.runtime.settings import build_flags
 
 _START_TIMEOUT_SECONDS = 30.0
+_POLL_INTERVAL_SECONDS = 0.5
+_MAX_STOPPED_COUNT = 2  # After a pause of the whole member, a worker may resume slightly later.
 _MALLOC_SETTINGS = {"MALLOC_MMAP_THRESHOLD_": str(4 << 20), "MALLOC_TRIM_THRESHOLD_": str(16 << 20)}
 """By default, glibc returns each batch's buffers to the kernel, and faults them in again."""
 
@@ -38,10 +42,12 @@ class WorkerProcess:
                     _start_process, settings, worker_socket, lock_descriptor
                 )
                 with process:
+                    watchdog = asyncio.create_task(_kill_when_stopped(process.pid))
                     try:
                         lower_starting_priority(process.pid)
                         await self._follow_output(output, settings.rpc_address.rpartition(":")[0])
                     finally:
+                        watchdog.cancel()
                         process.kill()
         except (OSError, ValueError) as error:
             self._start_error = error
@@ -66,6 +72,16 @@ class WorkerProcess:
 
     async def kill(self) -> None:
         await cancel_tasks(self._task)
+
+
+async def _kill_when_stopped(pid: int) -> None:
+    """A paused worker would hold its jobs until a timeout, which must allow for a slow disk."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        process, stopped_count = psutil.Process(pid), 0
+        while stopped_count < _MAX_STOPPED_COUNT:
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+            stopped_count = stopped_count + 1 if process.status() == psutil.STATUS_STOPPED else 0
+        process.kill()
 
 
 def _start_process(
