@@ -10,10 +10,11 @@ import pytest
 
 from tenantshift.concurrency.pacing import MIN_LEVEL
 from tenantshift.concurrency.tasks import cancel_tasks
-from tenantshift.dbserver.jobs.messages import DeleteJob, ReadTables, SeedJob, TableRange
+from tenantshift.dbserver.jobs.messages import DeleteJob, FlushJob, ReadTables, SeedJob, TableRange
 from tenantshift.dbserver.jobs.traffic import PacingLevel, SetPacingLevel
 from tenantshift.dbserver.os_disk import OsDisk
 from tenantshift.dbserver.settings import DbServerSettings
+from tenantshift.dbserver.tables.records import RowChange
 from tenantshift.dbserver.workers.messages import SetReadPace
 from tenantshift.dbserver.workers.pool import ProcessPool
 from tenantshift.dbserver.workers.priority import (
@@ -127,12 +128,14 @@ async def test_killed_worker_fails_its_job_and_is_replaced(pool, tmp_path):
 async def test_paused_worker_is_replaced_without_a_timeout(pool, tmp_path, monkeypatch):
     """core-3."""
     monkeypatch.setattr("tenantshift.dbserver.workers.pool._RESPONSE_TIMEOUT_SECONDS", 3600)
-    task = await start_endless_job(pool, tmp_path)
-    list_workers(tmp_path)[0].suspend()
-    with pytest.raises(TRANSIENT_ERRORS):
-        await asyncio.wait_for(task, 60)
     await pool.run_job(DeleteJob(FIRST_COPY))
-    assert os.listdir(tmp_path / "tenants") == []
+    (worker,) = list_workers(tmp_path)
+    worker.suspend()
+    job = FlushJob(FIRST_COPY, [RowChange(1, "a", b"key", b"value", True, 0, 0, 1)], False)
+    with pytest.raises(TRANSIENT_ERRORS):
+        await asyncio.wait_for(pool.run_job(job), 60)
+    await wait_until(lambda: not worker.is_running())
+    await pool.run_job(DeleteJob(FIRST_COPY))
 
 
 async def test_running_job_stops_using_large_batches_when_traffic_starts(

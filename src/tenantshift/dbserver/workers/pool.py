@@ -85,7 +85,9 @@ class ProcessPool:
         if self._pacing_task is None or self._pacing_task.done():
             self._pacing_task = asyncio.create_task(self._pace_jobs())
         try:
-            with self._occupy_worker(load) as worker:
+            with self._occupy_worker(load) as worker, contextlib.ExitStack() as cleanup:
+                if isinstance(job, FlushJob):  # Writes wait for it.
+                    cleanup.callback(asyncio.create_task(worker.kill_when_stopped()).cancel)
                 return await self._supervise_job(worker, self._jobs[job.copy])
         finally:
             del self._jobs[job.copy]
@@ -137,7 +139,7 @@ class ProcessPool:
         """Pass on the pace for as long as `worker` serves reads, which also count as bulk work."""
         get_time = asyncio.get_running_loop().time
         read_at, sent_at, sent_pace = get_time(), -math.inf, Pace()
-        with contextlib.suppress(TenantshiftError):
+        try:
             address = await worker.get_address()
             while get_time() - read_at < _READ_IDLE_SECONDS:
                 pace = compute_read_pace(self._get_pacing())
@@ -152,6 +154,8 @@ class ProcessPool:
                         self._observe_bulk_work()
                 await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
             await self._network.call(address, SetReadPace(Pace()), _RESPONSE_TIMEOUT_SECONDS)
+        except TenantshiftError:
+            await worker.kill()  # It would stay the least busy one, and get every read.
 
     async def _supervise_job(self, worker: WorkerProcess, running: _WorkerJob) -> CopySummary:
         address, call, job = await worker.get_address(), self._network.call, running.job

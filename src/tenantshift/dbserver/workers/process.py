@@ -26,6 +26,7 @@ class WorkerProcess:
     def __init__(self, settings: WorkerSettings, lock_descriptor: int) -> None:
         self.load = 0
         self._address = ""
+        self._pid: int | None = None
         self._start_error: Exception | None = None
         self._start_finished = asyncio.Event()
         self._task = asyncio.create_task(self._run(settings, lock_descriptor))
@@ -42,12 +43,11 @@ class WorkerProcess:
                     _start_process, settings, worker_socket, lock_descriptor
                 )
                 with process:
-                    watchdog = asyncio.create_task(_kill_when_stopped(process.pid))
+                    self._pid = process.pid
                     try:
                         lower_starting_priority(process.pid)
                         await self._follow_output(output, settings.rpc_address.rpartition(":")[0])
                     finally:
-                        watchdog.cancel()
                         process.kill()
         except (OSError, ValueError) as error:
             self._start_error = error
@@ -73,15 +73,17 @@ class WorkerProcess:
     async def kill(self) -> None:
         await cancel_tasks(self._task)
 
-
-async def _kill_when_stopped(pid: int) -> None:
-    """A paused worker would hold its jobs until a timeout, which must allow for a slow disk."""
-    with contextlib.suppress(psutil.NoSuchProcess):
-        process, stopped_count = psutil.Process(pid), 0
-        while stopped_count < _MAX_STOPPED_COUNT:
-            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-            stopped_count = stopped_count + 1 if process.status() == psutil.STATUS_STOPPED else 0
-        process.kill()
+    async def kill_when_stopped(self) -> None:
+        """A paused worker would hold a job until a timeout, which must allow for a slow disk."""
+        stopped_count = 0
+        with contextlib.suppress(psutil.NoSuchProcess):
+            while stopped_count < _MAX_STOPPED_COUNT:
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+                is_stopped = (
+                    self._pid and psutil.Process(self._pid).status() == psutil.STATUS_STOPPED
+                )
+                stopped_count = stopped_count + 1 if is_stopped else 0
+            self._task.cancel()
 
 
 def _start_process(
