@@ -6,9 +6,18 @@ import subprocess
 
 import pytest
 
+from tenantshift.catalog.etcd.client import connect_members
+from tenantshift.catalog.etcd.existing import ExistingEtcdStore
+from tenantshift.catalog.store import (
+    MAX_TRANSACTION_KEYS,
+    Entry,
+    Transaction,
+    TransactionTooLargeError,
+    open_session,
+)
 from tenantshift.launcher.certificates import CertificateAuthority
 from tenantshift.verification.polling import wait_until
-from tests.support.catalog_processes import allocate_address
+from tests.support.catalog_processes import allocate_address, retry_transient_errors
 
 
 class EtcdServer:
@@ -64,3 +73,21 @@ def test_fleet_recovers_from_a_restored_cluster(create_cluster, tmp_path, disk):
         cluster.run_json("region", "resume")
         cluster.run_json("drain", "db-1")
         cluster.assert_seeded_rows([tenant])
+
+
+async def test_transactions_fit_the_default_operation_limit(tmp_path):
+    """ops-2: etcd accepts 128 operations in one list."""
+    etcd = EtcdServer(tmp_path)
+    keys = [f"key/{index:04}" for index in range(MAX_TRANSACTION_KEYS)]
+    with etcd.keep_running():
+        async with connect_members([etcd.address], etcd.tls_directory) as clients:
+            store = ExistingEtcdStore(clients)
+            session = await retry_transient_errors(lambda: open_session(store))
+            transaction = Transaction({}, dict.fromkeys(keys, b"value"))
+            revision = await retry_transient_errors(lambda: session.commit(transaction))
+            snapshot = await retry_transient_errors(lambda: session.read_keys(keys))
+            assert snapshot.entries == [Entry(key, b"value", revision) for key in keys]
+            # The committer then halves its batch.
+            transaction = Transaction(dict.fromkeys(keys[:200], revision), {keys[0]: None})
+            with pytest.raises(TransactionTooLargeError):
+                await retry_transient_errors(lambda: session.commit(transaction))

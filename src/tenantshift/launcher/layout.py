@@ -115,7 +115,8 @@ class Layout:
     def get_address(self, process: ProcessIdentity, port_name: str) -> str:
         """Return `HOST:PORT` for one of the process's ports, allocating the port on first use."""
         port = self._get_port(process, port_name, PORT_OFFSETS[process.role], step=1)
-        return f"{self._get_host_address(process)}:{port}"
+        # Patroni reports hosts in lower case, and a promotion compares them with these.
+        return f"{self._get_host_address(process).lower()}:{port}"
 
     def get_worker_ports(self, process: ProcessIdentity, count: int) -> tuple[int, ...]:
         """Return fixed ports that a firewall can allow, or none on loopback."""

@@ -12,7 +12,7 @@ from typing import Any
 import grpc
 from aetcd import rpc
 
-from tenantshift.catalog.store import RevisionCompactedError
+from tenantshift.catalog.store import RevisionCompactedError, TransactionTooLargeError
 from tenantshift.protocol.errors import (
     OutcomeUnknownError,
     TenantshiftError,
@@ -37,6 +37,7 @@ _ERRORS_WITHOUT_EFFECT = {
     "failed to connect to all addresses": UnreachableError,
     "etcdserver: no leader": UnavailableError,
     "etcdserver: too many requests": UnavailableError,
+    "etcdserver: too many operations in txn request": TransactionTooLargeError,
     "etcdserver: rpc not supported for learner": UnavailableError,
     "etcdserver: mvcc: required revision has been compacted": RevisionCompactedError,
 }
@@ -53,7 +54,7 @@ class EtcdClient:
     async def call(
         self, method_name: str, request: Any, timeout_seconds: float | None = None
     ) -> Any:
-        """Send one request, once. Raises one of `TRANSIENT_ERRORS` or `RevisionCompactedError`."""
+        """Send one request, once. Raises one of `TRANSIENT_ERRORS`, or a `StoreError`."""
         timeout = timeout_seconds or REQUEST_TIMEOUT_SECONDS
         try:
             return await self._methods[method_name](

@@ -12,6 +12,11 @@ from tenantshift.catalog.etcd.boot_id import build_boot_replacement
 from tenantshift.catalog.etcd.client import EtcdClient
 from tenantshift.catalog.etcd.store import EtcdStore
 from tenantshift.catalog.store import CatalogRestartedError, StoreStatus
+from tenantshift.concurrency.batching import split_batches
+
+_DEFAULT_MAX_OPERATION_COUNT = 128
+"""etcd's `--max-txn-ops`. It limits each list of a transaction, together with those around it."""
+_NESTED_OPERATION_COUNT = 100
 
 
 class ExistingEtcdStore(EtcdStore):
@@ -30,7 +35,11 @@ class ExistingEtcdStore(EtcdStore):
         self, request: rpc.TxnRequest, is_read_only: bool
     ) -> rpc.TxnResponse:
         min_revision = self._revision
-        reply = await super()._send_transaction(request, is_read_only)
+        if len(request.success) > _DEFAULT_MAX_OPERATION_COUNT:
+            reply = await super()._send_transaction(_nest_operations(request), is_read_only)
+            reply = _flatten_responses(reply) if reply.succeeded else reply
+        else:
+            reply = await super()._send_transaction(request, is_read_only)
         header = reply.header
         lacks_boot_id = reply.responses and (
             reply.responses[0].HasField("response_range")
@@ -44,3 +53,15 @@ class ExistingEtcdStore(EtcdStore):
             )
         self._revision = max(self._revision, header.revision)
         return reply
+
+
+def _nest_operations(request: rpc.TxnRequest) -> rpc.TxnRequest:
+    """Conditions cannot be nested like this. The committer halves a batch that has too many."""
+    groups = split_batches(request.success, _NESTED_OPERATION_COUNT)
+    success = [{"request_txn": rpc.TxnRequest(success=group)} for group in groups]
+    return rpc.TxnRequest(compare=request.compare, success=success, failure=request.failure)
+
+
+def _flatten_responses(reply: rpc.TxnResponse) -> rpc.TxnResponse:
+    responses = [item for group in reply.responses for item in group.response_txn.responses]
+    return rpc.TxnResponse(header=reply.header, succeeded=True, responses=responses)
