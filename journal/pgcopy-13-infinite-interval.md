@@ -5,4 +5,4 @@ Found by a model that tested PostgreSQL copies.
 - **Cause:** The same bytes are finite before version 17.
 - **Fix:** Newer sources send text, which an older target rejects.
 - **Cost:** Slower interval columns.
-- **Test:** Only the tester's script; none in the repository.
+- **Test:** `test_ordinary_schemas.py`: `test_infinite_interval_prevents_a_downgrade`.

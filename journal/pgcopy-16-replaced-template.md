@@ -5,4 +5,4 @@ Found by a model that tested PostgreSQL copies.
 - **Cause:** A prediction was checked by a template name that another schema had reused.
 - **Fix:** The copied fingerprint is compared.
 - **Cost:** None.
-- **Test:** Only the tester's script; none in the repository.
+- **Test:** `test_templates.py`: `test_tenant_keeps_its_schema_if_its_predicted_template_is_replaced`.

@@ -26,8 +26,8 @@ servers. Much less than a write is needed to run it:
 
 The owner cannot read a table with forced row security, and may itself be a superuser. Then an
 unprivileged role reads through a superuser's temporary view: privileges are checked as the view's
-owner, but expressions run as the reader. The view's dependencies are deleted, so that it does not
-block the application's DDL.
+owner, but expressions run as the reader. The view does not
+[block the application's DDL](postgres-catalog-writes.md).
 
 A security-restricted operation still allows DDL on the owner's tables, such as a new check for the
 next `COPY`. So each one is bracketed by the session's counters of catalog writes, and a difference
@@ -48,5 +48,5 @@ they keep their owner's rights and get none on the table.
 - A table that a superuser owns, with a column type in a schema that `PUBLIC` cannot use,
   is read as that superuser, provided that no other role owns a function.
 - An index is built under one role's settings. If a wrongly `IMMUTABLE` function saw other settings,
-  they are recorded nowhere, so no copy could reproduce its entries. A move refuses the case that the
-  catalogs show: writers with different time zones.
+  they are recorded nowhere, so no copy could reproduce its entries. A move
+  [refuses an index that disagrees](postgres-irreproducible-indexes.md) with those settings.

@@ -1,16 +1,20 @@
 import asyncio
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.transfer.change_stream import ChangeStream
+from tenantshift.protocol.errors import RefusedError
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support import connect_to_server, create_postgres_cluster, fetch_value
 
 STATE_QUERY = """
 SELECT sync_state, flush_lsn IS NOT NULL FROM pg_stat_replication WHERE write_lsn IS NOT NULL
 """
+RELEASE_QUERY = "SELECT FROM pg_replication_slots WHERE slot_name = %s AND confirmed_flush_lsn > %s"
+COMMIT_WAIT_QUERY = "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
 
 
 @pytest.fixture(scope="module")
@@ -22,7 +26,8 @@ def cluster(create_shared_cluster):
     return cluster
 
 
-async def read_receiver_state(connection):
+@contextlib.asynccontextmanager
+async def open_stream(connection):
     info = connection.info
     parameters = {key: getattr(info, key) for key in ("host", "port", "dbname", "user", "password")}
     generation = fetch_value(connection, "SELECT generation FROM tenantshift.server")
@@ -30,14 +35,57 @@ async def read_receiver_state(connection):
         session = await server.open_session("postgres")
         stream = ChangeStream(server, await server.open_session("postgres", replication="database"))
         await stream.try_start(timeout_seconds=45)
-        await stream.begin_snapshot(session)
-        (await stream.read_changes({})).close()
-        await stream.send_status()
-        return wait_until(lambda: connection.execute(STATE_QUERY).fetchone(), "a status arrives")
+        yield stream, session
 
 
-@pytest.mark.parametrize(("standby_names", "releases_wal"), [("", True), ("ANY 1 (*)", False)])
-def test_stream_never_counts_as_a_synchronous_standby(cluster, standby_names, releases_wal):
+async def run_round(stream, session):
+    await stream.begin_snapshot(session)
+    (await stream.read_changes({})).close()
+    await session.execute("COMMIT")
+    await stream.send_status()
+
+
+async def check_receiver(cluster, connection, has_flush_position):
+    def wait_for_row(query, *parameters):
+        wait_until(lambda: connection.execute(query, parameters or None).rowcount, query)
+
+    async with open_stream(connection) as (stream, session):
+        lsn = fetch_value(connection, "SELECT pg_current_wal_insert_lsn()")
+        await run_round(stream, session)
+        while not connection.execute(RELEASE_QUERY, [stream.slot_name, lsn]).rowcount:
+            await asyncio.sleep(0.05)
+            await stream.send_status()
+        expected = ("async", has_flush_position)
+        wait_until(lambda: connection.execute(STATE_QUERY).fetchone() == expected, "it is async")
+        if has_flush_position:
+            return
+        with connect_to_server(cluster, "db-0") as writer, ThreadPoolExecutor(1) as executor:
+            executor.submit(writer.execute, "SELECT pg_logical_emit_message(true, '', '')")
+            try:
+                wait_for_row(COMMIT_WAIT_QUERY)
+                lsn = fetch_value(connection, "SELECT pg_current_wal_insert_lsn()")
+                await run_round(stream, session)
+                wait_for_row("SELECT FROM pg_stat_replication WHERE write_lsn > %s", lsn)
+                assert not connection.execute(RELEASE_QUERY, [stream.slot_name, lsn]).rowcount
+                assert connection.execute(COMMIT_WAIT_QUERY).rowcount
+            finally:
+                writer.cancel()
+
+
+async def test_schema_that_is_renamed_before_the_first_snapshot_is_refused(cluster):
+    with connect_to_server(cluster, "db-0") as connection:
+        connection.execute("CREATE SCHEMA blue")
+        async with open_stream(connection) as (stream, session):
+            await stream.check_schema_names(session)
+            connection.execute("ALTER SCHEMA blue RENAME TO green")
+            with pytest.raises(RefusedError, match="schema green"):
+                await stream.check_schema_names(session)
+
+
+@pytest.mark.parametrize(
+    ("standby_names", "has_flush_position"), [("", True), ("ANY 1 (*)", False)]
+)
+def test_stream_releases_wal_and_acknowledges_no_commit(cluster, standby_names, has_flush_position):
     with connect_to_server(cluster, "db-0") as connection:
         connection.execute(f"ALTER SYSTEM SET synchronous_standby_names = '{standby_names}'")
         connection.execute("SELECT pg_reload_conf()")
@@ -46,7 +94,8 @@ def test_stream_never_counts_as_a_synchronous_standby(cluster, standby_names, re
                 lambda: fetch_value(connection, "SHOW synchronous_standby_names") == standby_names,
                 "the server has reloaded its settings",
             )
-            assert asyncio.run(read_receiver_state(connection)) == ("async", releases_wal)
+            check = check_receiver(cluster, connection, has_flush_position)
+            asyncio.run(asyncio.wait_for(check, 180))
         finally:
             connection.execute("ALTER SYSTEM RESET synchronous_standby_names")
             connection.execute("SELECT pg_reload_conf()")

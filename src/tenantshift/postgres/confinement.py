@@ -7,7 +7,7 @@ first and writes the second. See journal/postgres-tenant-code.md.
 """
 
 import contextlib
-from collections.abc import AsyncIterator, Collection, Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 
 from xxhash import xxh3_128_hexdigest
 
@@ -29,13 +29,12 @@ EXCEPTION WHEN duplicate_object OR unique_violation THEN END $$
 """
 # Each row has a catalog change and its reverse. As SECURITY DEFINER, a tenant's function has its
 # owner's rights, and none on the table.
-_LOAN_QUERY = f"""
-SELECT format(statement, '{SUBSTITUTE_ROLE}'::regrole::oid, NULL, false, oid),
+_LOAN_QUERY = """
+SELECT format(statement, borrower::regrole::oid, NULL, false, oid),
     format(statement, relowner, relacl, relrowsecurity, oid)
-FROM pg_class,
+FROM unnest(%s::oid[], %s::text[]) loans(oid, borrower) JOIN pg_class USING (oid),
     concat('UPDATE pg_class SET relowner = %%s, relacl = %%L, relrowsecurity = %%L WHERE oid = %%s')
     statement
-WHERE oid = ANY(%s::oid[])
 UNION ALL SELECT format(statement, true, array_agg(oid)), format(statement, false, array_agg(oid))
 FROM pg_proc, concat('UPDATE pg_proc SET prosecdef = %%L WHERE oid = ANY(%%L)') statement
 WHERE oid >= 16384 AND NOT prosecdef AND proowner NOT IN (SELECT oid FROM pg_roles WHERE rolsuper)
@@ -83,17 +82,17 @@ async def create_substitute_role(session: SqlSession) -> None:
 
 @contextlib.asynccontextmanager
 async def lend_tables(
-    admin_session: SqlSession, table_oids: Collection[int]
+    admin_session: SqlSession, borrowers: Mapping[int, str]
 ) -> AsyncIterator[None]:
-    """Make `SUBSTITUTE_ROLE` the owner of a superuser's tables on the target, within the block.
+    """Make a quoted role the owner of each superuser's table on the target, within the block.
 
     No other table's code may run meanwhile. After an error, the database must be dropped.
     """
-    if not table_oids:
+    if not borrowers:
         yield
         return
     await create_substitute_role(admin_session)
-    changes = await admin_session.fetch_rows(_LOAN_QUERY, list(table_oids))
+    changes = await admin_session.fetch_rows(_LOAN_QUERY, list(borrowers), [*borrowers.values()])
     await admin_session.execute(*(statement for statement, _ in changes))
     yield
     await admin_session.execute(*(reverse for _, reverse in changes))

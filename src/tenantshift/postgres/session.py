@@ -354,7 +354,9 @@ class SqlSession:
                 self._pgconn.consume_input()
         return False
 
-    def send_copy_message(self, message: bytes) -> None:
+    def send_copy_message(self, *messages: bytes) -> None:
+        """The server receives `messages` together."""
         with self._run_operation():
-            self._pgconn.put_copy_data(message)
+            for message in messages:
+                self._pgconn.put_copy_data(message)
             self._pgconn.flush()

@@ -57,6 +57,8 @@ def main():
     refusals = (re.sub(r"\d+", "N", text)[:160] for item in results for text in item.refusals)
     for cause, count in Counter(refusals).most_common():
         print(f"{count} refusals: {cause}")
+    oids = Counter(result.first_table_oid for result in results if result.is_moved)
+    print(f"{sum(count for count in oids.values() if count > 1)} shared a template")
     failed_seeds = [result.seed for result in results if result.differences]
     print(f"{sum(result.is_moved for result in results)} of {len(results)} moved; {failed_seeds=}")
     if failed_seeds:

@@ -52,6 +52,7 @@ class ScenarioResult:
     is_moved: bool = False
     write_count: int = 0
     reconnection_count: int = 0
+    first_table_oid: int = 0
     refusals: list[str] = dataclasses.field(default_factory=list)
     differences: list[str] = dataclasses.field(default_factory=list)
 
@@ -131,6 +132,7 @@ class DifferentialFleet:
         writes = self._move_under_writes(scenario, tenant, result)
         if result.is_moved:
             tenant.superuser_conninfo = self._servers.get_conninfo(TARGET)
+            result.first_table_oid = tenant.find_first_table_oid()
         if alter_tenant:
             alter_tenant(tenant)
         result.differences += self._list_differences(scenario, tenant, reference, writes)
@@ -172,16 +174,23 @@ class DifferentialFleet:
         prefixes = [name for name, item in scenario.features.items() if item.generate_write]
         shares = filter(None, (prefixes[index::WRITER_COUNT] for index in range(WRITER_COUNT)))
         writers = [_FeatureWriter(scenario, tenant, share) for share in shares]
-        is_stopped = threading.Event()
-        with ThreadPoolExecutor(WRITER_COUNT) as executor:
+        is_stopped, is_attempted = threading.Event(), threading.Event()
+        if not scenario.has_maintenance:
+            is_attempted.set()
+        with ThreadPoolExecutor(WRITER_COUNT + 1) as executor:
             futures = [executor.submit(writer.write_until, is_stopped) for writer in writers]
+            maintenance = executor.submit(tenant.rewrite_tables, is_attempted)
+            max_attempts = MAX_MOVE_ATTEMPTS + scenario.has_maintenance
             try:
-                while not result.is_moved and len(result.refusals) < MAX_MOVE_ATTEMPTS:
+                while not result.is_moved and len(result.refusals) < max_attempts:
                     if refusal := self._run_move(scenario):
                         result.refusals.append(refusal)
                     result.is_moved = refusal is None
+                    is_attempted.set()
             finally:
+                is_attempted.set()
                 is_stopped.set()
+        maintenance.result()
         for writer, future in zip(writers, futures, strict=True):
             with contextlib.closing(writer):
                 future.result()

@@ -1,5 +1,7 @@
 """Creates a scenario's database, and observes its behaviour as an application does."""
 
+import random
+
 import psycopg
 from psycopg.conninfo import make_conninfo
 
@@ -22,6 +24,14 @@ SELECT oid, typname FROM pg_type WHERE oid >= 16384 AND typtype IN ('b', 'e', 'r
 _LIST_BTREE_INDEXES = """
 SELECT c.oid, relname FROM pg_class c JOIN pg_am a ON a.oid = relam
 WHERE amname = 'btree' AND relkind = 'i' AND relnamespace = 'public'::regnamespace"""
+# Rebuilding an index whose function reads another table could deadlock with a writer.
+_LIST_REWRITABLE_TABLES = """
+SELECT oid::regclass::text FROM pg_class c
+WHERE (relkind = 'r' AND relnamespace = 'public'::regnamespace OR relname = 'pg_largeobject')
+    AND NOT EXISTS (SELECT FROM pg_index JOIN pg_depend ON objid = indexrelid
+                    WHERE indrelid = c.oid AND refclassid = 'pg_proc'::regclass)
+ORDER BY 1"""
+MAINTENANCE_INTERVAL_SECONDS = 0.2
 
 
 def open_connection(conninfo, **parameters):
@@ -88,11 +98,34 @@ class ScenarioDatabase:
             owner.execute(f"CREATE SCHEMA IF NOT EXISTS {schema}")
             for prefix, feature in scenario.features.items():
                 for extension in feature.extensions:
-                    creator = superuser if extension == "vector" else owner
+                    creator = superuser if extension in ("vector", "seg") else owner
                     creator.execute(f"CREATE EXTENSION IF NOT EXISTS {extension} SCHEMA {schema}")
                 superuser.execute(scenario.expand_sql(prefix, feature.server_setup))
                 owner.execute(scenario.expand_sql(prefix, feature.setup))
                 superuser.execute(scenario.expand_sql(prefix, feature.superuser_setup))
+
+    def rewrite_tables(self, is_stopped):
+        """Run VACUUM FULL, which changes no result, until `is_stopped` or the cutover."""
+        if is_stopped.is_set():
+            return
+        rng = random.Random(self._scenario.seed)
+        with open_connection(self.superuser_conninfo, dbname=self._scenario.tenant) as connection:
+            while not is_stopped.wait(rng.random() * MAINTENANCE_INTERVAL_SECONDS):
+                try:
+                    (name,) = rng.choice(connection.execute(_LIST_REWRITABLE_TABLES).fetchall())
+                    connection.execute(f"VACUUM FULL {name}")
+                except psycopg.Error as error:
+                    if connection.broken:
+                        return
+                    if not isinstance(error, psycopg.errors.UndefinedTable):
+                        raise
+
+    def find_first_table_oid(self):
+        """Copies of one template have the same."""
+        with self.connect_as() as connection:
+            return connection.execute("SELECT min(oid) FROM pg_class WHERE oid > 16383").fetchone()[
+                0
+            ]
 
     def observe_roles(self):
         """Return the outcome of each additional role's login and probes, by description."""

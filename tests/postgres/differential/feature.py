@@ -38,3 +38,5 @@ class FeatureContext:
     encoding: str
     marker_path: str
     """A file that only a superuser can create."""
+    tenant_rng: random.Random
+    """`rng` is the same for the tenants of a family, and this is not."""

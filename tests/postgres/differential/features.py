@@ -7,7 +7,7 @@ from tests.postgres.differential.feature import Feature
 PASSWORD = "differential"
 
 
-def _build_writer(*templates):
+def build_writer(*templates):
     """`{new}` is an unused ID from 10,001, and `{old}` is from 1 to 20."""
     new_ids = itertools.count(10_001)
     return lambda rng: rng.choice(templates).format(new=next(new_ids), old=rng.randint(1, 20))
@@ -41,7 +41,7 @@ def generate_citext(context):
             f"SELECT id FROM @account WHERE id > 0 AND {comparison}",
             "SELECT @count()",
         ],
-        _build_writer(
+        build_writer(
             "INSERT INTO @account VALUES ({new}, 'User{new}', 'user{new}')",
             "UPDATE @account SET email = upper(email) WHERE id = {old}",
         ),
@@ -67,7 +67,7 @@ def generate_hstore_trigger(context):
             "SELECT id FROM @item WHERE tags ? 'n'",
             "UPDATE @item SET tags = 'z=>1' WHERE id = 1; SELECT count(*) FROM @audit",
         ],
-        _build_writer(
+        build_writer(
             "INSERT INTO @item VALUES ({new}, 'n=>NULL')",
             "UPDATE @item SET tags = tags || 'k=>{new}' WHERE id = {old}",
         ),
@@ -103,7 +103,7 @@ def generate_setting_dependent_values(context):
             "FROM @sale a",
             "SELECT id FROM @sale WHERE data::text = 'a'::bytea::text",
         ],
-        _build_writer(
+        build_writer(
             "INSERT INTO @sale VALUES ({new}, to_timestamp(1893456000 + {new} * 4000), 'a')",
             "UPDATE @sale SET at = at + interval '5 hours' WHERE id = {old}",
         ),
@@ -122,7 +122,7 @@ def generate_lookup_index(context):
         CREATE INDEX ON @item (@get_name(kind));
         INSERT INTO @item SELECT n, n % 20 + 1 FROM generate_series(1, 400) n""",
         ["SELECT id FROM @item WHERE @get_name(kind) IN ('name1', 'late')"],
-        _build_writer(
+        build_writer(
             "INSERT INTO @item VALUES ({new}, {old})",
             f"INSERT INTO {lookup} VALUES ({{new}}, 'late');"
             "INSERT INTO @item VALUES ({new}, {new})",
@@ -154,7 +154,7 @@ def generate_unaccent_index(context):
             "SELECT id FROM @person WHERE @fold(name) IN ('Renee 7', 'Zoe')",
             "SELECT name FROM @names WHERE @fold(name) = 'Renee 7'",
         ],
-        _build_writer("UPDATE @person SET name = 'Zoé' WHERE id = {old}"),
+        build_writer("UPDATE @person SET name = 'Zoé' WHERE id = {old}"),
         extensions=("unaccent",),
     )
 
@@ -170,7 +170,7 @@ def generate_replaced_function(context):
         CREATE OR REPLACE FUNCTION @rate(int) RETURNS int IMMUTABLE LANGUAGE sql
         AS 'SELECT $1 * 3'""",
         ["SELECT id FROM @price WHERE gross < 70", "INSERT INTO @price VALUES (-5) RETURNING *"],
-        _build_writer(
+        build_writer(
             "INSERT INTO @price VALUES ({new})", "UPDATE @price SET note = {new} WHERE id = {old}"
         ),
     )
@@ -199,7 +199,7 @@ def generate_tenant_casts(context):
             )
         ),
         ["SELECT currency::text, currency = currency, amount FROM @balance"],
-        _build_writer("UPDATE @balance SET amount = amount + 1"),
+        build_writer("UPDATE @balance SET amount = amount + 1"),
     )
 
 
@@ -224,7 +224,7 @@ def generate_foreign_keys(context):
         INSERT INTO @task VALUES (1, 1, 1, 1, 1), (2, 2, 2, 9, 9), (3, 9, 9, 3, 3), (4, 4, 9, 4, 9)
         """,
         [f"SELECT @try('{delete.format(team)}')" for team in range(1, 5)],
-        _build_writer(
+        build_writer(
             "INSERT INTO @team VALUES ({new}); INSERT INTO @task (id, a) VALUES ({new}, {new})",
             "INSERT INTO @task (id, b) VALUES ({new}, -1)",
         ),
@@ -257,7 +257,7 @@ def generate_partitions(context):
             "SELECT id FROM @order WHERE state = 'open'",
             "INSERT INTO @order (amount) VALUES (1) RETURNING id",
         ],
-        _build_writer(
+        build_writer(
             "INSERT INTO @order (state, amount) VALUES ('held', {new}) RETURNING id",
             "UPDATE @order SET state = 'closed', amount = amount + 1 WHERE id = {old}",
         ),
@@ -277,7 +277,7 @@ def generate_roles(context):
         GRANT SELECT (id), UPDATE (body) ON @note TO :tenant_@group;
         GRANT SELECT ON @public TO PUBLIC""",
         ["SELECT current_database()"],
-        _build_writer(
+        build_writer(
             "INSERT INTO @note VALUES ({new})", "UPDATE @note SET body = {new} WHERE id = {old}"
         ),
         server_setup=f"""
@@ -330,7 +330,7 @@ def generate_privilege_detector(context):
         CREATE TABLE @item (id int PRIMARY KEY, amount int);
         INSERT INTO @item SELECT n, n FROM generate_series(1, 20) n;
         {";".join(context.rng.sample(uses, context.rng.randint(1, 4)))}""",
-        generate_write=_build_writer(
+        generate_write=build_writer(
             "INSERT INTO @item VALUES ({new}, 1)", "UPDATE @item SET amount = 2 WHERE id = {old}"
         ),
     )
@@ -363,7 +363,7 @@ def generate_large_objects(context):
         f"SELECT lo_from_bytea({first_id} + n, repeat('ab', n * 300)::bytea) "
         "FROM generate_series(1, 20) n",
         ["SELECT oid, md5(lo_get(oid)) FROM pg_largeobject_metadata"],
-        _build_writer(
+        build_writer(
             f"SELECT lo_put({first_id} + {{old}}, {{new}}, 'x')",
             f"SELECT lo_from_bytea({first_id} + {{new}}, '')",
             f"SELECT lo_unlink({first_id} + {{new}} - {{old}})",
@@ -422,7 +422,7 @@ def generate_vectors(context):
             (SELECT id FROM @passage ORDER BY (embedding <-> q.embedding) + 0 LIMIT 10)) found)) > 8
             FROM @passage q WHERE id % 59 = 0"""
         ],
-        _build_writer("UPDATE @passage SET note = {new} WHERE id = {old}"),
+        build_writer("UPDATE @passage SET note = {new} WHERE id = {old}"),
         extensions=("vector",),
     )
 

@@ -2,7 +2,7 @@
 
 import random
 
-from tests.postgres.differential import features
+from tests.postgres.differential import features, shared_schemas
 from tests.postgres.differential.feature import FeatureContext
 from tests.postgres.differential.tables import generate_table
 
@@ -19,13 +19,18 @@ _SETTING_VALUES = {
     "transform_null_equals": ["on"],
 }
 _MIN_VECTOR_VERSION = 17
+FIRST_FAMILY_SEED = 1_000_000
+FAMILY_SIZE = 4
+"""From `FIRST_FAMILY_SEED`, this many adjacent seeds have similar schemas, and share a template."""
 
 
 class Scenario:
     """`generators` replaces the random choice of features."""
 
     def __init__(self, seed, source_version, marker_directory, generators=None):
-        rng = random.Random(seed)
+        has_family, tenant_rng = seed >= FIRST_FAMILY_SEED, random.Random(f"tenant {seed}")
+        rng = random.Random(seed - seed % FAMILY_SIZE if has_family else seed)
+        self.has_maintenance = has_family and tenant_rng.random() < 0.5
         self.seed = seed
         self.tenant = f"seed{seed}"
         self.marker_path = marker_directory / self.tenant
@@ -45,7 +50,12 @@ class Scenario:
             ]
             generators = [generate_table] * rng.randint(1, 3)
             generators += rng.sample(available, rng.randint(1, 3))
-        context = FeatureContext(rng, source_version, self.encoding, str(self.marker_path))
+            if has_family:
+                self.strategy = tenant_rng.choice(["dump", "stream"])
+                generators += rng.sample(shared_schemas.FAMILY_GENERATORS, rng.randint(1, 2))
+                generators.append(shared_schemas.generate_literals)
+        marker_path = str(self.marker_path)
+        context = FeatureContext(rng, source_version, self.encoding, marker_path, tenant_rng)
         self.features = {
             f"{generator.__name__.removeprefix('generate_')[:12]}{index}_": generator(context)
             for index, generator in enumerate(generators)

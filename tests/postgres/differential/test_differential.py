@@ -5,6 +5,7 @@ import pytest
 from tests.postgres.differential import features
 from tests.postgres.differential.comparison import DifferentialFleet, build_fleet
 from tests.postgres.differential.database import open_connection
+from tests.postgres.differential.scenario import FAMILY_SIZE, FIRST_FAMILY_SEED
 
 
 @pytest.fixture(scope="module", params=[(15, 15), (15, 17), (17, 18)], ids=str)
@@ -17,6 +18,14 @@ def test_moved_tenant_behaves_like_reference(fleet, seed):
     result = fleet.check_seed(seed)
     assert result.differences == []
     assert result.is_moved or result.may_be_refused, result.refusals
+
+
+@pytest.mark.parametrize("family", range(2))
+def test_tenants_with_similar_schemas_behave_like_their_references(fleet, family):
+    for index in range(FAMILY_SIZE):
+        result = fleet.check_seed(FIRST_FAMILY_SEED + family * FAMILY_SIZE + index)
+        assert result.differences == []
+        assert result.is_moved or result.may_be_refused, result.refusals
 
 
 @pytest.mark.parametrize("fleet", [(15, 15)], indirect=True, ids=str)

@@ -7,6 +7,7 @@ from tests.postgres.objects.databases import SOURCE, DatabasePair, open_connecti
 
 PATH = "$ ? ((@.estimate - @.actual).abs() > 5)"
 LOCK_WAIT_QUERY = "SELECT FROM pg_locks WHERE locktype = 'relation' AND NOT granted"
+WIDEN_KEY = "ALTER TABLE issue ALTER id TYPE bigint USING id::bigint; ANALYZE issue"
 SECURED_TABLE = """CREATE TABLE {0} (id text PRIMARY KEY, amount int);
 ALTER TABLE {0} ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
 CREATE POLICY all_rows ON {0} USING (true);"""
@@ -23,6 +24,9 @@ def create_pair(servers, setup, check=""):
         f"CREATE TABLE inexact AS SELECT ARRAY['{PATH}'::jsonpath]",
         f"CREATE VIEW inexact AS SELECT '1'::jsonb @? '{PATH}' AS is_match",
         f"CREATE TABLE inexact (fields jsonb CHECK (fields @? '{PATH}'))",
+        "CREATE VIEW inexact AS SELECT 'a & (b & c)'::tsquery",
+        """CREATE VIEW inexact AS SELECT '<?xml version="1.0"?><a/>'::xml::text""",
+        "CREATE EXTENSION seg; CREATE VIEW inexact AS SELECT '{20.123456}'::seg[]",
         "CREATE EXTENSION seg; CREATE TABLE inexact AS SELECT '20.123456 .. 31.987654'::seg",
     ],
 )
@@ -67,18 +71,65 @@ def test_name_swap_before_the_first_snapshot_rolls_back(servers):
     assert pair.finish_move(operation_id)["phase"] == "rolled_back"
 
 
-def test_type_change_under_a_read_view_crashes_no_server(servers):
+def commit_during_second_round(servers, pair, strategy, change, statements):
+    """`statements` commit after the round's snapshot, while it waits for their lock."""
+    failpoint = servers.cluster.arm_failpoint("postgres.after_first_round", "stop")
+    operation_id = pair.start_move(strategy)
+    with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as migration:
+        with failpoint.keep_paused():
+            pair.write_to_both(change)
+            migration.execute(f"BEGIN; SET LOCAL ROLE tenant_owner; {statements}")
+        wait_until(lambda: migration.execute(LOCK_WAIT_QUERY).rowcount, "the round waits")
+        migration.execute("COMMIT")
+    pair.write_to_reference(statements)
+    return pair.finish_move(operation_id)
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        WIDEN_KEY,
+        f"{WIDEN_KEY}; ALTER TABLE issue RENAME id TO number; ALTER TABLE issue ADD id text",
+        "ALTER TABLE issue DROP amount",
+        "DROP TABLE issue",
+    ],
+    ids=["type", "type_and_name", "drop_column", "drop_table"],
+)
+def test_migration_under_a_read_view_succeeds_and_crashes_no_server(servers, statements):
     rows = "INSERT INTO issue SELECT generate_series(1, 5000); ANALYZE issue"
     pair = create_pair(servers, SECURED_TABLE.format("issue") + rows)
+    change = "UPDATE issue SET amount = 1 WHERE id = '7'"
     with open_connection(servers.get_conninfo(SOURCE)) as other_session:
-        with pair.pause_before_freeze("stream") as operation_id:
-            pair.write_to_both(
-                "UPDATE issue SET amount = 1 WHERE id = '7'\n"
-                "ALTER TABLE issue ALTER id TYPE bigint USING id::bigint; ANALYZE issue"
-            )
-        assert "the schema changed" in pair.finish_move(operation_id)["error"]
+        move = commit_during_second_round(servers, pair, "stream", change, statements)
         other_session.execute("SELECT")
+    assert move["phase"] == "rolled_back"
     pair.assert_equal()
+
+
+def test_read_view_of_a_dropped_table_breaks_no_catalog_query(servers):
+    pair = create_pair(servers, SECURED_TABLE.format("issue"))
+    with pair.pause_before_freeze("dump") as operation_id:
+        pair.write_to_both("DROP TABLE issue\nSELECT max(definition) FROM pg_views")
+    assert "the schema changed" in pair.finish_move(operation_id)["error"]
+
+
+@pytest.mark.parametrize("strategy", ["dump", "stream"])
+@pytest.mark.parametrize(
+    "rewrite", ["CLUSTER issue", "TRUNCATE issue; INSERT INTO issue VALUES (1)"]
+)
+def test_table_that_is_rewritten_during_a_round_is_copied_again(
+    servers, versions, strategy, rewrite
+):
+    pair = create_pair(
+        servers,
+        "CREATE TABLE issue (id int PRIMARY KEY, amount int);"
+        "INSERT INTO issue SELECT generate_series(1, 20000); CLUSTER issue USING issue_pkey;"
+        "DELETE FROM issue WHERE id < 100",
+    )
+    change = "DELETE FROM issue WHERE id = 500"
+    move = commit_during_second_round(servers, pair, strategy, change, rewrite)
+    assert move["phase"] == "succeeded", move["error"]
+    pair.assert_equal_on_source_version(versions)
 
 
 def test_oid_array_constant_names_the_tables_of_a_similar_schema(servers, versions):
@@ -93,7 +144,7 @@ def test_oid_array_constant_names_the_tables_of_a_similar_schema(servers, versio
 def test_index_with_non_ascii_text_keeps_its_order(servers, versions):
     pair = create_pair(
         servers,
-        "CREATE TABLE member (email text, login text);"
+        "CREATE TABLE account (id int PRIMARY KEY); CREATE TABLE member (email text, login text);"
         "CREATE UNIQUE INDEX ON member (email) WHERE login <> 'gelöscht';"
         "CREATE UNIQUE INDEX ON member (login)",
         "SELECT relname FROM pg_class WHERE relname ~ '^member_' ORDER BY oid",
@@ -108,13 +159,6 @@ def test_comment_on_a_temporary_table_is_no_schema_change(servers):
     pair.assert_move_succeeds("dump")
 
 
-@pytest.mark.xfail(reason="pgcopy-12", strict=True)
-def test_widened_column_with_a_null_default_moves(servers):
-    setup = "CREATE TABLE a (b varchar(255) DEFAULT NULL); ALTER TABLE a ALTER b TYPE varchar"
-    create_pair(servers, setup).assert_move_succeeds("dump")
-
-
-@pytest.mark.xfail(reason="pgcopy-15", strict=True)
 def test_rewrite_of_a_table_with_an_added_default_is_no_schema_change(servers):
     pair = create_pair(servers, "CREATE TABLE a AS SELECT 1 b; ALTER TABLE a ADD c int DEFAULT 0")
     with pair.pause_before_freeze("dump") as operation_id:

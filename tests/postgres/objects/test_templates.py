@@ -102,6 +102,30 @@ def test_schemas_that_differ_inside_an_expression_share_no_template(servers, ver
         pair.assert_equal_on_source_version(versions)
 
 
+def test_tenant_keeps_its_schema_if_its_predicted_template_is_replaced(servers, versions):
+    """The inventory ignores casts, so only the fingerprints of these schemas differ."""
+    setup = "".join(f"CREATE TABLE filler_{n} ();" for n in range(10))
+    setup += "CREATE TABLE plan (); CREATE VIEW price AS SELECT (1.25::numeric(5, {}) + 0) AS total"
+    first, second, third, delayed, similar = (
+        DatabasePair(servers, parse_case(f"-- setup\n{setup.format(scale)}"))
+        for scale in (0, 0, 0, 2, 2)
+    )
+    query = "SELECT FROM pg_database WHERE starts_with(datname, 'tenantshift_template_')"
+    with (
+        open_connection(servers.get_conninfo(TARGET)) as target,
+        open_connection(servers.get_conninfo(SOURCE, delayed.tenant)) as batch,
+    ):
+        move_together(servers, [first, second], "dump")
+        with batch.transaction():
+            batch.execute("LOCK filler_0")  # pg_dump waits for this transaction.
+            operation_id = delayed.start_move("dump")
+            wait_until(lambda: not target.execute(query).rowcount, "the template expires", 240)
+            move_together(servers, [third], "dump")
+            move_together(servers, [similar], "dump")
+    assert delayed.finish_move(operation_id)["phase"] == "succeeded"
+    delayed.assert_equal_on_source_version(versions)
+
+
 def test_roles_can_trade_places_between_tenants(servers, versions):
     for server in (SOURCE, REFERENCE):
         with open_connection(servers.get_conninfo(server)) as connection:

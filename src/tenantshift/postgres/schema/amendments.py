@@ -10,9 +10,11 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from tenantshift.postgres.quoting import quote_literal
+from tenantshift.postgres.schema.privileges import build_catalog_lock
 from tenantshift.postgres.schema.script import Address, DumpEntry
 from tenantshift.postgres.session import SqlSession
 
+_EXTENSION_CATALOG = 3079
 _EXTENSION_CREATION = re.compile(rb'\nCREATE EXTENSION IF NOT EXISTS (?:"[^"]*"|[^";])*;')
 # These forms find operators in search_path, and have no syntax for a schema. Other entries keep the
 # empty path, in which no newer operator can replace a built-in one.
@@ -32,7 +34,16 @@ UPDATE pg_constraint SET contype = 'c' WHERE contype = 't' AND contypid <> 0;
 """
 
 _AMENDMENTS_QUERY = f"""
-SELECT p.tableoid, p.oid, '', format({quote_literal(_STUB_STATEMENT)}, CASE
+WITH extension_functions AS (
+    -- The planner inlines such a function into an expression, under the script's empty path.
+    SELECT objid AS oid FROM pg_depend JOIN pg_proc p ON p.oid = objid
+    WHERE classid = 'pg_proc'::regclass AND deptype = 'e' AND prolang = 14 AND objid IN (
+        SELECT coalesce(oprcode::oid, refobjid) FROM pg_depend d
+        LEFT JOIN pg_operator o ON (o.tableoid, o.oid) = (refclassid, refobjid)
+        WHERE classid = ANY('{{pg_class, pg_attrdef, pg_constraint, pg_statistic_ext}}'::regclass[])
+            AND refclassid = ANY('{{pg_proc, pg_operator}}'::regclass[]) AND objid >= 16384))
+SELECT CASE WHEN is_member THEN {_EXTENSION_CATALOG} ELSE p.tableoid END,
+    CASE WHEN is_member THEN 0 ELSE p.oid END, '', format({quote_literal(_STUB_STATEMENT)}, CASE
         WHEN p.oid NOT IN (
             SELECT refobjid FROM pg_depend JOIN pg_partitioned_table ON partrelid = objid
             WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_proc'::regclass)
@@ -41,7 +52,8 @@ SELECT p.tableoid, p.oid, '', format({quote_literal(_STUB_STATEMENT)}, CASE
             THEN 'pg_backend_pid'
         WHEN prorettype = ANY('{{text, varchar}}'::regtype[]) THEN 'pgsql_version'
         ELSE 'pg_stat_get_snapshot_timestamp' END, p.oid::regprocedure)
-    FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+    FROM pg_proc p JOIN pg_language l ON l.oid = prolang,
+        LATERAL (SELECT p.oid IN (TABLE extension_functions)) membership(is_member)
     WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal')
         -- Partition bounds need the comparisons of an operator class, which a superuser created.
         AND NOT (p.oid IN (SELECT amproc FROM pg_amproc)
@@ -71,7 +83,9 @@ SELECT e.tableoid, e.oid, quote_ident(extname), extnamespace::regnamespace::text
     extowner::regrole::text, NOT rolsuper AND EXISTS (
         SELECT FROM pg_depend JOIN pg_proc p ON (p.tableoid, p.oid) = (classid, objid)
         WHERE (refclassid, refobjid, deptype) = (e.tableoid, e.oid, 'e')
-        HAVING bool_and(proowner = extowner)
+        HAVING bool_and(proowner = extowner) AND NOT EXISTS (
+            SELECT FROM pg_available_extension_versions
+            WHERE (name, version) = (extname, extversion) AND NOT superuser)
         UNION ALL SELECT FROM pg_available_extension_versions
         WHERE (name, version) = (extname, extversion) AND superuser AND NOT trusted)
 FROM pg_extension e JOIN pg_roles r ON r.oid = extowner WHERE e.oid >= 16384
@@ -81,6 +95,12 @@ FROM pg_extension e JOIN pg_roles r ON r.oid = extowner WHERE e.oid >= 16384
 class Amendments(NamedTuple):
     surroundings: dict[Address, list[tuple[bytes, bytes]]]  # the statements before and after
     extension_creations: dict[Address, bytes]
+
+    def attach_extension_stubs(self, entries: list[DumpEntry]) -> None:
+        """They follow the last extension, because its script can call the functions of another."""
+        stubs = self.surroundings.pop((_EXTENSION_CATALOG, 0), [])
+        if addresses := [e.address for e in entries if e.address[0] == _EXTENSION_CATALOG]:
+            self.surroundings.setdefault(addresses[-1], []).extend(stubs)
 
     def amend_entry(self, entry: DumpEntry) -> bytes:
         text, creation = entry.text, self.extension_creations.get(entry.address)
@@ -120,7 +140,7 @@ def _build_extension_creation(
     grant = _build_privilege_statement("GRANT CREATE ON DATABASE %I TO %s", owner)
     revoke = _build_privilege_statement("REVOKE CREATE ON DATABASE %I FROM %s", owner)
     if needs_superuser:  # Concurrent changes to one role would fail.
-        grant = f"LOCK pg_authid IN SHARE ROW EXCLUSIVE MODE; ALTER ROLE {owner} SUPERUSER"
+        grant = f"{build_catalog_lock('pg_authid')}; ALTER ROLE {owner} SUPERUSER"
         revoke = f"ALTER ROLE {owner} NOSUPERUSER"
     return (
         f"BEGIN; {grant}; DROP EXTENSION IF EXISTS {name}; "  # Every new database has plpgsql.

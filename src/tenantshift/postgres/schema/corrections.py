@@ -3,15 +3,45 @@
 from tenantshift.postgres.schema.foreign_keys import build_rename_script, build_trigger_order_script
 from tenantshift.postgres.session import SqlSession
 
-NULLABLE_INHERITED_COLUMNS = """
+_ANCESTORS = """
 WITH RECURSIVE ancestors(child, ancestor) AS (
     SELECT inhrelid, inhparent FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid
     WHERE NOT relispartition AND relpersistence <> 't'
     UNION SELECT child, inhparent FROM ancestors JOIN pg_inherits ON inhrelid = ancestor)
+"""
+NULLABLE_INHERITED_COLUMNS = f"""{_ANCESTORS}
 SELECT DISTINCT child::regclass, own.attname FROM ancestors
 JOIN pg_attribute own ON own.attrelid = child
 JOIN pg_attribute inherited ON (inherited.attrelid, inherited.attname) = (ancestor, own.attname)
 WHERE inherited.attnotnull AND NOT own.attnotnull
+"""
+# What default privileges gave an extension's members counts as initial, so pg_dump omits it.
+_INITIAL_PRIVILEGES = """
+SELECT format(CASE WHEN is_granted THEN 'GRANT %s ON %s %s TO %s%s'
+        ELSE 'REVOKE %s ON %s %s FROM %s' END, privilege_type, keyword, identity,
+        coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'),
+        CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
+    FROM pg_init_privs JOIN (
+        SELECT tableoid, oid, CASE relkind WHEN 'S' THEN 'SEQUENCE' ELSE 'TABLE' END, relacl,
+            acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner), relowner
+            FROM pg_class
+        UNION ALL SELECT tableoid, oid, 'ROUTINE', proacl, acldefault('f', proowner), proowner
+            FROM pg_proc
+        UNION ALL SELECT tableoid, oid, 'TYPE', typacl, acldefault('T', typowner), typowner
+            FROM pg_type
+        UNION ALL SELECT tableoid, oid, 'SCHEMA', nspacl, acldefault('n', nspowner), nspowner
+            FROM pg_namespace
+    ) members(classoid, objoid, keyword, acl, default_acl, owner) USING (classoid, objoid),
+    pg_identify_object(classoid, objoid, 0), LATERAL (
+        (SELECT *, true FROM aclexplode(nullif(coalesce(acl, default_acl), '{}'))
+         WHERE grantee <> owner)
+        UNION ALL (SELECT *, false FROM aclexplode(default_acl)
+                   EXCEPT SELECT *, false FROM aclexplode(nullif(coalesce(acl, default_acl), '{}')))
+    ) items(grantor, grantee, privilege_type, is_grantable, is_granted)
+    WHERE privtype = 'e' AND objsubid = 0 AND objoid >= 16384 AND grantor = owner
+        AND (is_granted OR grantee <> owner) AND privilege_type <> 'MAINTAIN'
+        -- PUBLIC keeps a default privilege without a statement, and an ACL stays NULL.
+        AND NOT (is_granted AND grantee = 0 AND keyword IN ('ROUTINE', 'TYPE'))
 """
 _CORRECTIONS_QUERY = f"""
 SELECT 'DROP SCHEMA IF EXISTS public' WHERE to_regnamespace('public') IS NULL
@@ -29,6 +59,24 @@ UNION ALL SELECT format('ALTER SEQUENCE %s AS %s MINVALUE %s MAXVALUE %s',
     WHERE deptype = 'i' AND seqtypid <> atttypid AND relpersistence <> 't'
 UNION ALL SELECT format('ALTER TABLE ONLY %s ALTER %I DROP NOT NULL', child, attname)
     FROM ({NULLABLE_INHERITED_COLUMNS}) columns
+-- A restored child inherits these from its parent, and pg_dump omits a reset to the default.
+UNION ALL SELECT DISTINCT format('ALTER TABLE ONLY %s ALTER %I SET %s',
+        own.attrelid::regclass, own.attname, setting)
+    FROM ({_ANCESTORS} TABLE ancestors) pairs JOIN pg_attribute own ON own.attrelid = child
+    JOIN pg_attribute inherited ON (inherited.attrelid, inherited.attname) = (ancestor, own.attname)
+    JOIN pg_type t ON t.oid = own.atttypid, unnest(ARRAY[
+        CASE WHEN own.attcompression = '' AND inherited.attcompression <> ''
+            THEN 'COMPRESSION default' END,
+        CASE WHEN own.attstorage = typstorage AND inherited.attstorage <> typstorage THEN
+            'STORAGE ' || ('{{PLAIN,EXTERNAL,MAIN,EXTENDED}}'::text[])[strpos('pemx', typstorage)]
+        END]) setting
+    WHERE setting IS NOT NULL
+UNION ALL {_INITIAL_PRIVILEGES}
+-- A restored domain copies the default of its base type.
+UNION ALL SELECT format('ALTER DOMAIN %s DROP DEFAULT', d.oid::regtype)
+    FROM pg_type d JOIN pg_type base ON base.oid = d.typbasetype
+    WHERE d.oid >= 16384 AND d.typdefault IS NULL AND base.typdefault IS NOT NULL
+        AND NOT pg_is_other_temp_schema(d.typnamespace)
 -- The index of the replica identity was dropped. No DDL statement sets that state.
 UNION ALL SELECT format('UPDATE pg_class SET relreplident = ''i'' WHERE oid = %L::regclass',
         oid::regclass)

@@ -3,14 +3,13 @@
 import re
 from collections.abc import Collection, Mapping
 
-from tenantshift.postgres.schema.settings import OVERRIDDEN_SETTINGS
+from tenantshift.postgres.schema.settings import RESULT_SETTINGS
 from tenantshift.postgres.server import PostgresServer
 
 _RESULT_SETTINGS = (
-    *OVERRIDDEN_SETTINGS,
-    *("default_text_search_config", "lc_numeric", "lc_time", "timezone_abbreviations"),
-    *("xmlbinary", "backslash_quote", "gin_fuzzy_search_limit", "default_transaction_isolation"),
-    *("default_transaction_deferrable", "default_transaction_read_only"),
+    *RESULT_SETTINGS,
+    *("default_transaction_isolation", "default_transaction_deferrable"),
+    *("default_transaction_read_only", "check_function_bodies", "constraint_exclusion"),
 )
 _SYNONYMS = {"Etc/UTC": "UTC", "POSIX": "C", "C.UTF-8": "C", "C.utf8": "C"}
 _MONITORING_SETTING = re.compile(

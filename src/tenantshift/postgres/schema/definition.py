@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from tenantshift.postgres.schema.amendments import REACTIVATION_SCRIPT, read_amendments
+from tenantshift.postgres.schema.constant_order import delay_array_constants
 from tenantshift.postgres.schema.corrections import build_correction_script
 from tenantshift.postgres.schema.features import read_required_features
 from tenantshift.postgres.schema.index_order import order_indexes, read_index_orders
@@ -53,7 +54,9 @@ def hash_inventory(inventory: SchemaInventory, properties: DatabaseProperties) -
     return hashlib.sha256(contents).digest()
 
 
-async def dump_schema(server: PostgresServer, database: str, snapshot: str, encoding: str) -> bytes:
+async def dump_schema(
+    server: PostgresServer, database: str, snapshot: str, encoding: str, *options: str
+) -> bytes:
     script = await server.run_client_program(
         "pg_dump",
         database,
@@ -62,6 +65,7 @@ async def dump_schema(server: PostgresServer, database: str, snapshot: str, enco
         "--verbose",  # Each entry then begins with the OID of its object.
         f"--snapshot={snapshot}",
         f"--encoding={encoding}",
+        *options,
     )
     # Servers before version 17 reject this setting, which would prevent reversing an upgrade.
     return script.replace(_NEWER_PREAMBLE_LINE, b"SET client_encoding", 1)
@@ -86,13 +90,15 @@ async def build_definition(
     normalize = create_normalizer(roles)
 
     def hash_and_compress() -> SchemaDefinition:
+        dumped = order_indexes(delay_array_constants(split_entries(script)), index_orders)
+        amendments.attach_extension_stubs(dumped)
         entries = [
             RestoreEntry(
                 _hash_entry(entry, normalize),
                 amendments.amend_entry(entry),
                 amendments.build_guard(entry),
             )
-            for entry in order_indexes(split_entries(script), index_orders)
+            for entry in dumped
         ]
         digests = [entry.digest for entry in entries]
         entries.append(RestoreEntry(b"", ending.encode(encoding), b""))

@@ -17,8 +17,8 @@ from tenantshift.postgres.session import SqlError, SqlSession
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.postgres import DatabaseRole
 
-DIFFERENCE_PREFIXES = ("collation:", "file:", "setting:", "zone:")
-"""Those of the differences that depend on a move's target, and which an operator can accept."""
+DIFFERENCE_PREFIXES = ("collation:", "file:", "index:", "oid:", "setting:", "zone:")
+"""Of the differences that only a move finds, and which an operator can accept."""
 
 _EXTENSIONS_QUERY = "SELECT ARRAY(SELECT extname::text FROM pg_extension)"
 # Each major version has its own rules for unaccent, as it has its own code for other functions.

@@ -14,6 +14,7 @@ from typing import NamedTuple
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.postgres.confinement import lend_tables, run_tenant_code
 from tenantshift.postgres.schema.settings import build_setting_statement, read_owner_settings
+from tenantshift.postgres.schema.substitute_owner import explain_error
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlError, SqlSession
 from tenantshift.protocol.errors import FailureCause, RefusedError
@@ -108,21 +109,21 @@ class IndexBuilder:
         admin_session: SqlSession,
         build_sessions: Sequence[SqlSession],
         analyzed_tables: Collection[str],
-        lent_oids: Mapping[str, Collection[int]],
+        loans: Mapping[str, Mapping[int, str]],
     ) -> None:
         """Build every suspended index, and then analyze `analyzed_tables`.
 
-        All rows must be committed, and all sessions idle. `lent_oids` has, by the name of a table,
-        those of it and its partitions that need `lend_tables`.
+        All rows must be committed, and all sessions idle. `loans` has, by the name of a table,
+        the argument of `lend_tables` for it and its partitions.
         """
         if not self.has_suspended_indexes and not analyzed_tables:
             return
         settings = await read_owner_settings(self._server, self._database)
         rows = await admin_session.fetch_rows(_SUSPENDED_INDEXES_QUERY)
         indexes = [_SuspendedIndex(*row) for row in rows]
-        all_lent_oids = set().union(*lent_oids.values())
+        borrowers = {oid: role for loan in loans.values() for oid, role in loan.items()}
         remaining_names = deque(
-            i.name for i in indexes if not i.may_read_tables and i.table_oid not in all_lent_oids
+            i.name for i in indexes if not i.may_read_tables and i.table_oid not in borrowers
         )
         parallel_names = set(remaining_names)
 
@@ -139,11 +140,12 @@ class IndexBuilder:
             # A query locks every index of its tables, so concurrent builds could deadlock.
             for index in indexes:
                 if index.name not in parallel_names:
-                    async with lend_tables(admin_session, all_lent_oids & {index.table_oid}):
+                    loan = {oid: borrowers[oid] for oid in borrowers.keys() & {index.table_oid}}
+                    async with lend_tables(admin_session, loan):
                         await _build_index(build_sessions[0], index.name, settings)
             for name in sorted(analyzed_tables):
-                if lent_oids.get(name):
-                    async with lend_tables(admin_session, lent_oids[name]):
+                if loans.get(name):
+                    async with lend_tables(admin_session, loans[name]):
                         await _analyze_table(build_sessions[0], name, settings)
                 else:
                     remaining_names.append(name)
@@ -176,6 +178,7 @@ async def _build_index(session: SqlSession, name: str, settings: Mapping[str, st
         match = _REQUIRED_MEMORY.search(str(error))
         if not match or settings.get("maintenance_work_mem") == f"{match[1]}MB":
             raise RefusedError(
-                f"the target cannot build index {name}: {error}", cause=FailureCause.TENANT
+                f"the target cannot build index {name}: {explain_error(error)}",
+                cause=FailureCause.TENANT,
             ) from None
         await _build_index(session, name, {**settings, "maintenance_work_mem": f"{match[1]}MB"})

@@ -3,11 +3,15 @@
 from enum import Enum, auto
 from typing import NamedTuple
 
+from tenantshift.postgres.schema.definition_text import build_normalized_text
 from tenantshift.postgres.schema.foreign_keys import CONSTRAINT_TRIGGERS
+from tenantshift.postgres.schema.tables import IS_INEXACT_TYPE
 from tenantshift.postgres.schema.type_oids import EXPRESSION_TREES
 
 FIRST_USER_OID = 16384
 PUBLIC_SCHEMA_OID = 2200
+MAINTAIN_PREFIX = "the privilege MAINTAIN on"
+"""Begins the lines that only version 17 and newer have."""
 _TEMPORARY_SCHEMAS = "(SELECT oid FROM pg_namespace WHERE nspname ~ '^pg_(toast|temp_)')"
 
 
@@ -16,21 +20,21 @@ def _format_role(role: str) -> str:
     return f"coalesce((SELECT labels FROM roles) ->> {role}::text, {role}::regrole::text)"
 
 
-def _format_acl(acl: str, default_acl: str) -> str:
-    """List the differences from `default_acl`. Version 17 adds MAINTAIN to the meaning of ALL."""
+def _format_acl(acl: str, owner: str, default_acl: str = "NULL", is_maintain: bool = False) -> str:
+    """List the differences from `default_acl`. A superuser's grant counts as the owner's."""
+    items = f"""SELECT concat({_format_role("grantee")}, '=', privilege_type, '/', is_grantable,
+            ' from ' || nullif(nullif({_format_role("nullif(grantor, " + owner + ")")}, ''),
+                               'superuser')) COLLATE "C"
+        FROM aclexplode({{}}) WHERE (privilege_type = 'MAINTAIN') = {is_maintain}"""
+    actual, default = items.format(f"nullif({acl}, '{{}}')"), items.format(default_acl)
     return f"""CASE WHEN {acl} IS NOT NULL THEN nullif(ARRAY(
-        SELECT concat({_format_role("grantee")}, '=', privilege_type, '/', is_grantable) COLLATE "C"
-        FROM (SELECT * FROM aclexplode(nullif({acl}, '{{}}'))
-              UNION ALL SELECT * FROM aclexplode({default_acl})) items
-        WHERE privilege_type <> 'MAINTAIN'
-        GROUP BY grantee, privilege_type, is_grantable HAVING count(*) = 1 ORDER BY 1),
-        '{{}}') END"""
+        ({actual} EXCEPT {default}) UNION ({default} EXCEPT {actual}) ORDER BY 1), '{{}}') END"""
 
 
 def _format_access(prefix: str, acl_kind: str = "") -> str:
     """Describe the columns `PREFIXowner` and, given a kind for `acldefault`, `PREFIXacl`."""
     owner = f"{prefix}owner"
-    acl = _format_acl(f"{prefix}acl", f'acldefault(({acl_kind})::"char", {owner})')
+    acl = _format_acl(f"{prefix}acl", owner, f'acldefault(({acl_kind})::"char", {owner})')
     return f"'owner', {_format_role(owner)}, {acl if acl_kind else 'NULL'}"
 
 
@@ -39,15 +43,18 @@ def _sort_options(options: str) -> str:
         ARRAY(SELECT lower(unnest({options})) COLLATE "C" ORDER BY 1) END"""
 
 
-def _hash_definition(definition: str, catalog: str, oid: str) -> str:
-    """Cover only an object whose definition pg_dump omits.
+def _hash_options(options: str) -> str:
+    """A value can be a secret."""
+    return f"""md5(ARRAY(SELECT unnest({options}) COLLATE "C" ORDER BY 1)::text)"""
 
-    A restore changes how PostgreSQL prints some equivalent expressions. Major versions also differ
-    in qualifiers, parentheses and indentation.
-    """
-    return rf"""CASE WHEN {oid} < {FIRST_USER_OID} OR {oid} IN (
-            SELECT objid FROM extension_members WHERE classid = '{catalog}'::regclass)
-        THEN md5(regexp_replace({definition}, '\w+\.|[()\s]', '', 'g')) END"""
+
+def _hash_definition(definition: str, is_query: bool = False) -> str:
+    return f"md5({build_normalized_text(definition, is_query)})"
+
+
+def _list_columns(relation: str, numbers: str) -> str:
+    return f"""ARRAY(SELECT attname FROM pg_attribute
+        WHERE attrelid = {relation} AND attnum = ANY({numbers}) ORDER BY 1)"""
 
 
 class _Kind(NamedTuple):
@@ -80,13 +87,10 @@ def _describe_schema_catalog(
 
 
 def _describe_relation_part(
-    catalog: str, column: str, fields: str, definition: str = "NULL", condition: str = "true"
+    catalog: str, column: str, fields: str, condition: str = "true"
 ) -> _Kind:
-    return _Kind(
-        f"{catalog} o JOIN relations r ON r.oid = {column} WHERE {condition}",
-        f"{fields}, {_hash_definition(definition, 'pg_class', 'r.oid')}",
-        "r.oid",
-    )
+    source = f"{catalog} o JOIN relations r ON r.oid = {column} WHERE {condition}"
+    return _Kind(source, fields, "r.oid")
 
 
 def _describe_annotation(
@@ -100,12 +104,24 @@ def _describe_annotation(
     )
 
 
+# Its relation's line has the options, whose order and spelling a restore can change.
+_CONSTRAINT_DEFINITION = r"regexp_replace(pg_get_constraintdef(o.oid), ' WITH \([^()]*\)', '')"
+_INDEX_DEFINITION = r"regexp_replace(pg_get_indexdef(indexrelid), ' WITH \([^()]*\)', '')"
+_MAINTAIN_ACL = _format_acl("relacl", "relowner", "acldefault('r', relowner)", is_maintain=True)
+# DEFAULT NULL has an effect only on a domain's column, and a restore may not store it otherwise.
+_COLUMN_DEFAULT = f"""CASE WHEN atthasdef THEN (
+    SELECT 'DEFAULT ' || md5(definition) FROM pg_attrdef,
+        {build_normalized_text("pg_get_expr(adbin, adrelid)", is_query=False)} definition
+    WHERE (adrelid, adnum) = (attrelid, attnum) AND (definition <> 'NULL' OR attgenerated <> ''
+        OR (SELECT typtype = 'd' FROM pg_type t WHERE t.oid = atttypid))) END"""
+
 _RELATION_KINDS = (
     _Kind(
         f"""pg_class o JOIN relations r USING (oid, relkind, relowner)
             WHERE (oid >= {FIRST_USER_OID} OR relkind <> 'i')""",
         f"""'relation', name, relkind, relpersistence, relrowsecurity, relforcerowsecurity,
-            relreplident, relispartition, nullif(reloftype, 0)::regtype,
+            relreplident, relispartition, nullif(reloftype, 0)::regtype, relchecks,
+            {_hash_definition("pg_get_expr(relpartbound, 0)")},
             {_sort_options("reloptions")},
             (SELECT 'toast ' || {_sort_options("t.reloptions")}::text
              FROM pg_class t WHERE t.oid = o.reltoastrelid AND t.reloptions IS NOT NULL AND EXISTS (
@@ -119,6 +135,22 @@ _RELATION_KINDS = (
             END,
             {_format_access("rel", "CASE relkind WHEN 'S' THEN 's' ELSE 'r' END")}""",
     ),
+    _Kind(
+        f"""pg_class o JOIN relations r USING (oid, relkind, relowner)
+            WHERE relacl IS NOT NULL AND relkind <> 'S' AND {_MAINTAIN_ACL} IS NOT NULL""",
+        f"'{MAINTAIN_PREFIX}', name, {_MAINTAIN_ACL}",
+    ),
+    _describe_relation_part(
+        "pg_partitioned_table",
+        "partrelid",
+        f"'the partition key of', name, {_hash_definition('pg_get_partkeydef(partrelid)')}",
+    ),
+    _describe_relation_part(
+        "pg_foreign_table",
+        "ftrelid",
+        f"""'foreign table', name, {_hash_options("ftoptions")},
+            (SELECT srvname FROM pg_foreign_server s WHERE s.oid = ftserver)""",
+    ),
     # Since version 17, a partition shows the identity of its parent's column.
     _describe_relation_part(
         "pg_attribute",
@@ -127,23 +159,21 @@ _RELATION_KINDS = (
             CASE WHEN attrelid >= {FIRST_USER_OID} THEN
                 concat('position ', rank() OVER (PARTITION BY attrelid ORDER BY attnum)) END,
             format_type(atttypid, atttypmod), nullif(attcollation, 0)::regcollation,
-            CASE WHEN attnotnull THEN 'NOT NULL' END, CASE WHEN atthasdef THEN 'DEFAULT' END,
+            CASE WHEN attnotnull THEN 'NOT NULL' END, {_COLUMN_DEFAULT},
             CASE WHEN NOT is_partition THEN attidentity END,
             attgenerated, attstorage, attcompression, attislocal,
             nullif(attstattarget, CASE WHEN attnum > 0 THEN -1 ELSE 0 END),
-            {_sort_options("attoptions")}, {_format_acl("attacl", "NULL")}""",
-        """(SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef
-            WHERE (adrelid, adnum) = (attrelid, attnum))""",
+            {_sort_options("attoptions")}, {_format_acl("attacl", "relowner")},
+            CASE WHEN attfdwoptions IS NOT NULL THEN {_hash_options("attfdwoptions")} END""",
         """(attnum > 0 OR attacl IS NOT NULL) AND NOT attisdropped
             AND relkind NOT IN ('i', 'I', 'S')""",
     ),
     _describe_relation_part(
         "pg_index",
         "indexrelid",
-        # An import suspends some indexes until their rows are loaded.
-        """'index', name, indisunique, indisprimary, indisvalid OR relkind = 'i', indisclustered,
-            indisreplident, indnatts, """
-        + _hash_definition("pg_get_indexdef(indexrelid)", "pg_class", "indrelid"),
+        f"""'index', name, indisunique, indisprimary, indisvalid, indisready, indislive,
+            indisclustered, indisreplident, indnatts,
+            {_hash_definition(_INDEX_DEFINITION)}""",
     ),
     _describe_relation_part(
         "pg_sequence",
@@ -161,30 +191,31 @@ _RELATION_KINDS = (
     _describe_relation_part(
         "pg_constraint",
         "conrelid",
-        """'constraint', conname, 'on', name, contype, condeferrable, condeferred, convalidated,
-            nullif(confrelid, 0)::regclass, confupdtype, confdeltype""",
-        "pg_get_constraintdef(o.oid)",
+        f"""'constraint', conname, 'on', name, contype, condeferrable, condeferred, convalidated,
+            nullif(confrelid, 0)::regclass, confupdtype, confdeltype,
+            {_hash_definition(_CONSTRAINT_DEFINITION)}""",
         "contype <> 'n'",
     ),
     _describe_relation_part(
         "pg_trigger",
         "tgrelid",
-        "'trigger', tgname, 'on', name, tgtype, tgenabled",
-        "pg_get_triggerdef(o.oid)",
+        f"""'trigger', tgname, 'on', name, tgtype, tgenabled,
+            {_hash_definition("pg_get_triggerdef(o.oid)")}""",
         "NOT tgisinternal",
     ),
     _describe_relation_part(
         "pg_rewrite",
         "ev_class",
-        "'rule', rulename, 'on', name, ev_type, ev_enabled",
-        "pg_get_ruledef(o.oid)",
+        f"""'rule', rulename, 'on', name, ev_type, ev_enabled,
+            {_hash_definition("pg_get_ruledef(o.oid)", is_query=True)}""",
     ),
     _describe_relation_part(
         "pg_policy",
         "polrelid",
         f"""'policy', polname, 'on', name, polcmd, polpermissive,
-            ARRAY(SELECT {_format_role("id")} COLLATE "C" FROM unnest(polroles) id ORDER BY 1)""",
-        "concat(pg_get_expr(polqual, polrelid), ',', pg_get_expr(polwithcheck, polrelid))",
+            ARRAY(SELECT {_format_role("id")} COLLATE "C" FROM unnest(polroles) id ORDER BY 1),
+            'USING ' || {_hash_definition("pg_get_expr(polqual, polrelid)", is_query=True)},
+            {_hash_definition("pg_get_expr(polwithcheck, polrelid)", is_query=True)}""",
     ),
 )
 
@@ -227,16 +258,18 @@ _BEHAVIOR_KINDS = (
             END""",
         "objid",
     ),
-    # The text of these constants can be inexact. A byte's sign depends on the architecture.
+    # The text of these constants can be inexact. A byte's sign depends on the architecture, and
+    # the first 16 bytes of an array include an OID. PostGIS does not initialize all of a box.
     _Kind(
         rf"""(SELECT DISTINCT classid, objid, typname, md5(ARRAY(
-                SELECT string_to_table(captures[2], ' ')::int & 255)::text) AS value_hash
-             FROM ({EXPRESSION_TREES}) trees(tree, classid, objid)
-             JOIN pg_type t ON typname IN ('jsonpath', 'seg') AND typtype = 'b'
-                    AND strpos(tree, concat(':consttype ', t.oid, ' ')) > 0
-                OR t.oid = 'jsonpath[]'::regtype AND strpos(tree, ':consttype 4073 ') > 0,
-                regexp_matches(tree, concat(':consttype (', t.oid, ') [^[}}]*\[ ([-0-9 ]*) \]'),
-                    'g') captures) o,
+                SELECT string_to_table(captures[1], ' ')::int & 255
+                OFFSET CASE id WHEN typarray THEN 16 END)::text) AS value_hash
+             FROM pg_type t, unnest(ARRAY[t.oid, typarray]) id,
+                ({EXPRESSION_TREES}) trees(tree, classid, objid),
+                regexp_matches(CASE WHEN strpos(tree, concat(':consttype ', id, ' ')) > 0
+                    THEN tree END, concat(':consttype ', id, ' [^[}}]*\[ ([-0-9 ]*) \]'),
+                    'g') captures
+             WHERE {IS_INEXACT_TYPE} AND typarray <> 0 AND typname NOT IN ('box2d', 'box3d')) o,
             pg_identify_object(classid, objid, 0) dependent WHERE identity IS NOT NULL""",
         "'the', dependent.type, identity, 'has a constant of type', typname, value_hash",
         "objid",
@@ -279,20 +312,47 @@ _OTHER_KINDS = (
         "pg_proc",
         "pro",
         f"""prosecdef, provolatile, proleakproof, proisstrict, proparallel, procost, prorows,
-            md5(prosrc), proconfig,
-            {_hash_definition("pg_get_function_sqlbody(o.oid)", "pg_proc", "o.oid")}""",
+            md5(prosrc), proconfig, (SELECT lanname FROM pg_language l WHERE l.oid = prolang),
+            -- A built-in function's result can gain columns in another version.
+            CASE WHEN oid >= {FIRST_USER_OID} THEN concat_ws(' ', prokind, probin, prosupport,
+                proretset, prorettype::regtype, proargnames, proargmodes, proallargtypes::regtype[],
+                protrftypes::regtype[], {_hash_definition("pg_get_expr(proargdefaults, 0)")}) END,
+            {_hash_definition("pg_get_function_sqlbody(o.oid)", is_query=True)}""",
         "'f'",
     ),
     _describe_schema_catalog(
         "pg_type",
         "typ",
-        f"typtype, typnotnull, typstorage, {_hash_definition('typdefault', 'pg_type', 'o.oid')}",
+        f"""typtype, typnotnull, typstorage, typcategory, typispreferred, typdelim, typlen,
+            typbyval, typalign, typinput, typoutput, typreceive, typsend, typmodin, typmodout,
+            typanalyze, typsubscript, typelem::regtype, format_type(typbasetype, typtypmod),
+            typcollation::regcollation,
+            {_hash_definition("coalesce(pg_get_expr(typdefaultbin, 0), typdefault)")}""",
         "'T'",
         "typrelid = 0 AND typarray <> 0 OR typacl IS NOT NULL",
     ),
+    _Kind(
+        f"""pg_range o JOIN pg_type t ON t.oid = rngtypid
+            WHERE typnamespace NOT IN {_TEMPORARY_SCHEMAS}""",
+        """'range', rngtypid::regtype, rngsubtype::regtype, rngmultitypid::regtype, rngcanonical,
+            rngsubdiff, rngcollation::regcollation,
+            (pg_identify_object('pg_opclass'::regclass, rngsubopc, 0)).identity""",
+        "rngtypid",
+    ),
+    _Kind(
+        f"""pg_aggregate o JOIN pg_proc p ON p.oid = aggfnoid
+            WHERE pronamespace NOT IN {_TEMPORARY_SCHEMAS}""",
+        """'the aggregate', p.oid::regprocedure, aggkind, aggnumdirectargs, aggtransfn, aggfinalfn,
+            aggcombinefn, aggserialfn, aggdeserialfn, aggmtransfn, aggminvtransfn, aggmfinalfn,
+            aggsortop::regoperator, aggtranstype::regtype, aggtransspace, aggmtranstype::regtype,
+            aggmtransspace, md5(agginitval), 'moving ' || md5(aggminitval),
+            CASE WHEN aggfinalfn::oid <> 0 THEN concat(aggfinalextra, aggfinalmodify) END,
+            CASE WHEN aggmfinalfn::oid <> 0 THEN concat(aggmfinalextra, aggmfinalmodify) END""",
+        "p.oid",
+    ),
     _describe_catalog(
         "pg_constraint",
-        f"convalidated, {_hash_definition('pg_get_constraintdef(o.oid)', 'pg_type', 'contypid')}",
+        f"contype, convalidated, {_hash_definition('pg_get_constraintdef(o.oid)')}",
         f"contypid <> 0 AND contype <> 'n' AND connamespace NOT IN {_TEMPORARY_SCHEMAS}",
     ),
     _Kind(
@@ -301,44 +361,62 @@ _OTHER_KINDS = (
             ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = o.oid ORDER BY enumsortorder)""",
     ),
     _describe_schema_catalog(
-        "pg_operator", "opr", "oprcode, oprrest, oprjoin", condition="oprcode <> 0"
+        "pg_operator",
+        "opr",
+        """oprcode, oprrest, oprjoin, oprcanmerge, oprcanhash, ARRAY(
+            SELECT other.oid::regoperator::text FROM unnest(ARRAY[o.oprcom, o.oprnegate]) id
+            LEFT JOIN pg_operator other ON other.oid = id AND other.oprcode <> 0)""",
+        condition="oprcode <> 0",
     ),
-    _describe_schema_catalog("pg_opclass", "opc", "opcdefault"),
+    _describe_schema_catalog("pg_opclass", "opc", "opcdefault, opcintype::regtype"),
     _describe_schema_catalog("pg_opfamily", "opf"),
     _describe_schema_catalog("pg_collation", "coll", "collisdeterministic"),
-    _describe_schema_catalog("pg_conversion", "con", "condefault"),
+    _describe_schema_catalog("pg_conversion", "con", "condefault, conforencoding, conproc"),
     _describe_schema_catalog(
         "pg_statistic_ext",
         "stx",
-        "nullif(stxstattarget, -1)",
+        f"nullif(stxstattarget, -1), {_hash_definition('pg_get_statisticsobjdef(o.oid)')}",
         condition="stxrelid IN (SELECT r.oid FROM relations r)",
     ),
-    _describe_catalog("pg_am"),
-    _describe_catalog("pg_amop", "amopopr::regoperator"),
+    _describe_catalog("pg_am", "amhandler, amtype"),
+    _describe_catalog("pg_amop", "amopopr::regoperator, amoppurpose"),
     _describe_catalog("pg_amproc", "amproc"),
     _describe_catalog("pg_cast", "castfunc::regprocedure, castcontext, castmethod"),
-    _describe_catalog("pg_transform"),
+    _describe_catalog("pg_transform", "trffromsql, trftosql"),
     _describe_catalog("pg_language", "lanpltrusted, " + _format_access("lan", "'l'")),
-    _describe_catalog("pg_event_trigger", f"evtenabled, {_format_access('evt')}"),
-    _describe_catalog("pg_publication", _format_access("pub")),
+    _describe_catalog(
+        "pg_event_trigger",
+        f"evtenabled, evtevent, evtfoid::regprocedure, evttags, {_format_access('evt')}",
+    ),
+    _describe_catalog(
+        "pg_publication",
+        f"""puballtables, pubinsert, pubupdate, pubdelete, pubtruncate, pubviaroot,
+            {_format_access("pub")}""",
+    ),
     _describe_catalog("pg_publication_namespace"),
-    _describe_catalog("pg_publication_rel"),
+    _describe_catalog(
+        "pg_publication_rel",
+        f"""{_list_columns("prrelid", "prattrs::int2[]")},
+            {_hash_definition("pg_get_expr(prqual, prrelid)")}""",
+    ),
     _describe_catalog(
         "pg_foreign_data_wrapper",
-        f"md5({_sort_options('fdwoptions')}::text), " + _format_access("fdw", "'F'"),
+        f"fdwhandler::regproc, fdwvalidator::regproc, {_hash_options('fdwoptions')}, "
+        + _format_access("fdw", "'F'"),
     ),
     _describe_catalog(
         "pg_foreign_server",
-        f"md5({_sort_options('srvoptions')}::text), " + _format_access("srv", "'S'"),
+        f"srvtype, srvversion, {_hash_options('srvoptions')}, " + _format_access("srv", "'S'"),
     ),
     _Kind(
         "pg_user_mapping o JOIN pg_foreign_server s ON s.oid = umserver WHERE true",
-        f"'user mapping on server', srvname, 'for', {_format_role('umuser')}",
+        f"""'user mapping on server', srvname, 'for', {_format_role("umuser")},
+            {_hash_options("umoptions")}""",
     ),
     _Kind(
         "pg_default_acl o WHERE true",
         f"""'default privileges of', {_format_role("defaclrole")}, defaclnamespace::regnamespace,
-            defaclobjtype, {_format_acl("defaclacl", "NULL")}""",
+            defaclobjtype, {_format_acl("defaclacl", "defaclrole")}""",
     ),
     _describe_annotation(
         "pg_description",

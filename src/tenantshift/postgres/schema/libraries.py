@@ -10,6 +10,11 @@ from tenantshift.postgres.session import SqlError
 from tenantshift.protocol.errors import RefusedError
 
 _PLUGIN_DIRECTORY = "$libdir/plugins/"
+# Loading it would run a library of the tenant's choice in a superuser's session.
+_PLUGIN_QUERY = """
+SELECT FROM pg_config, pg_ls_dir(setting || '/plugins', true, false) file
+WHERE name = 'PKGLIBDIR' AND %s IN (file, regexp_replace(file, '[.]so$', ''))
+"""
 
 
 async def check_preloaded_libraries(server: PostgresServer, settings: Iterable[str]) -> None:
@@ -22,7 +27,7 @@ async def check_preloaded_libraries(server: PostgresServer, settings: Iterable[s
 async def _is_available(server: PostgresServer, name: str, value: str) -> bool:
     if name == "local_preload_libraries":  # Any role can set it, but only to a plugin.
         plugin = value.removeprefix(_PLUGIN_DIRECTORY)
-        return "/" not in plugin and await _load_library(server, _PLUGIN_DIRECTORY + plugin)
+        return "/" not in plugin and bool(await server.fetch_rows(_PLUGIN_QUERY, plugin))
     return name != "session_preload_libraries" or await _load_library(server, value)
 
 

@@ -10,14 +10,18 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from tenantshift.postgres.schema.definition import RestoreEntry
-from tenantshift.postgres.schema.script import STATEMENT_PREFIX, has_storage_setting, split_script
+from tenantshift.postgres.schema.script import (
+    QUALIFIED_NAME,
+    STATEMENT_PREFIX,
+    has_storage_setting,
+    split_script,
+)
 
 MAX_PATCHED_FRACTION = 0.4
 """Of the new schema's entries. A patch runs in one session, and a whole restore in several."""
 
 _IDENTIFIER = rb'(?:"[^"]*")++'
-_NAME = rb"%s\.%s" % (_IDENTIFIER, _IDENTIFIER)
-_NAMES = re.compile(_NAME)
+_NAME = QUALIFIED_NAME.pattern
 _STATEMENT_START = re.compile(
     STATEMENT_PREFIX + rb"(?:SET search_path = [^\n]*;%s)?" % STATEMENT_PREFIX
 )
@@ -39,8 +43,8 @@ _CONSTRAINT = re.compile(
 _ATTACHMENT = re.compile(rb"(?:^ALTER SEQUENCE|SEQUENCE NAME|ATTACH PARTITION) (%s)" % _NAME)
 _TABLE_ATTACHMENT = re.compile(STATEMENT_PREFIX + rb"ALTER TABLE ONLY %s ATTACH " % _NAME)
 _INDEX_ATTACHMENT = re.compile(STATEMENT_PREFIX + rb"ALTER INDEX %s ATTACH " % _NAME)
-# An OID inside an array, record or domain constant has no dependency, and no name that `_NAMES`
-# matches. Such a constant needs a use of its type other than the cast of a scalar literal.
+# An OID inside an array, record or domain constant has no dependency, and no plain name.
+# Such a constant needs a use of its type other than the cast of a scalar literal.
 _OID_TYPE = rb'"reg(?:class|type|proc|procedure|oper|operator)"'
 _OID_CONTAINER = re.compile(rb"(?<!'::)%s|%s\[" % (_OID_TYPE, _OID_TYPE))
 
@@ -60,7 +64,7 @@ class PatchBase:
         self._users = defaultdict[bytes, list[_Statement]](list)
         self._droppable_names: dict[bytes, bytes] = {}  # An index stands for its table.
         for statement in self._statements:
-            names = _NAMES.findall(statement.text)
+            names = QUALIFIED_NAME.findall(statement.text)
             for name in set(names):
                 self._users[name].append(statement)
             if names and statement.dependent_names:
@@ -93,7 +97,7 @@ class PatchBase:
 
     def _find_subject(self, statement: _Statement) -> bytes | None:
         """Return the name of an object whose removal undoes `statement`."""
-        names = [*_ATTACHMENT.findall(statement.text), *_NAMES.findall(statement.text)]
+        names = [*_ATTACHMENT.findall(statement.text), *QUALIFIED_NAME.findall(statement.text)]
         return next(filter(None, map(self._droppable_names.get, names)), None)
 
     def _find_dependents(self, names: set[bytes]) -> dict[bytes, _Statement]:

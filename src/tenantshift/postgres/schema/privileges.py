@@ -6,6 +6,8 @@ from msgspec import Struct
 
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 
+CATALOG_LOCK_TIMEOUT_SECONDS = 60
+
 _QUOTED_LIST_SETTINGS = frozenset(
     ("search_path", "temp_tablespaces", "session_preload_libraries", "local_preload_libraries")
 )
@@ -17,6 +19,18 @@ class Grant(Struct, frozen=True, array_like=True):
     grantee: str | None  # None: PUBLIC
     privilege: str
     is_grantable: bool
+
+
+def build_catalog_lock(catalog: str) -> str:
+    """Exclude other writers of `catalog`. A waiting LOCK would make them all queue behind it."""
+    return f"""DO $$ BEGIN LOOP BEGIN
+        LOCK pg_catalog.{catalog} IN SHARE ROW EXCLUSIVE MODE NOWAIT; EXIT;
+    EXCEPTION WHEN lock_not_available THEN
+        IF clock_timestamp() > now() + interval '{CATALOG_LOCK_TIMEOUT_SECONDS} s' THEN
+            RAISE 'an open transaction has changed {catalog}: end it';
+        END IF;
+        PERFORM pg_sleep(0.02);
+    END; END LOOP; END $$"""
 
 
 def build_grants_query(acl_expression: str) -> str:

@@ -107,6 +107,11 @@ async def apply_properties(
         subject = f"ROLE {quote_identifier(role)} IN {target}" if role else target
         statements += [_build_setting_change(subject, setting) for setting in settings]
     await server.execute(*statements, build_ownership_statement(database, is_active=False))
+    if "ICU_LOCALE" in properties.creation_options:
+        # Since version 16 the name is canonicalized. `CollationCheck` compares its effect.
+        actual_options = (await read_properties(server, database)).creation_options
+        locale = {"ICU_LOCALE": actual_options.get("ICU_LOCALE", "")}
+        properties = replace(properties, creation_options=properties.creation_options | locale)
     await check_properties(server, database, properties)
 
 

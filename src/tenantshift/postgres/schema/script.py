@@ -11,6 +11,7 @@ _PIECE = re.compile(
     rb"""(?:(?:--|\\)[^\n]*|'[^']*'|"[^"]*"|(\$\w*\$).*?\1|[^;'"$\\-]+|[^;])*;?""", re.DOTALL
 )
 STATEMENT_PREFIX = rb"(?:\s|(?:--|\\)[^\n]*\n)*+"
+QUALIFIED_NAME = re.compile(rb'(?:"[^"]*")++\.(?:"[^"]*")++')
 _ENTRY_HEADER = re.compile(rb"(?:\s|--[^\n]*\n)*-- TOC entry \d+ \(class (\d+) OID (\d+)\)\n")
 _STORAGE_SETTING = re.compile(rb"""\nSET default_table(?:space|_access_method) = (?!'';|"heap";)""")
 _DEFAULT_STORAGE_SETTINGS = (

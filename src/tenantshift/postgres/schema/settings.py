@@ -31,10 +31,13 @@ FROM pg_database d, LATERAL (SELECT coalesce((
 ), {OWNER_EXPRESSION})) chosen(owner)
 WHERE datname = %s
 """
-_SESSION_CONTROL_SETTING = re.compile(
-    r"role|session_authorization|client_\w+|application_name|synchronous_commit|\w+_timeout"
-    r"|(default_)?transaction_\w+|default_table\w+|\w+_preload_libraries|exit_on_error|jit"
+RESULT_SETTINGS = (
+    *OVERRIDDEN_SETTINGS,
+    *("default_text_search_config", "lc_numeric", "lc_time", "timezone_abbreviations"),
+    *("xmlbinary", "backslash_quote", "gin_fuzzy_search_limit"),
 )
+"""The built-in settings on which the value of an expression can depend."""
+_APPLIED_SETTINGS = {name.lower() for name in (*RESULT_SETTINGS, "maintenance_work_mem")}
 _USER_SCHEMA = re.compile(r'(^|,)\s*(?:"\$user"|\$user)\s*(?=,|$)')
 
 
@@ -42,14 +45,14 @@ async def read_owner_settings(server: PostgresServer, database: str) -> dict[str
     """Return the settings of a session of the owner of `database`, by lowercase name.
 
     If that role owns no relation, the login role that owns the most relations replaces it.
-    Settings that control the session itself, such as timeouts and `role`, are left out. `"$user"`
+    Of the built-in settings, only `RESULT_SETTINGS` and an index build's memory count. `"$user"`
     in `search_path` is replaced with the owner's name.
     """
     defaults = await server.read_default_settings()
     ((owner_name, items),) = await server.fetch_rows(_SETTINGS_QUERY, database)
     settings = {name.lower(): defaults[name] for name in OVERRIDDEN_SETTINGS}
     for name, _, value in (item.partition("=") for item in items):
-        if not _SESSION_CONTROL_SETTING.fullmatch(name.lower()):
+        if "." in name or name.lower() in _APPLIED_SETTINGS:
             settings[name.lower()] = value
     owner = quote_identifier(owner_name)
     settings["search_path"] = _USER_SCHEMA.sub(lambda m: m[1] + owner, settings["search_path"])

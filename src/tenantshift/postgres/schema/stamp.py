@@ -16,13 +16,19 @@ ignored_relations AS (SELECT oid FROM pg_class WHERE relnamespace IN (TABLE igno
 """
 _IGNORED_SCHEMAS = "(TABLE ignored_schemas)"
 _IGNORED_RELATIONS = "(TABLE ignored_relations)"
+_ROW_VERSION = "hashint8extended(xmin::text::int8, 0)"
+_ADDED_COLUMNS = "$added_columns"
+_ADDED_COLUMNS_QUERY = """
+SELECT coalesce(string_agg(concat((attrelid::int8 << 16) + attnum), ','), '') FROM pg_attribute
+WHERE atthasmissing
+"""
 
 
 class _Catalog(NamedTuple):
     name: str
     condition: str = "true"
     address: str = "tableoid, oid, 0"  # the arguments of pg_describe_object
-    version: str = "hashint8extended(xmin::text::int8, 0)"
+    version: str = _ROW_VERSION
 
 
 def _describe_relation_catalog(name: str, column: str) -> _Catalog:
@@ -35,6 +41,11 @@ _CATALOGS = (
         "pg_attribute",
         f"(attnum > 0 OR attacl IS NOT NULL) AND attrelid NOT IN {_IGNORED_RELATIONS}",
         "'pg_class'::regclass, attrelid, attnum",
+        # A rewrite moves the default of an added column from this catalog to the table's rows.
+        f"""CASE WHEN (attrelid::int8 << 16) + attnum = ANY('{{{_ADDED_COLUMNS}}}')
+            THEN hashtextextended(
+                (to_jsonb(pg_attribute) - 'atthasmissing' - 'attmissingval')::text, 0)
+            ELSE {_ROW_VERSION} END""",
     ),
     _Catalog(
         "pg_class",
@@ -50,7 +61,15 @@ _CATALOGS = (
         "tableoid, split_part(relname, '_', 3)::oid, 0",
         "hashtextextended(ROW(relname, reloptions)::text, 0)",
     ),
-    _describe_relation_catalog("pg_index", "indexrelid"),
+    # A rewrite clears `indcheckxmin`. No statement changes the other columns that this omits.
+    _describe_relation_catalog("pg_index", "indexrelid")._replace(
+        version="""hashtextextended(ROW(indexrelid, indisprimary, indimmediate, indisclustered,
+            indisvalid, indisready, indislive, indisreplident)::text, 0)"""
+    ),
+    _describe_relation_catalog("pg_partitioned_table", "partrelid"),
+    _Catalog("pg_aggregate", address="'pg_proc'::regclass, aggfnoid, 0"),
+    _Catalog("pg_range", address="'pg_type'::regclass, rngtypid, 0"),
+    _Catalog("pg_init_privs", address="classoid, objoid, objsubid"),
     _describe_relation_catalog("pg_inherits", "inhrelid"),
     _describe_relation_catalog("pg_sequence", "seqrelid"),
     _describe_relation_catalog("pg_foreign_table", "ftrelid"),
@@ -94,6 +113,12 @@ _CATALOGS = (
         for name in names
     ),
 )
+KNOWN_CATALOGS = {catalog.name for catalog in _CATALOGS} | {
+    *("pg_largeobject", "pg_largeobject_metadata"),  # copied as rows
+    *("pg_statistic", "pg_statistic_ext_data"),  # copied, or computed again
+    "pg_subscription_rel",  # refused with its subscription
+}
+"""The catalogs of one database. A move refuses a row in any other."""
 _STAMP_QUERIES = [
     f"SELECT concat(count(*), ' ', sum({c.version})) FROM {c.name} WHERE {c.condition}"
     for c in _CATALOGS
@@ -111,17 +136,24 @@ def build_write_queries(oldest_xid: str) -> list[str]:
     return [f"SELECT concat(count(*), ' ', {recent_hash}) FROM {c.name}" for c in _CATALOGS]
 
 
-async def read_schema_stamp(session: SqlSession) -> list[str]:
-    return await session.evaluate_queries(_STAMP_QUERIES, _WITH_CLAUSE)
+class SchemaStamp(NamedTuple):
+    queries: list[str]
+    values: list[str]
+
+
+async def read_schema_stamp(session: SqlSession) -> SchemaStamp:
+    added_columns = await session.fetch_value(_ADDED_COLUMNS_QUERY)
+    queries = [query.replace(_ADDED_COLUMNS, added_columns) for query in _STAMP_QUERIES]
+    return SchemaStamp(queries, await session.evaluate_queries(queries, _WITH_CLAUSE))
 
 
 async def check_schema_stamp(
     session: SqlSession,
-    expected: list[str],
+    expected: SchemaStamp,
     find_dropped_object: Callable[[], Awaitable[str | None]],
 ) -> None:
-    actual = await read_schema_stamp(session)
-    for catalog, before, after in zip(_CATALOGS, expected, actual, strict=True):
+    actual = await session.evaluate_queries(expected.queries, _WITH_CLAUSE)
+    for catalog, before, after in zip(_CATALOGS, expected.values, actual, strict=True):
         if before == after:
             continue
         if int(after.split()[0]) < int(before.split()[0]):

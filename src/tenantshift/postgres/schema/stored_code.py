@@ -17,6 +17,7 @@ IGNORED_OBJECTS_QUERY = """
 SELECT classid, objid FROM pg_depend
 WHERE deptype = 'e' OR refclassid = 'pg_namespace'::regclass
     AND refobjid IN (SELECT oid FROM pg_namespace WHERE starts_with(nspname, 'pg_temp_'))
+UNION ALL SELECT tableoid, oid FROM pg_class WHERE relpersistence = 't'
 """
 """The members of extensions, and temporary objects."""
 _RELATION = "'pg_class'::regclass"

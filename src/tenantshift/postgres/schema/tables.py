@@ -26,11 +26,16 @@ FROM pg_class c WHERE {_COPIED_RELATIONS}
 """
 """Its value changes with that of `read_table_versions`, and is much cheaper to compare."""
 
+_REWRITTEN_TABLES_QUERY = """
+SELECT name FROM unnest(%s::text[], %s::oid[]) tables(name, oid) JOIN pg_class USING (oid)
+WHERE relfilenode IS DISTINCT FROM pg_relation_filenode(oid)
+"""
+
 _SIZES_QUERY = """
 SELECT name, heap_bytes / current_setting('block_size')::int,
     heap_bytes + CASE WHEN heap_bytes > 0
         THEN coalesce(pg_relation_size(reltoastrelid), 0) ELSE 0 END,
-    relispopulated
+    relispopulated, coalesce(pg_relation_filenode(c.oid), 0)::int8
 FROM unnest(%s::text[]) name JOIN pg_class c ON c.oid = name::regclass,
     coalesce(CASE WHEN relispopulated THEN pg_relation_size(c.oid) END, 0) heap_bytes
 """
@@ -44,12 +49,45 @@ domains(type_id, base_id) AS (
 """
 """A recursive common table expression with the type that each domain is finally based on."""
 
-# The binary form of an array or a record contains the OIDs of its elements' types. That of another
-# extension's type may contain OIDs too. The text form of xml omits its declaration, and that of
-# tsquery and jsonpath some parentheses. PostGIS rounds the coordinates of a box. The text of an
-# unlisted extension's type counts as inexact, so each of its values is checked by a round trip.
-# Before version 17, the binary form of an infinite interval means a finite one.
-_TYPE_FORMS = """
+# Only the listed base types are known to survive their forms. Any other one travels as text, and
+# each of its values is checked by a round trip. The text form of xml omits its declaration, and
+# that of tsquery and jsonpath some parentheses. PostGIS rounds the coordinates of a box.
+_BINARY_TYPES = """
+    bit bool box bpchar bytea char cid cidr circle date float4 float8 inet int2 int4 int8 json jsonb
+    line lseg macaddr macaddr8 money name numeric oid path pg_lsn pg_snapshot point polygon
+    text tid time timestamp timestamptz timetz tsvector txid_snapshot uuid varbit varchar xid xid8
+    interval refcursor"""
+_TEXT_TYPES = """
+    aclitem int2vector oidvector regclass regcollation regconfig regdictionary regnamespace regoper
+    regoperator regproc regprocedure regrole regtype"""
+_BINARY_EXTENSION_TYPES = """
+    citext.citext cube.cube hstore.hstore ltree.ltree ltree.lquery ltree.ltxtquery postgis.geometry
+    postgis.geography vector.vector vector.halfvec vector.sparsevec"""
+_TEXT_EXTENSION_TYPES = """
+    isn.ean13 isn.isbn isn.isbn13 isn.ismn isn.ismn13 isn.issn isn.issn13 isn.upc
+    postgis_raster.raster"""
+
+
+def _build_type_condition(*lists: str) -> str:
+    """Return whether the type `t` is in one of `lists`."""
+    return f"""coalesce(CASE WHEN t.oid < 10000 THEN t.typname::text ELSE (
+        SELECT extname || '.' || t.typname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+        WHERE (classid, objid, deptype) = ('pg_type'::regclass, t.oid, 'e')) END
+        = ANY('{{{",".join(" ".join(lists).split())}}}'), false)"""
+
+
+_IS_BINARY_TYPE = _build_type_condition(_BINARY_TYPES, _BINARY_EXTENSION_TYPES)
+_IS_EXACT_TYPE = _build_type_condition(
+    _BINARY_TYPES, _BINARY_EXTENSION_TYPES, _TEXT_TYPES, _TEXT_EXTENSION_TYPES
+)
+IS_INEXACT_TYPE = (
+    f"(t.typtype = 'b' AND t.typinput <> 'array_in'::regproc AND NOT {_IS_EXACT_TYPE})"
+)
+"""Whether the text form can change a value of the type `t`, apart from its elements."""
+
+# The binary form of an array or a record contains the OIDs of its elements' types. Before version
+# 17, that of an infinite interval means a finite one.
+_TYPE_FORMS = f"""
 type_parts(type_id, part_id) AS (
     SELECT DISTINCT type_id, type_id FROM attributes
     UNION SELECT type_id, part.id FROM type_parts JOIN pg_type t ON t.oid = part_id, LATERAL (
@@ -59,23 +97,16 @@ type_parts(type_id, part_id) AS (
     ) part(id) WHERE part.id <> 0),
 type_forms AS (
     SELECT type_id, format_type(type_id, -1) AS type_name,
-        NOT bool_or(t.oid = ANY('{xml, tsquery, jsonpath}'::regtype[]) OR is_box
-            OR t.oid >= 16384 AND typtype = 'b' AND typinput <> 'array_in'::regproc AND NOT EXISTS (
-                SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
-                WHERE (classid, objid, deptype) = ('pg_type'::regclass, t.oid, 'e') AND extname IN (
-                    'citext', 'cube', 'hstore', 'isn', 'ltree', 'postgis', 'postgis_raster',
-                    'vector'))) AS has_exact_text,
+        NOT bool_or({IS_INEXACT_TYPE}) AS has_exact_text,
         CASE WHEN type_id IN ('xml'::regtype, 'xml[]'::regtype) THEN 'xml'
         WHEN type_id IN ('tsquery'::regtype, 'tsquery[]'::regtype) THEN 'tsquery'
         WHEN bool_or(is_box AND t.oid = type_id) THEN 'box'
         WHEN bool_and(typsend::oid <> 0 AND typreceive::oid <> 0 AND typelem < 10000 AND CASE
             WHEN typtype <> 'b' THEN typtype IN ('e', 'r', 'm')
-            WHEN t.oid < 10000 THEN typname !~ '^(reg|(xml|tsquery|jsonpath|int2vector|oidvector)$)'
-                AND (typname <> 'interval' OR current_setting('server_version_num')::int < 170000)
-            ELSE EXISTS (
-                SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
-                WHERE (classid, objid, deptype) = ('pg_type'::regclass, t.oid, 'e') AND extname
-                    IN ('citext', 'cube', 'hstore', 'ltree', 'postgis', 'vector')) END)
+            WHEN typinput = 'array_in'::regproc THEN true
+            WHEN t.oid = 'interval'::regtype
+                THEN current_setting('server_version_num')::int < 170000
+            ELSE {_IS_BINARY_TYPE} END)
         THEN 'binary' ELSE 'text' END AS form
     FROM type_parts JOIN pg_type t ON t.oid = part_id,
         LATERAL (SELECT typtype = 'b' AND typname IN ('box2d', 'box3d')) postgis(is_box)
@@ -193,6 +224,7 @@ class TableSize(Struct, frozen=True, array_like=True):
     page_count: int = 0
     size_bytes: int = 0  # with TOAST
     is_populated: bool = True  # false for a materialized view WITH NO DATA
+    file_node: int = 0  # of the measured file
 
 
 class SqlTable(Struct, frozen=True, omit_defaults=True):
@@ -239,6 +271,18 @@ async def read_table_sizes(session: SqlSession, names: Collection[str]) -> dict[
     """A size that is read after a snapshot was taken covers all rows of that snapshot."""
     rows = await session.fetch_rows(_SIZES_QUERY, list(names))
     return {name: TableSize(*size) for name, *size in rows}
+
+
+async def find_tables_newer_than_snapshot(
+    session: SqlSession, tables: Collection[SqlTable]
+) -> set[str]:
+    """Return the names of `tables` that were truncated or rewritten after the session's snapshot.
+
+    A query reads the new file nevertheless. The next snapshot has another version of them.
+    """
+    names, oids = [table.name for table in tables], [table.oid for table in tables]
+    rows = await session.fetch_rows(_REWRITTEN_TABLES_QUERY, names, oids) if tables else []
+    return {name for (name,) in rows}
 
 
 async def read_table_versions(session: SqlSession) -> dict[str, str]:

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from msgspec import Struct
 
 from tenantshift.postgres.quoting import quote_identifier
-from tenantshift.postgres.schema.privileges import parse_setting
+from tenantshift.postgres.schema.privileges import build_catalog_lock, parse_setting
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlSession
 from tenantshift.protocol.errors import RefusedError
@@ -70,7 +70,7 @@ async def provide_tablespace(
     for role in {*tablespace.grantee_roles} - {*Tablespace(*rows[0]).creator_roles}:
         # Concurrent grants on one object would fail.
         await server.execute(
-            "LOCK pg_tablespace IN SHARE ROW EXCLUSIVE MODE",
+            build_catalog_lock("pg_tablespace"),
             f"GRANT CREATE ON TABLESPACE {name} TO {quote_identifier(role)}",
         )
     (row,) = await server.fetch_rows(_TABLESPACES_QUERY, *parameters)

@@ -22,9 +22,11 @@ _EXPRESSION_COLUMNS = {
 }
 _OID_COLUMNS = {"pg_index": "indexrelid", "pg_partitioned_table": "partrelid"}
 _ADDRESSES = {catalog: f"'pg_class'::regclass::oid, {oid}" for catalog, oid in _OID_COLUMNS.items()}
+_IS_PERMANENT_RULE = " AND ev_class NOT IN (SELECT oid FROM pg_class WHERE relpersistence = 't')"
 EXPRESSION_TREES = " UNION ALL ".join(
     f"SELECT concat({columns}), {_ADDRESSES.get(catalog, 'tableoid, oid')} "
     f"FROM {catalog} WHERE {_OID_COLUMNS.get(catalog, 'oid')} >= 16384"
+    + (_IS_PERMANENT_RULE if catalog == "pg_rewrite" else "")
     for catalog, columns in _EXPRESSION_COLUMNS.items()
 )
 _TYPES = """

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.schema.stamp import KNOWN_CATALOGS
 from tenantshift.postgres.schema.stored_code import build_callers_query
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlSession
@@ -90,6 +91,11 @@ UNION ALL SELECT format('pg_dump omits the privileges on the row type of %s', ty
 UNION ALL SELECT format('pg_dump would reorder the columns of table %s', oid::regclass),
         'create that inheritance child again'
     FROM ({_REORDERED_CHILDREN}) children
+UNION ALL SELECT format('catalog %s has objects that this release cannot verify', relname),
+        'upgrade tenantshift'
+    FROM pg_class WHERE oid < 12000 AND relkind = 'r' AND NOT relisshared AND CASE
+        WHEN relname <> ALL('{{{",".join(sorted(KNOWN_CATALOGS))}}}')
+        THEN pg_relation_size(oid) > 0 END
 """
 
 _POSITION_CALLERS_QUERY = build_callers_query(

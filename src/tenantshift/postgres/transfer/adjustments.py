@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from tenantshift.postgres.confinement import SUBSTITUTE_ROLE
 from tenantshift.postgres.schema.index_builds import IS_INDEPENDENT_OF_BUILD_TIME
+from tenantshift.postgres.schema.substitute_owner import SUBSTITUTE_OWNER
 from tenantshift.postgres.schema.tables import COMPILED_LANGUAGES
 from tenantshift.postgres.session import SqlSession
 
@@ -113,9 +114,12 @@ SELECT (SELECT items FROM adjustments WHERE oid = 0)::text,
     'computed_index_oids', (
         SELECT json_agg(indexrelid::int8) FROM indexes WHERE indrelid = c.oid AND is_computed),
     'has_computed_partition_key', c.oid IN (TABLE computed_partitions),
-    'role', CASE WHEN is_lent THEN '{SUBSTITUTE_ROLE}' ELSE relowner::regrole::text END,
-    'has_schema_usage', CASE WHEN is_lent THEN has_schema_privilege('public', n.oid, 'USAGE')
-        ELSE has_schema_privilege(relowner, n.oid, 'USAGE') END,
+    'role', CASE WHEN is_lent THEN coalesce(borrower::regrole::text, '{SUBSTITUTE_ROLE}')
+        ELSE relowner::regrole::text END,
+    'is_lent', is_lent,
+    'has_schema_usage', CASE WHEN is_lent AND borrower IS NULL
+        THEN has_schema_privilege('public', n.oid, 'USAGE')
+        ELSE has_schema_privilege(coalesce(borrower, relowner), n.oid, 'USAGE') END,
     'role_adjustment', CASE WHEN NOT is_lent AND (relrowsecurity OR NOT (
         has_table_privilege(relowner, c.oid, 'SELECT')
         AND has_table_privilege(relowner, c.oid, 'INSERT')
@@ -128,7 +132,7 @@ LEFT JOIN adjustments ON adjustments.oid = c.oid,
     -- An expression of a superuser's table can call a function that another role owns.
     LATERAL (SELECT relowner IN (TABLE superusers) AND c.oid IN (TABLE relations_with_code)
         AND EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND proowner NOT IN (TABLE superusers))
-    ) loan(is_lent)
+    ) loan(is_lent), LATERAL (SELECT CASE WHEN is_lent THEN {SUBSTITUTE_OWNER} END) b(borrower)
 WHERE items IS NOT NULL OR c.oid IN (SELECT indrelid FROM indexes)
 """
 
@@ -144,6 +148,7 @@ class AdjustedRelation(Struct, frozen=True):
     oid: int
     name: str
     role: str  # evaluates the relation's expressions
+    is_lent: bool  # whether `role` is not its owner
     has_schema_usage: bool  # whether `role` can refer to it by name
     has_deferred_index: bool  # one that must be built after the rows are loaded
     has_computed_partition_key: bool  # the adjustments then disable the partition's constraint
@@ -153,9 +158,9 @@ class AdjustedRelation(Struct, frozen=True):
     computed_index_oids: list[int] = []  # the indexes whose entries can depend on tenant code
 
     @property
-    def lent_oids(self) -> list[int]:
+    def loans(self) -> dict[int, str]:
         """The argument of `lend_tables` for evaluating its expressions."""
-        return [self.oid] if self.role == SUBSTITUTE_ROLE else []
+        return {self.oid: self.role} if self.is_lent else {}
 
     def build_cache_invalidation(self) -> str:
         """Sessions reread a relation's triggers and indexes only when its own row changes."""

@@ -20,6 +20,25 @@ SLOT_PREFIX = "tenantshift_"
 _LOCK_TIMEOUT_SQLSTATE = "55P03"
 _NO_FREE_SLOT_SQLSTATE = "53400"
 
+_STREAMED_COMMIT = b"committing streamed transaction TXN "
+# PostgreSQL would spill a transaction beyond `logical_decoding_work_mem` to one file for each
+# subtransaction. With `stream-changes` it sends the transaction instead, but without its rows.
+_OPTIONS = """("skip-empty-xacts" 'on', "stream-changes" 'on')"""
+_RAISE_MEMORY_LIMIT = """
+SELECT set_config(name, '64MB', false) FROM pg_settings
+WHERE name = 'logical_decoding_work_mem' AND setting::int < 65536
+"""
+_SCHEMA_VERSIONS_QUERY = """
+SELECT oid::regnamespace::text, concat(oid, ' ', xmin) FROM pg_namespace WHERE nspname !~ '^pg_'
+"""
+_FLUSH_QUERY = """
+SELECT pg_current_xact_id()::text::int8 FROM set_config('synchronous_commit', 'local', true),
+    pg_logical_emit_message(true, 'tenantshift', '')
+"""
+_STATUS_QUERY = """
+SELECT current_setting('synchronous_standby_names'),
+    pg_snapshot_xmin(pg_current_snapshot())::text::int8
+"""
 _WAL_DATA_HEADER = struct.Struct("!cQQQ")
 _STATUS_UPDATE = struct.Struct("!cQQQQ?")
 _OLDEST_WRITER_QUERY = """
@@ -60,7 +79,10 @@ class ChangeStream:
         self.is_started = False
         self.obstacle = ""
         """Why the last attempt to start failed."""
+        self._schema_versions: set[tuple[str, str]] = set()
         self._consumed_lsn = 0
+        self._unconfirmed: deque[tuple[int, int]] = deque()
+        """Consumed positions, each with a transaction ID above those of all earlier commits."""
         self._barrier = ""
         self._messages: deque[memoryview] = deque()
         self._awaited_xids: list[int] = []
@@ -78,6 +100,7 @@ class ChangeStream:
         Creating a slot waits for the open write transactions of all databases, for at most
         `timeout_seconds` each.
         """
+        self._schema_versions = set(await self._walsender.fetch_rows(_SCHEMA_VERSIONS_QUERY))
         await self._walsender.execute(f"SET lock_timeout = {int(timeout_seconds * 1000)}")
         try:
             await self._walsender.execute(
@@ -94,14 +117,24 @@ class ChangeStream:
             else:
                 raise
             return
-        await self._walsender.execute("SET lock_timeout = 0")
+        await self._walsender.execute("SET lock_timeout = 0", _RAISE_MEMORY_LIMIT)
         await self._walsender.start_copy(
-            f"START_REPLICATION SLOT {self.slot_name} LOGICAL 0/0 (\"skip-empty-xacts\" 'on')"
+            f"START_REPLICATION SLOT {self.slot_name} LOGICAL 0/0 {_OPTIONS}"
         )
         # A commit that precedes the slot stays invisible while it waits for a standby.
         database = self._walsender.info.dbname
         self._awaited_xids = await self._server.fetch_column(_OWN_WRITERS_QUERY, database, database)
         self.is_started = True
+
+    async def check_schema_names(self, session: SqlSession) -> None:
+        """Run in the first snapshot. A change has the name that its table had at that time.
+
+        Unlike a table, a schema can be renamed while a transaction that wrote to it is open.
+        """
+        if self.is_started:
+            versions = set(await session.fetch_rows(_SCHEMA_VERSIONS_QUERY))
+            for name, _ in sorted(versions - self._schema_versions):
+                raise RefusedError(f"the schema changed during the move: schema {name}")
 
     async def begin_snapshot(self, session: SqlSession, query: str = "SELECT ''") -> bytes:
         """Open the transaction whose snapshot `read_changes` catches up with.
@@ -126,10 +159,7 @@ class ChangeStream:
     async def read_changes(self, tables: Mapping[str, SqlTable]) -> ChangeSet:
         """Return exactly the changes that the current snapshot adds to the previous one."""
         # Only flushed WAL is decoded, and the snapshot's transaction does not commit yet.
-        await self._server.execute(
-            "SET LOCAL synchronous_commit = local",
-            "SELECT pg_logical_emit_message(true, 'tenantshift', '')",
-        )
+        (later_xid,) = await self._server.fetch_column(_FLUSH_QUERY)
         barrier = self._barrier
         changes = self._deferred_changes or ChangeSet(tables)
         self._deferred_changes = ChangeSet(tables)
@@ -139,16 +169,24 @@ class ChangeStream:
             message = await self._read_message()
             line = bytes(message[_WAL_DATA_HEADER.size :])
             if line.startswith(b"BEGIN "):
-                xid = int(line.removeprefix(b"BEGIN "))
-                destination = None if self._previous_snapshot.includes(xid) else changes
-                if not self._snapshot.includes(xid):
-                    destination = self._deferred_changes
-                    self._awaited_xids.append(xid)
+                destination = self._select_destination(int(line.removeprefix(b"BEGIN ")), changes)
+            elif line.startswith(_STREAMED_COMMIT):
+                xid = int(line.removeprefix(_STREAMED_COMMIT))
+                if destination := self._select_destination(xid, changes):
+                    destination.invalidate_streamed_tables()
             elif line.startswith(b"message:") and line.endswith(barrier.encode()):
                 self._consumed_lsn = _WAL_DATA_HEADER.unpack_from(message)[1]
+                self._unconfirmed.append((self._consumed_lsn, later_xid))
                 return changes
             elif destination:
                 destination.add_decoded_change(line, encoding)
+
+    def _select_destination(self, xid: int, changes: ChangeSet) -> ChangeSet | None:
+        """Return the set for a committed transaction, or None if an earlier round has copied it."""
+        if not self._snapshot.includes(xid):
+            self._awaited_xids.append(xid)
+            return self._deferred_changes
+        return None if self._previous_snapshot.includes(xid) else changes
 
     async def _read_message(self) -> memoryview:
         while not self._messages:
@@ -162,11 +200,16 @@ class ChangeStream:
         """Release the consumed WAL. Without these calls, `wal_sender_timeout` drops the slot.
 
         A receiver that reports a flush position counts as a synchronous standby if its name
-        matches, and could then acknowledge commits. So under `*`, the slot keeps its WAL.
+        matches, as under `*`. It then reports only a position whose commits have all ended, so
+        that it acknowledges none, and at once withdraws it.
         """
-        if self.is_started:
-            lsn = self._consumed_lsn
-            (standby_names,) = await self._server.fetch_column("SHOW synchronous_standby_names")
-            flush_lsn = 0 if "*" in standby_names else lsn
-            message = _STATUS_UPDATE.pack(b"r", lsn, flush_lsn, flush_lsn, 0, False)
-            self._walsender.send_copy_message(message)
+        if not self.is_started:
+            return
+        ((standby_names, oldest_xid),) = await self._server.fetch_rows(_STATUS_QUERY)
+        lsn, ended_lsn = self._consumed_lsn, 0
+        while self._unconfirmed and self._unconfirmed[0][1] < oldest_xid:
+            ended_lsn, _ = self._unconfirmed.popleft()
+        flush_lsns = (ended_lsn, 0) if "*" in standby_names else (lsn,)
+        self._walsender.send_copy_message(
+            *(_STATUS_UPDATE.pack(b"r", lsn, flush, flush, 0, False) for flush in flush_lsns)
+        )

@@ -87,6 +87,15 @@ class ChangeSet:
         """Tables with a change that names no row. They must be copied again in full."""
         self.unscanned_tables: set[str] = set()
         """Changed tables whose rows only a scan can identify."""
+        self.tables_with_nan: set[str] = set()
+        """Their new rows travel as text, which omits the sign bit of a NaN."""
+
+    def invalidate_streamed_tables(self) -> None:
+        """Record a transaction whose changes are unknown."""
+        for table in self._tables.values():
+            if table.is_logged:
+                names = self.invalid_tables if table.is_streamed else self.unscanned_tables
+                names.add(table.name)
 
     def close(self) -> None:
         self._spool.close()
@@ -114,6 +123,8 @@ class ChangeSet:
             self._apply_keyed_change(table.name, match[2], old_row, new_row)
         else:
             self.add_rows(table.name, LocatorKind.VALUES, [], [(None, new_row)])
+            if b"NaN" in new_row:
+                self.tables_with_nan.add(table.name)
 
     def _apply_keyed_change(self, name: str, operation: bytes, old: bytes, new: bytes) -> None:
         deletion = "DELETE FROM new_rows WHERE table_name = ? AND key = ?"

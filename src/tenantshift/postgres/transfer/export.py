@@ -6,6 +6,8 @@ from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any
 
+import structlog
+
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff.driver import ProgressCallback
 from tenantshift.postgres.fence import Fence
@@ -15,6 +17,7 @@ from tenantshift.postgres.schema.settings import read_owner_settings
 from tenantshift.postgres.server import APPLICATION_NAME, POLL_INTERVAL_SECONDS, PostgresServer
 from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.transfer.change_stream import ChangeStream
+from tenantshift.postgres.transfer.lock_watchdog import LockWatchdog
 from tenantshift.postgres.transfer.messages import AwaitImports, BeginCutover
 from tenantshift.postgres.transfer.reader import SourceReader
 from tenantshift.postgres.transfer.rounds import RoundCopier
@@ -59,12 +62,11 @@ WITH own AS (
 SELECT
     EXISTS (SELECT FROM own WHERE state = 'active' AND backend_type = 'client backend'
             AND wait_event_type IS DISTINCT FROM 'Lock'),
-    (SELECT min(format('pid %%s (%%s)', pid, left(query, 60))) FROM pg_stat_activity
-     WHERE CASE WHEN wait_event = 'relation' AND query_start < now() - interval '0.5 s'
-           THEN pg_blocking_pids(pid) && ARRAY(SELECT pid FROM own) END),
     (SELECT coalesce(max(pg_current_wal_lsn() - restart_lsn), 0) FROM pg_replication_slots
      WHERE active_pid IN (SELECT pid FROM own))
 """
+
+logger = structlog.get_logger()
 
 
 @dataclass(frozen=True)
@@ -105,6 +107,7 @@ class Export:
         self._sender = StepSender(context.network, move, lambda count: self._report_progress(count))
         self._sessions: list[SqlSession] = []
         self._stream: ChangeStream | None = None
+        self._lock_watchdog: LockWatchdog | None = None
         self._cleanup = contextlib.ExitStack()
         self._failure: TenantshiftError | None = None
         self._tasks: set[asyncio.Task[None]] = set()
@@ -116,12 +119,12 @@ class Export:
         self._start_task(self._occupy_gate())
         self._start_task(self._run_watchdog())
 
-    async def catch_up(self, report_progress: ProgressCallback) -> None:
+    async def catch_up(self, report_progress: ProgressCallback, suspends_work: bool = True) -> None:
         self._report_progress = report_progress
         await self._wait_for_task(self._copying)
         if blocker := await self._fence.find_long_transaction(self._grace_seconds):
             raise UnavailableError(f"the cutover waits, because {blocker}")
-        self._copying = self._start_task(self._prepare_cutover())
+        self._copying = self._start_task(self._prepare_cutover(suspends_work))
         await self._wait_for_task(self._copying)
         if self._needs_stream and self._stream and not self._stream.is_started:
             raise MoveWaitingError(self._stream.obstacle)
@@ -169,10 +172,16 @@ class Export:
             self._stop(RefusedError(f"the source {error}"))
         elif isinstance(error, RefusedError | NotPrimaryError):
             self._stop(error)
+        elif error and not isinstance(error, TenantshiftError):
+            logger.error("export_failed", database=self._database, exc_info=error)
+            self._stop(RefusedError(f"the export failed: {error!r}"))
 
     async def _wait_for_task(self, task: asyncio.Task[None]) -> None:
         await asyncio.wait([task])
         if self._failure:
+            # A session that the watchdog has ended can report first.
+            if (watchdog := self._lock_watchdog) and not self._fencing:
+                self._failure = await watchdog.find_conflict() or self._failure
             raise self._failure
         task.result()
 
@@ -203,6 +212,9 @@ class Export:
         *_, self._session, self._schema_session = await gather_all(
             [*streams, open_session(), open_session()]
         )
+        self._lock_watchdog = LockWatchdog(server, self._session)
+        self._cleanup.callback(self._lock_watchdog.close)
+        (await self._lock_watchdog.start()).add_done_callback(self._handle_completion)
         self._fence = Fence(server, database, [own.pid for own in self._sessions])
         schema = SchemaExport(
             server, database, properties, self._schema_session, self._sender, self._is_dumped
@@ -212,7 +224,7 @@ class Export:
         await reader.prepare_session()
         self._rounds = RoundCopier(self._session, reader, schema, self._stream, self._sender)
         self._cleanup.callback(self._rounds.close)
-        await self._rounds.copy_everything(footprint, original_name)
+        await self._rounds.copy_everything(footprint, original_name, settings)
         reach_failpoint("postgres.after_first_round")
         await self._rounds.copy_changes(verify_whole_tables=True)
         if self._request_rate >= MIN_TENANT_RATE:
@@ -227,9 +239,9 @@ class Export:
         seconds = MIN_SLOT_WAIT_SECONDS + size_bytes / SLOT_WAIT_BYTES_PER_SECOND
         return min(seconds, MAX_SLOT_WAIT_SECONDS)
 
-    async def _prepare_cutover(self) -> None:
+    async def _prepare_cutover(self, suspends_work: bool) -> None:
         """Both servers suspend their other moves, unless the tenant has no traffic to pause."""
-        if self._request_rate >= MIN_TENANT_RATE:
+        if suspends_work and self._request_rate >= MIN_TENANT_RATE:
             self._is_waiting = True
             await self._gate.begin_cutover(self._move.target_copy)
             self._is_waiting = False
@@ -300,17 +312,13 @@ class Export:
             )
 
     async def _run_watchdog(self) -> None:
-        """End the move rather than block the application or fill the source's disk."""
+        """End the move rather than fill the source's disk."""
         while True:
             await asyncio.sleep(WATCHDOG_INTERVAL_SECONDS)
             if self._stream:
                 await self._stream.send_status()
             rows = await self._server.fetch_rows(_WATCHDOG_QUERY, self._database)
-            is_working, blocked_session, retained_bytes = rows[0]
-            if blocked_session:
-                raise RefusedError(
-                    f"{blocked_session} needs an exclusive lock on a table being copied"
-                )
+            is_working, retained_bytes = rows[0]
             if retained_bytes > self._context.max_retained_wal_bytes:
                 raise RefusedError(
                     f"the move's replication slot retains {retained_bytes} bytes of WAL, more than "

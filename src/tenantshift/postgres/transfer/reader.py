@@ -12,10 +12,18 @@ from tenantshift.postgres.confinement import (
     build_read_function,
     create_substitute_role,
 )
-from tenantshift.postgres.quoting import quote_literal
-from tenantshift.postgres.schema.tables import BASE_TYPES, SqlTable
+from tenantshift.postgres.schema.settings import build_setting_statement
+from tenantshift.postgres.schema.substitute_owner import SUBSTITUTE_OWNER, explain_error
+from tenantshift.postgres.schema.tables import ALL_ROWS, BASE_TYPES, SqlTable
+from tenantshift.postgres.schema.unsupported import format_acceptance_fix, read_accepted_differences
 from tenantshift.postgres.session import SqlError, SqlSession
 from tenantshift.postgres.transfer import row_queries
+from tenantshift.postgres.transfer.read_views import (
+    EVENT_TRIGGER_QUERY,
+    ReadView,
+    create_read_views,
+    drop_read_views,
+)
 from tenantshift.protocol.errors import FailureCause, RefusedError
 
 RELATION_BATCH_SIZE = 100
@@ -23,8 +31,8 @@ RELATION_BATCH_SIZE = 100
 MAX_QUERY_BYTES = 64 << 20
 """The server buffers the result of a confined query, so a large table is read in parts."""
 
+_WITHOUT_INDEXES = {f"enable_{scan}": "off" for scan in ("indexscan", "bitmapscan", "nestloop")}
 _CATALOG_PREFIX = "pg_catalog.pg_"
-_EVENT_TRIGGER_QUERY = "SELECT evtname FROM pg_event_trigger WHERE evtenabled IN ('A', 'R')"
 
 # The reading role is the owner, or a superuser's substitute. It is that superuser only if the
 # substitute cannot name the columns' types, and no other role has a function.
@@ -41,12 +49,11 @@ SELECT format('%I.%I', nspname, relname), c.oid, reader, reader::regrole::text,
     AND NOT (relrowsecurity AND relforcerowsecurity)
     AND has_table_privilege(reader, c.oid, 'SELECT')
     AND has_schema_privilege(reader, n.oid, 'USAGE'),
-    ARRAY(SELECT quote_ident(attname) FROM pg_attribute a
-          WHERE a.attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND relkind <> 'S'
-          ORDER BY attnum)
+    relkind = 'S'
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 LEFT JOIN type_schemas ON attrelid = c.oid, LATERAL (
-    SELECT reader FROM unnest(ARRAY[relowner, '{SUBSTITUTE_ROLE}'::regrole]::oid[]) reader
+    SELECT reader FROM unnest(ARRAY[relowner, CASE WHEN relowner IN (TABLE superusers)
+        THEN coalesce({SUBSTITUTE_OWNER}, '{SUBSTITUTE_ROLE}'::regrole) END]::oid[]) reader
     WHERE CASE WHEN relowner NOT IN (TABLE superusers) THEN reader = relowner
         ELSE reader <> relowner OR NOT EXISTS (
             SELECT FROM pg_proc WHERE oid >= 16384 AND proowner NOT IN (TABLE superusers)) END
@@ -56,48 +63,16 @@ LEFT JOIN type_schemas ON attrelid = c.oid, LATERAL (
     LIMIT 1) chosen
 WHERE relkind IN ('r', 'm', 'S') AND relpersistence <> 't' AND c.oid >= 16384
 """
-# Only its reader may use a view, whatever the default privileges are.
-_GRANT_VIEW = """
-UPDATE pg_class SET relacl = ARRAY[makeaclitem({}, relowner, 'SELECT', false)]
-WHERE oid = '{}'::regclass
-"""
 # Otherwise the substitute would count as one of the tenant's roles.
 _DELETE_ROLE_DEPENDENCIES = f"""
 DELETE FROM pg_shdepend WHERE refobjid = '{SUBSTITUTE_ROLE}'::regrole
     AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
 """
-# Otherwise the views would make the application's DROP and ALTER statements fail.
-_DELETE_VIEW_DEPENDENCIES = """
-DELETE FROM pg_depend d USING pg_class v JOIN pg_rewrite r ON ev_class = v.oid
-WHERE v.oid = ANY('{{{views}}}'::regclass[]) AND deptype = 'n'
-    AND refclassid <> 'pg_namespace'::regclass
-    AND (classid, objid) IN ((v.tableoid, v.oid), (r.tableoid, r.oid))
-"""
-# LOCK rejects materialized views and sequences. Parsing a query locks them, and evaluates nothing.
-_LOCK_RELATION = "PREPARE tenantshift_lock AS SELECT FROM ONLY {}; DEALLOCATE tenantshift_lock"
 
 
 class _Access(NamedTuple):
     role_oid: int | None  # None for a system catalog, which has no tenant code
     source: str
-    view_checks: Sequence[str] = ()  # must precede each query that reads a column through a view
-
-
-def _build_view_check(view: str, name: str, oid: int, columns: Sequence[str]) -> str:
-    """Return a statement that fails unless `view` still describes the locked relation `name`.
-
-    A view with an outdated column type crashes the server. The parser sees the current types, which
-    the snapshot's catalog rows may not have. CASE prevents the evaluation of a domain's check.
-    """
-    template = "pg_typeof(CASE WHEN false THEN (NULL::{}).{} END)"
-    conditions = [
-        f"to_regclass({quote_literal(name)}) = {oid}::oid",
-        *(f"{template.format(view, c)} = {template.format(name, c)}" for c in columns),
-    ]
-    message = quote_literal(f"the schema changed during the move: relation {name}")
-    return "DO " + quote_literal(
-        f"BEGIN IF ({' AND '.join(conditions)}) IS NOT TRUE THEN RAISE '%', {message}; END IF; END"
-    )
 
 
 class QueryGroup(NamedTuple):
@@ -119,34 +94,30 @@ class SourceReader:
         self._access: dict[str, _Access] = {}
         self._access_rows: list[tuple[Any, ...]] = []
         self._prepared_names: set[str] | None = None
+        self._accepted_differences: set[str] = set()
 
     async def prepare_session(self) -> None:
         """Create the temporary objects. The session must not be in a transaction."""
-        if trigger := await self._session.fetch_value(_EVENT_TRIGGER_QUERY):
+        if trigger := await self._session.fetch_value(EVENT_TRIGGER_QUERY):
             raise RefusedError(
                 f"event trigger {trigger} would fire during the copy: disable it during the move",
                 cause=FailureCause.TENANT,
             )
         await create_substitute_role(self._session)
+        self._accepted_differences = await read_accepted_differences(self._session)
         roles, views = {}, []
         self._access_rows = await self._session.fetch_rows(_ACCESS_QUERY)
-        for name, oid, role_oid, role, is_direct, columns in self._access_rows:
-            roles[role_oid], view = role, f"pg_temp.tenantshift_{oid}"
-            if is_direct:
-                self._access[name] = _Access(role_oid, f"ONLY {name}")
-                continue
-            checks = (
-                _LOCK_RELATION.format(name),
-                _build_view_check(view, name, oid, columns),
-            )
-            self._access[name] = _Access(role_oid, view, checks)
-            views.append((view, name))
+        for name, oid, role_oid, role, is_direct, is_sequence in self._access_rows:
+            roles[role_oid], view = role, ReadView(name, oid, role_oid, is_sequence)
+            self._access[name] = _Access(role_oid, f"ONLY {name}" if is_direct else view.source)
+            if not is_direct:
+                views.append(view)
         if len(roles) == 1:  # One role's function could replace another role's statement.
             self._prepared_names = set()
         functions = [text for role in roles.items() for text in build_read_function(*role)]
         await self._session.execute(SUPPRESS_EVENT_TRIGGERS, *functions, _DELETE_ROLE_DEPENDENCIES)
-        for start in range(0, len(views), RELATION_BATCH_SIZE):
-            await self._create_views(dict(views[start : start + RELATION_BATCH_SIZE]))
+        await drop_read_views(self._session)
+        await create_read_views(self._session, views)
 
     async def check_relations_unchanged(self) -> None:
         """Run in the first snapshot. The schema stamp detects only the changes after it."""
@@ -155,21 +126,6 @@ class SourceReader:
         for name in sorted(expected.keys() | actual.keys()):
             if expected.get(name) != actual.get(name):
                 raise RefusedError(f"the schema changed during the move: relation {name}")
-
-    async def _create_views(self, relations: Mapping[str, str]) -> None:
-        await self._session.execute(
-            SUPPRESS_EVENT_TRIGGERS,
-            *(
-                f"CREATE VIEW {view} AS SELECT ctid, xmin, * FROM ONLY {name}"
-                for view, name in relations.items()
-            ),
-            *(
-                _GRANT_VIEW.format(self._access[name].role_oid, view)
-                for view, name in relations.items()
-            ),
-            *(check for name in relations.values() for check in self._access[name].view_checks),
-            _DELETE_VIEW_DEPENDENCIES.format(views=",".join(relations)),
-        )
 
     def _get_access(self, name: str) -> _Access:
         if name in self._access:
@@ -188,18 +144,24 @@ class SourceReader:
             async for chunk in read_chunks(self._session, *statements):
                 yield chunk
         except SqlError as error:
-            raise SqlError(f"cannot read {name}: {error}") from None
+            await self._session.execute("ROLLBACK TO scan", "RELEASE scan")
+            raise SqlError(f"cannot read {name}: {explain_error(error)}") from None
 
     def read_query(
-        self, name: str, query: str, column_types: Sequence[str], uses_indexes: bool = True
+        self, name: str, query: str, column_types: Sequence[str], settings: Mapping[str, str] = {}
     ) -> AsyncIterator[RowChunk]:
         """Yield the rows of `query`, which runs as the role that reads the relation `name`."""
-        role_oid, _, view_checks = self._get_access(name)
+        role_oid = self._get_access(name).role_oid
         if role_oid is not None:
             query = build_confined_query(role_oid, self._search_path, query, column_types)
-        scans = () if uses_indexes else ("indexscan", "bitmapscan", "nestloop")
-        settings = (f"SET LOCAL enable_{scan} = off" for scan in scans)
-        return self._read_statements(name, *view_checks, *settings, format_copy_out(query))
+        # The superuser's own part of the query must not resolve names in the tenant's path.
+        settings = {key: value for key, value in settings.items() if key != "search_path"}
+        setup = [build_setting_statement(settings, is_local=True)] if settings else []
+        return self._read_statements(name, *setup, format_copy_out(query))
+
+    async def has_row(self, name: str, query: str, settings: Mapping[str, str] = {}) -> bool:
+        """`query` has no columns."""
+        return bool([chunk async for chunk in self.read_query(name, query, [], settings)])
 
     async def evaluate_queries(self, *groups: QueryGroup) -> dict[str, bytes]:
         """Return the single value of each query, by the name of its relation.
@@ -236,15 +198,18 @@ class SourceReader:
     ) -> AsyncIterator[RowChunk]:
         """Yield the rows that satisfy `condition`, in the form in which they travel."""
         await self._refuse_inexact_values(table, condition)
+        await self._refuse_object_oids(table, condition)
         query = row_queries.build_select(table, self.get_source(table.name), condition)
         types = [column.transfer_type for column in table.columns]
-        async for chunk in self.read_query(table.name, query, types, uses_indexes):
+        settings = {} if uses_indexes else _WITHOUT_INDEXES
+        async for chunk in self.read_query(table.name, query, types, settings):
             yield chunk
 
     async def read_table(self, table: SqlTable) -> AsyncIterator[RowChunk]:
-        """Yield all rows, from a scan that uses no index."""
+        """Yield all rows, from a scan that uses no index. A rewrite of the table can end it."""
         statement, size = row_queries.build_table_copy(table), table.size
         if statement and not (table.has_generated_column or table.is_materialized_view):
+            await self._refuse_object_oids(table, ALL_ROWS)
             async for chunk in self._read_statements(table.name, statement):
                 yield chunk
             return
@@ -252,8 +217,27 @@ class SourceReader:
         for page in range(0, size.page_count, step):
             end = min(page + step, size.page_count)
             condition = f"t.ctid >= '({page},0)'::tid AND t.ctid < '({end},0)'::tid"
+            condition += f" AND {row_queries.build_file_condition(table)}"
             async for chunk in self.read_rows(table, condition, uses_indexes=False):
                 yield chunk
+
+    async def _refuse_object_oids(self, table: SqlTable, condition: str) -> None:
+        """A plain `oid` keeps its number, and the object that it identifies does not."""
+        for column in table.columns if table.name in self._access else ():
+            difference = "oid:" + f"{table.name}.{column.name}".replace('"', "")
+            if column.type_name not in ("oid", "oid[]") or difference in self._accepted_differences:
+                continue
+            query = (
+                f"SELECT FROM {self.get_source(table.name)} t "
+                f"WHERE ({condition}) AND {row_queries.build_object_oid_condition(column)} LIMIT 1"
+            )
+            if await self.has_row(table.name, query):
+                fix = format_acceptance_fix(difference, "nothing looks those objects up")
+                raise RefusedError(
+                    f"column {column.name} of {table.name} has the OID of an object that gets "
+                    f"another one on the target: give it a type such as regclass, or {fix}",
+                    cause=FailureCause.TENANT,
+                )
 
     async def _refuse_inexact_values(self, table: SqlTable, condition: str) -> None:
         """Equal hashes of a lossy form would not prove that the stored values are equal."""
@@ -264,7 +248,7 @@ class SourceReader:
                 f"SELECT FROM {self.get_source(table.name)} t "
                 f"WHERE ({condition}) AND {row_queries.build_inexact_condition(column)} LIMIT 1"
             )
-            if [chunk async for chunk in self.read_query(table.name, query, [])]:
+            if await self.has_row(table.name, query):
                 raise RefusedError(
                     f"column {column.name} of {table.name} has a value of "
                     f"type {column.type_name} that its text form changes: store it as text, or "

@@ -6,7 +6,7 @@ that it names; without one, the rows with a new version. The last round runs und
 
 import asyncio
 import contextlib
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
@@ -15,6 +15,7 @@ from tenantshift.postgres.binary_copy import fetch_fields, format_copy_out
 from tenantshift.postgres.schema.tables import (
     VERSIONS_HASH_QUERY,
     SqlTable,
+    find_tables_newer_than_snapshot,
     read_table_sizes,
     read_table_versions,
     read_tables,
@@ -22,7 +23,8 @@ from tenantshift.postgres.schema.tables import (
 from tenantshift.postgres.schema.type_oids import build_type_oid_assignment
 from tenantshift.postgres.session import SqlSession
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT, ChangeStream
-from tenantshift.postgres.transfer.changes import ChangeSet
+from tenantshift.postgres.transfer.changes import ChangeSet, LocatorKind
+from tenantshift.postgres.transfer.index_check import refuse_irreproducible_indexes
 from tenantshift.postgres.transfer.large_objects import LARGE_OBJECT_TABLES
 from tenantshift.postgres.transfer.messages import Execute, FinishRound
 from tenantshift.postgres.transfer.reader import SourceReader
@@ -73,9 +75,14 @@ class RoundCopier:
         """Return the time since the end of the last round."""
         return asyncio.get_running_loop().time() - self._round_started_at - self.last_round_seconds
 
-    async def copy_everything(self, footprint: Footprint, original_name: str | None) -> None:
+    async def copy_everything(
+        self, footprint: Footprint, original_name: str | None, settings: Mapping[str, str]
+    ) -> None:
+        """`settings` is from `read_owner_settings`."""
         self._versions_hash = await self._begin_round()
         await self._reader.check_relations_unchanged()
+        if self._stream:
+            await self._stream.check_schema_names(self._session)
         snapshot = await self._session.fetch_value("SELECT pg_export_snapshot()")
         self._schema.start_copy(snapshot, footprint, original_name)
         await self._session.execute("SAVEPOINT catalogs")  # Listing partitions locks them.
@@ -86,8 +93,12 @@ class RoundCopier:
         await self._rows.fill_tables(tables)
         if assignment := await build_type_oid_assignment(self._session):
             await self._sender.add_step(Execute("the OIDs of row types", assignment))
+            # Only a text form can depend on the OID of a type.
+            names = self._add_routed_siblings([t.name for t in tables if not t.is_binary])
+            await self._rows.verify_tables(self._session, [t for t in tables if t.name in names])
         await send_statistics(self._session, self._sender, tables)
         await self._sender.flush()
+        await refuse_irreproducible_indexes(self._session, self._reader, settings)
         is_streaming = self._stream and self._stream.is_started
         await self._scanner.record_tables(
             [t for t in tables if not (is_streaming and t.is_streamed)]
@@ -109,6 +120,8 @@ class RoundCopier:
     async def _copy_changed_rows(self, verify_whole_tables: bool) -> None:
         versions_hash = await self._begin_round()
         with contextlib.closing(await self._find_changes(versions_hash)) as changes:
+            if verify_whole_tables:  # Their hashes could differ, although no comparison does.
+                changes.invalid_tables |= changes.tables_with_nan
             replaced_names = self._add_routed_siblings(changes.invalid_tables)
             patched_names = changes.locator_kinds.keys() - replaced_names
             patched = [self._tables[name] for name in sorted(patched_names)]
@@ -122,7 +135,7 @@ class RoundCopier:
         self._patched_tables = (self._patched_tables | patched_names) - replaced_names
         if verify_whole_tables:
             names, self._patched_tables = self._add_routed_siblings(self._patched_tables), set()
-            await self._rows.verify_tables(await self._measure_tables(names))
+            await self._rows.verify_tables(self._session, await self._measure_tables(names))
         await self._finish_round()
 
     def _add_routed_siblings(self, names: Collection[str]) -> set[str]:
@@ -180,4 +193,7 @@ class RoundCopier:
         changes.invalid_tables |= rewritten_names
         await self._sequences.send_changes(values)
         await self._scanner.collect_changes(changes, scanned, values)
+        kinds = changes.locator_kinds.items()
+        located = [self._tables[name] for name, kind in kinds if kind is LocatorKind.POSITION]
+        changes.invalid_tables |= await find_tables_newer_than_snapshot(self._session, located)
         return changes

@@ -9,6 +9,7 @@ from collections.abc import Iterable, Sequence
 from tenantshift.postgres.schema.tables import ALL_ROWS, Column, KeyColumn, SqlTable
 from tenantshift.postgres.session import embed_bytes
 
+_OBJECT_CATALOGS = ("pg_class", "pg_proc", "pg_type", "pg_namespace", "pg_constraint", "pg_roles")
 # PostgreSQL cannot read the binary form of an empty tsquery.
 _EMPTY_QUERY = "''::tsquery"
 _EMPTY_QUERY_PLACEHOLDER = "'tenantshift7c1e9b04d25f46a8b3e0f6a1d98c5e27'::tsquery"
@@ -85,6 +86,16 @@ def build_inexact_condition(column: Column) -> str:
     return f"NOT pg_catalog.record_image_eq(ROW({stored}), ROW({received}))"
 
 
+def build_object_oid_condition(column: Column) -> str:
+    """Select the rows whose `oid` or `oid[]` value identifies an object other than a large one."""
+    objects = " UNION ALL ".join(f"SELECT oid FROM pg_catalog.{name}" for name in _OBJECT_CATALOGS)
+    value = f"t.{column.name}::{column.type_name}"
+    values = value if column.type_name.endswith("[]") else f"ARRAY[{value}]"
+    return f"""EXISTS (SELECT FROM pg_catalog.unnest({values}) id
+        WHERE id >= 16384 AND id IN ({objects})
+            AND NOT EXISTS (SELECT FROM pg_catalog.pg_largeobject_metadata m WHERE m.oid = id))"""
+
+
 def build_values(type_names: Iterable[str], rows: Sequence[bytes]) -> str:
     """Each of `rows` is a list of SQL literals. A skipped first row gives them their types."""
     nulls = ", ".join(f"NULL::{name}" for name in type_names)
@@ -104,6 +115,11 @@ def build_key_condition(table: SqlTable, keys: Sequence[bytes]) -> str:
         for c in table.key
     )
     return f"EXISTS (SELECT FROM ({values}) k({join_names(table.key)}) WHERE {comparisons})"
+
+
+def build_file_condition(table: SqlTable) -> str:
+    """Select no row after a rewrite, which gives the rows of an older snapshot other positions."""
+    return f"pg_catalog.pg_relation_filenode({table.oid}::regclass) = {table.size.file_node}::oid"
 
 
 def build_position_condition(positions: Iterable[bytes]) -> str:

@@ -8,7 +8,8 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 
 from tenantshift.postgres.binary_copy import RowChunk, RowDigest, hash_chunks
-from tenantshift.postgres.schema.tables import SqlTable
+from tenantshift.postgres.schema.tables import SqlTable, find_tables_newer_than_snapshot
+from tenantshift.postgres.session import SqlSession
 from tenantshift.postgres.transfer import row_queries
 from tenantshift.postgres.transfer.changes import ChangeSet, LocatorKind, NewRows
 from tenantshift.postgres.transfer.messages import (
@@ -66,8 +67,11 @@ class RowCopier:
         for step in steps:
             await self._sender.add_step(step)
 
-    async def verify_tables(self, tables: Sequence[SqlTable]) -> None:
-        """Compare all rows, which also detects a change that was never found."""
+    async def verify_tables(self, session: SqlSession, tables: Sequence[SqlTable]) -> None:
+        """Compare all rows, which also detects a change that was never found.
+
+        `session` has the snapshot. The next round replaces a table that no longer shows it.
+        """
         for group in _group_by_target(tables):
             name, digest = group[0].target_name, RowDigest()
             await self._sender.add_step(HashRows(name, group[0]))
@@ -75,7 +79,8 @@ class RowCopier:
                 await self._sender.flush()  # Both servers then scan at the same time.
             for table in group:
                 digest = digest.combine(await hash_chunks(self._reader.read_table(table)))
-            self._sender.expect_result(name, str(digest))
+            is_outdated = await find_tables_newer_than_snapshot(session, group)
+            self._sender.expect_result(name, None if is_outdated else str(digest))
 
     async def apply_changes(self, changes: ChangeSet, tables: Sequence[SqlTable]) -> list[SqlTable]:
         """Return those of `tables` in which a lookup missed a row. They must be replaced.
@@ -120,7 +125,9 @@ class RowCopier:
                 uses_indexes = table.name not in self._tables_with_unreliable_index
                 return self._reader.read_rows(table, condition, uses_indexes)
             case LocatorKind.POSITION:
-                return self._reader.read_rows(table, row_queries.build_position_condition(locators))
+                condition = row_queries.build_position_condition(locators)
+                condition += f" AND {row_queries.build_file_condition(table)}"
+                return self._reader.read_rows(table, condition)
             case LocatorKind.VALUES:
                 types = [column.transfer_type for column in table.columns]
                 query = row_queries.build_values(types, locators)

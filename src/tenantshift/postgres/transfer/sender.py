@@ -54,7 +54,7 @@ class StepSender:
         self._pending_steps: list[asyncio.Task[Step]] = []
         self._deferred_step: asyncio.Task[Step] | None = None
         self._early_bytes = 0
-        self._expected: list[tuple[str, str]] = []
+        self._expected: list[tuple[str, str | None]] = []
         self._results: list[str] = []
 
     def close(self) -> None:
@@ -86,8 +86,8 @@ class StepSender:
             part = replace(step, data=data, is_partial=is_partial, is_parallel=is_parallel)
             await self.add_step(part, len(data))
 
-    def expect_result(self, subject: str, value: str) -> None:
-        """Each step that adds to the reply needs one call, in the same order."""
+    def expect_result(self, subject: str, value: str | None) -> None:
+        """Each step that adds to the reply needs one call, in the same order. None skips one."""
         self._expected.append((subject, value))
 
     async def _shorten_queue(self, max_length: int) -> None:
@@ -139,7 +139,8 @@ class StepSender:
         await self.flush()
         await self._shorten_queue(0)
         for (subject, expected), actual in zip(self._expected, self._results, strict=True):
-            check_result(subject, actual, expected)
+            if expected is not None:
+                check_result(subject, actual, expected)
         self._expected.clear()
         self._results.clear()
 

@@ -20,13 +20,21 @@ def _join_slots(template: str) -> str:
 
 
 # An index's column has the type of its expression only if its operator class and its access method
-# store that type. Values of another type, such as a hash index's int4, crash the planner.
+# store that type. A type's own analysis function can store any type. Values
+# of another type, such as a hash index's int4, crash the planner.
 _IS_COPYABLE = f"""
 ARRAY[{_join_slots("CASE WHEN stavalues# IS NULL THEN 1 ELSE stakind# END")}] <@ '{{1,2,4,6,7}}'
 AND NOT EXISTS (
     SELECT FROM pg_index JOIN pg_opclass oc ON oc.oid = indclass[staattnum - 1]
     JOIN pg_am am ON am.oid = opcmethod
     WHERE indexrelid = starelid AND (opckeytype <> 0 OR amname <> 'btree'))
+AND EXISTS (
+    SELECT FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
+    WHERE (a.attrelid, a.attnum) = (starelid, staattnum) AND (
+        typanalyze::oid = 0
+        OR typanalyze = 'ts_typanalyze'::regproc AND typoutput = 'tsvectorout'::regproc
+        OR typanalyze = 'array_typanalyze'::regproc AND typoutput = 'array_out'::regproc
+        OR typanalyze IN ('range_typanalyze'::regproc, 'multirange_typanalyze'::regproc)))
 """
 _VALUE_TYPE = """CASE stakind#
     WHEN 4 THEN coalesce(nullif(base.typelem, 0), 'text'::regtype) WHEN 6 THEN 'float8'::regtype

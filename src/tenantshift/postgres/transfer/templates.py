@@ -89,6 +89,7 @@ class TemplateCache:
         self._restorer = SchemaRestorer(server, usage.has_traffic, pacer.admit_statement)
         self._pacer = pacer
         self._creation_lock = asyncio.Lock()
+        self._drop_lock = asyncio.Lock()
         self._ledger = ledger
         self._usage = usage
         self._templates: dict[str, _Template] = {}
@@ -257,9 +258,6 @@ class TemplateCache:
         if idle_seconds is None:
             is_busy = self._usage.has_traffic()
             idle_seconds = BUSY_SERVER_IDLE_TIMEOUT_SECONDS if is_busy else IDLE_TIMEOUT_SECONDS
-        for name in list(self._discarded_names):
-            await self._usage.drop_database(name)
-            self._discarded_names.discard(name)
         now = asyncio.get_running_loop().time()
         for name, used_at in list(self._last_use_times.items()):
             if now - used_at < idle_seconds or self._user_counts[name]:
@@ -267,10 +265,23 @@ class TemplateCache:
             self._last_use_times.pop(name, None)
             self._recent_schemas.pop(name, None)
             if template := self._templates.pop(name, None):
-                async with self._locks.setdefault(name, asyncio.Lock()):
-                    if spare := await template.remove_spare():
-                        await self._usage.drop_database(spare)
+                self._discarded_names.add(name)
+                if spare := await template.remove_spare():
+                    self._discarded_names.add(spare)
+        await self._drop_discarded_databases()
+
+    async def _drop_discarded_databases(self) -> None:
+        """One that cannot be dropped now does not hold back the others, and is tried again."""
+        errors = []
+        async with self._drop_lock:
+            for name in list(self._discarded_names):
+                try:
                     await self._usage.drop_database(name)
+                    self._discarded_names.discard(name)
+                except SqlError as error:
+                    errors.append(error)
+        if errors:
+            raise errors[0]
 
     async def try_restore(
         self,

@@ -9,15 +9,21 @@ import contextlib
 import hashlib
 import re
 
-from tenantshift.postgres.schema.definition import build_definition, dump_schema, hash_inventory
+from tenantshift.postgres.schema.definition import (
+    SchemaDefinition,
+    build_definition,
+    dump_schema,
+    hash_inventory,
+)
 from tenantshift.postgres.schema.inventory import read_inventory
 from tenantshift.postgres.schema.inventory_query import InventoryScope
 from tenantshift.postgres.schema.properties import DatabaseProperties, read_properties
 from tenantshift.postgres.schema.restore import UNDUMPED_CHANGE_FIX, SchemaMismatchError
 from tenantshift.postgres.schema.schema_roles import SchemaRole, read_schema_roles
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT
+from tenantshift.postgres.transfer.lock_watchdog import LockWatchdog
 from tenantshift.postgres.transfer.templates import TemplateCache
 from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.errors import BudgetExceededError, RefusedError
@@ -25,6 +31,9 @@ from tenantshift.protocol.postgres import EMPTY_DATABASE, Finding
 from tenantshift.protocol.types import Footprint
 
 EMPTY_RELATION_BYTES = 16 << 10
+LOCK_TIMEOUT_SECONDS = 5
+INVENTORY_LOCK_TIMEOUT = "SET LOCAL lock_timeout = '100ms'"
+"""Printing definitions locks relations, and a longer wait could become a deadlock."""
 
 # `initdb` creates or alters these objects in its last transactions, so they look changed.
 _INITIAL_LINE = re.compile(r" plpgsql|^relation information_schema\.user_mappings ")
@@ -50,7 +59,9 @@ class TrialRestorer:
         roles = await read_schema_roles(self._server, database)
         has_cast = await session.fetch_value(_OWN_CAST_QUERY)
         scope = InventoryScope.CHANGED if has_cast else InventoryScope.UNDUMPED
+        await session.execute("BEGIN", INVENTORY_LOCK_TIMEOUT)
         lines = (await read_inventory(session, roles, scope)).get_lines()
+        await session.execute("COMMIT")
         lines_hash = hashlib.sha256("\n".join(sorted(lines)).encode()).digest()
         if all(map(_INITIAL_LINE.search, lines)) or lines_hash in self._restorable_hashes:
             return []
@@ -64,39 +75,59 @@ class TrialRestorer:
     async def _run_trial(self, database: str, roles: list[SchemaRole]) -> Finding | None:
         properties = await read_properties(self._server, database)
         session = await self._server.open_session(database, properties.client_encoding)
-        with contextlib.closing(session):
-            try:
-                return await self._find_mismatch(session, database, properties, roles)
-            except BudgetExceededError as error:
-                problem = f"there is no capacity for a trial restore: {error}"
-                return Finding("warning", problem, "check again when the server has fewer tenants")
-            except RefusedError as error:
-                problem = f"a trial restore of its schema fails: {error}"
-                return Finding("error", problem, "alter or drop that object")
+        watchdog = LockWatchdog(self._server, session)
+        try:
+            with contextlib.closing(session):
+                await watchdog.start()
+                key, schema = await self._dump_schema(session, database, properties, roles)
+        except (SqlError, SessionLostError) as error:
+            problem = f"its schema cannot be dumped now: {await watchdog.find_conflict() or error}"
+            return Finding("warning", problem, "check again when no migration is running")
+        finally:
+            watchdog.close()
+        try:
+            if schema:
+                await self._restore_schema(key, database, properties, schema, roles)
+        except BudgetExceededError as error:
+            problem = f"there is no capacity for a trial restore: {error}"
+            return Finding("warning", problem, "check again when the server has fewer tenants")
+        except RefusedError as error:
+            problem = f"a trial restore of its schema fails: {error}"
+            return Finding("error", problem, "alter or drop that object")
+        return self._mismatches.get(key)
 
-    async def _find_mismatch(
+    async def _dump_schema(
         self,
         session: SqlSession,
         database: str,
         properties: DatabaseProperties,
         roles: list[SchemaRole],
-    ) -> Finding | None:
-        await session.execute(BEGIN_SNAPSHOT)
+    ) -> tuple[bytes, SchemaDefinition | None]:
+        """Return the key in `_mismatches`, and the schema unless that has the key."""
+        await session.execute(BEGIN_SNAPSHOT, f"SET lock_timeout = '{LOCK_TIMEOUT_SECONDS}s'")
         snapshot = await session.fetch_value("SELECT pg_export_snapshot()")
         inventory = await read_inventory(session, roles)
-        inventory_hash = hash_inventory(inventory, properties) + repr(roles).encode()
-        if inventory_hash not in self._mismatches:
-            script = await dump_schema(self._server, database, snapshot, properties.client_encoding)
-            schema = await build_definition(session, script, inventory, properties, roles)
-            await session.execute("COMMIT")
-            file_count = (await self._usage.measure_database(database)).file_count
-            size_bytes = EMPTY_DATABASE.size_bytes + file_count * EMPTY_RELATION_BYTES
-            try:
-                await self._templates.try_restore(
-                    properties, schema, roles, Footprint(file_count, size_bytes)
-                )
-            except SchemaMismatchError as error:
-                self._mismatches[inventory_hash] = Finding(
-                    "error", error.problem, UNDUMPED_CHANGE_FIX
-                )
-        return self._mismatches.get(inventory_hash)
+        key = hash_inventory(inventory, properties) + repr(roles).encode()
+        if key in self._mismatches:
+            return key, None
+        timeout = f"--lock-wait-timeout={LOCK_TIMEOUT_SECONDS}s"
+        encoding = properties.client_encoding
+        script = await dump_schema(self._server, database, snapshot, encoding, timeout)
+        return key, await build_definition(session, script, inventory, properties, roles)
+
+    async def _restore_schema(
+        self,
+        key: bytes,
+        database: str,
+        properties: DatabaseProperties,
+        schema: SchemaDefinition,
+        roles: list[SchemaRole],
+    ) -> None:
+        file_count = (await self._usage.measure_database(database)).file_count
+        size_bytes = EMPTY_DATABASE.size_bytes + file_count * EMPTY_RELATION_BYTES
+        try:
+            await self._templates.try_restore(
+                properties, schema, roles, Footprint(file_count, size_bytes)
+            )
+        except SchemaMismatchError as error:
+            self._mismatches[key] = Finding("error", error.problem, UNDUMPED_CHANGE_FIX)

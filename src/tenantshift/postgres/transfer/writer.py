@@ -269,17 +269,15 @@ class TargetWriter:
         for name, table in self._adjusted_tables.items():
             for relation in self._get_relations(name):
                 try:
-                    async with lend_tables(self._admin, relation.lent_oids):
+                    async with lend_tables(self._admin, relation.loans):
                         await self._evaluate_expressions(table, relation)
                 except SqlError as error:
                     error.args = (f"{relation.name}: {error}",)
                     raise
         views = [table for table in self._adjusted_tables.values() if table.is_materialized_view]
         await self._execute([*map(_build_view_statement, views), *self._reverse_statements])
-        lent_oids = {n: [oid for r in self._get_relations(n) for oid in r.lent_oids] for n in names}
-        await self._builder.build_indexes(
-            self._admin, build_sessions, self.unanalyzed_names, lent_oids
-        )
+        loans = {n: {r.oid: r.role for r in self._get_relations(n) if r.is_lent} for n in names}
+        await self._builder.build_indexes(self._admin, build_sessions, self.unanalyzed_names, loans)
         await self._execute(adjustment.reverse_statement for adjustment in role_adjustments)
         self.is_first_round = False
         self._reset_round()

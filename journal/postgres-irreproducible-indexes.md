@@ -1,0 +1,16 @@
+# An index was rebuilt with other entries
+
+Found by a model that reviewed the journal and the documents.
+
+**Symptom.** If writers ran `SET TimeZone`, an index on a wrongly `IMMUTABLE` function found other rows after a move.
+
+**Cause.** The target builds it under the owner's settings, and nothing records those of its writers.
+
+**Fix.** The source looks each key up in its own index under those settings, and refuses a mismatch until the operator
+accepts `index:NAME`. `amcheck` would need an extension in the tenant's database.
+
+**Cost and remainder.** The first round evaluates such an index twice more. Only B-tree and hash indexes are checked,
+and only rows of the first snapshot whose key is not NULL. A check that fails or exceeds its timeout is logged, and the
+move continues.
+
+**Test.** `tests/postgres/objects/test_stored_differences.py`.

@@ -1,0 +1,48 @@
+"""Restores an object after those that its array constants name.
+
+A constant such as `'{a,b}'::regclass[]` records no dependency, so pg_dump can put it first.
+"""
+
+import re
+from collections import deque
+
+from tenantshift.postgres.schema.script import QUALIFIED_NAME, STATEMENT_PREFIX, DumpEntry
+
+_ARRAY_CONSTANT = re.compile(rb"""'((?:[^']|'')*+)'::"reg\w+"\[\]""")
+_CREATION = re.compile(
+    STATEMENT_PREFIX
+    + rb"CREATE (?:[A-Z]+ )*?(?:TABLE|VIEW|SEQUENCE|TYPE|DOMAIN|FUNCTION|PROCEDURE|AGGREGATE) (%s)"
+    % QUALIFIED_NAME.pattern
+)
+
+
+def _list_constant_names(entry: DumpEntry) -> set[bytes]:
+    constants = _ARRAY_CONSTANT.findall(entry.text) if b'"[]' in entry.text else []
+    texts = (constant.replace(b'\\"', b"\0").replace(b'"', b"") for constant in constants)
+    return {name for text in texts for name in QUALIFIED_NAME.findall(text.replace(b"\0", b'"'))}
+
+
+def delay_array_constants(entries: list[DumpEntry]) -> list[DumpEntry]:
+    """Whatever names a delayed object is delayed too. A cycle leaves the order unchanged."""
+    constant_names = [_list_constant_names(entry) for entry in entries]
+    if not any(constant_names):
+        return entries
+    created_names = [match and match[1] for match in (_CREATION.match(e.text) for e in entries)]
+    first_indexes = {name: i for i, name in reversed(list(enumerate(created_names))) if name}
+    prerequisites = [
+        {first_indexes.get(name, index) for name in constant_names[index]} - {index}
+        | {
+            first_indexes[name]
+            for name in QUALIFIED_NAME.findall(entry.text)
+            if first_indexes.get(name, index) < index
+        }
+        for index, entry in enumerate(entries)
+    ]
+    ordered: dict[int, DumpEntry] = {}
+    delayed = deque[int]()
+    for index in range(len(entries)):
+        delayed.append(index)
+        while ready := [i for i in delayed if prerequisites[i] <= ordered.keys()][:1]:
+            delayed.remove(ready[0])
+            ordered[ready[0]] = entries[ready[0]]
+    return entries if delayed else list(ordered.values())

@@ -1,0 +1,38 @@
+"""Chooses the role that evaluates the index expressions of a superuser's table."""
+
+from tenantshift.postgres.session import SqlError
+
+_PERMISSION_SQLSTATE = "42501"
+
+SUBSTITUTE_OWNER = """CASE WHEN NOT c.relrowsecurity AND c.relacl IS NOT NULL AND EXISTS (
+    SELECT FROM pg_index i JOIN pg_depend d ON d.objid = i.indexrelid
+    WHERE i.indrelid = c.oid AND d.classid = 'pg_class'::regclass
+        AND d.refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass))
+THEN (
+    WITH RECURSIVE grantees(oid) AS (
+        SELECT grantee FROM aclexplode(nullif(c.relacl, '{}'))
+        UNION SELECT member FROM grantees JOIN pg_auth_members ON roleid = grantees.oid)
+    SELECT r.oid FROM grantees JOIN pg_roles r USING (oid)
+    WHERE has_table_privilege(r.oid, c.oid, 'SELECT')
+        AND has_table_privilege(r.oid, c.oid, 'INSERT')
+        AND NOT EXISTS (
+            SELECT FROM pg_roles g WHERE pg_has_role(r.oid, g.oid, 'MEMBER') AND (
+                g.rolsuper OR g.rolcreaterole OR g.rolreplication OR g.rolbypassrls
+                OR g.rolname ~ '^pg_' AND g.rolname <> 'pg_database_owner'))
+    ORDER BY (SELECT count(*) FROM pg_namespace s WHERE has_schema_privilege(r.oid, s.oid, 'USAGE'))
+        DESC, r.rolname LIMIT 1) END"""
+"""For the row `c` of `pg_class`: the OID of an ordinary role that can read and insert all its rows.
+
+That role's own statements evaluate the same expressions, so it has the privileges that they need,
+and their functions gain nothing. It is NULL if `SUBSTITUTE_ROLE` must do.
+"""
+
+
+def explain_error(error: SqlError) -> str:
+    """`error` is from a statement that evaluates a table's expressions."""
+    if error.sqlstate != _PERMISSION_SQLSTATE:
+        return str(error)
+    return (
+        f"{error}: grant that to the table's owner. If the owner is a superuser, grant it to "
+        "PUBLIC, or to a role with SELECT and INSERT on a table without row security"
+    )

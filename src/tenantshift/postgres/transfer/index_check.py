@@ -1,0 +1,98 @@
+"""Refuses an index whose entries the target would compute differently.
+
+A function that is declared IMMUTABLE can still depend on a session's settings or on other tables,
+and it can have been replaced. Nothing records that. So the source looks each key up in its own
+index, under the settings with which the target builds it.
+"""
+
+from collections.abc import Mapping
+
+import structlog
+
+from tenantshift.postgres.quoting import quote_literal
+from tenantshift.postgres.schema.tables import COMPILED_LANGUAGES
+from tenantshift.postgres.schema.unsupported import format_acceptance_fix, read_accepted_differences
+from tenantshift.postgres.session import SqlError, SqlSession
+from tenantshift.postgres.transfer.reader import SourceReader
+from tenantshift.protocol.errors import FailureCause, RefusedError
+
+MIN_TIMEOUT_SECONDS = 30
+MIN_BYTES_PER_SECOND = 100 << 10
+"""A slower check has a plan that ignores the index, and would take quadratic time."""
+
+# Each key column has its expression with the index's collation, and its equality operator.
+_INDEXES_QUERY = f"""
+SELECT indexrelid::regclass::text, format('%I.%I', nspname, relname),
+    coalesce(pg_get_expr(indpred, indrelid), 'true'), pg_relation_size(indrelid), ARRAY(
+    SELECT ARRAY[
+        format('(%s) %s', pg_get_indexdef(indexrelid, position::int, false),
+               'COLLATE ' || nullif(collation_id, 0)::regcollation::text),
+        format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname)]
+    FROM unnest(indclass::oid[], indcollation::oid[]) WITH ORDINALITY
+        keys(opclass, collation_id, position)
+    JOIN pg_opclass oc ON oc.oid = opclass JOIN pg_am am ON am.oid = opcmethod
+    JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype) = (opcfamily, opcintype, opcintype)
+        AND amopstrategy = CASE amname WHEN 'btree' THEN 3 WHEN 'hash' THEN 1 END
+    JOIN pg_operator o ON o.oid = amopopr ORDER BY position)
+FROM pg_index JOIN pg_class c ON c.oid = indrelid JOIN pg_namespace n ON n.oid = relnamespace
+WHERE relkind IN ('r', 'm') AND relpersistence <> 't' AND relispopulated AND indexrelid IN (
+    SELECT objid FROM pg_depend
+    LEFT JOIN pg_operator o ON (o.tableoid, o.oid) = (refclassid, refobjid)
+    JOIN pg_proc p ON (p.tableoid, p.oid) = (refclassid, refobjid) OR p.oid = oprcode
+    WHERE classid = 'pg_class'::regclass AND objid >= 16384 AND prolang NOT IN {COMPILED_LANGUAGES})
+"""
+
+logger = structlog.get_logger()
+
+
+def _build_mismatch_query(source: str, predicate: str, keys: list[list[str]], path: str) -> str:
+    """The range of `ctid` makes the outer scan read the table. A lookup cannot find a NULL."""
+    values = ", ".join(f"{key} AS tenantshift_{index}" for index, (key, _) in enumerate(keys))
+    conditions = [
+        f"{key} {equals} g.tenantshift_{index}" for index, (key, equals) in enumerate(keys)
+    ]
+    names = ", ".join(f"tenantshift_{index}" for index in range(len(keys)))
+    return f"""
+        SELECT FROM (
+            SELECT {names}, pg_catalog.count(*) AS tenantshift_count FROM (
+                SELECT {values} FROM {source} t
+                WHERE t.ctid >= '(0,0)'::tid AND CASE WHEN {predicate} THEN true END OFFSET 0) rows
+            WHERE pg_catalog.num_nulls({names}) = 0 GROUP BY {names}) g
+        WHERE (SELECT pg_catalog.set_config('search_path', {quote_literal(path)}, true)) IS NOT NULL
+            AND tenantshift_count <> (
+                SELECT pg_catalog.count(*) FROM {source} t
+                WHERE {predicate} AND {" AND ".join(conditions)})
+        LIMIT 1"""
+
+
+async def refuse_irreproducible_indexes(
+    session: SqlSession, reader: SourceReader, settings: Mapping[str, str]
+) -> None:
+    """Run in the first snapshot. `settings` is from `read_owner_settings`."""
+    await session.execute("SAVEPOINT catalogs")  # Printing an expression can lock its table.
+    indexes = await session.fetch_rows(_INDEXES_QUERY)
+    await session.execute("ROLLBACK TO catalogs", "RELEASE catalogs")
+    accepted = await read_accepted_differences(session) if indexes else set()
+    # The query's literals are in the standard form.
+    settings = dict(settings) | {"standard_conforming_strings": "on", "enable_seqscan": "off"}
+    for index, table, predicate, size_bytes, keys in indexes:
+        difference = f"index:{index}"
+        if not keys or difference in accepted:
+            continue
+        source = reader.get_source(table)
+        query = _build_mismatch_query(source, predicate, keys, settings["search_path"])
+        timeout = f"{MIN_TIMEOUT_SECONDS + size_bytes // MIN_BYTES_PER_SECOND}s"
+        try:
+            has_mismatch = await reader.has_row(
+                table, query, settings | {"statement_timeout": timeout}
+            )
+        except SqlError as error:  # The target's build reports a function that fails.
+            logger.warning("index_not_checked", index=index, error=str(error))
+            continue
+        if has_mismatch:
+            fix = format_acceptance_fix(difference, "its entries may be computed again")
+            raise RefusedError(
+                f"index {index} has entries that its functions do not return under the database's "
+                f"settings: give them SET clauses if they need any, and REINDEX it, or {fix}",
+                cause=FailureCause.TENANT,
+            )

@@ -1,0 +1,100 @@
+"""Ends an agent's sessions on a tenant's database before their locks harm the application.
+
+PostgreSQL aborts the transaction that notices a deadlock, which can be the application's. It looks
+once, after `deadlock_timeout`. The watchdog acts earlier, and runs on the server, so that a busy or
+paused agent does not delay it.
+"""
+
+import asyncio
+import contextlib
+
+from tenantshift.concurrency.tasks import discard_future
+from tenantshift.postgres.quoting import quote_literal
+from tenantshift.postgres.server import APPLICATION_NAME, PostgresServer
+from tenantshift.postgres.session import SqlError, SqlSession
+from tenantshift.protocol.errors import RefusedError
+
+MAX_BLOCKED_SECONDS = 0.5
+POLLS_PER_TIMEOUT = 5
+VERDICT_TIMEOUT_SECONDS = 0.2
+
+_BLOCKED_SQLSTATE = "TS003"
+_IS_AGENT = f"starts_with(application_name, '{APPLICATION_NAME}')"
+_TIMEOUT_QUERY = "SELECT setting::float8 / 1000 FROM pg_settings WHERE name = 'deadlock_timeout'"
+# A cycle through several of the application's sessions can be noticed by an earlier waiter.
+# CREATE INDEX CONCURRENTLY waits for a snapshot's `virtualxid`.
+_WATCH = f"""
+DECLARE blocked_pid int; own_pids int[];
+BEGIN
+WHILE EXISTS (SELECT FROM pg_stat_get_activity({{pid}})) LOOP
+    SELECT waiter.pid, ARRAY(SELECT pid FROM pg_stat_get_activity(NULL)
+                             WHERE {_IS_AGENT} AND pid = ANY(blockers))
+    INTO blocked_pid, own_pids
+    FROM (SELECT pid, datid, pg_blocking_pids(pid) FROM pg_stat_get_activity(NULL)
+          WHERE wait_event_type = 'Lock' AND wait_event IN ('relation', 'virtualxid')
+            AND backend_type = 'client backend' AND NOT {_IS_AGENT}
+            AND datid = (SELECT datid FROM pg_stat_get_activity({{pid}})) OFFSET 0
+    ) waiter(pid, datid, blockers), pg_stat_get_activity(NULL) own
+    WHERE own.pid = ANY(blockers) AND own.datid = waiter.datid AND {_IS_AGENT} AND EXISTS (
+        SELECT FROM pg_locks l WHERE NOT granted AND (
+            l.pid = waiter.pid
+                AND waitstart < clock_timestamp() - make_interval(secs => {{timeout}})
+            OR own.wait_event_type = 'Lock' AND l.pid = ANY(pg_blocking_pids(own.pid))))
+    LIMIT 1;
+    IF FOUND THEN
+        PERFORM pg_terminate_backend(unnest(own_pids));
+        RAISE SQLSTATE '{_BLOCKED_SQLSTATE}' USING MESSAGE = blocked_pid;
+    END IF;
+    PERFORM pg_sleep({{timeout}} / {POLLS_PER_TIMEOUT});
+    COMMIT;
+END LOOP;
+END
+"""
+
+
+class LockConflictError(RefusedError):
+    """The agent has given way to one of the application's statements."""
+
+
+class LockWatchdog:
+    """It covers all agent sessions of one database, including pg_dump, while `session` exists."""
+
+    def __init__(self, server: PostgresServer, session: SqlSession) -> None:
+        self._server = server
+        self._session = session
+        self._watching: asyncio.Task[None] | None = None
+
+    async def start(self) -> asyncio.Task[None]:
+        """Return the task that raises `LockConflictError`. `session` must be idle."""
+        seconds = min(MAX_BLOCKED_SECONDS, await self._session.fetch_value(_TIMEOUT_QUERY) / 2)
+        own_session = await self._server.open_session(self._server.maintenance_database)
+        body = _WATCH.format(pid=self._session.pid, timeout=seconds)
+        self._watching = asyncio.create_task(_watch_locks(own_session, body))
+        self._watching.add_done_callback(lambda _: own_session.close())
+        return self._watching
+
+    async def find_conflict(self) -> LockConflictError | None:
+        """Return why a session was lost, if the watchdog has ended it."""
+        if self._watching is None:
+            return None
+        await asyncio.wait([self._watching], timeout=VERDICT_TIMEOUT_SECONDS)
+        is_finished = self._watching.done() and not self._watching.cancelled()
+        error = self._watching.exception() if is_finished else None
+        return error if isinstance(error, LockConflictError) else None
+
+    def close(self) -> None:
+        if self._watching:
+            discard_future(self._watching)
+
+
+async def _watch_locks(session: SqlSession, body: str) -> None:
+    with contextlib.closing(session):
+        session.watch_statement = contextlib.nullcontext  # The loop waits for no lock.
+        try:
+            await session.execute(f"DO {quote_literal(body)}")
+        except SqlError as error:
+            if error.sqlstate != _BLOCKED_SQLSTATE:
+                raise
+            raise LockConflictError(
+                f"pid {error} needs an exclusive lock on a table being copied"
+            ) from None

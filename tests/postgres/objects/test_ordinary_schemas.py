@@ -1,0 +1,149 @@
+"""Schemas that pg_dump prints inexactly, or that depend on the version, move from 15 to 17."""
+
+import pytest
+
+from tests.postgres.objects.databases import (
+    REFERENCE,
+    SOURCE,
+    TARGET,
+    DatabasePair,
+    open_connection,
+    parse_case,
+)
+from tests.postgres.support import fetch_value
+
+PRIVATE_FUNCTION = """
+CREATE SCHEMA extensions; CREATE EXTENSION unaccent SCHEMA extensions;
+CREATE FUNCTION fold(text) RETURNS text LANGUAGE sql IMMUTABLE
+    AS $$ SELECT extensions.unaccent('extensions.unaccent', $1) $$;
+CREATE FUNCTION get_one() RETURNS int RETURN 1; ALTER FUNCTION get_one OWNER TO tenant_owner;
+REVOKE ALL ON FUNCTION fold FROM PUBLIC; GRANT ALL ON FUNCTION fold TO tenant_owner;
+GRANT USAGE ON SCHEMA extensions TO tenant_owner;
+CREATE TABLE person (id int PRIMARY KEY, name text); CREATE INDEX ON person (fold(name));
+INSERT INTO person SELECT n, 'é' || n FROM generate_series(1, 3000) n;
+GRANT ALL ON person TO tenant_owner;
+"""
+REPRINTED_EXPRESSIONS = """
+CREATE TABLE item (id int PRIMARY KEY WITH (fillfactor = 70), "json" json, "system_user" text,
+    state varchar(9) CHECK (state IN ('a', 'b')), ids bigint[] DEFAULT ARRAY[1, 2]::bigint[],
+    amount numeric CHECK (amount BETWEEN 1 AND 5 AND amount <> 3));
+CREATE INDEX ON item (("json" ->> 'a')) WITH (deduplicate_items = OFF) WHERE state IN ('a', 'b');
+CREATE FUNCTION list_items() RETURNS SETOF item LANGUAGE sql AS 'TABLE public.item';
+CREATE VIEW listed AS SELECT id, "system_user" FROM list_items();
+CREATE VIEW merged AS SELECT 'a' AS name, 1 AS value UNION ALL SELECT 'b', 2 + 2;
+CREATE VIEW nested AS SELECT xmlserialize(CONTENT '<a/>' AS text) FROM item
+    WHERE EXISTS (SELECT 'x', NULL FROM item WHERE id = 1);
+CREATE POLICY visible ON item USING (id IN (SELECT id FROM item WHERE state IN ('a')));
+ALTER TABLE item ADD later int;
+"""
+# Each has a superuser's script, and a query that must be true on the target.
+CASES = {
+    "reprinted_expressions": (REPRINTED_EXPRESSIONS, "SELECT count(*) = 2 FROM merged"),
+    "inlined_extension_function": (
+        "CREATE EXTENSION earthdistance VERSION '1.1' CASCADE;"
+        "CREATE TABLE office AS SELECT 1::float8 AS latitude, 2::float8 AS longitude;"
+        "CREATE INDEX ON office USING gist (ll_to_earth(latitude, longitude))",
+        "SELECT count(*) = 1 FROM office "
+        "WHERE earth_box(ll_to_earth(1, 2), 9) @> ll_to_earth(latitude, longitude)",
+    ),
+    "default_privileges_before_extension": (
+        "ALTER DEFAULT PRIVILEGES GRANT INSERT ON TABLES TO tenant_owner;"
+        "ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC;"
+        "CREATE EXTENSION pg_stat_statements; CREATE EXTENSION fuzzystrmatch",
+        "SELECT has_table_privilege('tenant_owner', 'pg_stat_statements', 'INSERT') "
+        "AND NOT has_function_privilege('public', 'soundex(text)', 'EXECUTE')",
+    ),
+    "null_default_after_widening": (
+        "CREATE TABLE a (b varchar(255) DEFAULT NULL); ALTER TABLE a ALTER b TYPE varchar",
+        "INSERT INTO a DEFAULT VALUES RETURNING b IS NULL",
+    ),
+    "storage_of_inheritance_parent": (
+        "CREATE TABLE event (body text); CREATE TABLE old_event () INHERITS (event);"
+        "ALTER TABLE ONLY event ALTER body SET COMPRESSION lz4, ALTER body SET STORAGE MAIN",
+        "SELECT (attcompression, attstorage) = ('', 'x') FROM pg_attribute "
+        "WHERE (attrelid, attname) = ('old_event'::regclass, 'body')",
+    ),
+    "domain_without_the_default_of_its_base": (
+        "CREATE DOMAIN base AS int DEFAULT 7; CREATE DOMAIN derived AS base;"
+        "ALTER DOMAIN derived DROP DEFAULT; CREATE TABLE a (b derived)",
+        "INSERT INTO a DEFAULT VALUES RETURNING b IS NULL",
+    ),
+    "array_constant_before_its_objects": (
+        """CREATE TABLE "z ""z" (); CREATE VIEW y AS SELECT;
+        CREATE VIEW b AS SELECT ARRAY['y'::regclass] || '{"\\"z \\"\\"z\\""}'::regclass[] AS names;
+        CREATE VIEW c AS TABLE b; COMMENT ON VIEW c IS 'c'; GRANT SELECT ON c TO PUBLIC;
+        CREATE TABLE a (id serial PRIMARY KEY, names regclass[] DEFAULT '{y}')""",
+        """SELECT names[2] = '"z ""z"'::regclass FROM c""",
+    ),
+    "function_that_needs_grants": (
+        PRIVATE_FUNCTION,
+        "SELECT count(*) = 1 FROM person WHERE fold(name) = 'e7'",
+    ),
+}
+
+
+@pytest.fixture(scope="module")
+def versions():
+    return {SOURCE: 15, TARGET: 17, REFERENCE: 15}
+
+
+def fetch_from_target(servers, pair, query):
+    with open_connection(servers.get_conninfo(TARGET, pair.tenant)) as connection:
+        return fetch_value(connection, query)
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_schema_moves(servers, name):
+    script, query = CASES[name]
+    pair = DatabasePair(servers, parse_case(f"-- superuser setup\n{script}"))
+    assert pair.get_blocked_reason() is None
+    pair.assert_move_succeeds("dump")
+    assert fetch_from_target(servers, pair, query)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        f"-- superuser setup\n{PRIVATE_FUNCTION}",
+        "-- setup\nCREATE TABLE person (id int PRIMARY KEY, name text);"
+        "INSERT INTO person SELECT generate_series(1, 3000); CREATE INDEX ON person (lower(name));"
+        "ALTER DATABASE :database SET temp_buffers = '64MB'",
+    ],
+    ids=["function_that_needs_grants", "temp_buffers"],
+)
+def test_late_row_gets_its_index_entry(servers, script):
+    pair = DatabasePair(servers, parse_case(script))
+    with pair.pause_before_freeze("stream") as operation_id:
+        pair.write_to_both("INSERT INTO person VALUES (0, 'a')")
+    move = pair.finish_move(operation_id)
+    assert move["phase"] == "succeeded", move["error"]
+    pair.assert_move_succeeds("dump", SOURCE)
+    pair.assert_equal()
+
+
+def test_icu_locale_that_the_target_canonicalizes_moves(servers):
+    case = "-- database options\nLOCALE_PROVIDER icu ICU_LOCALE 'en_US' ENCODING UTF8"
+    pair = DatabasePair(servers, parse_case(case))
+    pair.assert_move_succeeds("dump")
+    assert fetch_from_target(servers, pair, "SELECT 'a' < 'B'")
+
+
+@pytest.mark.parametrize("value", ["'infinity'::interval", "ARRAY['-infinity'::interval]"])
+def test_infinite_interval_prevents_a_downgrade(servers, value):
+    pair = DatabasePair(servers, parse_case("-- setup\nSELECT"))
+    pair.assert_move_succeeds("dump")
+    pair.write_to_tenant(f"CREATE TABLE retention AS SELECT {value} AS period")
+    pair.assert_move_is_refused("dump", "public.retention", SOURCE)
+
+
+def test_index_build_starts_no_parallel_worker(servers):
+    """Older minor releases refuse them, because an import accepts no connections."""
+    script = """-- setup
+    CREATE FUNCTION get_value(int) RETURNS int LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$ BEGIN
+        ASSERT NOT EXISTS (SELECT FROM pg_stat_get_activity(pg_backend_pid())
+                           WHERE leader_pid <> pid) OR current_database() !~ 'new$';
+        RETURN $1;
+    END $$;
+    CREATE TABLE item WITH (parallel_workers = 2) AS SELECT generate_series(1, 20000) AS id;
+    CREATE INDEX ON item (get_value(id));"""
+    DatabasePair(servers, parse_case(script)).assert_move_succeeds("dump")

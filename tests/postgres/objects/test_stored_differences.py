@@ -1,0 +1,69 @@
+"""What no copy can reproduce is refused by name, until the operator accepts it."""
+
+import pytest
+
+from tests.postgres.objects.databases import SOURCE, DatabasePair, open_connection, parse_case
+
+SALES = """
+CREATE FUNCTION get_day(timestamptz) RETURNS date LANGUAGE {} IMMUTABLE AS '{}';
+CREATE TABLE sale (id int, sold_at timestamptz);
+CREATE INDEX by_day ON sale {};
+SET TimeZone = 'Australia/Sydney';
+INSERT INTO sale SELECT n, to_timestamp(n * 4000) FROM generate_series(1, 500) n;
+"""
+INLINED = "sql", "SELECT $1::date"
+PROCEDURAL = "plpgsql", "BEGIN RETURN $1::date; END"
+SECURED = "ALTER TABLE sale ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY"
+
+
+def accept_difference(servers, pair, name):
+    servers.cluster.run_json("tenant", "accept-difference", pair.tenant, name)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        SALES.format(*INLINED, "(get_day(sold_at))"),
+        SALES.format(*PROCEDURAL, "USING hash (get_day(sold_at))"),
+        SALES.format(*PROCEDURAL, "(id) WHERE get_day(sold_at) < '1970-01-09'").replace(
+            "Australia/Sydney", "Asia/Tokyo"
+        ),
+        SALES.format(*INLINED, "(id, get_day(sold_at))") + SECURED,
+    ],
+    ids=["btree", "hash", "predicate", "secured"],
+)
+def test_index_that_was_written_under_other_settings_is_refused(servers, script):
+    pair = DatabasePair(servers, parse_case(f"-- setup\n{script}"))
+    pair.assert_move_is_refused("dump", "index:public.by_day")
+    accept_difference(servers, pair, "index:public.by_day")
+    pair.assert_move_succeeds("dump")
+
+
+def test_index_moves_once_it_agrees_with_the_settings_of_the_database(servers):
+    script = SALES.format(*INLINED, "(get_day(sold_at))")
+    script += "ALTER DATABASE :database SET TimeZone = 'Australia/Sydney'"
+    DatabasePair(servers, parse_case(f"-- setup\n{script}")).assert_move_succeeds("dump")
+
+
+@pytest.mark.parametrize("value", ["'audit'::regclass", "ARRAY['audit'::regclass]"])
+def test_stored_oid_of_a_table_is_refused_also_if_it_arrives_late(servers, value):
+    type_name = "oid[]" if value.startswith("ARRAY") else "oid"
+    script = f"""-- setup
+    CREATE TABLE audit (id int PRIMARY KEY, relid {type_name}, attachment oid, builtin oid);
+    INSERT INTO audit SELECT n, NULL, lo_create(90000 + n), 25 FROM generate_series(1, 9) n"""
+    pair = DatabasePair(servers, parse_case(script))
+    with pair.pause_before_freeze("stream") as operation_id:
+        pair.write_to_tenant(f"INSERT INTO audit VALUES (0, {value})")
+    assert "oid:public.audit.relid" in pair.finish_move(operation_id)["error"]
+    pair.assert_move_is_refused("dump", "oid:public.audit.relid")
+    accept_difference(servers, pair, "oid:public.audit.relid")
+    pair.assert_move_succeeds("dump")
+
+
+def test_row_in_an_unknown_catalog_is_refused(servers):
+    pair = DatabasePair(servers, parse_case("-- setup\nSELECT"))
+    with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as connection:
+        connection.execute(
+            "UPDATE pg_class SET relname = 'pg_future' WHERE relname = 'pg_init_privs'"
+        )
+    assert "catalog pg_future" in pair.get_blocked_reason()
