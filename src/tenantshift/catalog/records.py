@@ -147,6 +147,7 @@ class Placement(Record, frozen=True, kw_only=True, gc=False):
     revival_epoch: int | None = None  # a copy that is active at this epoch gets the route
     creation_error: tuple[str, str] | None = None  # code and message
     is_released: bool = False  # only in a tombstone: the tenant's database was kept
+    is_lost: bool = False  # only in a tombstone: the tenant's server was declared lost
 
 
 class TenantEntry(Record, frozen=True, kw_only=True, gc=False):

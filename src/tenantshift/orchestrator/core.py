@@ -1,6 +1,7 @@
 """The parts of an orchestrator that every service builds on."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 
 from tenantshift.catalog.client import Catalog
 from tenantshift.catalog.keys import REGION, generate_id
@@ -15,11 +16,15 @@ from tenantshift.orchestrator.pending_releases import PendingReleases
 from tenantshift.orchestrator.problems import ProblemRegistry
 from tenantshift.orchestrator.retention import Retention
 from tenantshift.orchestrator.settings import OrchestratorSettings
+from tenantshift.protocol.admin import AppServerView
 from tenantshift.protocol.environment import Environment
 
 
 class OrchestratorCore:
     """Lives for one catalog session: after a catalog restart, everything cached is discarded."""
+
+    list_app_servers: Callable[[], Awaitable[list[AppServerView]]]
+    """Set by `Services`."""
 
     def __init__(
         self,

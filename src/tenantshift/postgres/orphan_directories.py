@@ -10,7 +10,6 @@ from tenantshift.postgres.server import PostgresServer
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import Footprint
 
-REPORTED_BUDGET_FRACTION = 0.05
 MAX_LISTED_DIRECTORIES = 5
 
 DATA_DIRECTORIES = """(
@@ -53,9 +52,10 @@ class OrphanDirectories:
                 logger.warning("orphan_directories_found", paths=paths)
         self._footprints = {path: item for path, item in self._footprints.items() if path in paths}
 
-    def list_problems(self, file_budget: int) -> list[Problem]:
+    def list_problems(self, file_budget: int, used_count: int) -> list[Problem]:
+        """The files are a problem once they outnumber those that the budget still allows."""
         file_count, server = self.get_footprint().file_count, self._server
-        if not self._footprints or file_count < file_budget * REPORTED_BUDGET_FRACTION:
+        if not self._footprints or file_count < file_budget - used_count:
             return []
         paths = ", ".join(sorted(self._footprints)[:MAX_LISTED_DIRECTORIES])
         return [

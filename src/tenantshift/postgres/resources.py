@@ -166,7 +166,8 @@ class ResourceMonitor:
                 next_step="install `df` on its host, or run `tenantshift server set --byte-budget`",
             )
         if limits:
-            yield from self._driver.usage.orphans.list_problems(limits.file_budget)
+            used_count = self._driver.get_usage().file_count
+            yield from self._driver.usage.orphans.list_problems(limits.file_budget, used_count)
         if self._max_moves == 0:
             yield Problem(
                 kind="connections_exhausted",

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.admission import CreationRequest
 from tenantshift.catalog.keys import PLACEMENTS
+from tenantshift.orchestrator.admin.lost_names import wait_for_dropped_routes
 from tenantshift.orchestrator.admin.tenant_creation import TenantCreation
 from tenantshift.orchestrator.command_sender import Recipient, get_recipient
 from tenantshift.orchestrator.core import OrchestratorCore
@@ -66,6 +67,7 @@ async def adopt_databases(
     ]
     if spec.dry_run or not requests:
         return views
+    await wait_for_dropped_routes(core, [request.tenant for request in requests])
     creation = TenantCreation(core, requests)
     await creation.run()
     errors = {tenant: str(error) for tenant, error in creation.errors.items()}

@@ -19,6 +19,7 @@ from tenantshift.catalog.servers import (
     check_placements_current,
     get_server_keys,
 )
+from tenantshift.orchestrator.admin.lost_names import wait_for_dropped_routes
 from tenantshift.orchestrator.admin.tenant_creation import TenantCreation
 from tenantshift.orchestrator.admin.tenant_views import build_tenant_views, list_live_copies
 from tenantshift.orchestrator.core import OrchestratorCore
@@ -77,6 +78,7 @@ class TenantAdmin:
     ) -> admin.TenantBatchResult:
         fleet, creation = self._core.fleet, TenantCreation(self._core, requests)
         check_not_recovering(fleet.region)
+        await wait_for_dropped_routes(self._core, [request.tenant for request in requests])
         await creation.run()
         for server in {p.server for p in creation.placements.values() if p.server}:
             check_placements_current(fleet.region, fleet.get_server(server), fleet.boot_id)
