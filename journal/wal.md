@@ -102,6 +102,6 @@ stopped failing: the history checkers recognize a lost write by its reused LSN. 
 | `assignment` | The member's copy of its server's catalog record, from which a lost catalog is rebuilt. |
 
 A checkpoint starts when a quarter of the WAL is in use. Recovery ignores a torn last frame and
-treats any other unreadable frame as damage. A single member writes each frame twice in one sync, far
+treats any other unreadable frame as damage. Each member writes each frame twice in one sync, far
 apart, and recovers a damaged last frame from its duplicate. A failed sync ends the process, and a lock keeps a
 second process out of the directory.

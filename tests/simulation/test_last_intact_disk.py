@@ -122,3 +122,29 @@ def test_forced_start_lets_an_operator_delete_a_tenant_that_no_member_has_intact
         await check_convergence(fleet)
 
     Fleet(0, replica_count=replica_count).run_scenario(lose_table)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_damaged_last_frame_and_a_lost_disk_lose_no_write(seed):
+    """The third member has left `in_sync`, so only the damaged frame has the last write."""
+
+    async def damage_last_frame(fleet):
+        members = fleet.members[:3]
+        absent, emptied, damaged = sorted(members, key=lambda n: n.member.build_report().is_serving)
+        spec = admin.TenantSpec(name="damaged", server="db-0")
+        await fleet.call_admin(lambda api: api.tenants.create_tenants([spec]))
+        absent.cut_power()
+        await fleet.wait_until_passing(lambda: fleet.write_row(("damaged", "notes", b"earlier")))
+        row = ("damaged", "notes", b"the last write")
+        await fleet.write_row(row)
+        damaged.cut_power()
+        emptied.cut_power()
+        emptied.replace_disk(None)
+        wal = damaged.volume.find_inode("wal")
+        wal.change((wal.contents.index(b"the last write"), b"X"))
+        wal.sync(wal.get_change_count())
+        for node in members:
+            node.start()
+        await fleet.wait_until_passing(lambda: fleet.read_row(row))
+
+    Fleet(seed, replica_count=3).run_scenario(damage_last_frame)

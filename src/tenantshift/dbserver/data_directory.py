@@ -103,10 +103,10 @@ class DataDirectory:
         await self._create_wal(incarnation)
 
     @contextlib.contextmanager
-    def open_log(self, state_machine: StateMachine, *, is_only_member: bool) -> Iterator[LocalLog]:
+    def open_log(self, state_machine: StateMachine) -> Iterator[LocalLog]:
         """Recover the log, and apply the entries that are known to be committed."""
         with open_descriptor(self._disk, WAL_PATH) as descriptor:
-            yield self._recover_log(descriptor, state_machine, is_only_member)
+            yield self._recover_log(descriptor, state_machine)
 
     async def _upgrade_header(self, header: WalHeader) -> None:
         """Store the current format version. The header is one sector, so the write is atomic."""
@@ -115,10 +115,7 @@ class DataDirectory:
             if self._disk.read_at(descriptor, 0, len(encoded)) != encoded:
                 await self._disk.write_durably(descriptor, 0, encoded)
 
-    def _recover_log(
-        self, descriptor: int, state_machine: StateMachine, is_only_member: bool
-    ) -> LocalLog:
-        """A member with peers writes no duplicate frames: it compares its log with theirs."""
+    def _recover_log(self, descriptor: int, state_machine: StateMachine) -> LocalLog:
         contents = read_file(self._disk, WAL_PATH)
         header = wal_format.decode_header(contents)
         if header is None or header.size_bytes != len(contents):
@@ -126,7 +123,7 @@ class DataDirectory:
         wal = WriteAheadLog(
             functools.partial(self._disk.write_durably, descriptor),
             header,
-            functools.partial(self._disk.write_at, descriptor) if is_only_member else None,
+            functools.partial(self._disk.write_at, descriptor),
         )
         entries = wal.recover_entries(contents, state_machine.get_checkpoint_position())
         return LocalLog(wal, state_machine, entries)

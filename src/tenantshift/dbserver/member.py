@@ -198,7 +198,7 @@ class Member:
             on_unseal=self._before_reuse,
         )
         dispatcher = Dispatcher()
-        log = self._directory.open_log(engine, is_only_member=len(assignment.members) == 1)
+        log = self._directory.open_log(engine)
         replica.attach(resources.enter_context(log), engine, dispatcher)
         self._control_plane.register_handlers(dispatcher)
         service.register_handlers(dispatcher)

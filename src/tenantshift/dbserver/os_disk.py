@@ -7,6 +7,7 @@ import errno
 import functools
 import mmap
 import os
+import re
 import sys
 import threading
 from collections.abc import Callable, Iterable, Sequence
@@ -172,7 +173,7 @@ class OsDisk:
                     await asyncio.shield(work)
 
     def _sync_paths(self, paths: Sequence[str]) -> None:
-        if len(paths) > _MAX_FSYNC_COUNT:
+        if len(paths) > _MAX_FSYNC_COUNT and _reports_syncfs_errors():
             with self._syncfs_lock:
                 _sync_and_close(_sync_file_system, os.dup(self._root))
             return
@@ -241,6 +242,11 @@ def _exit_after_failed_sync(error: Exception) -> NoReturn:
     with contextlib.suppress(OSError):
         print(f"fatal: disk sync failed: {error}", file=sys.stderr, flush=True)
     os._exit(os.EX_IOERR)
+
+
+def _reports_syncfs_errors() -> bool:
+    """Before Linux 5.8, `syncfs` succeeds after a failed writeback."""
+    return tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) >= (5, 8)
 
 
 def _sync_file_system(descriptor: int) -> None:

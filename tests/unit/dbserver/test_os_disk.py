@@ -47,3 +47,14 @@ async def test_ranges_of_evicted_short_and_missing_files_are_read(tmp_path, disk
     disk.drop_cached_pages("table")
     ranges = [("table", 2, 3), ("missing", 0, 4), ("table", 8, 5), ("table", 1, 0)]
     assert await disk.read_ranges(ranges) == [b"234", b"", b"89", b""]
+
+
+@pytest.mark.parametrize(("release", "expected_count"), [("5.4.0-216-generic", 20), ("5.10.0", 1)])
+async def test_old_kernel_syncs_each_file(tmp_path, monkeypatch, release, expected_count):
+    paths, descriptors = [f"table-{index}" for index in range(20)], []
+    for path in paths:
+        (tmp_path / path).touch()
+    monkeypatch.setattr(os, "uname", lambda: os.uname_result(("Linux", "", release, "", "")))
+    monkeypatch.setattr(os, "fsync", descriptors.append)
+    await OsDisk(tmp_path).sync_paths(paths)
+    assert len(descriptors) == expected_count
