@@ -22,8 +22,8 @@ from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.settings_check import read_settings_manager
 from tenantshift.postgres.standby_comparison import (
+    ComparisonResult,
     StandbyComparison,
-    StandbyState,
     read_timeline_ends,
 )
 from tenantshift.postgres.standbys import StandbyMonitor
@@ -61,7 +61,7 @@ class _CheckedPrimary(NamedTuple):
 
 
 class _StandbyResult(NamedTuple):
-    state: StandbyState
+    state: ComparisonResult
     application_name: str | None = None
 
 
@@ -146,11 +146,11 @@ class PrimaryCheck:
         if self._is_accepted:
             return
         states = {a: result.state for a, result in zip(addresses, results, strict=True)}
-        intact = [a for a in addresses if states[a] is StandbyState.AHEAD]
-        overwritten = [a for a in addresses if states[a] is StandbyState.OVERWRITTEN]
+        intact = [a for a in addresses if states[a] is ComparisonResult.AHEAD]
+        overwritten = [a for a in addresses if states[a] is ComparisonResult.OVERWRITTEN]
         ahead = list(dict.fromkeys([*intact, *overwritten, *sorted(witnesses & {*addresses})]))
-        absent = [a for a in addresses if states[a] is StandbyState.UNKNOWN]
-        names = [r.application_name for r in results if r.state is StandbyState.CURRENT]
+        absent = [a for a in addresses if states[a] is ComparisonResult.UNKNOWN]
+        names = [r.application_name for r in results if r.state is ComparisonResult.CURRENT]
         if ahead:
             problem = _describe_missing_wal(ahead, states)
         elif self._is_restarted and self._synchronous.may_have_quorum(len(absent), names):
@@ -169,7 +169,7 @@ class PrimaryCheck:
         )
 
     async def _check_standby(self, address: str) -> _StandbyResult:
-        result = _StandbyResult(StandbyState.UNKNOWN)
+        result = _StandbyResult(ComparisonResult.UNKNOWN)
         parameters = {**self._host.other_hosts[address], "target_session_attrs": "standby"}
         replication = {**parameters, "replication": "database"}
         try:
@@ -181,9 +181,9 @@ class PrimaryCheck:
                 comparison = StandbyComparison(self._primary, self._host, standby, sender)
                 state = await comparison.compare_wal(await self._find_first_timeline(address, name))
                 result = _StandbyResult(state, name)
-                if self._is_accepted or state is StandbyState.CURRENT:
+                if self._is_accepted or state is ComparisonResult.CURRENT:
                     await _remove_protection(standby)
-                elif state is not StandbyState.UNKNOWN and not await self.block_replication():
+                elif state is not ComparisonResult.UNKNOWN and not await self.block_replication():
                     await set_streaming_suspended(standby, True)
         except SqlError as error:
             logger.warning("standby_check_failed", standby=address, error=str(error))
@@ -209,15 +209,15 @@ class PrimaryCheck:
         return timeline + 1
 
 
-def _describe_missing_wal(ahead: list[str], states: Mapping[str, StandbyState]) -> str:
+def _describe_missing_wal(ahead: list[str], states: Mapping[str, ComparisonResult]) -> str:
     finding = "; ".join(f"the standby {item} has WAL that the primary lacks" for item in ahead)
     match states[ahead[0]]:
-        case StandbyState.OVERWRITTEN:
+        case ComparisonResult.OVERWRITTEN:
             return (
                 f"{finding}. Streaming has overwritten its WAL files, so neither restart nor "
                 "promote it: copy the missing data from it with pg_dump"
             )
-        case StandbyState.CURRENT:
+        case ComparisonResult.CURRENT:
             return f"{finding}, or had it before it was rewound. Restore the primary's latest disk"
         case _:
             return (

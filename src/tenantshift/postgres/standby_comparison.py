@@ -30,7 +30,7 @@ _RECORD_HEADER = struct.Struct("<IIQ")  # xl_tot_len, xl_xid, xl_prev
 _MAX_RECORD_BYTES = 1 << 30
 
 
-class StandbyState(Enum):
+class ComparisonResult(Enum):
     CURRENT = auto()  # The primary has all of its WAL that matters.
     UNKNOWN = auto()
     AHEAD = auto()
@@ -55,18 +55,18 @@ class StandbyComparison:
         self._standby = standby
         self._sender = sender
 
-    async def compare_wal(self, first_timeline: int) -> StandbyState:
+    async def compare_wal(self, first_timeline: int) -> ComparisonResult:
         """Ignore the WAL of timelines before `first_timeline`, which another primary wrote."""
         if int(await self._sender.fetch_value("IDENTIFY_SYSTEM")) != self._system_identifier:
-            return StandbyState.CURRENT  # It is from before an upgrade, and cannot stream.
+            return ComparisonResult.CURRENT  # It is from before an upgrade, and cannot stream.
         timelines = replay_timeline, receive_timeline = await self._read_timelines()
         if replay_timeline > self._timeline:
-            return StandbyState.AHEAD  # It follows another primary.
+            return ComparisonResult.AHEAD  # It follows another primary.
         if receive_timeline < first_timeline:
-            return StandbyState.CURRENT
+            return ComparisonResult.CURRENT
         ((replay_lsn, receive_lsn, is_waiting),) = await self._standby.fetch_rows(_REPLAY_QUERY)
         if await self._read_timelines() != timelines:
-            return StandbyState.UNKNOWN
+            return ComparisonResult.UNKNOWN
         if receive_lsn and replay_lsn % _MIN_SEGMENT_BYTES == 0:
             replay_lsn = min(replay_lsn, receive_lsn)  # Replay skips a switched segment's padding.
         ends = await read_timeline_ends(self._primary, self._timeline)
@@ -74,18 +74,18 @@ class StandbyComparison:
 
         if replay_timeline >= first_timeline:
             if await self._is_wal_missing(ends, replay_timeline, replay_lsn):
-                return StandbyState.AHEAD
+                return ComparisonResult.AHEAD
             if replay_lsn < ends[replay_timeline] and await self._rejects_received_wal(replay_lsn):
-                return StandbyState.OVERWRITTEN
+                return ComparisonResult.OVERWRITTEN
         if (receive_lsn or 0) > replay_lsn and await self._is_wal_missing(
             ends, receive_timeline, receive_lsn
         ):
             # A promotion discards an incomplete record, which a sender splits at a page boundary.
             if receive_timeline == self._timeline or receive_lsn % _PAGE_BYTES:
-                return StandbyState.AHEAD
-            return StandbyState.CURRENT if is_waiting else StandbyState.UNKNOWN
+                return ComparisonResult.AHEAD
+            return ComparisonResult.CURRENT if is_waiting else ComparisonResult.UNKNOWN
         # After its start, a standby requests WAL only once it has replayed all of its own.
-        return StandbyState.CURRENT if receive_lsn or is_waiting else StandbyState.UNKNOWN
+        return ComparisonResult.CURRENT if receive_lsn or is_waiting else ComparisonResult.UNKNOWN
 
     async def _read_timelines(self) -> tuple[int, int]:
         """Return the timelines of the last replayed and the last received WAL."""
