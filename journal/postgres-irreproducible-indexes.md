@@ -9,6 +9,8 @@ Found by a model that reviewed the journal and the documents.
 **Fix.** The source looks each key up in its own index under those settings, and refuses a mismatch until the operator
 accepts `index:NAME`. `amcheck` would need an extension in the tenant's database.
 
+An index whose function reads `current_database()` is refused too, because an import has another name.
+
 **Cost and remainder.** The first round evaluates such an index twice more. Only B-tree and hash indexes are checked,
 and only rows of the first snapshot whose key is not NULL. A check that fails or exceeds its timeout is logged, and the
 move continues.

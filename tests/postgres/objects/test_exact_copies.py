@@ -3,7 +3,13 @@
 import pytest
 
 from tenantshift.verification.polling import wait_until
-from tests.postgres.objects.databases import SOURCE, DatabasePair, open_connection, parse_case
+from tests.postgres.objects.databases import (
+    SOURCE,
+    TARGET,
+    DatabasePair,
+    open_connection,
+    parse_case,
+)
 
 PATH = "$ ? ((@.estimate - @.actual).abs() > 5)"
 LOCK_WAIT_QUERY = "SELECT FROM pg_locks WHERE locktype = 'relation' AND NOT granted"
@@ -130,6 +136,28 @@ def test_table_that_is_rewritten_during_a_round_is_copied_again(
     move = commit_during_second_round(servers, pair, strategy, change, rewrite)
     assert move["phase"] == "succeeded", move["error"]
     pair.assert_equal_on_source_version(versions)
+
+
+def test_table_that_is_read_in_parts_arrives(servers):
+    pair = create_pair(
+        servers,
+        "CREATE TABLE part AS SELECT n, 'pg_class'::regclass, repeat('x', 1900) "
+        "FROM generate_series(1, 40000) n",
+    )
+    pair.assert_move_succeeds("dump")
+    with open_connection(servers.get_conninfo(TARGET, pair.tenant)) as connection:
+        counts = connection.execute("SELECT count(*), count(DISTINCT n) FROM part").fetchone()
+    assert counts == (40000, 40000)
+
+
+def test_computed_nan_in_a_table_without_a_key_arrives(servers):
+    pair = create_pair(servers, "CREATE TABLE metric AS SELECT 1::float8 AS value")
+    failpoint = servers.cluster.arm_failpoint("postgres.after_first_round", "stop")
+    operation_id = pair.start_move("stream")
+    with failpoint.keep_paused():
+        pair.write_to_both("INSERT INTO metric VALUES ('inf'::float8 - 'inf')")
+    move = pair.finish_move(operation_id)
+    assert move["phase"] == "succeeded", move["error"]
 
 
 def test_oid_array_constant_names_the_tables_of_a_similar_schema(servers, versions):

@@ -141,7 +141,8 @@ def test_index_build_starts_no_parallel_worker(servers):
     script = """-- setup
     CREATE FUNCTION get_value(int) RETURNS int LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$ BEGIN
         ASSERT NOT EXISTS (SELECT FROM pg_stat_get_activity(pg_backend_pid())
-                           WHERE leader_pid <> pid) OR current_database() !~ 'new$';
+                           WHERE leader_pid <> pid) OR (SELECT datallowconn FROM pg_database
+            WHERE oid = (SELECT datid FROM pg_stat_get_activity(pg_backend_pid())));
         RETURN $1;
     END $$;
     CREATE TABLE item WITH (parallel_workers = 2) AS SELECT generate_series(1, 20000) AS id;

@@ -39,6 +39,16 @@ def test_index_that_was_written_under_other_settings_is_refused(servers, script)
     pair.assert_move_succeeds("dump")
 
 
+@pytest.mark.parametrize(
+    "body", ["LANGUAGE sql AS 'SELECT current_database() || $1'", "RETURN current_catalog || $1"]
+)
+def test_index_that_depends_on_the_name_of_the_database_is_refused(servers, body):
+    script = f"""-- setup
+    CREATE FUNCTION qualify(text) RETURNS text IMMUTABLE {body};
+    CREATE TABLE item AS SELECT 'a' AS name; CREATE INDEX by_name ON item (qualify(name))"""
+    DatabasePair(servers, parse_case(script)).assert_move_is_refused("dump", "public.by_name")
+
+
 def test_index_moves_once_it_agrees_with_the_settings_of_the_database(servers):
     script = SALES.format(*INLINED, "(get_day(sold_at))")
     script += "ALTER DATABASE :database SET TimeZone = 'Australia/Sydney'"

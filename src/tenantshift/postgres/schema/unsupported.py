@@ -151,6 +151,14 @@ WHERE (classid, refclassid) = ('pg_class'::regclass, 'pg_proc'::regclass)
             OR rolcanlogin AND NOT rolsuper
                 AND has_any_column_privilege(r.oid, indrelid, 'INSERT, UPDATE'))
 """
+# An import has another name while its indexes are built.
+_DATABASE_NAME_INDEXES_QUERY = r"""
+SELECT DISTINCT indexrelid::regclass::text
+FROM pg_depend JOIN pg_proc p ON p.oid = refobjid JOIN pg_index ON indexrelid = objid
+WHERE (classid, refclassid) = ('pg_class'::regclass, 'pg_proc'::regclass)
+    AND (prosrc ~* '\mcurrent_(database|catalog)\M' OR prosqlbody::text ~ concat(
+        ':funcid ', 'current_database'::regproc::oid, ' |SQLVALUEFUNCTION :op 13 '))
+"""
 # Only the objects that the scripts of initdb create can be dropped. Their OIDs are equal in all
 # databases of a server, so the maintenance database shows what is missing.
 _BUILT_IN_OBJECTS = " UNION ALL ".join(
@@ -230,6 +238,12 @@ async def find_unavoidable_differences(
             f"index {name} calls a function of a timestamptz, "
             "and the roles that can write its table have different time zones",
             "the function does not depend on the session's time zone",
+        )
+    for (name,) in await session.fetch_rows(_DATABASE_NAME_INDEXES_QUERY):
+        differences[name] = (
+            f"index {name} calls a function that reads the name of the database, "
+            "which differs while the target builds it",
+            "the function's result does not depend on that name",
         )
     oids = await session.fetch_value(_BUILT_IN_OIDS_QUERY)
     for name in await server.fetch_column(_DROPPED_OBJECTS_QUERY, oids):

@@ -224,7 +224,12 @@ class Export:
         await reader.prepare_session()
         self._rounds = RoundCopier(self._session, reader, schema, self._stream, self._sender)
         self._cleanup.callback(self._rounds.close)
-        await self._rounds.copy_everything(footprint, original_name, settings)
+        try:
+            await self._rounds.copy_everything(footprint, original_name, settings)
+        except RefusedError:
+            if schema.is_session_idle:  # PostgreSQL prints definitions from its newest catalogs.
+                await schema.check_catalogs()  # So a change explains a mismatch.
+            raise
         reach_failpoint("postgres.after_first_round")
         await self._rounds.copy_changes(verify_whole_tables=True)
         if self._request_rate >= MIN_TENANT_RATE:

@@ -68,6 +68,8 @@ _DELETE_ROLE_DEPENDENCIES = f"""
 DELETE FROM pg_shdepend WHERE refobjid = '{SUBSTITUTE_ROLE}'::regrole
     AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
 """
+# LOCK rejects materialized views. Parsing a query locks its relations, and evaluates nothing.
+_LOCK_RELATION = "PREPARE tenantshift_lock AS SELECT FROM {} t; DEALLOCATE tenantshift_lock"
 
 
 class _Access(NamedTuple):
@@ -206,7 +208,7 @@ class SourceReader:
             yield chunk
 
     async def read_table(self, table: SqlTable) -> AsyncIterator[RowChunk]:
-        """Yield all rows, from a scan that uses no index. A rewrite of the table can end it."""
+        """Yield all rows, from a scan that uses no index."""
         statement, size = row_queries.build_table_copy(table), table.size
         if statement and not (table.has_generated_column or table.is_materialized_view):
             await self._refuse_object_oids(table, ALL_ROWS)
@@ -214,12 +216,18 @@ class SourceReader:
                 yield chunk
             return
         step = max(1, size.page_count * MAX_QUERY_BYTES // max(1, size.size_bytes))
-        for page in range(0, size.page_count, step):
-            end = min(page + step, size.page_count)
-            condition = f"t.ctid >= '({page},0)'::tid AND t.ctid < '({end},0)'::tid"
-            condition += f" AND {row_queries.build_file_condition(table)}"
+        pages = range(0, size.page_count, step)
+        if len(pages) > 1:  # A rewrite between two parts would move rows across their boundary.
+            lock = _LOCK_RELATION.format(self.get_source(table.name))
+            await self._session.execute("SAVEPOINT parts", lock)
+        for page in pages:
+            condition = f"t.ctid >= '({page},0)'::tid"
+            if page != pages[-1]:  # A rewrite since the measurement can have added pages.
+                condition += f" AND t.ctid < '({page + step},0)'::tid"
             async for chunk in self.read_rows(table, condition, uses_indexes=False):
                 yield chunk
+        if len(pages) > 1:
+            await self._session.execute("ROLLBACK TO parts", "RELEASE parts")
 
     async def _refuse_object_oids(self, table: SqlTable, condition: str) -> None:
         """A plain `oid` keeps its number, and the object that it identifies does not."""

@@ -49,6 +49,8 @@ class SchemaExport:
         self._session = session
         self._sender = sender
         self._is_dumped = is_dumped
+        self.is_session_idle = False
+        """Whether the schema is described, so that `check_catalogs` can run."""
         self._write_queries: list[str] = []
         self._checked_writes: list[str] = []
 
@@ -99,6 +101,7 @@ class SchemaExport:
             session, script, self._inventory, properties, self._schema_roles
         )
         await session.execute("COMMIT")
+        self.is_session_idle = True
         return CreateDatabase("the database", schema)
 
     async def check_catalogs(self) -> None:

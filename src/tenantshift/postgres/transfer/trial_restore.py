@@ -21,12 +21,12 @@ from tenantshift.postgres.schema.properties import DatabaseProperties, read_prop
 from tenantshift.postgres.schema.restore import UNDUMPED_CHANGE_FIX, SchemaMismatchError
 from tenantshift.postgres.schema.schema_roles import SchemaRole, read_schema_roles
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
+from tenantshift.postgres.session import SqlSession
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT
 from tenantshift.postgres.transfer.lock_watchdog import LockWatchdog
 from tenantshift.postgres.transfer.templates import TemplateCache
 from tenantshift.postgres.usage import UsageTracker
-from tenantshift.protocol.errors import BudgetExceededError, RefusedError
+from tenantshift.protocol.errors import BudgetExceededError, RefusedError, UnavailableError
 from tenantshift.protocol.postgres import EMPTY_DATABASE, Finding
 from tenantshift.protocol.types import Footprint
 
@@ -80,9 +80,13 @@ class TrialRestorer:
             with contextlib.closing(session):
                 await watchdog.start()
                 key, schema = await self._dump_schema(session, database, properties, roles)
-        except (SqlError, SessionLostError) as error:
-            problem = f"its schema cannot be dumped now: {await watchdog.find_conflict() or error}"
-            return Finding("warning", problem, "check again when no migration is running")
+        except (RefusedError, UnavailableError) as error:
+            conflict = await watchdog.find_conflict()
+            # pg_dump quotes the statement that has exceeded its timeout.
+            if conflict or isinstance(error, UnavailableError) or "LOCK TABLE" in str(error):
+                problem = f"its schema cannot be dumped now: {conflict or error}"
+                return Finding("warning", problem, "check again when no migration is running")
+            return Finding("error", f"a dump of its schema fails: {error}", "alter that object")
         finally:
             watchdog.close()
         try:
