@@ -214,3 +214,34 @@ def test_old_disk_that_lacks_only_a_tenants_write_is_quarantined(create_cluster)
     cluster.run_json("server", "accept-rollback", "db-0", "--yes")
     cluster.wait_until_in_sync()
     assert list_notes(cluster, tenant) == ["before"]
+
+
+def test_restored_source_waits_for_the_target_of_its_open_move(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0)
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    insert_note(cluster, tenant, "before")
+    source, target = (cluster.get_process(f"db-{index}-postgres-0") for index in range(2))
+    backup = source.snapshot_disk()
+    with cluster.pause_operation_at(
+        "orchestrator.before_handoff", "move", tenant, "--to=db-1"
+    ) as move:
+        assert move.id
+        for process in (target, *cluster.get_processes("orchestrator")):
+            process.kill()
+    source.restore_disk(backup)
+    for process in cluster.get_processes("orchestrator"):
+        process.start()
+
+    start_restored_instance(cluster, source, starts_timeline=True)
+
+    for _ in range(2):  # The second time, no agent remembers the old disk.
+        wait_until(
+            lambda: "only the target knows" in cluster.run_command("status").stdout, "status"
+        )
+        with pytest.raises(psycopg.OperationalError, match="no pg_hba"):
+            connect_to_server(cluster, "db-0", tenant)
+        for agent in map(cluster.get_process, ("db-0-0", "db-0-1")):
+            agent.restart()
+    cluster.start()
+    wait_for_problems(cluster, ("kept_copy", tenant))
+    assert list_notes(cluster, tenant) == ["before"]

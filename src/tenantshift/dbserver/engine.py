@@ -139,7 +139,7 @@ class StorageEngine:
     def execute_row_request(self, request: RowRequest) -> Awaitable[RowResult | Redirect]:
         if self._driver is None:
             raise NotPrimaryError(f"this member is not the primary of server {self._parts.server}")
-        self._parts.service.check_accepts_rows()
+        self._parts.service.check_accepts_rows(request.tenant)
         self._traffic.observe_request()
         return self._traffic.time_request(request, self._driver.data_path.execute(request))
 

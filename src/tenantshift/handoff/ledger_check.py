@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 
 import structlog
+from msgspec.structs import replace
 
 from tenantshift.handoff.driver import Driver
 from tenantshift.handoff.records import CopyFenced, ExportAborted, Record
@@ -38,6 +39,22 @@ async def check_ledger(
             if isinstance(error, RefusedError):
                 raise
         await asyncio.sleep(RETRY_SECONDS)
+
+
+async def list_unconfirmed_copies(
+    driver: Driver,
+    server: str,
+    incarnation: int,
+    request_verdict: RequestVerdict,
+    copies: list[CopyId],
+) -> list[CopyId]:
+    """Return those of `copies` that are still active, but are or may be superseded."""
+    request = _build_request(driver, server, incarnation, None)
+    active = [copy for copy in copies if copy in request.active_copies]
+    verdict = await request_verdict(
+        replace(request, active_copies=active, exports=[], is_repeated=True)
+    )
+    return [*verdict.undecided, *(move.source_copy for move in verdict.superseded)]
 
 
 async def _commit_unless_refused(driver: Driver, record: Record) -> None:

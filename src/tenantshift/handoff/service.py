@@ -7,6 +7,7 @@ from typing import Any
 from tenantshift.handoff.administration import Administration, RunHook
 from tenantshift.handoff.copies import CopyLifecycle
 from tenantshift.handoff.driver import Driver
+from tenantshift.handoff.held_copies import HeldCopies
 from tenantshift.handoff.ledger_check import RETRY_SECONDS, RequestVerdict, check_ledger
 from tenantshift.handoff.primary import Primary
 from tenantshift.handoff.problems import ProblemBoard
@@ -85,6 +86,7 @@ class ServerService:
         """With `request_verdict`, each generation begins with `check_ledger`."""
         self._request_verdict = request_verdict
         self._ledger_check: asyncio.Task[None] | None = None
+        self._held_copies = HeldCopies()
         self._get_resources = get_resources
         self._server = server
         self._environment = environment
@@ -115,7 +117,13 @@ class ServerService:
             max_delay_seconds=RETRY_SECONDS,
         )
         primary.set_suspension(verdict.quarantine_reason, verdict.revision)
+        self._held_copies.set_copies(primary, verdict.undecided)
         self._start_handlers(primary)
+        await self.problems.tasks.retry_action(
+            "asking the catalog about undecided handoffs",
+            lambda: self._held_copies.release_copies(primary, self._server, request_verdict),
+            max_delay_seconds=RETRY_SECONDS,
+        )
 
     def _start_handlers(self, primary: Primary) -> None:
         self._handlers = _Handlers(primary, self._environment, self._run_hook)
@@ -136,10 +144,11 @@ class ServerService:
             raise NotPrimaryError(f"this member is not the primary of server {self._server}")
         return self._handlers
 
-    def check_accepts_rows(self) -> None:
+    def check_accepts_rows(self, tenant: str) -> None:
         """Raise `UnavailableError` until the ledger is checked, and during a quarantine."""
         if reason := self._get_handlers().primary.suspension_reason:
             raise UnavailableError(f"server {self._server} is quarantined: {reason}")
+        self._held_copies.check_tenant(tenant)
 
     def check_request(self, request: commands.ServerRequest[Any]) -> None:
         """Raise unless `request` is for this primary. Drivers call it for their own requests."""

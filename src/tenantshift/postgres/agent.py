@@ -33,6 +33,7 @@ from tenantshift.postgres.lost_commits import (
     clear_lost_commits,
     has_lost_commits,
     mark_lost_commits,
+    require_known_handoffs,
 )
 from tenantshift.postgres.patroni_monitor import PatroniMonitor
 from tenantshift.postgres.peers import AgentStatus, ProbeAgent, probe_agents
@@ -420,7 +421,9 @@ class Agent:
         if is_required or self._needs_ledger_check:
             with contextlib.suppress(*(() if is_required else TRANSIENT_ERRORS)):
                 name, request_verdict = self._settings.server, self._control_plane.call
-                await check_ledger(driver, name, incarnation, request_verdict)
+                verdict = await check_ledger(driver, name, incarnation, request_verdict)
+                if is_required:
+                    await require_known_handoffs(driver.server, verdict.undecided)
                 await clear_lost_commits(driver.server)
                 self._needs_ledger_check = False
 

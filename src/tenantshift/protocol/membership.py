@@ -177,6 +177,7 @@ class LedgerVerdict(AssignmentReply, frozen=True, kw_only=True):
     aborted: list[MoveParameters]  # must never hand off
     quarantine_reason: str | None
     revision: int  # of the server's record
+    undecided: list[CopyId] = []  # may have been handed off to a target that does not answer
 
 
 class CheckLedger(Request[LedgerVerdict], frozen=True, kw_only=True):
@@ -189,6 +190,7 @@ class CheckLedger(Request[LedgerVerdict], frozen=True, kw_only=True):
     active_copies: list[CopyId]
     exports: list[MoveParameters]
     fenced_copy: CopyId | None  # fenced after an earlier verdict, which proves that the disk is old
+    is_repeated: bool = False  # It only asks about undecided copies, and changes no record.
 
 
 class ProposeInSync(Request[AssignmentReply], frozen=True, kw_only=True):

@@ -21,7 +21,7 @@ from tenantshift.orchestrator.recovery.detection import is_catalog_replaced
 from tenantshift.orchestrator.recovery.live_copy import build_fence_spec, fetch_copy_status
 from tenantshift.protocol.errors import StaleIncarnationError, TenantshiftError
 from tenantshift.protocol.membership import CheckLedger, LedgerVerdict
-from tenantshift.protocol.types import MoveParameters, MovePhase
+from tenantshift.protocol.types import CopyId, MoveParameters, MovePhase
 
 TARGET_TIMEOUT_SECONDS = 0.5
 UNCONFIRMED_BOOT_ID = ""
@@ -31,14 +31,16 @@ async def build_verdict(core: OrchestratorCore, request: CheckLedger) -> LedgerV
     record = partial(_record_check, request=request, identity=core.fleet.identity)
     server = await core.catalog.transact(get_server_keys(request.server), record)
     await core.catalog.synchronize_mirror()
-    superseded, aborted = [], []
+    superseded: list[MoveParameters] = []
+    undecided: list[CopyId] = []
+    aborted = []
     # Otherwise a recovery takes the placements from the servers, and aborts every export.
     follows_catalog = request.catalog and (
         request.catalog.identity == core.fleet.identity
         or is_catalog_replaced(server, request.catalog)
     )
     if follows_catalog and core.fleet.region.recovery_reason is None:
-        superseded = await _list_superseded_copies(core, request)
+        superseded, undecided = await _list_superseded_copies(core, request)
         aborted = [move for move in request.exports if _has_ended(core, move)]
     reply = core.fleet.get_assignment_reply(server)
     return LedgerVerdict(
@@ -47,6 +49,7 @@ async def build_verdict(core: OrchestratorCore, request: CheckLedger) -> LedgerV
         reply.boot_id,
         superseded=superseded,
         aborted=aborted,
+        undecided=undecided,
         quarantine_reason=server.quarantine_reason if server.has_diverged else None,
         revision=server.version,
     )
@@ -61,6 +64,8 @@ def _record_check(
         raise build_unknown_server_error(name)
     if server.incarnation != request.incarnation:
         raise StaleIncarnationError(f"server {name} has incarnation={server.incarnation}")
+    if request.is_repeated:
+        return server
     follows_boot = request.catalog_boot_id in (None, transaction.boot_id)
     follows_identity = request.catalog is None or request.catalog.identity == identity
     if server.confirmed_boot_id == transaction.boot_id and not (follows_boot and follows_identity):
@@ -80,7 +85,8 @@ def _has_ended(core: OrchestratorCore, spec: MoveParameters) -> bool:
 
 async def _list_superseded_copies(
     core: OrchestratorCore, request: CheckLedger
-) -> list[MoveParameters]:
+) -> tuple[list[MoveParameters], list[CopyId]]:
+    """Also return the copies whose handoff is unknown."""
     name, active = request.server, set(request.active_copies)
     moves = [m for m in core.fleet.open_moves.values() if m.source_copy in active]
     outcomes = await gather_all(_is_handed_off(core, move) for move in moves)
@@ -100,15 +106,21 @@ async def _list_superseded_copies(
         placement = placements.get(copy.tenant)
         if placement and placement.epoch >= copy.epoch + (placement.server is not None):
             successors[copy.tenant] = (placement.server, placement.epoch)
-    return [
+    superseded = [
         build_fence_spec(core, name, copy, *successors[copy.tenant])
         for copy in request.active_copies
         if copy.tenant in successors
     ]
+    undecided = [
+        move.source_copy
+        for move, is_handed_off in zip(moves, outcomes, strict=True)
+        if is_handed_off is None and move.tenant not in successors
+    ]
+    return superseded, undecided
 
 
-async def _is_handed_off(core: OrchestratorCore, move: MoveRecord) -> bool:
-    """A target that does not answer proves nothing. The move's workflow asks it again."""
+async def _is_handed_off(core: OrchestratorCore, move: MoveRecord) -> bool | None:
+    """Return None if that depends on a target that does not answer."""
     if move.phase in (MovePhase.HANDED_OFF, MovePhase.PUBLISHED):
         return True
     try:
@@ -117,5 +129,6 @@ async def _is_handed_off(core: OrchestratorCore, move: MoveRecord) -> bool:
         )
     except TenantshiftError:
         await advance_move(core, move, "suspect_source", MoveTransitions.suspect_source)
-        return False
+        is_decided = move.phase is MovePhase.ABORTED or core.fleet.is_lost(move.target)
+        return False if is_decided else None
     return status.role in ACTIVATED_ROLES

@@ -1,0 +1,18 @@
+# history-9: A source that had lost its handoff was a second writer
+
+Found by the `history` tester, a model.
+
+**Symptom.** A source with one member restarted from just before a handoff that the catalog had not seen. While the target
+was paused, it denied a row of the target, and acknowledged a write that was later gone.
+
+**Cause.** The ledger check took a target that did not answer for one that was not activated.
+
+**Fix.** The verdict lists such copies. A stand-in member refuses their requests, and asks again until the target has answered
+or is declared lost. A PostgreSQL server that is known to lack commits waits as a whole, because direct clients bypass the agent.
+A promoted standby does not, because it has the freeze. Aborting the move instead would have failed moves at each restart.
+
+**Cost and remainder.** A moving tenant of a restarted single member is unavailable while its target is. A target that answers
+as prepared can still be activated by a token that is in transit; the repair then fences the source's copy.
+
+**Test.** tests/faults/test_forgotten_handoff.py, and `test_restored_source_waits_for_the_target_of_its_open_move` in
+tests/postgres/test_old_disks.py.
