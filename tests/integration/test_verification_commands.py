@@ -135,6 +135,7 @@ def test_fault_harness_passes_with_faults_of_a_primary(run_module):
         "--catalog=sqlite",
         "--overlap-count=4",
         "--driver=postgres --catalog=sqlite --tenant-count=8 --file-count=400",
+        "--driver=postgres --catalog=etcd --tenant-count=8 --file-count=400",
     ],
 )
 def test_fault_harness_passes_with_every_fault(run_module, options):

@@ -4,11 +4,21 @@ The default run has each combination at one step. `-m extended` runs every step.
 """
 
 import itertools
+import math
+import time
 
 import pytest
 
-from tests.postgres.cutover_steps import SERVERS, assert_move_ends, list_cases, pause_move_at
+from tests.postgres.cutover_steps import (
+    MAX_CUTOVER_SECONDS,
+    SERVERS,
+    assert_move_ends,
+    assert_write_gap,
+    list_cases,
+    pause_move_at,
+)
 from tests.postgres.patroni import run_patronictl
+from tests.postgres.replicated_server import disconnect_standbys
 from tests.postgres.support import (
     connect_to_instance,
     create_postgres_cluster,
@@ -40,22 +50,24 @@ def cluster(request, create_shared_cluster):
     cluster.stop()
 
 
-def switch_over(cluster, old_primary):
+def switch_over(cluster, old_primary, writers):
     run_patronictl(old_primary, "switchover", f"--leader={old_primary.name}", "--force")
 
 
-def fail_over(cluster, old_primary):
-    """The standbys are current first, because an asynchronous one may lose any later commit."""
+def fail_over(cluster, old_primary, writers):
+    """An asynchronous standby misses the last commits, while the clients keep writing."""
     with connect_to_instance(cluster, old_primary) as connection:
-        if not fetch_value(connection, "SHOW synchronous_standby_names"):
-            clients = "FROM pg_stat_activity WHERE usename = 'tenant_owner'"
-            connection.execute("ALTER ROLE tenant_owner NOLOGIN")
-            connection.execute(f"SELECT pg_terminate_backend(pid, 60000) {clients}")
+        if is_asynchronous := not fetch_value(connection, "SHOW synchronous_standby_names"):
+            # Each client's writes up to this time are acknowledged, and then replicated.
+            clients = writers.pooled_writes, writers.direct_writes
+            replicated_time = math.nextafter(min(w[-1].server_time for w in clients), math.inf)
             wait_for_standbys(cluster, old_primary.server)
+            disconnect_standbys(old_primary, connection)
+            time.sleep(1)
     old_primary.kill()
-    new_primary = promote_standby(cluster, old_primary)
-    with connect_to_instance(cluster, new_primary) as connection:
-        connection.execute("SET synchronous_commit = local; ALTER ROLE tenant_owner LOGIN")
+    if is_asynchronous:
+        writers.loss_window = replicated_time, time.time()
+    promote_standby(cluster, old_primary)
 
 
 @pytest.mark.parametrize(
@@ -69,7 +81,7 @@ def test_primary_changes_during_cutover(cluster, step, side, change_primary):
 
     with check_writers(cluster, tenant) as writers:
         with pause_move_at(cluster, tenant, step) as operation:
-            change_primary(cluster, old_primary)
+            change_primary(cluster, old_primary, writers)
         old_primary.start()
         cluster.wait_for_operation(operation.id)
         cluster.start()
@@ -77,4 +89,4 @@ def test_primary_changes_during_cutover(cluster, step, side, change_primary):
 
     assert get_primary_instance(cluster, SERVERS[side]) != old_primary
     case = f"{side} {change_primary.__name__} {step}"
-    print(f"longest write gap: {writers.get_longest_gap_seconds():.2f} s {case}")
+    assert_write_gap(writers, MAX_CUTOVER_SECONDS, case)

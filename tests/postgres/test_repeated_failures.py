@@ -1,10 +1,13 @@
 """Further failures while a server under Patroni recovers from the first."""
 
+import contextlib
 import random
 import signal
 import subprocess
 import time
+from functools import partial
 
+import psutil
 import pytest
 
 from tenantshift.verification.polling import wait_until
@@ -12,6 +15,7 @@ from tests.postgres.patroni import (
     build_etcd_key,
     expire_leader_lock,
     find_patroni,
+    find_postmaster,
     send_etcd_request,
 )
 from tests.postgres.replicated_server import (
@@ -160,4 +164,64 @@ def test_random_faults_during_recovery_lose_no_commit(create_cluster, seed):
                 instance.resume()
             cluster.start()
             writers.wait_for_pooled_write()
+    assert_instances_have_rows(cluster, tenant, 0)
+
+
+def inject_process_fault(cluster, generator, instance, repairs):
+    """Kills or pauses one process of the host of `instance`. `repairs` resumes it."""
+    member = cluster.get_process(instance.name.replace("postgres", "etcd"))
+    victims = {
+        "patroni": find_patroni(instance),
+        "postmaster": find_postmaster(instance),
+        "supervisor": instance.find_process(),
+        "etcd": member.find_process(),
+    }
+    name, action = generator.choice(list(victims)), generator.choice(["kill", "suspend"])
+    print(f"{action} {name} of {instance}")
+
+    def call_method(method):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            getattr(victims[name], method)()
+
+    if victims[name]:
+        call_method(action)
+        repairs.callback(call_method, "resume")
+
+
+def find_log_line(logs, text):
+    return next((instance for instance, read_log in logs.items() if text in read_log()), None)
+
+
+@pytest.mark.extended
+@pytest.mark.timeout(1800)
+@pytest.mark.parametrize("seed", range(4))
+def test_random_process_faults_at_each_step_of_a_failover_lose_no_commit(create_cluster, seed):
+    """The second and third fault follow a step of the recovery, so that they interrupt it."""
+    generator, cluster = random.Random(seed), create_server(create_cluster)
+    tenant = create_tenant(cluster)
+    steps = ["acquiring session lock", "received promote", "ready to accept", "rewind", "streaming"]
+    with check_writers(cluster, tenant) as writers:
+        for _ in range(4):
+            primary, *_ = instances = get_instances(cluster)
+            with contextlib.ExitStack() as repairs:
+                logs = {instance: watch_log(instance) for instance in instances}
+                generator.choice([crash_instances, partial(crash_with_unsent_wal, cluster)])(
+                    primary
+                )
+                expire_leader_lock(cluster, primary)
+                for _ in range(2):
+                    step = generator.choice(steps)
+                    if generator.random() < 0.7:
+                        primary.start()
+                    victim = generator.choice(instances)
+                    with contextlib.suppress(TimeoutError):  # This recovery lacks that step.
+                        victim = wait_until(partial(find_log_line, logs, step), step, 15)
+                    logs = {instance: watch_log(instance) for instance in instances}
+                    inject_process_fault(cluster, generator, victim, repairs)
+                    if generator.random() < 0.5:
+                        expire_leader_lock(cluster, victim)
+                time.sleep(generator.uniform(0, 9))
+            cluster.start()
+            writers.wait_for_pooled_write()
+            wait_for_standbys(cluster, "db-0")
     assert_instances_have_rows(cluster, tenant, 0)

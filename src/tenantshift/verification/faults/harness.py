@@ -90,6 +90,7 @@ class FaultHarness:
             cluster.seed_tenants(self._tenants)
             if Fault.OVERLOAD in self._settings.faults:
                 injector.overload.seed_tenants(SERVERS)
+                injector.overload.checks_responses = not self._settings.overlap_count
             self._set_file_budgets()
             recording, results = self._record_faults(injector)
             # The final check's requests would correct the routes through redirects.
@@ -177,16 +178,14 @@ class FaultHarness:
         self._cluster.wait_until_in_sync()
         rebuild.wait_for_move(process.server)
         initial_servers = self._cluster.get_servers()
-        # Other faults cause unknown outcomes, which the check of an overload counts.
-        is_alone = fault is Fault.OVERLOAD
-        overlapping_faults = [] if is_alone else self._choose_overlapping_faults(process)
+        overlapping_faults = self._choose_overlapping_faults(process)
         with contextlib.ExitStack() as active_faults:
             active_faults.enter_context(injector.inject_fault(fault, process))
             for overlapping in overlapping_faults:
                 time.sleep(self._random.expovariate(1 / _MEAN_OVERLAP_DELAY_SECONDS))
                 self._print_progress("  overlapping: {} {}".format(*overlapping))
                 active_faults.enter_context(injector.inject_fault(*overlapping))
-            self._hold_fault(fault, role, process)
+            self._hold_fault(injector, fault, role, process)
         for other in self._cluster.get_processes():
             if not other.is_running():
                 message = f"{other} exited during fault={fault} of {process}"
@@ -202,12 +201,14 @@ class FaultHarness:
         result.affects_app_server = FaultRole.APP_SERVER in failed_roles
         return result
 
-    def _hold_fault(self, fault: Fault, role: FaultRole, process: ClusterProcess) -> None:
+    def _hold_fault(
+        self, injector: FaultInjector, fault: Fault, role: FaultRole, process: ClusterProcess
+    ) -> None:
         """Waits for `fault_seconds`. An overlapping fault could hide this one from `status`."""
         seconds = self._settings.fault_seconds
         ends_at = time.monotonic() + seconds
         if seconds >= MAX_UNREPORTED_SECONDS and not self._settings.overlap_count:
-            time.sleep(MAX_UNREPORTED_SECONDS)
+            injector.maintain_fault(fault, process, MAX_UNREPORTED_SECONDS)
             status = self._cluster.run_command("status", "--json")
             problems = json.loads(status.stdout).get("problems") or [status.stderr]
             self._violations += check_fault_reported(fault, role, process, problems)

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import time
 from collections.abc import Iterator, Sequence
 from enum import StrEnum
 from pathlib import Path
@@ -12,6 +13,8 @@ from tenantshift.verification.contents import check_seeded_rows
 from tenantshift.verification.faults.isolation import Isolation
 from tenantshift.verification.faults.overload import OverloadInjector
 from tenantshift.verification.process import ClusterProcess
+
+_REFILL_INTERVAL_SECONDS = 0.5
 
 
 class Fault(StrEnum):
@@ -137,6 +140,14 @@ class FaultInjector:
                 case _:
                     raise ValueError(f"{fault=} requires isolation")
             yield
+
+    def maintain_fault(self, fault: Fault, process: ClusterProcess, seconds: float) -> None:
+        """Waits for `seconds`, and takes any space that a drain frees on a full disk."""
+        ends_at = time.monotonic() + seconds
+        while time.monotonic() < ends_at:
+            time.sleep(_REFILL_INTERVAL_SECONDS)
+            if fault is Fault.FULL_DISK and self._isolation:
+                self._isolation.fill_disk(process)
 
     def start_process(self, process: ClusterProcess) -> None:
         process.start(self._isolation.get_group_id(process) if self._isolation else None)

@@ -26,6 +26,8 @@ class OverloadInjector:
         self._tenants: list[SeededTenant] = []
         self._writes: list[LoadWrite] = []
         self._violations: list[Violation] = []
+        self.checks_responses = True
+        """Other faults cause unknown outcomes, so only the final values are checked with them."""
 
     def seed_tenants(self, servers: Sequence[str]) -> None:
         self._tenants = [
@@ -49,7 +51,8 @@ class OverloadInjector:
         with run_write_load(self._cluster.get_endpoints(), load) as writes:
             yield
         self._writes += writes
-        self._violations += check_load_responses(writes)
+        if self.checks_responses:
+            self._violations += check_load_responses(writes)
 
     def list_violations(self) -> list[Violation]:
         return self._violations + check_final_values(self._cluster.get_endpoints(), self._writes)

@@ -5,6 +5,7 @@ import secrets
 import threading
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from http import HTTPStatus
 from typing import Any
 from urllib.error import HTTPError
 
@@ -52,9 +53,13 @@ class RollingRebuild:
 
         def restart_until_stopped() -> None:
             while not is_stopped.wait(self._poll_interval_seconds):
-                # An empty catalog refuses the rebuild until a heartbeat reveals the loss.
-                with contextlib.suppress(ControlPlaneUnavailableError, HTTPError):
-                    self._start_unless_running()
+                try:
+                    with contextlib.suppress(ControlPlaneUnavailableError):
+                        self._start_unless_running()
+                except HTTPError as error:
+                    # An empty catalog refuses the rebuild until a heartbeat reveals the loss.
+                    if error.code not in (HTTPStatus.NOT_FOUND, HTTPStatus.CONFLICT):
+                        raise
             retry_while_unavailable(self._start_unless_running)
 
         with ThreadPoolExecutor(1) as executor:

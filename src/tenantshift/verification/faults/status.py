@@ -1,7 +1,6 @@
 """Requires that `tenantshift status` names each fault that has lasted long enough."""
 
 import re
-import shutil
 from collections.abc import Iterator, Sequence
 
 from tenantshift.verification.checks.violation import Promise, Violation
@@ -10,7 +9,6 @@ from tenantshift.verification.process import ClusterProcess
 
 MAX_UNREPORTED_SECONDS = 15.0
 
-_FULL_DISK_FREE_BYTES = 1 << 20
 _LOCAL_PROCESS_PREFIX = "not running:"
 """Only a command on the process's own host can print this problem, so it does not count."""
 _ROLE_PATTERNS = {
@@ -23,18 +21,11 @@ _SYMPTOM_PATTERN = "is blocked|rolled back|has waited|made no progress|uses .* o
 """These name a server without naming its fault."""
 
 
-def _has_ended(fault: Fault, process: ClusterProcess) -> bool:
-    """A corrupt file is repaired at once, and a drain or a conversion frees a full disk."""
-    if fault is Fault.FULL_DISK:
-        return shutil.disk_usage(process.data_directory).free >= _FULL_DISK_FREE_BYTES
-    return fault is Fault.CORRUPT_FILE
-
-
 def check_fault_reported(
     fault: Fault, role: FaultRole, process: ClusterProcess, problems: Sequence[str]
 ) -> Iterator[Violation]:
     """`problems` are those of `status`, `MAX_UNREPORTED_SECONDS` after the fault began."""
-    if fault is Fault.OVERLOAD or _has_ended(fault, process):  # No process has failed.
+    if fault in (Fault.OVERLOAD, Fault.CORRUPT_FILE):  # No process fails, and a repair is prompt.
         return
     subject = process.name if role in (FaultRole.PRIMARY, FaultRole.STANDBY) else process.server
     pattern = _ROLE_PATTERNS.get(role) or rf"{re.escape(subject or process.name)}\b"
