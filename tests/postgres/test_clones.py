@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import time
 
 import psutil
@@ -10,6 +11,7 @@ import pytest
 from tenantshift.postgres.instance.replica import STALL_TIMEOUT_SECONDS
 from tenantshift.verification.polling import wait_until
 from tests.postgres.patroni import (
+    expire_leader_lock,
     find_child,
     find_patroni,
     retain_leader_lock,
@@ -18,6 +20,7 @@ from tests.postgres.replicated_server import (
     COUNT_QUERY,
     assert_instances_have_rows,
     crash_instances,
+    crash_with_unsent_wal,
     create_server,
     create_tenant,
     disconnect_standbys,
@@ -184,3 +187,49 @@ def test_old_primary_whose_pages_are_ahead_of_its_damaged_wal_is_cloned(create_c
     promote_standby(cluster, primary)
 
     assert_standby_has_row(cluster, primary, tenant)
+
+
+def test_rewind_waits_until_a_lost_disk_would_lose_no_commit(create_cluster):
+    cluster = create_server(create_cluster)
+    tenant = create_tenant(cluster)
+    first, second, lagging = get_instances(cluster)
+    lagging_patroni = find_patroni(lagging)
+    lagging_patroni.suspend()  # It neither reconnects nor follows the next primary.
+    with connect_to_instance(cluster, lagging) as connection:
+        connection.execute("ALTER SYSTEM SET primary_conninfo = ''")
+        connection.execute("SELECT pg_reload_conf()")
+        query = "SELECT count(*) = 0 FROM pg_stat_wal_receiver"
+        wait_until(lambda: fetch_value(connection, query), f"{lagging} has disconnected")
+    insert_row(cluster, tenant)
+    crash_with_unsent_wal(cluster, first)
+    assert promote_standby(cluster, first) == second
+    read_log = watch_log(first)
+    first.start()
+    wait_until(lambda: re.search("waits_for_a_follower|servers diverged", read_log()), "a rewind")
+    assert "servers diverged" not in read_log()
+
+    second.wipe_disk()
+    lagging_patroni.resume()
+    expire_leader_lock(cluster, second)
+    second.start()
+
+    assert_instances_have_rows(cluster, tenant, 1)
+
+
+def test_primary_restarts_while_both_standbys_are_cloned(create_cluster):
+    cluster = create_server(create_cluster)
+    tenant = create_tenant(cluster)
+    insert_row(cluster, tenant)
+    primary, *standbys = get_instances(cluster)
+    with connect_to_instance(cluster, primary) as connection:
+        disconnect_standbys(primary, connection)
+    for standby in standbys:
+        standby.wipe_disk()
+        read_log = watch_log(standby)
+        standby.start()
+        wait_until(lambda read=read_log: "pg_basebackup" in read(), f"{standby} tries to clone")
+
+    crash_instances(primary)
+    primary.start()
+
+    assert_instances_have_rows(cluster, tenant, 1)

@@ -302,3 +302,21 @@ def test_status_reports_a_patroni_that_keeps_exiting(cluster, tenant):
     finally:
         reaper.resume()
     wait_until(lambda: not is_reported(), "the problem has ended")
+
+
+def test_instance_and_patroni_start_without_the_first_etcd_member(cluster, tenant):
+    primary, standby, _ = get_instances(cluster)
+    patroni = find_patroni(primary)
+    cluster.get_process("db-0-etcd-0").kill()
+
+    standby.restart()
+    kill_time = time.time()
+    patroni.kill()
+
+    wait_for_standbys(cluster, "db-0")
+    query = "SELECT count(*) FROM pg_stat_activity WHERE application_name ^@ 'Patroni' "
+    query += "AND backend_start > to_timestamp(%s)"
+    with connect_to_server(cluster, "db-0") as connection:
+        wait_until(lambda: fetch_value(connection, query, kill_time), "a new Patroni has connected")
+    assert primary.name in run_patronictl(primary, "list")
+    assert_instances_have_rows(cluster, tenant, 0)

@@ -3,14 +3,21 @@
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
 from tenantshift.postgres.instance.promotion import (
     PromotionVerdict,
+    can_give_up_data,
     has_all_commits,
     is_superseded,
     judge_promotion,
 )
-from tenantshift.postgres.instance.settings import Installation, InstanceStatus, WalState
+from tenantshift.postgres.instance.settings import (
+    CopySource,
+    Installation,
+    InstanceStatus,
+    WalState,
+)
 
 INSTALLATION = Installation(0, 15)
 EMPTY = InstanceStatus(INSTALLATION, None, None)
@@ -80,3 +87,23 @@ def test_primary_is_superseded_only_if_it_can_have_no_quorum():
     primary, later = create_status(100, is_primary=True), create_status(100, timeline=2)
     assert is_superseded(primary, [later, later], 3)
     assert not is_superseded(primary, [later, create_status(100)], 3)
+
+
+def test_two_empty_peers_are_witnesses_only_if_the_candidate_has_what_they_gave_up():
+    candidate, erased = create_status(100), replace(EMPTY, copy_source=CopySource("b:1", (2, 300)))
+    assert judge(candidate, EMPTY, EMPTY) is PromotionVerdict.UNDECIDED
+    assert judge(candidate, erased, EMPTY) is PromotionVerdict.UNDECIDED
+    assert judge_promotion(candidate, "d:1", [erased, erased], 2) is PromotionVerdict.UNDECIDED
+    assert judge_promotion(candidate, "b:1", [erased, erased], 2) is PromotionVerdict.APPROVED
+    assert judge(create_status(300, timeline=2), erased, EMPTY) is PromotionVerdict.APPROVED
+    assert judge(replace(candidate, is_only_copy=True), EMPTY, EMPTY) is PromotionVerdict.APPROVED
+
+
+def test_intact_data_is_given_up_only_once_two_instances_have_its_commits():
+    primary, diverged = create_status(100, is_primary=True), replace(EMPTY, awaits_follower=True)
+    assert not can_give_up_data("a", primary, {"c": None})
+    assert not can_give_up_data("a", primary, {"c": create_status(50)})
+    assert can_give_up_data("a", create_status(100, has_had_follower=True), {"c": None})
+    assert can_give_up_data("a", primary, {})
+    assert can_give_up_data("a", primary, {"c": diverged})
+    assert not can_give_up_data("c", primary, {"a": diverged})

@@ -4,9 +4,14 @@ import fcntl
 import sys
 from pathlib import Path
 
+import msgspec
+
+from tenantshift.postgres.instance.settings import CopySource
 from tenantshift.postgres.instance.tablespaces import TablespaceDirectories
 from tenantshift.postgres.instance.unlogged_files import UnloggedFiles
 from tenantshift.runtime.child_process import write_service_file
+from tenantshift.runtime.data_directory import sync_directory
+from tenantshift.runtime.stored_json import decode_stored_json
 
 
 class DataFiles:
@@ -20,6 +25,8 @@ class DataFiles:
         self.has_invalid_control_file = False
         self._marker = directory / "incomplete-copy"
         self._lock_file = directory / "copy.lock"
+        self._source_file = directory / "copy-source.json"
+        self.only_copy_marker = directory / "only-copy"
 
     @property
     def is_empty(self) -> bool:
@@ -34,6 +41,17 @@ class DataFiles:
 
     def remove_marker(self) -> None:
         self._marker.unlink(missing_ok=True)
+
+    def read_copy_source(self) -> CopySource | None:
+        path = self._source_file
+        return decode_stored_json(path.read_bytes(), CopySource, path) if path.exists() else None
+
+    def store_copy_source(self, source: CopySource | None) -> None:
+        if source:
+            write_service_file(self._source_file, msgspec.json.encode(source).decode())
+        elif self._source_file.exists():
+            self._source_file.unlink()
+            sync_directory(self._source_file.parent)
 
     def has_interrupted_copy(self) -> bool:
         """Return whether a clone or rewind has left files, and no longer runs."""

@@ -9,8 +9,8 @@ from psycopg.conninfo import conninfo_to_dict
 
 from tenantshift.postgres.instance.control_file import read_control_fields
 from tenantshift.postgres.instance.data_files import DataFiles
-from tenantshift.postgres.instance.promotion import has_all_commits
-from tenantshift.postgres.instance.settings import InstanceSettings, PeerStatuses
+from tenantshift.postgres.instance.promotion import can_give_up_data, has_all_commits
+from tenantshift.postgres.instance.settings import CopySource, InstanceSettings, PeerStatuses
 from tenantshift.postgres.instance.wal_damage import find_wal_damage
 from tenantshift.postgres.instance.wal_reader import WalReader
 
@@ -22,6 +22,15 @@ logger = structlog.get_logger()
 
 def _parse_address(connection_string: str) -> str:
     return "{host}:{port}".format_map(conninfo_to_dict(connection_string))
+
+
+def find_copy_source(peers: PeerStatuses) -> CopySource | None:
+    """Return the primary of the latest timeline, if it has answered."""
+    states = {peer.sql_address: status.wal for peer, status in peers.items() if status.wal}
+    for address, wal in states.items():
+        if wal.is_primary and all(other.timeline <= wal.timeline for other in states.values()):
+            return CopySource(address, wal.position)
+    return None
 
 
 async def erase_tablespaces(
@@ -44,6 +53,7 @@ class DataGuard:
     ) -> None:
         self.files = files
         self.is_damaged = False
+        self.awaits_follower = False
         self.start_count = 0
         """The starts since PostgreSQL last answered."""
         self._settings = settings
@@ -58,6 +68,7 @@ class DataGuard:
             return False
         self.files.remove_unused_histories()
         self.files.tablespaces.clear_marks()
+        self.files.store_copy_source(None)
         control = await asyncio.to_thread(read_control_fields, self.files.pgdata, self._programs)
         await asyncio.to_thread(self.files.unlogged.save_files, control)
         if error := await asyncio.to_thread(find_wal_damage, self.files, self._programs, control):
@@ -77,14 +88,35 @@ class DataGuard:
         self.files.tablespaces.mark_erasable(path for path in paths if not path.exists())
         return True
 
-    async def check_rewind(self, source: str) -> bool:
-        address = _parse_address(source)
-        for _ in range(REWIND_PROBE_COUNT):
-            if self.is_replaceable_from(address, await self._probe_peers()):
+    async def check_rewind(self, source: str, is_abandoned: Callable[[], bool]) -> bool:
+        """Wait for as long as the source has all commits, but no other instance has."""
+        address, refusal_count = _parse_address(source), 0
+        while refusal_count < REWIND_PROBE_COUNT and not is_abandoned():
+            peers = await self._probe_peers()
+            if not self.is_replaceable_from(address, peers):
+                refusal_count += 1
+            elif self.check_follower(address, peers):
+                self.files.store_copy_source(find_copy_source(peers))
                 return True
             await asyncio.sleep(REWIND_PROBE_INTERVAL_SECONDS)
         logger.warning("rewind_refused_source_may_lack_commits", source=address)
         return False
+
+    def check_follower(self, sql_address: str, peers: PeerStatuses) -> bool:
+        """Return whether intact data may be replaced by that of the primary at `sql_address`."""
+        (source,) = (status for peer, status in peers.items() if peer.sql_address == sql_address)
+        others = {
+            peer.name: peers.get(peer)
+            for peer in self._settings.list_peers()
+            if peer.sql_address != sql_address
+        }
+        is_allowed = self._settings.is_asynchronous or can_give_up_data(
+            self._settings.name, source, others
+        )
+        if not is_allowed and not self.awaits_follower:
+            logger.warning("replacement_waits_for_a_follower", source=sql_address, peers=[*others])
+        self.awaits_follower = not is_allowed
+        return is_allowed
 
     def is_replaceable_from(self, sql_address: str, peers: PeerStatuses) -> bool:
         timeline, instance_count = self.files.read_newest_timeline(), len(self._settings.instances)

@@ -70,7 +70,7 @@ class Patroni:
         self._directory.copy_tls_files(Path(self._patroni.tls_directory))
         control = self._build_control_configuration(self._directory.path.absolute())
         write_service_file(self._directory.path / CONTROL_FILE_NAME, json.dumps(control, indent=2))
-        await self._store_dynamic_configuration(parameters)
+        etcd_address = await self._store_dynamic_configuration(parameters)
         with contextlib.ExitStack() as cleanup:
             descriptors: list[int] = []
 
@@ -91,7 +91,9 @@ class Patroni:
                 "pre_promote": f"{request_approval} promote",
             }
             variables = {
-                "PATRONI_CONFIGURATION": json.dumps(self._build_configuration(postgresql)),
+                "PATRONI_CONFIGURATION": json.dumps(
+                    self._build_configuration(postgresql, etcd_address)
+                ),
                 "POSTGRES_PROGRAMS": str(programs),
                 "INSTANCE_DIRECTORY": str(self._directory.child_path),
                 "REQUEST_APPROVAL": request_approval,
@@ -152,7 +154,7 @@ class Patroni:
         authority, certificate, key = (
             str(files / name) for name in (CA_FILE_NAME, CERTIFICATE_FILE_NAME, KEY_FILE_NAME)
         )
-        etcd = {"hosts": self._patroni.etcd_addresses, "protocol": "https", "use_proxies": True}
+        etcd = {"hosts": self._patroni.etcd_addresses, "protocol": "https"}
         return {
             "scope": self._patroni.scope,
             "namespace": self._namespace,
@@ -160,10 +162,15 @@ class Patroni:
             "ctl": {"cacert": authority, "certfile": certificate, "keyfile": key},
         }
 
-    def _build_configuration(self, postgresql: dict[str, Any]) -> dict[str, Any]:
+    def _build_configuration(self, postgresql: dict[str, Any], etcd_address: str) -> dict[str, Any]:
         """Without a `bootstrap` section, Patroni never initializes an empty data directory."""
         files = self._directory.child_path
-        return self._build_control_configuration(files) | {
+        control = self._build_control_configuration(files)
+        # Patroni would cache a member list that is incomplete. But with `use_proxies`, it exits
+        # unless the first host answers.
+        hosts = sorted(self._patroni.etcd_addresses, key=lambda address: address != etcd_address)
+        control["etcd3"] |= {"hosts": hosts, "use_proxies": True}
+        return control | {
             "name": self._settings.name,
             "log": {"level": "INFO", "deduplicate_heartbeat_logs": True},
             "watchdog": {"mode": "off"},
@@ -200,8 +207,8 @@ class Patroni:
         host, port = self._context.get_listen_address(address)
         return {"listen": f"{host}:{port}", "connect_address": address}
 
-    async def _store_dynamic_configuration(self, parameters: dict[str, str]) -> None:
-        """Wait for etcd, and apply the fleet's settings. Other keys, such as `pause`, are kept.
+    async def _store_dynamic_configuration(self, parameters: dict[str, str]) -> str:
+        """Apply the fleet's settings, and return the etcd member that answered. `pause` is kept.
 
         Also release a leader lock from before the restart, which Patroni does up to 4 s later.
         """
@@ -218,7 +225,7 @@ class Patroni:
                     request = {"key": key, "value": _encode_base64(json.dumps(value))}
                     await self._send_request(address, "/v3/kv/put", request)
                     await self._send_request(address, "/v3/kv/txn", release)
-                    return
+                    return address
                 except UnavailableError as error:
                     if str(error) not in logged_errors:
                         logged_errors.add(str(error))

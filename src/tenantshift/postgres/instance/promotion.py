@@ -4,7 +4,7 @@ Patroni elects a leader, but trusts its disk: it restarts a primary whose disk i
 is damaged. These rules do not depend on etcd's contents, which can be old as well.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from enum import Enum, auto
 
 from tenantshift.postgres.instance.settings import InstanceStatus, WalState
@@ -31,21 +31,24 @@ def judge_promotion(
 
     That many witnesses suffice if all are verified. Otherwise one more is required, because one
     may have an old or empty disk. A witness must not follow another instance than the candidate,
-    or it could acknowledge a commit after it has answered.
+    or it could acknowledge a commit after it has answered. An instance without usable data is a
+    witness if it is the only one, or if the candidate has the data for which it was erased.
     """
     own = candidate.wal
     if own is None or own.upstream_addresses or not _has_read_local_wal(own):
         return PromotionVerdict.UNDECIDED
     incarnation, witnesses = candidate.installation.ended_incarnation, [own.is_verified]
-    unusable_count = sum(peer.is_empty or peer.is_damaged for peer in peers)
+    unusable_count = 0
     for peer in peers:
         if peer.installation.ended_incarnation > incarnation and not peer.is_empty:
             return PromotionVerdict.BEHIND
-        if peer.is_damaged:
-            if unusable_count == 1:  # Otherwise its files may have the only copy of a commit.
+        if peer.is_empty and (source := peer.copy_source):
+            if source.sql_address == candidate_address or source.position <= own.position:
                 witnesses.append(False)
-        elif peer.is_empty or peer.installation.ended_incarnation < incarnation:
+        elif peer.is_empty and candidate.is_only_copy:
             witnesses.append(False)
+        elif peer.is_empty or peer.is_damaged or peer.installation.ended_incarnation < incarnation:
+            unusable_count += 1
         elif peer.wal is None or peer.system_identifier != candidate.system_identifier:
             continue
         elif peer.wal.is_primary:  # It has lost the leader lock, and its tail is not committed.
@@ -60,6 +63,8 @@ def judge_promotion(
             return PromotionVerdict.BEHIND
         elif _has_read_local_wal(peer.wal) and peer.wal.upstream_addresses <= {candidate_address}:
             witnesses.append(peer.wal.is_verified)
+    if unusable_count == 1:
+        witnesses.append(False)
     if sum(witnesses) >= read_quorum_size or len(witnesses) > read_quorum_size:
         return PromotionVerdict.APPROVED
     return PromotionVerdict.UNDECIDED
@@ -81,6 +86,19 @@ def has_all_commits(
         if peer.is_ready and peer.system_identifier == source.system_identifier
     )
     return source.wal.timeline >= timeline or follower_count > instance_count // 2
+
+
+def can_give_up_data(
+    name: str, source: InstanceStatus, others: Mapping[str, InstanceStatus | None]
+) -> bool:
+    """Return whether the intact instance `name` may be replaced by a copy of `source`.
+
+    A second instance must have its commits. If all `others` have diverged too, one has to begin.
+    """
+    return bool(source.wal and source.wal.has_had_follower) or all(
+        status is not None and status.awaits_follower and name < other_name
+        for other_name, status in others.items()
+    )
 
 
 def is_superseded(own: InstanceStatus, peers: Collection[InstanceStatus], count: int) -> bool:

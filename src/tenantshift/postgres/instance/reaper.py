@@ -5,6 +5,7 @@ SIGTERM is a clean shutdown. SIGQUIT, which arrives when the supervisor dies, is
 
 import contextlib
 import ctypes
+import json
 import os
 import signal
 import sys
@@ -31,6 +32,14 @@ def _start_patroni() -> int:
     environment = {name: replace_paths(value) for name, value in os.environ.items()}
     argv = ["setpriv", "--pdeathsig=TERM", executable, "-S", "-P", "-m", "patroni"]
     return os.posix_spawnp(argv[0], argv, environment, setsigmask=())
+
+
+def _rotate_etcd_hosts() -> None:
+    """Patroni exits at its start unless the first host answers."""
+    configuration = json.loads(os.environ["PATRONI_CONFIGURATION"])
+    hosts = configuration["etcd3"]["hosts"]
+    hosts.append(hosts.pop(0))
+    os.environ["PATRONI_CONFIGURATION"] = json.dumps(configuration)
 
 
 def _wait_for_signal(timeout_seconds: float) -> signal.Signals:
@@ -78,6 +87,7 @@ def run_patroni() -> None:
             return _stop_children(patroni_pid, received)
         elif patroni_pid in _reap_children():
             patroni_pid = None
+            _rotate_etcd_hosts()
 
 
 if __name__ == "__main__":

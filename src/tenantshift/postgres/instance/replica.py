@@ -65,7 +65,7 @@ class PatroniReplica:
         self._wal_reader = wal_reader
         self._admission = admission
         self._guard = guard
-        self._is_asynchronous = settings.parameters.get("synchronous_standby_names") == ""
+        self._is_asynchronous = settings.is_asynchronous
         self._read_status = read_status
         self._probe_peers = probe_peers
         self._force_file = Path(settings.data_directory, FORCE_FILE_NAME)
@@ -99,7 +99,7 @@ class PatroniReplica:
                 case ["clone", source]:
                     is_approved = await self._guard.prepare_clone(source)
                 case ["rewind", source]:
-                    is_approved = await self._guard.check_rewind(source)
+                    is_approved = await self._guard.check_rewind(source, reader.at_eof)
                 case _:
                     is_approved = False
             if is_approved:
@@ -198,6 +198,8 @@ class PatroniReplica:
         ]
         if own.wal:
             self._guard.start_count = 0
+        if own.is_ready:
+            self._guard.awaits_follower = False
         if own.is_ready and not own.has_unlogged_data:
             self._guard.files.unlogged.discard_files()
         with contextlib.suppress(UnavailableError, SqlError):
@@ -207,7 +209,7 @@ class PatroniReplica:
                 self._condition = ()
             elif primaries:
                 primary, peer = max(primaries, key=lambda item: item[0].timeline)
-                return await self._follow_primary(own.wal, primary, peer)
+                return await self._follow_primary(own.wal, primary, peer, peers)
             else:
                 await self._request_promotion(own.wal, self._judge_promotion(own, peers), peers)
         return False
@@ -225,7 +227,7 @@ class PatroniReplica:
         return await self._announce_clone("standby_cannot_start")
 
     async def _follow_primary(
-        self, own: WalState, primary: WalState, peer: InstanceAddress
+        self, own: WalState, primary: WalState, peer: InstanceAddress, peers: PeerStatuses
     ) -> bool:
         """Return whether the primary is reachable, but lacks the WAL that is needed.
 
@@ -241,7 +243,8 @@ class PatroniReplica:
             can_stream = await self._wal_reader.can_stream_from(address, own, primary.timeline)
             self._was_primary_reachable = address in own.upstream_addresses
             if not can_stream or (was_reachable and own.flush_lsn > own.replay_lsn):
-                return await self._announce_clone("standby_cannot_stream")
+                is_allowed = self._guard.check_follower(address, peers)
+                return is_allowed and await self._announce_clone("standby_cannot_stream")
         return False
 
     async def _announce_clone(self, event: str) -> bool:

@@ -51,6 +51,10 @@ class InstanceSettings(ProcessSettings, frozen=True, kw_only=True):
         """The replication slot that Patroni keeps for this instance."""
         return self.name.lower().replace("-", "_").replace(".", "_")[:63]
 
+    @property
+    def is_asynchronous(self) -> bool:
+        return self.parameters.get("synchronous_standby_names") == ""
+
     def get_own_address(self) -> InstanceAddress:
         return next(item for item in self.instances if item.name == self.name)
 
@@ -81,10 +85,20 @@ class WalState(Struct, frozen=True, kw_only=True):
     upstream_addresses: frozenset[str] = frozenset()  # from which it receives or requests WAL
     is_verified: bool = False
     """Since its start it has been a primary or caught up with one, so its disk is not old."""
+    has_had_follower: bool = False
+    """Since its promotion, a standby has received all earlier commits from this primary."""
 
     @property
     def position(self) -> tuple[int, int]:
         return self.timeline, self.flush_lsn
+
+
+class CopySource(Struct, frozen=True):
+    """The primary for whose data an instance gave up its own."""
+
+    sql_address: str
+    position: tuple[int, int]
+    format_version: int = FORMAT_VERSION
 
 
 class InstanceStatus(Struct, frozen=True):
@@ -93,6 +107,9 @@ class InstanceStatus(Struct, frozen=True):
     wal: WalState | None  # None while PostgreSQL does not answer
     may_be_primary: bool = True  # by its files, so also if it is paused
     is_damaged: bool = False  # It has files, but they are known to be unusable.
+    copy_source: CopySource | None = None  # only while the clone or rewind is incomplete
+    is_only_copy: bool = False  # Since its initialization, no other instance has had data.
+    awaits_follower: bool = False  # It has diverged, and is replaced once the primary has one.
     has_unlogged_data: bool = False  # Only its promotion would keep that.
     tablespace_identities: frozenset[str] = frozenset()
 

@@ -15,13 +15,14 @@ from tenantshift.concurrency.tasks import cancel_tasks
 from tenantshift.postgres.instance.admission import AdmissionFile
 from tenantshift.postgres.instance.control_file import has_invalid_checksum
 from tenantshift.postgres.instance.data_files import DataFiles
-from tenantshift.postgres.instance.data_guard import DataGuard, erase_tablespaces
+from tenantshift.postgres.instance.data_guard import DataGuard, erase_tablespaces, find_copy_source
 from tenantshift.postgres.instance.erasure import DataEraser
 from tenantshift.postgres.instance.parameters import build_parameters, format_flags
 from tenantshift.postgres.instance.patroni import Patroni
 from tenantshift.postgres.instance.promotion import has_all_commits
 from tenantshift.postgres.instance.replica import PatroniReplica
 from tenantshift.postgres.instance.settings import (
+    CopySource,
     Installation,
     InstanceSettings,
     InstanceStatus,
@@ -92,8 +93,11 @@ class Supervisor:
             wal,
             is_running and not is_standby,
             self._is_damaged(),
-            self._files.unlogged.are_current(wal),
-            self._identify_tablespaces(),
+            copy_source=None if system_identifier else self._files.read_copy_source(),
+            is_only_copy=self._files.only_copy_marker.exists(),
+            awaits_follower=self._guard is not None and self._guard.awaits_follower,
+            has_unlogged_data=self._files.unlogged.are_current(wal),
+            tablespace_identities=self._identify_tablespaces(),
         )
         if wal is None:
             self._problem = "PostgreSQL does not accept connections"
@@ -171,9 +175,11 @@ class Supervisor:
                     raise
             self._directory.stops_immediately = False
             if self._requested_installation != self._installation:
-                self._erase_data(self._requested_installation)
+                self._erase_data(self._requested_installation, None)
 
-    def _erase_data(self, installation: Installation) -> None:
+    def _erase_data(self, installation: Installation, source: CopySource | None) -> None:
+        self._files.store_copy_source(source)
+        self._files.only_copy_marker.unlink(missing_ok=True)
         self._files.tablespaces.mark_erasable(self._files.tablespaces.list_directories())
         self._files.unlogged.discard_files()
         self._eraser.start_erasure(self._pgdata)
@@ -278,6 +284,8 @@ class Supervisor:
 
     async def _repair_instance(self, replica: PatroniReplica, status: InstanceStatus) -> None:
         peers = {} if status.is_ready and not status.may_be_primary else await self._probe_peers()
+        if status.is_only_copy and any(peer.system_identifier for peer in peers.values()):
+            self._files.only_copy_marker.unlink(missing_ok=True)
         if not status.is_ready and (installation := self._find_missed_installation(peers)):
             find_server_directory(installation.major_version)
             self._request_installation(installation)
@@ -326,14 +334,17 @@ class Supervisor:
         system_identifier = self._files.read_system_identifier()
         if system_identifier and not self._needs_clone:
             return system_identifier
-        statuses = (await self._probe_peers()).values()
+        peers = await self._probe_peers()
+        statuses = peers.values()
         timeline, count = self._files.read_newest_timeline(), len(self._settings.instances)
         for status in statuses:
             is_expected = status.installation.satisfies_request(self._installation) or (
                 status.installation.ended_incarnation > self._installation.ended_incarnation
             )
             if (is_expected or may_rejoin) and has_all_commits(status, timeline, statuses, count):
-                self._erase_data(status.installation)
+                self._erase_data(
+                    status.installation, find_copy_source(peers) or self._files.read_copy_source()
+                )
                 return status.system_identifier
         self._needs_clone = False
         if system_identifier:
@@ -364,5 +375,7 @@ class Supervisor:
         finally:
             password_file.unlink()
         self._files.remove_marker()
+        if self._settings.list_peers():
+            write_service_file(self._files.only_copy_marker, "")
         staging.rename(self._pgdata)
         sync_directory(self._directory.path)

@@ -16,6 +16,7 @@ from tenantshift.postgres.instance.settings import WalState
 from tenantshift.postgres.instance.wal_positions import format_lsn, parse_history, parse_lsn
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
+from tenantshift.postgres.standbys import STREAMING_STANDBY_CONDITION
 from tenantshift.protocol.postgres import SUPERUSER_ROLE, format_connection_url
 
 QUERY_TIMEOUT_SECONDS = 2.0
@@ -27,8 +28,11 @@ SELECT pg_postmaster_start_time(), NOT pg_is_in_recovery(), current_setting('pri
         AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')), pid
 FROM (SELECT) one_row LEFT JOIN pg_stat_wal_receiver ON true
 """
-_PRIMARY_POSITION_QUERY = """
-SELECT left(pg_walfile_name(lsn), 8), lsn::text FROM pg_current_wal_flush_lsn() lsn
+_PRIMARY_POSITION_QUERY = f"""
+SELECT left(pg_walfile_name(lsn), 8), lsn::text, (
+    SELECT max(flush_lsn)::text FROM pg_stat_get_wal_senders() w
+    WHERE {STREAMING_STANDBY_CONDITION})
+FROM pg_current_wal_flush_lsn() lsn
 """
 _RECEIVER_POSITION_QUERY = """
 SELECT received_tli, greatest(flushed_lsn, pg_last_wal_replay_lsn())::text
@@ -63,6 +67,8 @@ class WalReader:
         self._is_verified = False
         self._verification_target: WalState | None = None
         self._position: tuple[int, int] | None = None
+        self._first_primary_lsn = 0
+        self._has_had_follower = False
         self.position_since = 0.0
         """When `read_state` first returned the current position, in the event loop's clock."""
 
@@ -168,12 +174,18 @@ class WalReader:
         start_time, is_primary, conninfo, sender, is_streaming, is_waiting_for_wal, pid = row
         if start_time != self._start_time:
             self._start_time, self._is_verified, self._verification_target = start_time, False, None
-            self._position = None
+            self._position, self._first_primary_lsn, self._has_had_follower = None, 0, False
         if is_primary:
-            ((timeline, text),) = await session.fetch_rows(_PRIMARY_POSITION_QUERY)
+            ((timeline, text, follower_lsn),) = await session.fetch_rows(_PRIMARY_POSITION_QUERY)
             lsn = parse_lsn(text)
+            self._first_primary_lsn = self._first_primary_lsn or lsn
+            self._has_had_follower |= parse_lsn(follower_lsn or "0/0") >= self._first_primary_lsn
             return WalState(
-                is_primary=True, timeline=int(timeline, 16), flush_lsn=lsn, replay_lsn=lsn
+                is_primary=True,
+                timeline=int(timeline, 16),
+                flush_lsn=lsn,
+                replay_lsn=lsn,
+                has_had_follower=self._has_had_follower,
             )
         replay_lsn = await session.fetch_value("SELECT pg_last_wal_replay_lsn()::text")
         rows = await session.fetch_rows(_RECEIVER_POSITION_QUERY)
