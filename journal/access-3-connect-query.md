@@ -4,4 +4,4 @@
 - Symptom: A tenant's operator ran as each role that logged in.
 - Cause: `connect_query` used the tenant's search_path.
 - Fix: Its names are qualified.
-- Test: None yet. The tester's script passes.
+- Test: `tests/postgres/test_login_isolation.py`: `test_login_check_calls_no_operator_of_the_tenant`.

@@ -4,4 +4,4 @@
 - Symptom: An old password survived a larger `shard_count`.
 - Cause: Other shards' stored routes kept their hashes.
 - Fix: A sidecar removes them when it starts.
-- Test: None yet. The tester's script passes.
+- Test: `tests/postgres/test_pooler_faults.py`: `test_new_password_applies_after_the_shard_count_has_grown`.

@@ -17,6 +17,10 @@ records how many bytes each connection to that server has been given. The superv
 delivers the request only if the count is unchanged. That does not depend on time, so a request that waits over a second,
 as in a burst, is no longer dropped. One whose client has disconnected is delivered too.
 
+The same change ends four faults of the trap that a second model found. Each request searched all of PgBouncer's sockets,
+and a burst starved the leases (apps-1). A request that waited over a second was dropped (apps-3), or reached another
+client's statement (apps-2). And a cutover ended a backend that PgBouncer had reserved, at which 1.18 exits (apps-7).
+
 | Rejected | Why |
 |---|---|
 | Hide the client's end of file from PgBouncer | Nothing outside PgBouncer identifies the request's socket if it uses TLS. |

@@ -1,12 +1,23 @@
 """One role's hash, password or code opens nothing else, and PgBouncer survives its own exit."""
 
+import psycopg
 import pytest
 
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.verification.polling import wait_until
-from tests.postgres.access.tenants import LOGIN, SOURCE, TARGET, AdoptedTenant
-from tests.postgres.poolers import find_pgbouncer_process, wait_for_problem, wait_for_refusal
-from tests.postgres.support import connect_to_server, create_postgres_cluster, open_library_client
+from tests.postgres.access.tenants import LOGIN, SOURCE, TARGET, AdoptedTenant, store_password
+from tests.postgres.poolers import (
+    POOLER,
+    find_pgbouncer_process,
+    wait_for_problem,
+    wait_for_refusal,
+)
+from tests.postgres.support import (
+    connect_to_server,
+    create_postgres_cluster,
+    fetch_value,
+    open_library_client,
+)
 
 
 @pytest.fixture(scope="module")
@@ -32,6 +43,72 @@ def test_password_of_another_server_is_rejected(cluster):
     other.assert_can_read("app", "other")
     url = cluster.get_tenants()[tenant.name]["connection_url"]
     wait_for_refusal(url, "rejected", user="app", password="other")
+
+
+def test_stored_password_admits_no_superuser_and_no_role_without_login(cluster):
+    tenant, other = AdoptedTenant(cluster), AdoptedTenant(cluster)
+    url, superuser = cluster.get_tenants()[tenant.name]["connection_url"], f"{tenant.name}_admin"
+    tenant.execute(SOURCE, f"CREATE ROLE {superuser} SUPERUSER {LOGIN}")
+    tenant.execute(SOURCE, f"ALTER ROLE {other.owner} PASSWORD NULL")
+    for role in (superuser, tenant.owner, other.owner):
+        store_password(cluster, role, "first")
+    users_file = cluster.get_process(POOLER).data_directory / "users.txt"
+    wait_until(lambda: f'"{other.owner}" "first"' in users_file.read_text(), "it has all three")
+    tenant.execute(SOURCE, "ALTER ROLE {0} PASSWORD 'second'")
+    tenant.assert_can_read(password="second")
+
+    with pytest.raises(psycopg.OperationalError):
+        psycopg.connect(url, user=superuser, password="first")
+    tenant.execute(SOURCE, "ALTER ROLE {0} NOLOGIN")
+    for password in ("second", "first"):
+        wait_for_refusal(url, "authentication failed", password=password)
+
+
+def test_login_check_calls_no_operator_of_the_tenant(cluster):
+    """The check's transaction commits, so each call would leave a row."""
+    tenant = AdoptedTenant(cluster)
+    tenant.execute(SOURCE, f"CREATE ROLE {{0}}_backup {LOGIN} IN ROLE {{0}}")
+    with connect_to_server(cluster, SOURCE, tenant.name) as direct:
+        direct.execute("CREATE TABLE calls (); GRANT INSERT ON calls TO PUBLIC")
+        for name, left, right, result in [
+            ("*", "numeric", "int", "numeric"),
+            ("=", "int8", "int8", "bool"),
+            ("=", "oid", "oid", "bool"),
+            ("/", "int", "int", "int"),
+        ]:
+            direct.execute(
+                f"CREATE FUNCTION trap({left}, {right}) RETURNS {result} LANGUAGE sql AS "
+                f"'INSERT INTO public.calls SELECT; SELECT $1 OPERATOR(pg_catalog.{name}) $2';"
+                f"CREATE OPERATOR {name} (LEFTARG = {left}, RIGHTARG = {right}, FUNCTION = trap)"
+            )
+        tenant.execute(SOURCE, "ALTER DATABASE {0} SET search_path = public, pg_catalog")
+        tenant.assert_can_read("{0}_backup")
+        assert fetch_value(direct, "SELECT count(*) FROM calls") == 0
+
+
+def test_role_name_in_another_encoding_stops_no_update(cluster):
+    tenant = AdoptedTenant(cluster)
+    tenant.execute(SOURCE, "CREATE DATABASE legacy ENCODING LATIN1 LOCALE 'C' TEMPLATE template0")
+    with connect_to_server(cluster, SOURCE, "legacy") as connection:
+        connection.execute(f'CREATE ROLE "müller" {LOGIN}')
+        try:
+            tenant.execute(SOURCE, "ALTER ROLE {0} PASSWORD 'second'")
+            tenant.assert_can_read(password="second")
+            AdoptedTenant(cluster).assert_can_read()
+        finally:
+            connection.execute('DROP ROLE "müller"')
+
+
+def test_open_migration_delays_only_its_tenants_new_tables(cluster):
+    tenant, other = cluster.create_tenants(SOURCE, count=2, file_count=0)
+    api = cluster.get_data_api()
+    cluster.wait_for_write(tenant, SOURCE)
+    with connect_to_server(cluster, SOURCE, tenant) as connection:
+        connection.execute("BEGIN; CREATE TABLE orders (id int)")
+        assert api.put_row(tenant, "orders", "key", b"").status == 503
+        wait_until(lambda: api.put_row(other, "orders", "key", b"").status == 204, "it is created")
+        connection.execute("ROLLBACK")
+    wait_until(lambda: api.put_row(tenant, "orders", "key", b"").status == 204, "it is created")
 
 
 def test_pgbouncer_is_restarted(cluster):

@@ -61,6 +61,11 @@ def count_notes(cluster, tenant):
         return fetch_value(connection, "SELECT count(*) FROM note")
 
 
+def count_export_retries(cluster):
+    agents = (cluster.get_process(f"db-0-{index}") for index in range(2))
+    return sum(agent.log_file.read_text().count("export_retrying") for agent in agents)
+
+
 def pause_before_freeze(cluster, tenant, strategy="stream"):
     arguments = ("move", tenant, "--to=db-1", f"--strategy={strategy}")
     return cluster.pause_operation_at("server.before_freeze", *arguments)
@@ -258,3 +263,30 @@ async def test_library_transactions_follow_moves_without_an_error(cluster, tenan
 
     assert len(set(databases)) == 3
     assert count_notes(cluster, tenant) == len(databases)
+
+
+@pytest.mark.usefixtures("single_agent")
+async def test_block_that_outlasts_the_cutovers_lock_wait_gets_no_block_terminated(cluster, tenant):
+    """The second block starts once that wait has ended, and is open when the first one ends."""
+    query = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND mode = 'ExclusiveLock'"
+    with connect_to_server(cluster, "db-0") as monitor:
+        async with (
+            open_library_client(cluster) as client,
+            contextlib.AsyncExitStack() as slow_block,
+        ):
+            async with client.begin_transaction(tenant), client.begin_transaction(tenant):
+                pass  # The pool then has two connections, so neither block needs an agent.
+            with pause_before_freeze(cluster, tenant) as operation:
+                await slow_block.enter_async_context(client.begin_transaction(tenant))
+                retry_count = count_export_retries(cluster)
+            wait_until(
+                lambda: fetch_value(monitor, query) or count_export_retries(cluster) > retry_count,
+                "the cutover waits for its lock",
+            )
+            wait_until(lambda: not fetch_value(monitor, query), "that wait has ended")
+            await asyncio.sleep(0.1)
+            async with client.begin_transaction(tenant, timeout_seconds=120) as connection:
+                await slow_block.aclose()
+                await connection.execute(f"SELECT pg_sleep(1); {INSERT}")
+    operation.assert_ends_in("succeeded")
+    assert count_notes(cluster, tenant) == 1

@@ -11,6 +11,7 @@ from tenantshift.launcher import secret_files
 from tenantshift.launcher.fleet import FleetConfig, ServerConfig
 from tenantshift.launcher.fleet_file import check_topology
 from tenantshift.launcher.layout import Deployment
+from tenantshift.launcher.postgres import check_poolers_stay
 from tenantshift.launcher.processes import find_processes, stop_processes
 from tenantshift.launcher.state import StateDirectory, read_json_file
 from tenantshift.protocol.errors import InvalidRequestError
@@ -83,6 +84,7 @@ def apply_fleet(
         for key in _IMMUTABLE_SERVER_KEYS:
             subject = f"{fleet_path}: server {old.name}: {key}"
             _check_unchanged(state, subject, getattr(old, key), getattr(new, key))
+    check_poolers_stay(previous.fleet, fleet)
     fleet = replace(fleet, servers=tuple(servers.values()))
     return replace(previous, fleet=fleet, working_directory=working_directory)
 

@@ -153,6 +153,9 @@ class HostConfig(Section, frozen=True, kw_only=True):
     app_server_count: Annotated[
         int, Meta(ge=0, le=20), describe_key("App servers on this host.")
     ] = 0
+    pgbouncer: Annotated[
+        bool, describe_key("If it has an orchestrator, this host takes its turn for PgBouncers.")
+    ] = True
 
 
 class ServerDefaults(Section, frozen=True, kw_only=True):

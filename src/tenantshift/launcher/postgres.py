@@ -1,12 +1,13 @@
 """The processes of PostgreSQL servers and of a region's PgBouncers."""
 
 import itertools
+import math
 
 from msgspec.structs import replace
 
 from tenantshift.catalog.etcd.settings import MEMBER_COUNT
 from tenantshift.launcher.etcd import build_etcd_member
-from tenantshift.launcher.fleet import Parameters, ServerConfig
+from tenantshift.launcher.fleet import FleetConfig, Parameters, ServerConfig
 from tenantshift.launcher.layout import Layout, ProcessIdentity, ProcessSpec
 from tenantshift.launcher.state import ProcessRole
 from tenantshift.pgbouncer.instance.settings import PoolerSettings
@@ -132,7 +133,7 @@ def _build_instance(
 def build_poolers(layout: Layout, region: str) -> list[ProcessSpec]:
     """Return each PgBouncer with its sidecars, if the region has a PostgreSQL server."""
     fleet = layout.fleet
-    if not any(s.region == region and s.driver is DriverName.POSTGRES for s in fleet.servers):
+    if not _has_poolers(fleet, region):
         return []
     if "unix_socket_dir" in fleet.pgbouncer.parameters:
         raise InvalidRequestError(
@@ -161,10 +162,39 @@ def build_poolers(layout: Layout, region: str) -> list[ProcessSpec]:
     return specs
 
 
+def _list_pooler_hosts(fleet: FleetConfig, region: str) -> list[str]:
+    """The instances take turns on these hosts."""
+    hosts = (host for host in fleet.hosts if host.region == region)
+    return [host.name for host in hosts if host.orchestrator_count and host.pgbouncer]
+
+
+def _has_poolers(fleet: FleetConfig, region: str) -> bool:
+    return any(s.region == region and s.driver is DriverName.POSTGRES for s in fleet.servers)
+
+
+def check_poolers_stay(previous: FleetConfig, fleet: FleetConfig) -> None:
+    """Refuse an additional host that would change connection URLs as a side effect."""
+    counts = [(f.pgbouncer.shard_count, f.pgbouncer.instance_count) for f in (previous, fleet)]
+    for region in previous.list_regions():
+        old, new = (_list_pooler_hosts(item, region) for item in (previous, fleet))
+        if counts[0] != counts[1] or not (_has_poolers(previous, region) and {*old} < {*new}):
+            continue
+        assignments = zip(range(math.prod(counts[0])), itertools.cycle(old), itertools.cycle(new))
+        if any(old_host != new_host for _, old_host, new_host in assignments):
+            added = ", ".join(name for name in new if name not in old)
+            raise InvalidRequestError(
+                f"the PgBouncers of region {region} would move, which changes connection URLs: "
+                f"set pgbouncer = false in the [[hosts]] table of {added}"
+            )
+
+
 def _list_pooler_shards(layout: Layout, region: str) -> list[list[ProcessIdentity]]:
-    """With `[[hosts]]`, the instances take turns on the hosts that have an orchestrator."""
     fleet = layout.fleet
-    names = [host.name for host in fleet.hosts if host.region == region and host.orchestrator_count]
+    names = _list_pooler_hosts(fleet, region)
+    if fleet.hosts and not names:
+        raise InvalidRequestError(
+            f"region {region} needs a host with an orchestrator and pgbouncer = true"
+        )
     hosts = itertools.cycle(names)
     return [
         [

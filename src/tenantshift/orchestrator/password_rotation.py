@@ -4,7 +4,9 @@ Each `ALTER ROLE` picks its own salt, but PgBouncer has one hash per role name.
 """
 
 import contextlib
-from collections.abc import Collection
+import itertools
+import math
+from collections.abc import Collection, Sequence
 
 import structlog
 
@@ -12,7 +14,13 @@ from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.command_sender import Recipient, get_recipient
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.protocol.errors import TenantshiftError
-from tenantshift.protocol.poolers import GetVerifierHistory, ReplaceVerifier, VerifierHistory
+from tenantshift.protocol.poolers import (
+    GetRoleVersion,
+    GetVerifierHistory,
+    ReplaceVerifier,
+    VerifierHistory,
+)
+from tenantshift.protocol.postgres import GetRoleVerifier, SetRoleVerifier
 
 REPLY_TIMEOUT_SECONDS = 2.0
 
@@ -20,19 +28,33 @@ logger = structlog.get_logger()
 
 
 def choose_common_verifier(histories: Collection[VerifierHistory]) -> str | None:
-    """Return None unless the servers once had the same hash, and all of them have replaced it.
+    """Return the hash that was set last, if the servers once shared one and have all replaced it.
 
-    So a password that was changed on only some servers, or an unrelated role, is left alone.
+    So a password that was changed on only some servers, or an unrelated role, is left alone. Hashes
+    cannot show whether their passwords are equal, so only the last one is sure to be wanted. A hash
+    that was just copied came from a rotation that may still be going on.
     """
     current = {history.current for history in histories}
     earlier = [set(history.earlier) for history in histories]
-    if (
-        len(current) > 1
-        and set.intersection(*earlier)
-        and current.isdisjoint(set().union(*earlier))
-    ):
-        return min(current)  # PgBouncer has made the same choice.
-    return None
+    replaced, copied = set[str]().union(*earlier), {history.copied for history in histories}
+    if len(current) < 2 or not set.intersection(*earlier) or current & replaced - copied:
+        return None
+    changes = [(h.age_seconds, h.current) for h in histories if h.current not in replaced | copied]
+    return min(changes)[1] if changes and max(changes)[0] < math.inf else None
+
+
+async def copy_verifier(
+    core: OrchestratorCore, role: str, source: Recipient, recipients: Sequence[Recipient]
+) -> list[str]:
+    """Return the servers that have `role`. A password that changes meanwhile is not replaced."""
+    versions = await gather_all(core.commands.send(GetRoleVersion(role, **r)) for r in recipients)
+    verifier = await core.commands.send(GetRoleVerifier(role, **source))
+    await gather_all(
+        core.commands.send(SetRoleVerifier(role, verifier, version, **recipient))
+        for recipient, version in zip(recipients, versions, strict=True)
+        if version
+    )
+    return sorted(recipient["server"] for recipient in itertools.compress(recipients, versions))
 
 
 async def complete_rotation(core: OrchestratorCore, role: str) -> None:

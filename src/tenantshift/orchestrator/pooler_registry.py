@@ -6,10 +6,10 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tenantshift.concurrency.tasks import gather_all
-from tenantshift.protocol.poolers import AnnouncePoolers
+from tenantshift.protocol.poolers import MAX_SILENCE_SECONDS, AnnouncePoolers
 from tenantshift.protocol.postgres import PoolerInstance, PoolerShards, get_shard_index
 from tenantshift.protocol.problems import Problem
-from tenantshift.runtime.addresses import is_refusing_connections
+from tenantshift.runtime.addresses import is_postgres_answering, is_refusing_connections
 
 ANNOUNCEMENT_TIMEOUT_SECONDS = 3.0
 PROBE_TIMEOUT_SECONDS = 1.0
@@ -28,6 +28,7 @@ class PoolerRegistry:
         self._announcements: dict[str, _Announcement] = {}  # by the PgBouncer's address
         self._shard_lists: dict[PoolerShards, float] = {}  # when each expires, the latest last
         self._stopped: set[str] = set()  # the addresses that refuse connections
+        self._silent_since: dict[str, float] = {}  # by address
         self._first_request_time: float | None = None
         self.default_pool_mode: str | None = None
 
@@ -67,9 +68,14 @@ class PoolerRegistry:
         if not (shards := self.get_shards()):
             return NO_SIDECAR
         for instance in shards[get_shard_index(tenant, len(shards))]:
-            if instance.address not in self._stopped and (fault := self._find_fault(instance)):
+            if self._may_have_clients(instance.address) and (fault := self._find_fault(instance)):
                 return f"PgBouncer at {instance.address} cannot follow a cutover: {fault}"
         return None
+
+    def _may_have_clients(self, address: str) -> bool:
+        now = self._get_time()
+        silence_seconds = now - self._silent_since.get(address, now)
+        return address not in self._stopped and silence_seconds < MAX_SILENCE_SECONDS
 
     def _find_fault(self, instance: PoolerInstance) -> str | None:
         last = self._announcements.get(instance.address)
@@ -86,6 +92,14 @@ class PoolerRegistry:
         )
         self._stopped = {
             address for address, is_stopped in zip(addresses, results, strict=True) if is_stopped
+        }
+        answers = await gather_all(
+            is_postgres_answering(address, PROBE_TIMEOUT_SECONDS) for address in addresses
+        )
+        self._silent_since = {
+            address: self._silent_since.get(address, self._get_time())
+            for address, is_answering in zip(addresses, answers, strict=True)
+            if not is_answering
         }
 
     def list_conflicting_roles(self) -> set[str]:
@@ -115,9 +129,10 @@ class PoolerRegistry:
                 is_critical=True,
             )
         else:
+            effect = "holds the moves" if self._may_have_clients(address) else "serves no client"
             problem = Problem(
                 kind="pgbouncer_unreachable",
-                message=f"PgBouncer at {address} holds the moves of shard {shard_index}: {fault}",
+                message=f"PgBouncer at {address} {effect} of shard {shard_index}: {fault}",
                 next_step=f"{_START_PROCESSES}, or stop it; if the host is lost, remove it from "
                 "the fleet file and run `up` and `restart` on the other hosts",
             )

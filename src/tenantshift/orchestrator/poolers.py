@@ -102,6 +102,18 @@ async def add_connection_urls(core: OrchestratorCore, views: list[TenantView]) -
     return [replace(view, **urls.get(view.name, {})) for view in views]
 
 
+async def fetch_owners(
+    core: OrchestratorCore, placements: Mapping[str, Placement]
+) -> dict[str, str]:
+    """Return the owner of each tenant's database, unless its server does not report one."""
+    copies = defaultdict(list)
+    for tenant, placement in placements.items():
+        if placement.server and core.fleet.has_poolers(placement.server):
+            copies[placement.server].append(CopyId(tenant, placement.epoch))
+    replies = await gather_all(_fetch_details(core, *item) for item in copies.items())
+    return {tenant: details.owner for reply in replies for tenant, details in reply.items()}
+
+
 async def wait_for_pooler_routes(
     core: OrchestratorCore, placements: Mapping[str, Placement]
 ) -> None:

@@ -1,6 +1,7 @@
 """Follows the route feed and the agents, and sends their routes to PgBouncer's supervisor."""
 
 import asyncio
+import contextlib
 from collections import Counter
 from collections.abc import Sequence
 from functools import partial
@@ -9,6 +10,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tenantshift.concurrency.retry import retry_transient_errors
+from tenantshift.concurrency.supervision import TaskSupervisor
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.pgbouncer.messages import (
     AddRoutes,
@@ -17,7 +19,7 @@ from tenantshift.pgbouncer.messages import (
     SupervisorClient,
 )
 from tenantshift.protocol.environment import Environment
-from tenantshift.protocol.errors import TRANSIENT_ERRORS, TenantshiftError, UnavailableError
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, StaleIncarnationError, UnavailableError
 from tenantshift.protocol.poolers import WaitForRoutes
 from tenantshift.protocol.postgres import GetDatabaseDirectory, get_shard_index
 from tenantshift.protocol.routing import Route, RouteSet
@@ -65,6 +67,7 @@ class RouteFollower:
         self._serving_agents: set[_AgentAddress] = set()
         self._loaded_epochs: dict[str, int] = {}  # by tenant
         self._tasks = asyncio.TaskGroup()
+        self.failures = TaskSupervisor()
 
     async def run(self, subscriber: str) -> None:
         """Start from the supervisor's stored routes, which need no control plane."""
@@ -157,10 +160,20 @@ class RouteFollower:
             is_served = any((agent.server, item) in self._serving_agents for item in addresses)
             interval_seconds = DIRECTORY_INTERVAL_SECONDS if is_served else OUTAGE_INTERVAL_SECONDS
             await self._wakeups[agent].wait(interval_seconds)
-            try:
+            is_forwarded = False
+            description = f"updating its routes and passwords from {agent.server} ({agent.address})"
+            with (
+                contextlib.suppress(Exception),
+                self.failures.track_failures(description),
+                contextlib.suppress(
+                    *TRANSIENT_ERRORS, StaleIncarnationError
+                ),  # `status` has these.
+            ):
                 await self._forward_directory(agent)
+                is_forwarded = True
+            if is_forwarded:
                 self._serving_agents.add(agent)
-            except TenantshiftError:
+            else:
                 self._serving_agents.discard(agent)
         self._serving_agents.discard(agent)
         del self._wakeups[agent]

@@ -11,6 +11,7 @@ from tenantshift.pgbouncer.messages import (
     GetPoolerReport,
     GetServerTlsParameters,
     PoolerReport,
+    RemoveRoutes,
     SupervisorClient,
 )
 from tenantshift.pgbouncer.routes import RouteFollower
@@ -25,6 +26,7 @@ from tenantshift.protocol.poolers import (
     PauseTenant,
     ProbeLogins,
     ProbeSidecar,
+    RemoveRoute,
     WaitForRoutes,
 )
 from tenantshift.protocol.postgres import GetPrimaryAddress, PrimaryAddress
@@ -68,6 +70,7 @@ class Sidecar:
         self.dispatcher.register(ProbeLogins, self._probe_logins)
         self.dispatcher.register(WaitForRoutes, self._routes.wait_for_routes)
         self.dispatcher.register(PauseTenant, self._pause_tenant)
+        self.dispatcher.register(RemoveRoute, self._remove_route)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -94,7 +97,7 @@ class Sidecar:
                 self._settings.shards,
                 self._address,
                 self._report is not None,
-                report.problems,
+                [*report.problems, *self._routes.failures.list_problems()],
                 report.conflicting_roles,
                 report.default_pool_mode,
             )
@@ -136,3 +139,8 @@ class Sidecar:
         is_idle = await self._supervisor.call(request, timeout_seconds)
         reach_failpoint("sidecar.after_pause")
         return is_idle
+
+    async def _remove_route(self, request: RemoveRoute) -> bool:
+        removal = RemoveRoutes({request.copy.tenant: request.copy.epoch})
+        await self._supervisor.call(removal, REPORT_TIMEOUT_SECONDS)
+        return True

@@ -123,7 +123,7 @@ class Directory:
         async with self._query_slots:
             pool_modes = await read_pool_modes(self._server)
         return {
-            copy.tenant: postgres.ConnectionDetails(database.owner, pool_modes.get(database.name))
+            copy.tenant: postgres.ConnectionDetails(database.owner, pool_modes.get(database.oid))
             for copy, database in databases.items()
         }
 

@@ -94,7 +94,7 @@ class PostgresDriver:
         self.conversion_check = ConversionCheck(self.names, get_connection_parameters)
         self.usage = UsageTracker(server)
         self.lifecycle = DatabaseLifecycle(
-            server, service, self.ledger, self.names, self.usage, get_passwords
+            server, service, self.ledger, self.names, self.usage, get_passwords, context.poolers
         )
         pacer = ImportPacer(server, self.usage.has_traffic, context.poolers.measure_round_trip)
         self.templates = TemplateCache(server, self.ledger, self.usage, pacer)
@@ -136,6 +136,7 @@ class PostgresDriver:
         await self.names.load()
         await self._freezes.start()
         await self.lifecycle.partial_imports.create_table()
+        await self.lifecycle.roles.create_tables()
         await self.server.configure_bulk_writes(has_standbys=self.standbys.required_count > 0)
         self.can_stream = await self.server.fetch_column("SHOW wal_level") == ["logical"]
         for copy in self.ledger.state.copies:

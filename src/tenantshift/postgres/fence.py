@@ -53,10 +53,17 @@ LOOP
     PERFORM pg_sleep(0.001);
 END LOOP;
 """
-_AWAIT_ADVISORY_LOCK = """
-WHILE clock_timestamp() < statement_timestamp() + make_interval(secs => {}) AND NOT EXISTS (
+# Without that lock, routed transactions would keep starting, and the fence would terminate them.
+_AWAIT_ADVISORY_LOCK = f"""
+WHILE NOT EXISTS (
     SELECT FROM pg_locks WHERE locktype = 'advisory' AND granted AND pid = ANY(own_pids))
-LOOP PERFORM pg_sleep(0.001); END LOOP;
+LOOP
+    IF clock_timestamp() > statement_timestamp() + make_interval(secs => {{grace_seconds}}) THEN
+        RAISE SQLSTATE '{BLOCKED_SQLSTATE}'
+        USING MESSAGE = coalesce(({{transactions_query}}), 'the cutover got no advisory lock');
+    END IF;
+    PERFORM pg_sleep(0.001);
+END LOOP;
 """
 _BLOCK_WRITES = f"""
 IF NOT (SELECT datallowconn FROM pg_database WHERE datname = target) AND NOT EXISTS (
@@ -107,7 +114,7 @@ class Fence:
 
         Transactions that are already open get `grace_seconds` to end, and are never terminated.
         Sessions then get twice as long to exit.
-        With `awaits_lock`, an own session first gets `grace_seconds` to acquire an advisory lock.
+        With `awaits_lock`, an own session must first acquire an advisory lock in `grace_seconds`.
         """
         statements = _BLOCK_WRITES.format(
             access_statements=self._build_access_statements(is_allowed=False),
@@ -116,7 +123,11 @@ class Fence:
             grace_seconds=grace_seconds,
         )
         if awaits_lock:
-            statements = _AWAIT_ADVISORY_LOCK.format(grace_seconds) + statements
+            query = self._format_query(_TRANSACTIONS_QUERY, "statement_timestamp()")
+            wait = _AWAIT_ADVISORY_LOCK.format(
+                grace_seconds=grace_seconds, transactions_query=query
+            )
+            statements = wait + statements
         try:
             await self._server.execute(self._build_block(statements))
         except SqlBusyError as error:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import weakref
 from collections.abc import Callable, Mapping
 
 import structlog
@@ -9,7 +10,7 @@ import structlog
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres.access.registry import RoleRegistry
-from tenantshift.postgres.access.router_sessions import terminate_router_sessions
+from tenantshift.postgres.access.released_copies import admit_routes, fence_routes
 from tenantshift.postgres.databases import (
     DatabaseEntry,
     DatabaseNames,
@@ -21,19 +22,22 @@ from tenantshift.postgres.drop_queue import DropQueue
 from tenantshift.postgres.fence import Fence
 from tenantshift.postgres.ownership import build_ownership_statement
 from tenantshift.postgres.partial_imports import PartialImports
+from tenantshift.postgres.poolers import PoolerClient
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.row_tables import create_row_table, create_seeded_database
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SessionLostError, SqlBusyError
 from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.commands import CopyEntry
-from tenantshift.protocol.errors import NotFoundError, RefusedError
+from tenantshift.protocol.errors import NotFoundError, RefusedError, UnavailableError
 from tenantshift.protocol.postgres import OWNER_ROLE, ROW_TABLE, estimate_seeded_footprint
 from tenantshift.protocol.types import CopyId, InitialCopySpec
 
 MAX_CONCURRENT_CHANGES = 8
 """Bounds the connections that creations, and separately deletions, take from the tenants."""
 ACTIVATION_TERMINATION_SECONDS = 0.5
+TABLE_LOCK_TIMEOUT_SECONDS = 0.5
+TABLE_QUEUE_SECONDS = 5.0
 
 logger = structlog.get_logger()
 
@@ -81,7 +85,9 @@ class DatabaseLifecycle:
         names: DatabaseNames,
         usage: UsageTracker,
         get_passwords: Callable[[], Mapping[str, str]],
+        poolers: PoolerClient,
     ) -> None:
+        self._poolers = poolers
         self._server = server
         self._service = service
         self._ledger = ledger
@@ -93,7 +99,8 @@ class DatabaseLifecycle:
         self.drop_queue = DropQueue(server, usage, lambda: bool(ledger.state.exports))
         self._adoption_lock = asyncio.Lock()
         self.roles = RoleRegistry(server, ledger, names)
-        self._table_lock = asyncio.Lock()
+        self._table_locks = weakref.WeakValueDictionary[CopyId, asyncio.Lock]()
+        self._table_slots = asyncio.Semaphore(MAX_CONCURRENT_CHANGES)
         self.partial_imports = PartialImports(server)
 
     async def create_database(self, spec: InitialCopySpec) -> None:
@@ -119,18 +126,25 @@ class DatabaseLifecycle:
             if name not in await self._names.list_unmanaged_databases():
                 raise NotFoundError(f'database "{name}" does not exist, or is already a tenant')
             await Fence(self._server, name).check_open()
-            await self.roles.enable_database_roles(name)
+            await admit_routes(self._server, copy.tenant, name)
+            await self.roles.enable_database_roles(copy.tenant, name)
             self._usage.reserved_databases.discard(self._names.get_name(copy))
             await self._names.store_entry(copy, DatabaseEntry(name, name, copy.epoch))
             await self._usage.measure_database(name)
 
     async def create_row_table(self, copy: CopyId, table: str) -> None:
-        name = self._names.get_name(copy)
-        async with self._table_lock:
+        """A transaction of the tenant can block this, so each tenant takes one slot at most."""
+        lock = self._table_locks.setdefault(copy, asyncio.Lock())
+        deadline = asyncio.get_running_loop().time() + TABLE_QUEUE_SECONDS
+        async with lock, self._table_slots:
+            if asyncio.get_running_loop().time() > deadline:  # The request's client has given up.
+                raise UnavailableError(f"copy {copy} is still creating other tables")
+            name = self._names.get_name(copy)
             with contextlib.closing(await self._server.open_session(name)) as session:
                 relation = f"public.{quote_identifier(table)}"
                 if await session.fetch_value("SELECT to_regclass(%s)", relation):
                     return
+                await session.execute(f"SET lock_timeout = '{TABLE_LOCK_TIMEOUT_SECONDS}s'")
                 self._ledger.check_capacity(self._usage.get_usage() + ROW_TABLE)
                 with self._usage.count_pending_files(ROW_TABLE):
                     await create_row_table(session, table)
@@ -145,7 +159,7 @@ class DatabaseLifecycle:
             if await names.is_replaced(copy):
                 logger.warning("replaced_database_kept", database=names.get_name(copy))
             elif entry.keep_data and not is_half_created:
-                await terminate_router_sessions(self._server, names.get_name(copy))
+                await fence_routes(self._server, self._poolers, copy, names.get_name(copy))
                 await self._restore_name(copy)
             elif not entry.is_kept and await self.partial_imports.is_last_copy(copy):
                 await self._rename_database(copy, format_partial_name(copy), is_allowed=False)

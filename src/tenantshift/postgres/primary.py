@@ -131,6 +131,7 @@ REQUEST_ROUTES: dict[type, Callable[[AgentPrimary], Callable[[Any], Awaitable[An
     poolers.ReplaceVerifier: lambda primary: primary.directory.shards.replace_verifier,
     ProvideAccess: lambda primary: primary.driver.provide_access,
     postgres.GetRoleVerifier: lambda primary: primary.roles.get_verifier,
+    poolers.GetRoleVersion: lambda primary: primary.roles.get_version,
     postgres.SetRoleVerifier: lambda primary: primary.roles.set_verifier,
     postgres.UpdateTenantRoles: lambda primary: primary.roles.update_tenant_roles,
 }

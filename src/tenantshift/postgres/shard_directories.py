@@ -27,6 +27,10 @@ from tenantshift.protocol.postgres import (
 
 MAX_AGE_SECONDS = 0.5
 MAX_EARLIER_VERIFIERS = 8
+MAX_READING_GAP_SECONDS = 30.0
+"""After a longer gap between two readings, the time of a password change is not known."""
+ROTATION_SECONDS = 600.0
+"""For this long after `replace_verifier`, a new password belongs to the same rotation."""
 MAX_VERIFIER_LENGTH = 2048
 """A longer hash is truncated. PgBouncer could not load it either."""
 
@@ -52,16 +56,16 @@ WHERE rolcanlogin AND NOT rolsuper AND rolname <> '{POOLER_ADMIN_ROLE}'
     AND coalesce(rolvaliduntil > now(), true) ORDER BY 1
 """
 _POOL_MODES_QUERY = f"""
-SELECT datname, split_part(setting, '=', 2)
-FROM pg_db_role_setting JOIN pg_database ON oid = setdatabase, unnest(setconfig) setting
-WHERE setrole = 0 AND starts_with(setting, '{POOL_MODE_SETTING}=')
+SELECT oid, split_part(setting, '=', 2) FROM pg_database LEFT JOIN (
+    pg_db_role_setting JOIN unnest(setconfig) setting
+    ON setrole = 0 AND starts_with(setting, '{POOL_MODE_SETTING}=')) ON setdatabase = oid
 """
 
 
-async def read_pool_modes(server: PostgresServer) -> dict[str, str]:
-    """Return the valid settings, by database."""
+async def read_pool_modes(server: PostgresServer) -> dict[int, str | None]:
+    """Return each database's valid setting, if any, by OID: a cutover renames databases."""
     rows = await server.fetch_rows(_POOL_MODES_QUERY)
-    return {database: mode for database, mode in rows if mode in set(PoolMode)}
+    return {oid: mode if mode in set(PoolMode) else None for oid, mode in rows}
 
 
 class _LoginRole(NamedTuple):
@@ -69,12 +73,13 @@ class _LoginRole(NamedTuple):
     only_database: str | None  # if it owns, or was granted, exactly one
     used_databases: frozenset[str]  # also those where it has had a session or an object
     earlier_verifiers: tuple[str, ...]
+    changed_at: float  # when `verifier` was first seen, or minus infinity
 
 
 class _ServerSnapshot(NamedTuple):
     locations: dict[str, DatabaseLocation]
     roles: dict[str, _LoginRole]
-    pool_modes: dict[str, str]  # by database
+    pool_modes: dict[int, str | None]  # by the database's OID
 
 
 class ShardDirectories:
@@ -95,6 +100,8 @@ class ShardDirectories:
         self._snapshot_index = 0
         self._read_at, self._read_version = -math.inf, get_version()
         self._directories: dict[tuple[int, int], DatabaseDirectory] = {}
+        self._snapshot_time = -math.inf
+        self._copied_verifiers: dict[str, tuple[str, float]] = {}  # by role, with an expiry time
 
     async def get_directory(self, shard_index: int, shard_count: int) -> DatabaseDirectory:
         await self._refresh_snapshot()
@@ -106,12 +113,20 @@ class ShardDirectories:
         await self._refresh_snapshot()
         role = self._snapshot.roles.get(request.role)
         if role and role.used_databases and role.verifier != NO_VERIFIER:
-            return VerifierHistory(role.verifier, role.earlier_verifiers)
+            now = self._get_time()
+            copied, expiry_time = self._copied_verifiers.get(request.role, (None, now))
+            return VerifierHistory(
+                role.verifier,
+                role.earlier_verifiers,
+                now - role.changed_at,
+                copied if now < expiry_time else None,
+            )
         return None
 
     async def replace_verifier(self, request: ReplaceVerifier) -> None:
         """`ALTER ROLE` cannot compare and swap."""
         role, expected, new = map(quote_literal, (request.role, request.expected, request.verifier))
+        self._copied_verifiers[request.role] = request.verifier, self._get_time() + ROTATION_SECONDS
         async with self._server.borrow_session() as session:
             await session.commit_durably(
                 f"UPDATE pg_authid SET rolpassword = {new} "
@@ -133,6 +148,7 @@ class ShardDirectories:
         """Read the copies first, so that the roles are at least as new."""
         read_at, version = self._get_time(), self._get_version()
         locations, roles = await self._list_locations(), {}
+        is_recent = read_at - self._snapshot_time < MAX_READING_GAP_SECONDS
         active = {location.database for location in locations.values()}
         for name, verifier, granted, connected, other in await self._server.fetch_rows(
             _ROLES_QUERY
@@ -145,9 +161,17 @@ class ShardDirectories:
             only_database = granted[0] if len(granted) == 1 else None
             seen = (*known.earlier_verifiers, known.verifier) if known else ()
             earlier = tuple(item for item in seen if item != verifier)[-MAX_EARLIER_VERIFIERS:]
-            roles[name] = _LoginRole(verifier, only_database, frozenset(used), earlier)
+            changed_at = read_at if is_recent else -math.inf
+            if known and known.verifier == verifier:
+                changed_at = known.changed_at
+            roles[name] = _LoginRole(verifier, only_database, frozenset(used), earlier, changed_at)
         pool_modes = await read_pool_modes(self._server)
-        self._read_at, self._read_version = read_at, version
+        locations = {  # A copy that was dropped meanwhile has lost its pool mode and its roles.
+            tenant: location
+            for tenant, location in locations.items()
+            if location.database_oid in pool_modes or not location.database_oid
+        }
+        self._read_at, self._read_version, self._snapshot_time = read_at, version, read_at
         if (snapshot := _ServerSnapshot(locations, roles, pool_modes)) != self._snapshot:
             self._snapshot, self._directories = snapshot, {}
             self._snapshot_index += 1
@@ -171,7 +195,7 @@ class ShardDirectories:
         pool_modes = {
             tenant: mode
             for tenant, location in locations.items()
-            if (mode := snapshot.pool_modes.get(location.database))
+            if (mode := snapshot.pool_modes.get(location.database_oid))
         }
         contents = msgspec.msgpack.encode((locations, verifiers, used, pool_modes))
         sequence = (self._server.generation, self._snapshot_index)

@@ -1,5 +1,7 @@
 """What PgBouncer's supervisor and sidecars share with agents and orchestrators."""
 
+import hashlib
+import math
 from enum import StrEnum
 
 from msgspec import Struct
@@ -14,6 +16,13 @@ TIMELINE_QUERY = "SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))
 """Fails on a standby."""
 POOL_MODE_SETTING = "tenantshift.pool_mode"
 """A setting of the tenant's database, so moves, standbys and backups carry it."""
+MAX_SILENCE_SECONDS = 20.0
+"""Cutovers go on without a PgBouncer that has not answered on its client port for this long."""
+
+
+def format_release_setting(tenant: str) -> str:
+    """Return the setting of a database that is no longer `tenant`. PgBouncer refuses to use it."""
+    return f"tenantshift.released_{hashlib.sha256(tenant.encode()).hexdigest()[:16]}"
 
 
 class PoolMode(StrEnum):
@@ -82,6 +91,12 @@ class PauseTenant(Request[bool], frozen=True):
     timeout_seconds: float
 
 
+class RemoveRoute(Request[bool], frozen=True):
+    """Agent to sidecar: the reply is True, once PgBouncer has no connection to `copy`."""
+
+    copy: CopyId
+
+
 class PrimaryConfirmation(Struct, frozen=True):
     """A synchronous commit on this primary began at most `age_seconds` before the reply."""
 
@@ -116,6 +131,8 @@ class VerifierHistory(Struct, frozen=True):
 
     current: str
     earlier: tuple[str, ...]
+    age_seconds: float = math.inf  # of `current`; infinite if it is not known
+    copied: str | None = None  # the hash of a recent `ReplaceVerifier`
 
 
 class GetVerifierHistory(ServerRequest[VerifierHistory | None], frozen=True):
@@ -130,3 +147,9 @@ class ReplaceVerifier(ServerRequest[None], frozen=True):
     role: str
     expected: str
     verifier: str
+
+
+class GetRoleVersion(ServerRequest[str | None], frozen=True):
+    """The reply changes with the role. It is None if `SetRoleVerifier` would skip the role."""
+
+    role: str

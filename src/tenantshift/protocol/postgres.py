@@ -231,7 +231,7 @@ class DatabaseRole(Struct, frozen=True):
         is_exempt = self.name == OWNER_ROLE or {"SUPERUSER", "REPLICATION"} & {
             *self.attributes.split()
         }
-        return self.kind is RoleKind.TENANT and self.can_log_in and not is_exempt
+        return self.kind is RoleKind.TENANT and not is_exempt
 
     def has_password_of(self, other: "DatabaseRole") -> bool:
         return (self.verifier, self.valid_until) == (other.verifier, other.valid_until)
@@ -342,11 +342,12 @@ class UpdateTenantRoles(ServerRequest[dict[str, str]], frozen=True):
     logins: dict[str, bool]  # by role: list it, or exclude it
 
 
-class SetRoleVerifier(ServerRequest[bool], frozen=True):
-    """Replace a login role's password hash. The reply is False if the server lacks the role."""
+class SetRoleVerifier(ServerRequest[None], frozen=True):
+    """Replace a role's password hash. Refused if the role has changed since `GetRoleVersion`."""
 
     role: str
     verifier: str
+    expected_version: str
 
 
 class PoolerInstance(Struct, frozen=True):

@@ -11,7 +11,7 @@ import psycopg
 from tenantshift.concurrency.tasks import discard_future
 from tenantshift.protocol.errors import InvalidRequestError, UnavailableError
 from tenantshift.protocol.names import validate_name
-from tenantshift.protocol.postgres import CONFIRM_PRIMARY, CUTOVER_LOCK_KEY
+from tenantshift.protocol.postgres import CONFIRM_PRIMARY, CUTOVER_LOCK_KEY, ROUTER_LOCK_KEY
 from tenantshift.protocol.types import DriverName, Redirect
 from tenantshift.router.postgres_pool import ConnectionPool
 from tenantshift.router.postgres_primary import confirm_primary
@@ -27,11 +27,15 @@ from tenantshift.runtime.libpq import (
 
 DEFAULT_TIMEOUT_SECONDS = 15.0
 
-# `require_replication` needs the session's warnings.
+# `require_replication` needs the session's warnings. The last column is whether the session has
+# kept the lock by which `tenant release` finds it: an earlier block may have unlocked it.
 _FIRST_STATEMENT = f"""
 SELECT pg_catalog.pg_advisory_xact_lock_shared({CUTOVER_LOCK_KEY}),
     CASE WHEN pg_catalog.current_setting('client_min_messages') OPERATOR(pg_catalog.=) 'error'
-    THEN pg_catalog.set_config('client_min_messages', 'warning', true) END
+    THEN pg_catalog.set_config('client_min_messages', 'warning', true) END,
+    pg_catalog.pg_advisory_xact_lock_shared({ROUTER_LOCK_KEY}),
+    CASE WHEN pg_catalog.pg_advisory_unlock_shared({ROUTER_LOCK_KEY})
+    THEN pg_catalog.pg_try_advisory_lock_shared({ROUTER_LOCK_KEY}) END
 """
 # The commit of a transaction that has an ID can still skip the standbys, if it wrote no WAL.
 _LAST_STATEMENTS = (
@@ -123,7 +127,10 @@ class PostgresClient:
                 with abort_after_timeout(connection, timeout_seconds):
                     await confirm_primary(connection)
                     await attempt.enter_async_context(_run_confirmed_transaction(connection))
-                    await connection.execute(_FIRST_STATEMENT)
+                    cursor = await connection.execute(_FIRST_STATEMENT)
+                if cursor.pgresult is None or cursor.pgresult.get_value(0, 3) is None:
+                    await connection.close()
+                    raise UnavailableError(f"a session of tenant {tenant} has lost its lock")
                 stack.push_async_exit(attempt.pop_all())
         except psycopg.OperationalError as error:
             raise UnavailableError(describe_error(error)) from None

@@ -3,8 +3,11 @@
 import asyncio
 import contextlib
 import ipaddress
+import struct
 
 from tenantshift.protocol.errors import InvalidRequestError
+
+_GSS_ENCRYPTION_REQUEST = struct.pack("!ii", 8, 80877104)
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -34,4 +37,15 @@ async def is_refusing_connections(address: str, timeout_seconds: float) -> bool:
         await find_local_address(*split_address(address), timeout_seconds)
     except OSError as error:
         return isinstance(error, ConnectionRefusedError)
+    return False
+
+
+async def is_postgres_answering(address: str, timeout_seconds: float) -> bool:
+    """Whether a PgBouncer or server replies. The kernel of a paused one still accepts clients."""
+    with contextlib.suppress(OSError):
+        async with asyncio.timeout(timeout_seconds):
+            reader, writer = await asyncio.open_connection(*split_address(address))
+            with contextlib.closing(writer):
+                writer.write(_GSS_ENCRYPTION_REQUEST)
+                return bool(await reader.read(1))
     return False

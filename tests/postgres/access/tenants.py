@@ -1,8 +1,10 @@
 """A tenant whose roles a test controls."""
 
 import contextlib
+import subprocess
 import uuid
 
+from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
 from tests.postgres.support import (
     connect_to_server,
     connect_to_tenant,
@@ -11,6 +13,11 @@ from tests.postgres.support import (
 
 SOURCE, TARGET = "db-0", "db-1"
 LOGIN = "LOGIN PASSWORD 'first'"
+
+
+def store_password(cluster, role, password):
+    argv = [DEFAULT_EXECUTABLE, "role", "password", role]
+    subprocess.run(argv, input=f"{password}\n", text=True, env=cluster.environment, check=True)
 
 
 class AdoptedTenant:

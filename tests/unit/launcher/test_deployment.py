@@ -4,7 +4,7 @@ import pytest
 
 from tenantshift.launcher.cluster import Cluster
 from tenantshift.launcher.deployment import apply_fleet
-from tenantshift.launcher.fleet import FleetConfig, HostConfig, ServerConfig
+from tenantshift.launcher.fleet import FleetConfig, HostConfig, PgBouncerConfig, ServerConfig
 from tenantshift.launcher.layout import Layout
 from tenantshift.launcher.ports import allocate_loopback_port
 from tenantshift.launcher.process_specs import build_process_specs
@@ -19,6 +19,7 @@ from tenantshift.launcher.secret_files import (
 from tenantshift.launcher.state import StateDirectory
 from tenantshift.protocol.admin import ServerSpec, ServerUpdate
 from tenantshift.protocol.errors import InvalidRequestError
+from tenantshift.protocol.types import DriverName
 from tenantshift.runtime.credentials import read_credentials
 
 HOSTS = tuple(
@@ -117,3 +118,20 @@ def test_hosts_one_rotation_step_apart_accept_each_other(tmp_path):
         assert before[0] in after and after[0] in before
         before = after
     assert len(after) == 1 and after != original
+
+
+def test_additional_orchestrator_moves_no_pgbouncer(tmp_path):
+    def save_hosts(*hosts):
+        server = ServerConfig(
+            name="db-0", driver=DriverName.POSTGRES, hosts=tuple(host.name for host in HOSTS)
+        )
+        pgbouncer = PgBouncerConfig(shard_count=2, instance_count=2)
+        fleet = FleetConfig(catalog="etcd", hosts=hosts, servers=(server,), pgbouncer=pgbouncer)
+        addresses = save_fleet(tmp_path, fleet, HOSTS[0].name)
+        return {name: item for name, item in addresses.items() if name.startswith("pgbouncer")}
+
+    expected = save_hosts(*HOSTS)
+    with pytest.raises(InvalidRequestError, match=r"pgbouncer = false .* d\.test"):
+        save_hosts(*HOSTS, HostConfig(name="d.test", orchestrator_count=1))
+    added = HostConfig(name="d.test", orchestrator_count=1, pgbouncer=False)
+    assert save_hosts(added, *HOSTS) == expected

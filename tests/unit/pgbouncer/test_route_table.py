@@ -86,5 +86,5 @@ def test_routes_of_the_release_are_kept_but_need_an_agent_to_confirm_them(tmp_pa
 )
 def test_hashes_are_unified_only_after_a_change_on_every_server(histories, expected):
     """Each letter is a hash, the current one last."""
-    parsed = [VerifierHistory(text[-1], tuple(text[:-1])) for text in histories]
+    parsed = [VerifierHistory(text[-1], tuple(text[:-1]), age_seconds=1) for text in histories]
     assert choose_common_verifier(parsed) == expected

@@ -10,20 +10,18 @@ from msgspec.structs import replace
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.admin.adoption import get_postgres_recipient
-from tenantshift.orchestrator.admin.attempts import check_request_is_current
 from tenantshift.orchestrator.admin.preflight import inspect_databases
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import OrchestratorCore
+from tenantshift.orchestrator.password_rotation import copy_verifier
 from tenantshift.orchestrator.poolers import diagnose_poolers
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.postgres import (
     DatabaseRole,
     Finding,
-    GetRoleVerifier,
     GetServerFacts,
     ServerFacts,
-    SetRoleVerifier,
 )
 from tenantshift.protocol.postgres_admin import FindingView
 from tenantshift.protocol.preflight import find_missing_features
@@ -38,15 +36,8 @@ def _list_postgres_servers(core: OrchestratorCore) -> list[ServerRecord]:
 
 async def copy_role_verifier(core: OrchestratorCore, source: str, role: str) -> list[str]:
     """Return the servers that have `role`."""
-    verifier = await core.commands.send(
-        GetRoleVerifier(role, **get_postgres_recipient(core, source))
-    )
-    servers = _list_postgres_servers(core)
-    await check_request_is_current(core)
-    results = await gather_all(
-        core.commands.send(SetRoleVerifier(role, verifier, **get_recipient(s))) for s in servers
-    )
-    return sorted(server.name for server in itertools.compress(servers, results))
+    recipients = list(map(get_recipient, _list_postgres_servers(core)))
+    return await copy_verifier(core, role, get_postgres_recipient(core, source), recipients)
 
 
 async def diagnose_region(core: OrchestratorCore, selected_server: str | None) -> list[FindingView]:

@@ -18,7 +18,7 @@ from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.tasks import map_concurrently
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.operations.reported_fleet import choose_servers
-from tenantshift.orchestrator.poolers import wait_for_pooler_routes
+from tenantshift.orchestrator.poolers import fetch_owners, wait_for_pooler_routes
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import (
     InvalidRequestError,
@@ -36,7 +36,7 @@ MAX_PLACEMENT_ATTEMPTS = 10
 class TenantCreation:
     """After `run`, each requested tenant is in either `placements` or `errors`.
 
-    A tenant that exists counts as created, unless it is not on the requested server.
+    A tenant that exists counts as created, unless it lacks the requested server or owner.
     """
 
     def __init__(self, core: OrchestratorCore, requests: Sequence[CreationRequest]) -> None:
@@ -59,6 +59,7 @@ class TenantCreation:
         for name, placement in placements.items():
             if name not in self.errors:
                 self._record_outcome(self._requests[name], placement)
+        await self._check_owners()
         created = self.placements.keys() & self._admitted
         await wait_for_pooler_routes(self._core, {name: self.placements[name] for name in created})
 
@@ -155,3 +156,23 @@ class TenantCreation:
             self.errors[name] = RefusedError(f"tenant {name} exists on server {placement.server}")
         else:
             self.placements[name] = placement
+
+    async def _check_owners(self) -> None:
+        """Move the existing tenants that lack the requested owner to `errors`."""
+        existing = {
+            name: placement
+            for name, placement in self.placements.items()
+            if self._requests[name].owner and name not in self._admitted
+        }
+        owners = await fetch_owners(self._core, existing)
+        for name, placement in existing.items():
+            if (owner := owners.get(name)) == self._requests[name].owner:
+                continue
+            del self.placements[name]
+            if owner:
+                self.errors[name] = RefusedError(f'tenant {name} exists with the owner "{owner}"')
+            elif self._core.fleet.has_poolers(placement.server or ""):
+                cause = f"server {placement.server} does not report its owner"
+                self.errors[name] = UnavailableError(f"tenant {name} exists, and {cause}")
+            else:
+                self.errors[name] = RefusedError(f"tenant {name} exists, and is not on PostgreSQL")

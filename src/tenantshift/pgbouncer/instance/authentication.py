@@ -14,6 +14,7 @@ from typing import NamedTuple
 from tenantshift.pgbouncer.instance.files import quote_text
 from tenantshift.pgbouncer.instance.route_table import RouteTable
 from tenantshift.protocol.postgres import (
+    CONSOLE_DATABASE,
     NO_VERIFIER,
     OWNER_ROLE,
     POOLER_ADMIN_ROLE,
@@ -35,7 +36,7 @@ _SCRAM_VERIFIER = re.compile(
         "_", "[A-Za-z0-9+/]"
     )
 )
-_RULE_FORMATS = ("local {} {} {}\n", "host {} {} 0.0.0.0/0 {}\n", "host {} {} ::/0 {}\n")
+_RULE_FORMATS = ("host {} {} 0.0.0.0/0 {}\n", "host {} {} ::/0 {}\n")
 _METHOD = "scram-sha-256"
 
 
@@ -112,6 +113,8 @@ def build_authentication(table: RouteTable, passwords: Mapping[str, str]) -> Aut
         _format_names(table.locations), _format_names([*usable, POOLER_ADMIN_ROLE]), "reject"
     )
     rules += _format_rules("all", "all", _METHOD)  # the console, and unknown tenants and roles
+    # The Unix socket has no TLS, and a stalled login on it could not be ended.
+    rules += f"local {CONSOLE_DATABASE} {POOLER_ADMIN_ROLE} {_METHOD}\nlocal all all reject\n"
     secrets[POOLER_ADMIN_ROLE] = passwords.get(POOLER_ADMIN_ROLE)
     users = "".join(
         " ".join(quote_text(text, '"') for text in (role, secret or UNUSABLE_VERIFIER)) + "\n"

@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from tenantshift.pgbouncer.instance.route_table import RoleSet, RouteTable
+from tenantshift.protocol.poolers import format_release_setting
 from tenantshift.protocol.postgres import START_TIME_EXPRESSION, DatabaseLocation
 from tenantshift.runtime.stored_json import decode_stored_json
 
@@ -21,38 +22,36 @@ UNKNOWN_TIMELINE = -1
 """No lease is ever granted for it, so the route is unusable until an agent reports it again."""
 RESERVED_GROWTH_BYTES = 64 << 10
 
-_START_TIME_CHECK = (
-    f"SELECT pg_catalog.int4div(1,pg_catalog.int8eq({START_TIME_EXPRESSION},{{}})::int);"
+# PgBouncer cannot send a `connect_query` of more than 506 bytes.
+_LOGIN_CHECK = (
+    "SET exit_on_error=on;BEGIN READ WRITE;SET LOCAL search_path=pg_catalog,pg_temp;"
+    "SELECT 1/({})::int;COMMIT;RESET exit_on_error"
 )
-# It needs no privilege on pg_database, and does not depend on the database's search_path.
-_DATABASE_CHECK = (
-    "SELECT pg_catalog.int4div(1,pg_catalog.oideq(objid,'{}')::int) FROM pg_catalog."
-    "pg_get_object_address('database',ARRAY[pg_catalog.current_database()],'{{}}');"
-)
+# It needs no privilege on pg_database.
+_DATABASE_OID = "(pg_get_object_address('database',ARRAY[current_database()],'{}')).objid"
 
 
 def quote_text(text: str, quote: str) -> str:
     return quote + text.replace(quote, 2 * quote) + quote
 
 
-def _format_login_check(location: DatabaseLocation) -> str:
-    """End a new connection to another database of the same name, or to a primary that has
-    restarted: as a standby, before its lease has expired, or as a primary that no agent has
-    compared with its standbys yet.
+def _format_login_check(tenant: str, location: DatabaseLocation) -> str:
+    """End a new connection to another database of the same name, to a released one, or to a primary
+    that has restarted: as a standby, before its lease has expired, or as a primary that no agent
+    has compared with its standbys yet.
     """
-    checks = ""
+    conditions = [f"current_setting('{format_release_setting(tenant)}',true) IS NULL"]
     if location.start_time:
-        checks += _START_TIME_CHECK.format(location.start_time)
+        conditions.append(f"{START_TIME_EXPRESSION}={location.start_time}")
     if location.database_oid:
-        checks += _DATABASE_CHECK.format(location.database_oid)
-    statements = f"SET exit_on_error=on;BEGIN READ WRITE;{checks}COMMIT;RESET exit_on_error"
-    return "connect_query=" + quote_text(statements, "'")
+        conditions.append(f"{_DATABASE_OID}='{location.database_oid}'")
+    return "connect_query=" + quote_text(_LOGIN_CHECK.format(" AND ".join(conditions)), "'")
 
 
-def format_database(location: DatabaseLocation, options: Mapping[str, str]) -> str:
+def format_database(tenant: str, location: DatabaseLocation, options: Mapping[str, str]) -> str:
     host, database = (quote_text(text, "'") for text in (location.host, location.database))
     values = {"host": host, "port": location.port, "dbname": database, **options}
-    login_check = _format_login_check(location)
+    login_check = _format_login_check(tenant, location)
     return " ".join([*(f"{name}={value}" for name, value in values.items()), login_check])
 
 

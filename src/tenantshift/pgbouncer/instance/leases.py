@@ -9,11 +9,13 @@ import contextlib
 import math
 import time
 from collections.abc import Callable, Container, Mapping
+from functools import partial
 from typing import NamedTuple
 
 import psycopg
 import structlog
 
+from tenantshift.concurrency.supervision import TaskSupervisor
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.protocol.errors import TenantshiftError
@@ -142,6 +144,7 @@ class PrimaryLeases:
         self._get_parameters = get_parameters
         self._leases: dict[PrimaryKey, _RenewedLease] = {}
         self.renewal = Wakeup()
+        self.tasks = TaskSupervisor()
 
     def get_expiry(self, key: PrimaryKey) -> float:
         """In the clock of `get_boot_time`. It never decreases while the lease is retained."""
@@ -152,9 +155,14 @@ class PrimaryLeases:
     ) -> None:
         if (lease := self._leases.get(key)) is None:
             self._leases[key] = lease = _RenewedLease(key, expiry, self.renewal.notify)
+            renewals = (
+                partial(lease.renew_through_agents, self._network),
+                partial(lease.renew_directly, self._get_parameters),
+            )
+            description = f"renewing the lease of {key.host}:{key.port}"
             lease.tasks = [
-                asyncio.create_task(lease.renew_through_agents(self._network)),
-                asyncio.create_task(lease.renew_directly(self._get_parameters)),
+                asyncio.create_task(self.tasks.repeat_action(description, renewal))
+                for renewal in renewals
             ]
         lease.endpoint, lease.requested_at = endpoint or lease.endpoint, get_boot_time()
 

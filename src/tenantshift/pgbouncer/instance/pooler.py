@@ -225,7 +225,7 @@ class Pooler:
             location = replace(location, host=FENCED_HOST)
         cached = self._entries.get(tenant)
         if cached is None or cached[:2] != (location, options):
-            cached = location, options, files.format_database(location, options)
+            cached = location, options, files.format_database(tenant, location, options)
             self._entries[tenant] = cached
         return cached[2]
 

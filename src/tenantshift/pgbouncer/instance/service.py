@@ -114,6 +114,7 @@ class PoolerService:
 
     def _list_problems(self, conflicting_roles: list[str]) -> Iterator[Problem]:
         table = self._table
+        yield from self._leases.tasks.list_problems()
         if self._pooler.last_error:
             yield Problem(
                 kind="pgbouncer_update_failed",

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.access.indirect_roles import read_all_roles
 from tenantshift.postgres.access.logins import record_logins, store_logins
+from tenantshift.postgres.access.role_history import has_history
 from tenantshift.postgres.databases import DatabaseNames
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.roles import list_disabled_roles, read_database_roles, read_roles
@@ -13,6 +14,7 @@ from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SessionLostError
 from tenantshift.protocol import postgres
 from tenantshift.protocol.errors import NotFoundError, RefusedError, StaleEpochError
+from tenantshift.protocol.poolers import GetRoleVersion
 from tenantshift.protocol.postgres import DatabaseRole, RoleKind
 from tenantshift.protocol.types import CopyRole
 
@@ -49,33 +51,61 @@ class RoleCommands:
         self._notify_poolers = notify_poolers
 
     async def _find_login_role(self, name: str) -> DatabaseRole | None:
+        """A role without LOGIN counts if it has a password, which it would otherwise get back."""
         for role in await read_roles(self._server, [name]):
             if "REPLICATION" in role.attributes and not role.is_superuser:
                 raise RefusedError(
                     f'role "{name}" has REPLICATION, so a standby may depend on its password: '
                     "change it with ALTER ROLE on each server"
                 )
-            if role.can_log_in and not role.is_superuser:
+            if (role.can_log_in or role.verifier) and not role.is_superuser:
                 return role
         return None
 
     async def get_verifier(self, request: postgres.GetRoleVerifier) -> str:
         role = await self._find_login_role(request.role)
-        if role is None or role.verifier is None:
+        is_disabled = await list_disabled_roles(self._server, [request.role])
+        if role is None or role.verifier is None or is_disabled:
             raise NotFoundError(
                 f"{request.role!r} is not an ordinary login role with a password "
                 f"on {request.server}"
             )
         return role.verifier
 
-    async def set_verifier(self, request: postgres.SetRoleVerifier) -> bool:
-        if not await self._find_login_role(request.role):
-            return False
-        role, verifier = quote_identifier(request.role), quote_literal(request.verifier)
+    async def get_version(self, request: GetRoleVersion) -> str | None:
+        query = "SELECT xmin::text FROM pg_authid WHERE rolname = %s"
+        versions = await self._server.fetch_column(query, request.role)
+        return versions[0] if versions and await self._find_login_role(request.role) else None
+
+    async def set_verifier(self, request: postgres.SetRoleVerifier) -> None:
+        """`ALTER ROLE` cannot compare and swap."""
+        role, verifier, version = map(
+            quote_literal, (request.role, request.verifier, request.expected_version)
+        )
+        update = f"""BEGIN
+            UPDATE pg_authid SET rolpassword = {verifier}
+            WHERE rolname = {role} AND (xmin::text = {version} OR rolpassword = {verifier});
+            IF NOT FOUND THEN RAISE 'role % has changed meanwhile: run the command again', {role};
+            END IF; END"""
         async with self._server.borrow_session() as session:
-            await session.commit_durably(f"ALTER ROLE {role} PASSWORD {verifier}")
+            await session.commit_durably(f"DO {quote_literal(update)}")
         self._notify_poolers()
-        return True
+
+    async def _check_listed_role(self, database: str, name: str, is_carried: bool) -> None:
+        """A role that the tenant once had can be excluded, whatever has become of it."""
+        server = self._server
+        if not is_carried and await has_history(server, database, name):
+            return
+        role = next(iter(await read_roles(server, [name])), None)
+        if role and not role.is_superuser and (role.can_log_in or not is_carried):
+            return
+        if role and await list_disabled_roles(server, [name]):
+            fix = f"ALTER ROLE {quote_identifier(name)} LOGIN"
+            raise RefusedError(
+                f'role "{name}" was disabled when its last database left this server: run {fix}'
+                f"{'' if role.verifier else ' with a PASSWORD'}, and then this command again"
+            )
+        raise NotFoundError(f"{name!r} is not an ordinary login role on this server")
 
     async def update_tenant_roles(self, request: postgres.UpdateTenantRoles) -> dict[str, str]:
         server, state, copy = self._server, self._ledger.state, request.copy
@@ -83,11 +113,9 @@ class RoleCommands:
             raise StaleEpochError(f"the server has no active copy {copy}: run the command again")
         if request.logins and copy.tenant in state.exports:
             raise RefusedError(f"tenant {copy.tenant} is moving: run the command again afterwards")
-        for name in request.logins:
-            roles = await read_roles(server, [name])
-            if not any(role.can_log_in and not role.is_superuser for role in roles):
-                raise NotFoundError(f"{name!r} is not an ordinary login role on {request.server}")
         database = self._names.get_name(copy)
+        for name, is_carried in request.logins.items():
+            await self._check_listed_role(database, name, is_carried)
         await record_logins(server)
         if request.logins:
             await store_logins(server, database, request.logins)

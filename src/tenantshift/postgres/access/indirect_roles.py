@@ -1,7 +1,11 @@
 """Finds the roles that a database can need although no catalog records that."""
 
 import re
+from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from tenantshift.postgres.access.role_history import read_history
 from tenantshift.postgres.schema.privileges import parse_setting
 from tenantshift.postgres.schema.properties import read_properties
 from tenantshift.postgres.schema.roles import (
@@ -66,6 +70,11 @@ FROM pg_authid WHERE rolname !~ '^(pg_|{INTERNAL_ROLE_PREFIX})'
 _QUOTES = re.compile(rb"""(['"])\1+""")
 
 
+class IndirectAccess(NamedTuple):
+    roles: dict[str, RoleKind]
+    is_public: bool  # Every login role of the server can use some of the database's data.
+
+
 def _normalize_text(text: bytes) -> bytes:
     return _QUOTES.sub(rb"\1", text).lower()
 
@@ -83,16 +92,18 @@ async def _read_code(session: SqlSession) -> tuple[bytes, bytes]:
     return role_code, b"\n".join(text for _, _, text in rows)
 
 
-async def find_indirect_roles(
-    server: PostgresServer, session: SqlSession, database: str, known: DatabaseRoles
+async def _find_roles(
+    server: PostgresServer,
+    session: SqlSession,
+    database: str,
+    known: DatabaseRoles,
+    has_public_access: bool,
 ) -> dict[str, RoleKind]:
     """Return the roles that code or a setting names, and those that can use PUBLIC's privileges.
 
     A role that no database uses counts as named by any code that uses roles, because a row can
     contain its name. Another database's role never brings its password hash.
-    `session` is connected to `database`.
     """
-    has_public_access = await session.fetch_value(_HAS_PUBLIC_ACCESS_QUERY)
     role_code, code = await _read_code(session)
     settings = (await read_properties(server, database)).collect_settings(known.roles)
     for name, values in map(parse_setting, settings):
@@ -119,12 +130,24 @@ async def find_indirect_roles(
     return kinds
 
 
+async def find_indirect_access(
+    server: PostgresServer, session: SqlSession, database: str, known: DatabaseRoles
+) -> IndirectAccess:
+    """`session` is connected to `database`."""
+    has_public_access = await session.fetch_value(_HAS_PUBLIC_ACCESS_QUERY)
+    roles = await _find_roles(server, session, database, known, has_public_access)
+    query = "SELECT has_database_privilege('public', current_database(), 'CONNECT')"
+    return IndirectAccess(roles, has_public_access and await session.fetch_value(query))
+
+
 async def read_all_roles(
     server: PostgresServer, session: SqlSession, database: str
 ) -> DatabaseRoles:
-    known = await read_database_roles(server, database)
-    indirect_roles = await find_indirect_roles(server, session, database, known)
-    return await read_database_roles(server, database, indirect_roles) if indirect_roles else known
+    roles = await read_database_roles(server, database)
+    access = await find_indirect_access(server, session, database, roles)
+    if access.roles:
+        roles = await read_database_roles(server, database, access.roles)
+    return replace(roles, history=await read_history(server, database, roles, access.is_public))
 
 
 def _build_use_pattern(name: str) -> bytes:

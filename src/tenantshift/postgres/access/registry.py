@@ -2,6 +2,7 @@
 
 A role is changed only while no other database uses it, and never if it has server-wide rights.
 One that its last database has left is set to NOLOGIN rather than dropped, which can be undone.
+After a move it also loses its password, because only the tenant's server learns of a new one.
 """
 
 import asyncio
@@ -10,13 +11,16 @@ from collections.abc import Collection
 import structlog
 
 from tenantshift.handoff.ledger import LocalLedger
-from tenantshift.postgres.access.logins import delete_orphaned_logins, record_logins
+from tenantshift.postgres.access import departures, role_history
+from tenantshift.postgres.access.logins import delete_orphaned_logins, record_logins, store_logins
 from tenantshift.postgres.databases import TEMPLATE_PREFIX, DatabaseNames
 from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.schema import roles as role_sql
 from tenantshift.postgres.schema.groups import refuse_additional_members
 from tenantshift.postgres.schema.roles import DatabaseRoles
 from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import SqlError
+from tenantshift.protocol.commands import CopyEntry
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
 from tenantshift.protocol.postgres import (
     OWNER_ROLE,
@@ -52,6 +56,7 @@ DELETE FROM tenantshift.roles WHERE NOT EXISTS (
     SELECT FROM pg_authid WHERE oid = role_oid AND rolcanlogin <> is_disabled)
 """
 CLEANUP_INTERVAL_SECONDS = 60.0
+CLEANUP_RETRY_SECONDS = 3.0
 
 logger = structlog.get_logger()
 
@@ -64,6 +69,20 @@ async def find_using_databases(
     return dict(await server.fetch_rows(query, list(ignored_databases), list(names)))
 
 
+def _is_retired(entry: CopyEntry) -> bool:
+    return entry.move is not None and entry.move.source_copy == entry.copy
+
+
+def _describe_missing_owner(name: str, existing: DatabaseRole | None) -> str:
+    alternative = "or store its password with `tenantshift role password`"
+    if existing is None:
+        return f'the server has no role "{name}": create it there, {alternative}'
+    return (
+        f'the password of role "{name}" has left the server with its last tenant: once that move '
+        f"has ended, run ALTER ROLE {quote_identifier(name)} LOGIN PASSWORD there, {alternative}"
+    )
+
+
 class RoleRegistry:
     def __init__(self, server: PostgresServer, ledger: LocalLedger, names: DatabaseNames) -> None:
         self._server = server
@@ -73,15 +92,23 @@ class RoleRegistry:
         self._reserved_names: dict[CopyId, set[str]] = {}  # while the database is being built
         self._next_cleanup_time = 0.0
 
+    async def create_tables(self) -> None:
+        await self._server.execute(role_history.HISTORY_TABLE, departures.DEPARTURE_TABLES)
+
     async def run_maintenance(self) -> None:
         """The cleanup covers a deletion that a crash interrupted, and an operator's changes."""
         await record_logins(self._server)
         if (now := asyncio.get_running_loop().time()) >= self._next_cleanup_time:
             self._next_cleanup_time = now + CLEANUP_INTERVAL_SECONDS
             await delete_orphaned_logins(self._server)
+            await role_history.delete_orphaned_history(self._server)
             async with self._lock:
                 await self._server.execute(_FORGET_STATEMENT)
+                await departures.delete_orphaned_departures(self._server)
             await self.disable_unused_roles(None)
+
+    async def _alter_roles(self, *statements: str) -> None:
+        await self._server.execute(role_sql.SET_LOCK_TIMEOUT, *statements)
 
     async def provide_roles(self, roles: list[DatabaseRole]) -> None:
         async with self._lock:
@@ -96,31 +123,55 @@ class RoleRegistry:
             raise InvalidRequestError(f"owner={name} is a reserved role name: use another")
         async with self._lock:
             self._reserved_names[copy] = {name}
-            existing = await role_sql.read_roles(self._server, [name])
+            await departures.forget_deletion(self._server, copy.tenant)
+            existing = next(iter(await role_sql.read_roles(self._server, [name])), None)
             is_disabled = bool(await role_sql.list_disabled_roles(self._server, [name]))
-            if existing and (existing[0].verifier or not is_disabled):
+            has_password = existing and (existing.verifier or not is_disabled)
+            if existing and has_password and not await self._is_password_superseded(existing):
                 await self._enable_roles([name])
                 return
             if password is None:
-                raise RefusedError(
-                    f'the server has no role "{name}": create it there, or store its password '
-                    "with `tenantshift role password`"
-                )
+                raise RefusedError(_describe_missing_owner(name, existing))
             async with self._server.borrow_session() as session:
                 verifier = session.compute_verifier(name, password)
             role = DatabaseRole(name, "LOGIN", verifier, [], [])
-            await self._replace_disabled_roles({name: role})
-            await role_sql.provide_roles(self._server, [role])
+            if existing and not is_disabled:
+                await self._alter_roles(*role_sql.build_password_statements(role, None))
+            else:
+                await self._replace_disabled_roles({name: role})
+                await role_sql.provide_roles(self._server, [role])
 
-    async def enable_database_roles(self, database: str) -> None:
-        """An adopted database may use a role that an earlier tenant has left."""
-        required = await role_sql.read_database_roles(self._server, database)
+    async def _is_password_superseded(self, role: DatabaseRole) -> bool:
+        """Whether the last tenant that used `role` here has moved, and left this hash behind."""
+        if role.server_rights or role.name == OWNER_ROLE or not role.verifier:
+            return False
+        names, copies = [role.name], self._ledger.state.copies
+        retired = [self._names.get_name(c) for c, entry in copies.items() if _is_retired(entry)]
+        if await find_using_databases(self._server, names, retired):
+            return False
+        return bool(
+            await departures.list_superseded_roles(self._server, names)
+            or await find_using_databases(self._server, names)
+        )
+
+    async def enable_database_roles(self, tenant: str, database: str) -> None:
+        """An adopted database may use a role that an earlier tenant has left.
+
+        One that restores a deleted tenant also gets the logins that no catalog records.
+        """
+        server = self._server
+        required = await role_sql.read_database_roles(server, database)
         async with self._lock:
-            await self._enable_roles(required.privileged_names)
+            logins = await departures.list_deleted_logins(server, tenant, database)
+            await store_logins(server, database, dict.fromkeys(logins, True))
+            await self._enable_roles([*required.privileged_names, *logins])
+            await departures.forget_deletion(server, tenant)
 
     async def _enable_roles(self, names: list[str]) -> None:
         if disabled := await role_sql.list_disabled_roles(self._server, names):
-            await self._server.execute(
+            superseded = await departures.list_superseded_roles(self._server, disabled)
+            await self._alter_roles(
+                *(s for name in superseded for s in departures.build_erasure_statements(name)),
                 *(f"ALTER ROLE {quote_identifier(name)} LOGIN" for name in disabled),
                 role_sql.build_tracking_statement(disabled),
             )
@@ -131,12 +182,14 @@ class RoleRegistry:
             roles = {role.name: role for role in required.roles if role.kind is RoleKind.TENANT}
             self._reserved_names.setdefault(copy, set()).update(roles)
             await role_sql.refuse_other_public_grants(self._server, required)
+            await role_history.refuse_revoked_logins(self._server, required)
             if revocations := await refuse_additional_members(self._server, required):
-                await self._server.execute(*revocations)
+                await self._alter_roles(*revocations)
             public_roles = {r.name: r for r in required.roles if r.kind is RoleKind.PUBLIC}
             await self._replace_disabled_roles(roles | public_roles)
             await role_sql.provide_roles(self._server, required.roles)
             await self._replace_passwords(copy, roles)
+            await self._server.execute(departures.build_confirmation_statement(roles))
 
     async def _replace_disabled_roles(self, roles: dict[str, DatabaseRole]) -> None:
         if not (names := await role_sql.list_disabled_roles(self._server, list(roles))):
@@ -144,7 +197,8 @@ class RoleRegistry:
         for actual in await role_sql.read_roles(self._server, names):
             role, name = roles[actual.name], quote_identifier(actual.name)
             if not (role.server_rights or actual.server_rights):
-                await self._server.execute(
+                await self._alter_roles(
+                    role_sql.build_untracking_statement(role.name),
                     f"ALTER ROLE {name} INHERIT NOCREATEDB CONNECTION LIMIT -1",
                     f"ALTER ROLE {name} RESET ALL",
                     *role_sql.build_role_statements(role, actual),
@@ -153,8 +207,7 @@ class RoleRegistry:
 
     async def _replace_passwords(self, copy: CopyId, roles: dict[str, DatabaseRole]) -> None:
         for role in await self._find_outdated_passwords(copy, roles):
-            clause = role_sql.build_password_clause(roles[role.name], role)
-            await self._server.execute(f"ALTER ROLE {quote_identifier(role.name)} {clause}")
+            await self._alter_roles(*role_sql.build_password_statements(roles[role.name], role))
             logger.info("password_replaced", copy=str(copy), role=role.name)
 
     async def _find_outdated_passwords(
@@ -177,6 +230,7 @@ class RoleRegistry:
         """Raise what `import_roles` would raise now, and change nothing."""
         await refuse_additional_members(self._server, required)
         await role_sql.refuse_other_public_grants(self._server, required)
+        await role_history.refuse_revoked_logins(self._server, required)
         await role_sql.plan_role_changes(self._server, required.roles)
         await self._find_outdated_passwords(None, {role.name: role for role in required.roles})
 
@@ -216,19 +270,47 @@ class RoleRegistry:
 
         Of an import's roles, only those that an agent has created or enabled are disabled.
         """
-        required = await role_sql.read_database_roles(self._server, self._names.get_name(copy))
+        server, database = self._server, self._names.get_name(copy)
+        required = await role_sql.read_database_roles(server, database)
         if was_active:
-            await self._server.execute(role_sql.build_tracking_statement(required.privileged_names))
-        return [*self._reserved_names.pop(copy, ()), *(role.name for role in required.roles)]
+            await server.execute(role_sql.build_tracking_statement(required.privileged_names))
+        reserved_names = self._reserved_names.pop(copy, set())
+        names = {role.name for role in required.roles if role.kind is RoleKind.TENANT}
+        entry = self._ledger.state.copies.get(copy)
+        if entry and entry.move:
+            await departures.record_move(server, names | reserved_names)
+        elif was_active:
+            await departures.record_deletion(server, copy.tenant, database, names)
+        return [*reserved_names, *(role.name for role in required.roles)]
 
     async def disable_unused_roles(self, names: list[str] | None) -> None:
-        """None selects all roles that tenants have used here."""
+        """None selects all roles that tenants have used here.
+
+        A role that another transaction has locked is left to `run_maintenance`.
+        """
+        server = self._server
         async with self._lock:
-            unused = set(await self._server.fetch_column(_TRACKED_ROLES_QUERY, names))
+            unused = set(await server.fetch_column(_TRACKED_ROLES_QUERY, names))
             unused = unused.difference([OWNER_ROLE], *self._get_reservations().values())
             if unused:
-                unused -= (await find_using_databases(self._server, unused)).keys()
-            for role in await role_sql.read_roles(self._server, list(unused)) if unused else []:
-                if not role.server_rights:
-                    await self._server.execute(*role_sql.build_disabling_statements(role.name))
-                    logger.info("role_disabled", role=role.name)
+                unused -= (await find_using_databases(server, unused)).keys()
+            roles = await role_sql.read_roles(server, list(unused)) if unused else []
+            changes = {
+                role.name: role_sql.build_disabling_statements(role.name)
+                for role in roles
+                if not role.server_rights
+            }
+            disabled = [*changes, *await role_sql.list_disabled_roles(server, names)]
+            for name in await departures.list_superseded_roles(server, disabled):
+                changes.setdefault(name, []).extend(departures.build_erasure_statements(name))
+            for name, statements in changes.items():
+                await self._try_disabling(name, statements)
+
+    async def _try_disabling(self, name: str, statements: list[str]) -> None:
+        try:
+            await self._alter_roles(*statements)
+            logger.info("role_disabled", role=name)
+        except SqlError as error:
+            logger.warning("role_not_disabled", role=name, error=str(error))
+            retry_time = asyncio.get_running_loop().time() + CLEANUP_RETRY_SECONDS
+            self._next_cleanup_time = min(self._next_cleanup_time, retry_time)

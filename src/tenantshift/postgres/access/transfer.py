@@ -5,10 +5,12 @@ import contextlib
 import hashlib
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tenantshift.concurrency.tasks import gather_all
+from tenantshift.postgres.access import role_history
 from tenantshift.postgres.access.hba import HbaCheck
-from tenantshift.postgres.access.indirect_roles import find_indirect_roles
+from tenantshift.postgres.access.indirect_roles import IndirectAccess, find_indirect_access
 from tenantshift.postgres.access.logins import read_logins, record_logins, store_logins
 from tenantshift.postgres.access.registry import RoleRegistry
 from tenantshift.postgres.databases import DatabaseNames
@@ -65,7 +67,8 @@ class AccessExport:
         self._entry = names.get_entry(move.source_copy)
         self._types_epoch: int | None = None
         self._poolers: list[PoolerInstance] = []
-        self._indirect_roles: dict[str, RoleKind] = {}
+        self._indirect_access = IndirectAccess({}, is_public=False)
+        self._other_roles: list[str] | None = None  # read once, because other tenants add to them
         self._sent: TenantAccess | None = None
         self._is_confirmed = False  # The target has stored `_sent`.
 
@@ -75,7 +78,7 @@ class AccessExport:
         server, database, self._poolers = self._server, self._entry.name, poolers
         if self._types_epoch is None:
             with contextlib.closing(await server.open_session(database)) as session:
-                self._indirect_roles = await find_indirect_roles(
+                self._indirect_access = await find_indirect_access(
                     server, session, database, self._sent.roles
                 )
                 is_preserved = not await find_changing_type(session)
@@ -89,6 +92,7 @@ class AccessExport:
             return
         if self._sent:
             await check_roles_unchanged(self._server, self._entry.name, self._sent.roles)
+        await role_history.record_roles(self._server, self._entry.name, access.roles)
         self._sent, self._is_confirmed = access, False
         request = ProvideAccess(
             self._move, access, server=target.name, incarnation=target.incarnation
@@ -99,8 +103,13 @@ class AccessExport:
     async def _read_access(self) -> TenantAccess:
         server, database = self._server, self._entry.name
         await record_logins(server)
+        indirect_roles, is_public = self._indirect_access
+        roles = await read_database_roles(server, database, indirect_roles)
+        history = await role_history.read_history(server, database, roles, is_public)
+        if self._other_roles is None:
+            self._other_roles = await role_history.list_other_roles(server, database, roles)
         return TenantAccess(
-            await read_database_roles(server, database, self._indirect_roles),
+            replace(roles, history=replace(history, other_names=self._other_roles)),
             await read_logins(server, database),
             self._poolers,
             database,
@@ -162,6 +171,7 @@ class AccessImport:
         await self._registry.import_roles(copy, access.roles)
         await self._check_logins(access)
         await store_logins(self._server, names.get_name(copy), access.logins)
+        await role_history.store_history(self._server, names.get_name(copy), access.roles)
         entry = names.get_entry(copy)
         await names.store_entry(
             copy, entry._replace(original_name=access.original_name, types_epoch=access.types_epoch)

@@ -13,21 +13,24 @@ from tenantshift.protocol.postgres import RoleKind
 
 # Uncarried members of a privileged role, and uncarried groups of a carried one.
 # `DatabaseRole.find_conflict` reports the groups with server-wide rights.
-# A group that another database already uses is shared, and has other tenants' members too.
+# A group that another database already uses is shared, and has other tenants' members too, but not
+# those that the source knows to be outside it.
 _ADDITIONAL_MEMBERS_QUERY = f"""
 SELECT format('REVOKE %%I FROM %%I', g.rolname, m.rolname), is_outdated
 FROM (SELECT roleid, member, false AS is_outdated
       FROM pg_auth_members JOIN pg_authid g ON g.oid = roleid
       WHERE rolname = ANY(%s::name[]) AND pg_get_userbyid(member) <> ALL(%s::name[])
+          AND (pg_get_userbyid(member) = ANY(%s::name[])
+              OR NOT {ROLE_USE_CONDITION.format("(g.oid)")})
       UNION SELECT roleid, member,
           EXISTS (SELECT FROM tenantshift.roles WHERE role_oid = roleid AND is_disabled)
       FROM pg_auth_members JOIN pg_authid m ON m.oid = member,
           LATERAL (SELECT * FROM pg_authid WHERE oid = roleid OFFSET 0) g
       WHERE m.rolname = ANY(%s::name[]) AND g.rolname <> ALL(%s::name[]) AND g.rolname !~ '^pg_'
           AND NOT (g.rolsuper OR g.rolcreaterole OR g.rolreplication OR g.rolbypassrls)
+          AND NOT {ROLE_USE_CONDITION.format("(g.oid), (m.oid)")}
     ) memberships JOIN pg_authid g ON g.oid = roleid JOIN pg_authid m ON m.oid = member
 WHERE NOT (m.rolsuper OR m.rolcreaterole OR starts_with(m.rolname, '{INTERNAL_ROLE_PREFIX}'))
-    AND NOT {ROLE_USE_CONDITION.format("(g.oid), (m.oid)")}
 """
 # A group with a common member is one group. Otherwise two customers may have chosen one name.
 _GROUP_MEMBERS_QUERY = f"""
@@ -47,8 +50,16 @@ async def refuse_additional_members(server: PostgresServer, required: DatabaseRo
     await _refuse_name_collisions(server, required)
     names = [role.name for role in required.roles]
     tenant_names = [role.name for role in required.roles if role.kind is RoleKind.TENANT]
+    # `DatabaseRole.find_conflict` and the grants compare the other roles' memberships.
+    unprivileged = {r.name for r in required.roles if r.kind is RoleKind.PUBLIC}
+    nonmembers = [*unprivileged, *required.history.former_names, *required.history.other_names]
     rows = await server.fetch_rows(
-        _ADDITIONAL_MEMBERS_QUERY, required.privileged_names, names, tenant_names, names
+        _ADDITIONAL_MEMBERS_QUERY,
+        required.privileged_names,
+        [name for name in names if name not in unprivileged],
+        nonmembers,
+        tenant_names,
+        names,
     )
     if fixes := [statement for statement, is_outdated in rows if not is_outdated]:
         raise RefusedError(

@@ -10,10 +10,12 @@ from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.privileges import build_annotation_statements, build_set_clause
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlError
-from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.protocol.postgres import DatabaseRole, RoleConflict, RoleKind
 
 INTERNAL_ROLE_PREFIX = "tenantshift_"
+SET_LOCK_TIMEOUT = "SET LOCAL lock_timeout = '200ms'"
+"""Any role can leave a change of its password uncommitted, and role changes run one at a time."""
 
 # to_jsonb reads the membership options that PostgreSQL 16 added.
 _ROLES_QUERY = """
@@ -78,7 +80,8 @@ OFFSET 0
 """
 
 # users: the roles that the database names, and their members.
-# clients: the roles that were seen connecting to it, or that the operator has listed.
+# clients: the roles that were seen connecting to it, or that the operator has listed. They stay
+#     after a NOLOGIN, so that no target admits them.
 # readers: the roles that can read or write every database.
 # carried: users and clients with their groups, except for those that are accounts themselves.
 # grouped: these, the indirect roles, and all of their groups.
@@ -98,15 +101,18 @@ readers(oid) AS (
 logins AS (
     SELECT r.oid, is_carried FROM tenantshift.logins JOIN pg_authid r ON rolname = role_name
     WHERE database_oid = (SELECT oid FROM db)),
-clients AS (
-    SELECT r.oid, is_carried IS NULL OR rolcreaterole OR (
+all_clients AS (
+    SELECT r.oid, rolcanlogin, is_carried IS NULL OR rolcreaterole OR (
         pg_has_role(r.oid, 'pg_read_all_stats', 'USAGE') AND r.oid NOT IN (TABLE readers))
         AS is_server_role
     FROM (SELECT oid FROM logins UNION TABLE readers) candidates
     LEFT JOIN logins USING (oid),
     LATERAL (SELECT * FROM pg_authid WHERE oid = candidates.oid OFFSET 0) r
-    WHERE is_carried IS NOT FALSE AND rolcanlogin AND NOT rolsuper
+    WHERE is_carried IS NOT FALSE AND NOT rolsuper
         AND has_database_privilege(r.oid, (SELECT oid FROM db), 'CONNECT')),
+clients AS (
+    SELECT oid, is_server_role FROM all_clients WHERE rolcanlogin OR NOT (
+        is_server_role OR oid IN (SELECT role_oid FROM tenantshift.roles WHERE is_disabled))),
 carried(oid) AS (
     TABLE users UNION SELECT oid FROM clients WHERE NOT is_server_role
     UNION SELECT roleid FROM carried, LATERAL (
@@ -162,17 +168,27 @@ WHERE is_disabled AND NOT rolcanlogin AND coalesce(rolname = ANY(%s::name[]), tr
 """
 
 
+class RoleHistory(Struct, frozen=True):
+    """The roles that have no access to a tenant, although a target's copy of them might."""
+
+    former_names: list[str] = []  # of the roles that it once had
+    revoked_logins: list[tuple[str, str]] = []  # a role, and the digest of a password hash
+    has_public_access: bool = False  # Every login role can use some of its data.
+    other_names: list[str] = []  # of the source's roles that are in none of its groups
+
+
 class DatabaseRoles(Struct, frozen=True):
     roles: list[DatabaseRole]
     privileged_names: list[str]  # Every member of these is in `roles`.
     public_grants: list[str]  # such as "SET ON PARAMETER log_statement"
     unused_groups: list[str]  # Membership in these gives access to no database.
+    history: RoleHistory = RoleHistory()
 
 
 async def read_database_roles(
     server: PostgresServer, database: str, indirect_roles: Mapping[str, RoleKind] = {}
 ) -> DatabaseRoles:
-    """`indirect_roles` is from `find_indirect_roles`."""
+    """`indirect_roles` is from `find_indirect_access`."""
     indirect_kinds = [kind.value for kind in indirect_roles.values()]
     rows = await server.fetch_rows(
         _DATABASE_ROLES_QUERY, database, list(indirect_roles), indirect_kinds
@@ -275,10 +291,12 @@ async def provide_roles(server: PostgresServer, required: list[DatabaseRole]) ->
     if not (missing or grants):
         return
     async with server.borrow_session() as session:
-        await session.execute("BEGIN")
+        await session.execute("BEGIN", SET_LOCK_TIMEOUT)
         for role in missing.values():
             try:
                 await session.execute(*build_role_statements(role), *role.parameter_grants)
+            except UnavailableError:
+                raise
             except SqlError as error:
                 raise RefusedError(
                     f'the target cannot create role "{role.name}": {error}'
@@ -333,20 +351,25 @@ def _list_groups(role: DatabaseRole, options: str) -> list[str]:
     return [group for group, actual in role.memberships if is_administrator or actual == options]
 
 
-def build_password_clause(role: DatabaseRole, existing: DatabaseRole | None) -> str:
-    """Omit an unchanged expiry time, because no statement sets `rolvaliduntil` back to NULL."""
-    clause = f"PASSWORD {quote_literal(role.verifier)}"
-    if role.valid_until == (existing.valid_until if existing else "infinity"):
-        return clause
-    return f"{clause} VALID UNTIL {quote_literal(role.valid_until)}"
+def build_password_statements(role: DatabaseRole, existing: DatabaseRole | None) -> list[str]:
+    """`ALTER ROLE` would compute the hash of an empty password, with the tenant's iteration count.
+
+    An unchanged expiry time is omitted, because no statement sets `rolvaliduntil` back to NULL.
+    """
+    name, verifier = quote_literal(role.name), quote_literal(role.verifier)
+    statements = [f"UPDATE pg_authid SET rolpassword = {verifier} WHERE rolname = {name}"]
+    if role.valid_until != (existing.valid_until if existing else "infinity"):
+        expiry = f"VALID UNTIL {quote_literal(role.valid_until)}"
+        statements.append(f"ALTER ROLE {quote_identifier(role.name)} {expiry}")
+    return statements
 
 
 def build_role_statements(role: DatabaseRole, existing: DatabaseRole | None = None) -> list[str]:
     """Create `role`, or alter `existing`, which must have default attributes and no settings."""
     name = quote_identifier(role.name)
-    verb = "ALTER" if existing else "CREATE"
     return [
-        f"{verb} ROLE {name} {role.attributes} {build_password_clause(role, existing)}",
+        f"{'ALTER' if existing else 'CREATE'} ROLE {name} {role.attributes}",
+        *build_password_statements(role, existing),
         *(f"ALTER ROLE {name} {build_set_clause(setting)}" for setting in role.settings),
         *build_annotation_statements(f"ROLE {name}", role.comment, role.security_labels),
     ]
@@ -368,4 +391,12 @@ def build_tracking_statement(names: list[str]) -> str:
         "INSERT INTO tenantshift.roles SELECT oid, false FROM pg_authid "
         f"WHERE rolcanlogin AND rolname = ANY({array}) "
         "ON CONFLICT (role_oid) DO UPDATE SET is_disabled = false"
+    )
+
+
+def build_untracking_statement(name: str) -> str:
+    """A NOLOGIN of `name` then counts as the operator's, which no agent undoes."""
+    return (
+        "DELETE FROM tenantshift.roles USING pg_authid "
+        f"WHERE oid = role_oid AND rolname = {quote_literal(name)}"
     )

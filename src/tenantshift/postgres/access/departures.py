@@ -1,0 +1,87 @@
+"""Remembers why a role's tenant has left this server.
+
+After a move the role lives on another server, where its password may change. The hash that stayed
+here is then superseded. After a deletion it is still current, and a restored tenant needs it.
+"""
+
+from collections.abc import Collection
+
+from tenantshift.postgres.access.role_history import PASSWORD_DIGEST
+from tenantshift.postgres.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.server import PostgresServer
+
+# Earlier releases, and earlier incarnations, recorded no reason for the roles that they disabled.
+_TABLES = f"""BEGIN IF to_regclass('tenantshift.superseded_passwords') IS NULL THEN
+    CREATE TABLE tenantshift.superseded_passwords (role_oid oid PRIMARY KEY, digest text NOT NULL);
+    INSERT INTO tenantshift.superseded_passwords SELECT oid, {PASSWORD_DIGEST}
+    FROM pg_authid JOIN tenantshift.roles ON role_oid = oid WHERE is_disabled AND NOT rolcanlogin;
+    CREATE TABLE tenantshift.deleted_logins (
+        tenant text, owner_oid oid, role_oid oid, PRIMARY KEY (tenant, owner_oid, role_oid));
+END IF; END"""
+DEPARTURE_TABLES = f"DO {quote_literal(_TABLES)}"
+
+_RECORD_MOVE_QUERY = f"""
+INSERT INTO tenantshift.superseded_passwords
+SELECT oid, {PASSWORD_DIGEST} FROM pg_authid WHERE rolname = ANY(%s::name[])
+ON CONFLICT (role_oid) DO UPDATE SET digest = excluded.digest RETURNING 1
+"""
+_RECORD_DELETION_QUERY = """
+INSERT INTO tenantshift.deleted_logins SELECT %s, datdba, r.oid FROM pg_database, pg_authid r
+WHERE datname = %s AND rolname = ANY(%s::name[]) AND rolcanlogin ON CONFLICT DO NOTHING RETURNING 1
+"""
+_DELETED_LOGINS_QUERY = """
+SELECT rolname FROM tenantshift.deleted_logins JOIN pg_authid r ON r.oid = role_oid
+WHERE tenant = %s AND owner_oid = (SELECT datdba FROM pg_database WHERE datname = %s)
+"""
+_SUPERSEDED_QUERY = f"""
+SELECT rolname FROM tenantshift.superseded_passwords JOIN pg_authid ON oid = role_oid
+WHERE digest = {PASSWORD_DIGEST} AND coalesce(rolname = ANY(%s::name[]), true)
+"""
+_ORPHANS_STATEMENT = f"""
+DELETE FROM tenantshift.superseded_passwords
+WHERE NOT EXISTS (SELECT FROM pg_authid WHERE oid = role_oid AND digest = {PASSWORD_DIGEST});
+DELETE FROM tenantshift.deleted_logins WHERE role_oid NOT IN (SELECT oid FROM pg_authid)
+"""
+
+
+async def record_move(server: PostgresServer, names: Collection[str]) -> None:
+    await server.fetch_rows(_RECORD_MOVE_QUERY, list(names))
+
+
+async def record_deletion(
+    server: PostgresServer, tenant: str, database: str, names: Collection[str]
+) -> None:
+    await server.fetch_rows(_RECORD_DELETION_QUERY, tenant, database, list(names))
+    await server.execute(build_confirmation_statement(names))
+
+
+async def list_deleted_logins(server: PostgresServer, tenant: str, database: str) -> list[str]:
+    """Return the login roles of a deleted `tenant` that had the same owner as `database`."""
+    return await server.fetch_column(_DELETED_LOGINS_QUERY, tenant, database)
+
+
+async def forget_deletion(server: PostgresServer, tenant: str) -> None:
+    query = "DELETE FROM tenantshift.deleted_logins WHERE tenant = %s RETURNING 1"
+    await server.fetch_rows(query, tenant)
+
+
+async def list_superseded_roles(server: PostgresServer, names: list[str] | None) -> list[str]:
+    """Return those of `names` that have the hash with which they moved. None selects all."""
+    return await server.fetch_column(_SUPERSEDED_QUERY, names)
+
+
+async def delete_orphaned_departures(server: PostgresServer) -> None:
+    await server.execute(_ORPHANS_STATEMENT)
+
+
+def build_confirmation_statement(names: Collection[str]) -> str:
+    """The hashes of `names` are current."""
+    return (
+        "DELETE FROM tenantshift.superseded_passwords USING pg_authid WHERE oid = role_oid "
+        f"AND rolname = ANY(ARRAY[{', '.join(map(quote_literal, names))}]::name[])"
+    )
+
+
+def build_erasure_statements(name: str) -> list[str]:
+    statement = f"ALTER ROLE {quote_identifier(name)} PASSWORD NULL"
+    return [statement, build_confirmation_statement([name])]

@@ -1,0 +1,131 @@
+"""Remembers the roles that a tenant has had, because other servers keep their copies of them.
+
+A row has the digest of a role's password hash on this server, from when the tenant arrived or began
+to move. Once no login role matches it, that login has been revoked. Moves carry this knowledge.
+"""
+
+import shlex
+
+from tenantshift.postgres.quoting import quote_identifier
+from tenantshift.postgres.schema.roles import DatabaseRoles, RoleHistory
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.protocol.errors import RefusedError
+from tenantshift.protocol.postgres import OWNER_ROLE, RoleKind
+
+HISTORY_TABLE = """CREATE TABLE IF NOT EXISTS tenantshift.role_history (
+    database_oid oid, role_name name, digest text, is_revoked boolean NOT NULL,
+    PRIMARY KEY (database_oid, role_name, digest))"""
+PASSWORD_DIGEST = "encode(sha256(textsend(coalesce(rolpassword, ''))), 'hex')"
+
+_CAN_LOG_IN = "(rolcanlogin AND coalesce(rolvaliduntil > now(), true))"
+_IS_DISABLED = "EXISTS (SELECT FROM tenantshift.roles WHERE role_oid = r.oid AND is_disabled)"
+_EXCLUDED_NAMES = """
+SELECT role_name FROM tenantshift.logins JOIN pg_database ON oid = database_oid
+WHERE datname = %s AND NOT is_carried
+"""
+# An empty digest records only the name.
+_READ_QUERY = f"""
+SELECT role_name, digest, digest <> '' AND CASE WHEN {_CAN_LOG_IN} THEN digest <> {PASSWORD_DIGEST}
+    ELSE is_revoked OR NOT {_IS_DISABLED} END
+FROM tenantshift.role_history JOIN pg_database d ON d.oid = database_oid
+    LEFT JOIN pg_authid r ON rolname = role_name
+WHERE datname = %s AND role_name NOT IN ({_EXCLUDED_NAMES}) ORDER BY 1, 2
+"""
+_OTHER_ROLES_QUERY = f"""
+SELECT rolname FROM pg_authid r
+WHERE oid >= 16384 AND NOT {_IS_DISABLED} AND rolname NOT IN ({_EXCLUDED_NAMES}) ORDER BY 1
+"""
+_RECORD_QUERY = f"""
+INSERT INTO tenantshift.role_history
+SELECT d.oid, rolname, CASE WHEN {_CAN_LOG_IN} THEN {PASSWORD_DIGEST} ELSE '' END, false
+FROM pg_database d, pg_authid WHERE datname = %s AND rolname = ANY(%s::name[])
+ON CONFLICT DO NOTHING RETURNING 1
+"""
+_STORE_QUERY = """
+INSERT INTO tenantshift.role_history
+SELECT oid, name, digest, digest <> ''
+FROM pg_database, unnest(%s::name[], %s::text[]) entries(name, digest) WHERE datname = %s
+ON CONFLICT (database_oid, role_name, digest) DO UPDATE SET is_revoked = excluded.is_revoked
+RETURNING 1
+"""
+_REVOKED_LOGINS_QUERY = f"""
+SELECT rolname FROM pg_authid JOIN unnest(%s::name[], %s::text[]) revoked(name, digest)
+    ON (name, digest) = (rolname, {PASSWORD_DIGEST})
+WHERE {_CAN_LOG_IN} ORDER BY 1
+"""
+
+
+async def read_history(
+    server: PostgresServer, database: str, current: DatabaseRoles, has_public_access: bool
+) -> RoleHistory:
+    rows = await server.fetch_rows(_READ_QUERY, database, database)
+    former_names = {name for name, _, _ in rows} - {role.name for role in current.roles}
+    revoked_logins = [(name, digest) for name, digest, is_revoked in rows if is_revoked]
+    return RoleHistory(sorted(former_names), revoked_logins, has_public_access)
+
+
+async def has_history(server: PostgresServer, database: str, name: str) -> bool:
+    query = (
+        "SELECT FROM tenantshift.role_history JOIN pg_database ON oid = database_oid "
+        "WHERE datname = %s AND role_name = %s"
+    )
+    return bool(await server.fetch_rows(query, database, name))
+
+
+async def list_other_roles(
+    server: PostgresServer, database: str, current: DatabaseRoles
+) -> list[str]:
+    """Return the server's roles that are in none of the tenant's groups, if it has a group."""
+    privileged = set(current.privileged_names)
+    if len(privileged) < 2 and all(r.can_log_in for r in current.roles if r.name in privileged):
+        return []
+    names = await server.fetch_column(_OTHER_ROLES_QUERY, database)
+    return [name for name in names if name not in privileged]
+
+
+async def record_roles(server: PostgresServer, database: str, current: DatabaseRoles) -> None:
+    """Store this server's definitions. A move never changes a role with server-wide rights."""
+    names = [
+        role.name
+        for role in current.roles
+        if role.kind in (RoleKind.TENANT, RoleKind.PUBLIC)
+        and not (role.server_rights or role.name == OWNER_ROLE)
+    ]
+    if names:
+        await server.fetch_rows(_RECORD_QUERY, database, names)
+
+
+async def store_history(server: PostgresServer, database: str, required: DatabaseRoles) -> None:
+    """Call this on the target, once it has the `required` roles."""
+    history = required.history
+    if entries := [*((name, "") for name in history.former_names), *history.revoked_logins]:
+        await server.fetch_rows(_STORE_QUERY, *map(list, zip(*entries, strict=True)), database)
+    await record_roles(server, database, required)
+
+
+async def delete_orphaned_history(server: PostgresServer) -> None:
+    await server.execute(
+        "DELETE FROM tenantshift.role_history "
+        "WHERE database_oid NOT IN (SELECT oid FROM pg_database)"
+    )
+
+
+async def refuse_revoked_logins(server: PostgresServer, required: DatabaseRoles) -> None:
+    """Only PUBLIC's privileges matter: a role with any other access is compared as a whole."""
+    roles, history = {role.name: role for role in required.roles}, required.history
+    revoked = [
+        (name, digest)
+        for name, digest in history.revoked_logins
+        if name not in roles or roles[name].kind is not RoleKind.TENANT
+    ]
+    if not (revoked and history.has_public_access):
+        return
+    columns = map(list, zip(*revoked, strict=True))
+    for name in await server.fetch_column(_REVOKED_LOGINS_QUERY, *columns):
+        fix = f"run ALTER ROLE {quote_identifier(name)} NOLOGIN there"
+        if name in roles and roles[name].kind is RoleKind.PUBLIC and roles[name].can_log_in:
+            fix = f"run `tenantshift role sync {shlex.quote(name)} --from SERVER`"
+        raise RefusedError(
+            f'on the target, role "{name}" would read the tenant with a login or password that '
+            f"has been revoked: {fix}, or accept that with `tenantshift tenant roles --exclude`"
+        )

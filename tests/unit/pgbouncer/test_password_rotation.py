@@ -1,0 +1,33 @@
+import math
+
+import pytest
+
+from tenantshift.orchestrator.password_rotation import choose_common_verifier
+from tenantshift.protocol.poolers import VerifierHistory
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "expected"),
+    [
+        (("a", ("old",), 90), ("b", ("old",), 1), "b"),
+        (("a", ("old",), 1), ("b", ("old",), 90), "a"),
+        (("a", ("old",), 1), ("old", (), math.inf), None),
+        (("a", ("x",), 1), ("b", ("y",), 2), None),
+        (("a", ("old",), math.inf), ("b", ("old",), 1), None),
+        (("c", ("old", "a", "b"), 1, "b"), ("b", ("old",), 5), "c"),
+        (("c", ("old", "a", "b"), 1), ("b", ("old",), 900), None),
+        (("b", ("old", "a"), 1, "b"), ("c", ("old", "b"), 2), "c"),
+    ],
+    ids=[
+        "later hash sorts last",
+        "later hash sorts first",
+        "one server has not changed",
+        "unrelated roles",
+        "unknown order",
+        "rotation continues after the copy",
+        "next rotation",
+        "copy is later than a new password",
+    ],
+)
+def test_only_the_password_that_was_set_last_is_copied(first, second, expected):
+    assert choose_common_verifier([VerifierHistory(*first), VerifierHistory(*second)]) == expected
