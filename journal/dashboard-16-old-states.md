@@ -8,8 +8,7 @@ rebuild was "filling".
 **Cause.** A move's `waiting_for` had only what its source reported. A paused move counted as running. A finished
 operation keeps its last steps.
 
-**Fix.** `waiting_for` names an unavailable server. An operation whose open moves are all paused is `blocked`, with
-that reason. The page marks a finished operation's unfinished steps as stopped.
+**Fix.** `waiting_for` names an unavailable server. An operation whose open moves are all paused has no finish time, and names that as its bottleneck. Calling it `blocked` failed: that state outlasted a resume by 0.5 s. The page marks a finished operation's unfinished steps as stopped.
 
 **Cost and remainder.** None.
 

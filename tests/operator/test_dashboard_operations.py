@@ -170,7 +170,7 @@ def test_controls_of_a_copying_move_state_their_true_effect(cluster, page):
         click_button(page, "Pause move")
         expect(confirmation).to_be_hidden()
     wait_until(
-        lambda: "is paused" in (cluster.run_json("show", operation.id)["blocked_reason"] or ""),
+        lambda: "is paused" in (cluster.run_json("show", operation.id)["bottleneck"] or ""),
         "the drain names its paused move",
     )
     with cluster.get_process("us-2-0").keep_paused():

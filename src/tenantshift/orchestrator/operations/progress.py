@@ -127,12 +127,13 @@ class ProgressPublisher:
         reasons = Counter(move.waiting_for for move in queued_moves if move.waiting_for)
         limit = reasons.most_common(1)[0][0] if reasons else None
         blocked_reason = self._find_blocked_reason(record.id, work, limit)
-        if blocked_reason:
+        pause = _describe_paused_moves(work.open_moves)
+        if blocked_reason or pause:
             self._rate_origins.pop(record.id, None)
         remaining_count, remaining_cost = self._estimate_remaining_work(record, work)
         return Progress(
             blocked_reason=blocked_reason,
-            bottleneck=limit or _describe_running_work(record, work.open_moves),
+            bottleneck=pause or limit or _describe_running_work(record, work.open_moves),
             estimated_finish_at=self._estimate_finish_time(record.id, remaining_cost),
             total_move_count=sum_move_totals(self._core, record.id).succeeded_count
             + remaining_count,
@@ -159,8 +160,6 @@ class ProgressPublisher:
         )
 
     def _explain_open_move(self, move: MoveRecord) -> str | None:
-        if move.pause.is_paused and move.phase is MovePhase.COPYING:
-            return f"the move of tenant {move.tenant} is paused; run `tenantshift resume {move.id}`"
         return self._core.fleet.describe_wait(move)
 
     def _estimate_remaining_work(self, record: OperationRecord, work: _Work) -> tuple[int, float]:
@@ -205,6 +204,13 @@ class ProgressPublisher:
             return None
         remaining_seconds = remaining_cost * (now - start_time) / (finished_cost - start_cost)
         return round(self._core.environment.get_wall_time() + remaining_seconds)
+
+
+def _describe_paused_moves(open_moves: Sequence[MoveRecord]) -> str | None:
+    if open_moves and all(m.pause.is_paused and m.phase is MovePhase.COPYING for m in open_moves):
+        move = open_moves[0]
+        return f"the move of tenant {move.tenant} is paused; run `tenantshift resume {move.id}`"
+    return None
 
 
 def _describe_running_work(record: OperationRecord, open_moves: Sequence[MoveRecord]) -> str | None:
