@@ -9,8 +9,7 @@ paths:
       - name: key
         in: path
         required: true
-        description: Percent-encoded text of up to 1 KiB.
-        description: From 1 to 1,024 bytes after percent-decoding, so fewer characters outside ASCII.
+        description: Percent-encoded text of up to 1,024 bytes after decoding, so fewer characters outside ASCII.
         schema: {type: string, minLength: 1, maxLength: 1024}
     get:
       summary: Read a row.

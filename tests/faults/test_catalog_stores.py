@@ -28,7 +28,7 @@ from tenantshift.catalog.store import (
     Transaction,
     open_session,
 )
-from tenantshift.protocol.errors import TRANSIENT_ERRORS
+from tenantshift.protocol.errors import TRANSIENT_ERRORS, UnavailableError
 from tenantshift.runtime.tls import create_client_context
 from tenantshift.verification.polling import wait_until
 from tests.support.catalog_processes import (
@@ -39,6 +39,7 @@ from tests.support.catalog_processes import (
     retry_transient_errors,
 )
 from tests.support.failpoints import Failpoint
+from tests.support.mounts import limit_free_space, mount_file_system
 
 
 async def connect_session(store):
@@ -128,6 +129,23 @@ async def test_crash_of_all_processes_keeps_data_and_ends_idle_watch(tmp_path, k
             with pytest.raises(CatalogRestartedError):
                 await watcher
             await assert_new_boot(store, session, keys)
+
+
+async def test_sqlite_serves_reads_on_a_full_disk_and_writes_again_later(tmp_path):
+    catalog = CatalogProcesses(tmp_path, "sqlite")
+    disk = catalog.processes[0].data_directory
+    with mount_file_system(disk, "--types=tmpfs", "--options=size=100m,mode=700", "tmpfs"):
+        async with catalog.run_store() as store:
+            session = await connect_session(store)
+            await write_key(session, "key/acknowledged")
+            limit_free_space(disk, 1 << 20)
+            with pytest.raises(UnavailableError, match="disk is full"):
+                for index in range(10):
+                    await session.commit(Transaction({}, {f"large/{index}": bytes(500_000)}))
+            assert await list_keys(session) == ["key/acknowledged"]
+            assert f"large/{index}" not in await list_keys(session, "large/")
+            limit_free_space(disk, 50 << 20)
+            await write_key(session, "key/later", bytes(500_000))
 
 
 async def test_etcd_serves_while_each_member_is_paused(etcd):

@@ -9,6 +9,7 @@ from tenantshift.dbserver.serving import exports
 from tenantshift.orchestrator.recovery.forced_start import force_server_start
 from tenantshift.protocol import admin
 from tenantshift.protocol.types import Strategy
+from tests.simulation.checker import ViolationError
 from tests.simulation.faults import FaultInjector
 from tests.simulation.fleet import TENANT_NAMES, Fleet
 from tests.simulation.scenario import (
@@ -148,3 +149,21 @@ def test_damaged_last_frame_and_a_lost_disk_lose_no_write(seed):
         await fleet.wait_until_passing(lambda: fleet.read_row(row))
 
     Fleet(seed, replica_count=3).run_scenario(damage_last_frame)
+
+
+@pytest.mark.xfail(reason="lost-table", strict=True, raises=ViolationError)
+def test_other_tenants_write_although_no_member_has_one_table():
+    async def lose_table(fleet):
+        spec = admin.TenantSpec(name="damaged", server="db-0", file_count=1, size_bytes=600)
+        other_spec = admin.TenantSpec(name="other", server="db-0")
+        await fleet.call_admin(lambda api: api.tenants.create_tenants([spec, other_spec]))
+        standby, primary = sorted(
+            fleet.members[:2], key=lambda node: node.member.build_report().is_serving
+        )
+        primary.volume.corrupt_file(fleet.random, "tenants/damaged.1")
+        standby.kill()
+        standby.replace_disk(None)
+        standby.start()
+        await fleet.wait_until_passing(lambda: fleet.write_row(("other", "notes", b"key")))
+
+    Fleet(0, replica_count=2).run_scenario(lose_table)

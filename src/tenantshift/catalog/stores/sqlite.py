@@ -5,13 +5,17 @@ import sqlite3
 from collections.abc import AsyncGenerator, Sequence
 from pathlib import Path
 
+import structlog
+
 from tenantshift.catalog.store import (
     Change,
     ChangeBatch,
     ConflictError,
     Entry,
+    StoreError,
     StoreSnapshot,
     StoreStatus,
+    StoreUnavailableError,
     Transaction,
     check_boot_id,
 )
@@ -32,6 +36,8 @@ PRAGMA user_version = {FORMAT_VERSION};
 COMMIT;
 """
 
+logger = structlog.get_logger()
+
 
 class SqliteStore:
     """One boot of a SQLite store. Commits complete only while `run` is running.
@@ -45,15 +51,23 @@ class SqliteStore:
         self._writer = _open_writer(path)
         self._reader = sqlite3.connect(path, isolation_level=None)
         self.change_log = ChangeLog(self._read_revision())
-        self._pending: list[tuple[Transaction, asyncio.Future[int | ConflictError]]] = []
+        self._pending: list[tuple[Transaction, asyncio.Future[int | StoreError]]] = []
         self._has_pending = Wakeup()
 
     async def run(self) -> None:
-        """Commit pending transactions in groups. An I/O error propagates and ends the boot."""
+        """Commit pending transactions in groups. An I/O error, except ENOSPC, ends the boot."""
         while True:
             await self._has_pending.wait()
             group, self._pending = self._pending, []
-            outcomes = await self._commit_group([transaction for transaction, _ in group])
+            outcomes: Sequence[int | StoreError]
+            try:
+                outcomes = await self._commit_group([transaction for transaction, _ in group])
+            except sqlite3.OperationalError as error:
+                if error.sqlite_errorcode != sqlite3.SQLITE_FULL:
+                    raise
+                self._writer.rollback()
+                logger.error("catalog_disk_full")
+                outcomes = [StoreUnavailableError("the catalog's disk is full") for _ in group]
             for (_, future), outcome in zip(group, outcomes, strict=True):
                 if not future.cancelled():
                     future.set_result(outcome)
@@ -78,11 +92,11 @@ class SqliteStore:
 
     async def commit(self, boot_id: str, transaction: Transaction) -> int:
         check_boot_id(boot_id, self.boot_id)
-        future: asyncio.Future[int | ConflictError] = asyncio.Future()
+        future: asyncio.Future[int | StoreError] = asyncio.Future()
         self._pending.append((transaction, future))
         self._has_pending.notify()
         outcome = await future
-        if isinstance(outcome, ConflictError):
+        if isinstance(outcome, StoreError):
             raise outcome
         return outcome
 
