@@ -27,14 +27,15 @@ def cluster(create_shared_cluster):
 
 
 @contextlib.asynccontextmanager
-async def open_stream(connection):
+async def open_stream(connection, starts_stream=True):
     info = connection.info
     parameters = {key: getattr(info, key) for key in ("host", "port", "dbname", "user", "password")}
     generation = fetch_value(connection, "SELECT generation FROM tenantshift.server")
     with contextlib.closing(PostgresServer(parameters, 15, generation)) as server:
         session = await server.open_session("postgres")
         stream = ChangeStream(server, await server.open_session("postgres", replication="database"))
-        await stream.try_start(timeout_seconds=45)
+        if starts_stream:
+            await stream.try_start(timeout_seconds=45)
         yield stream, session
 
 
@@ -70,6 +71,43 @@ async def check_receiver(cluster, connection, has_flush_position):
                 assert connection.execute(COMMIT_WAIT_QUERY).rowcount
             finally:
                 writer.cancel()
+
+
+async def test_table_that_is_rewritten_while_the_slot_is_created_is_decoded(cluster):
+    """The creation waits for the open transactions twice, and ignores DDL during its first wait."""
+    wait_query = "SELECT FROM pg_locks WHERE transactionid = ANY(%s::xid[]) AND NOT granted"
+
+    async def wait_for_slot(*xids):
+        while not connection.execute(wait_query, [list(xids)]).rowcount:
+            await asyncio.sleep(0.01)
+
+    def begin_transaction(writer, statement="SELECT"):
+        writer.execute(f"BEGIN; {statement}")
+        return fetch_value(writer, "SELECT pg_current_xact_id()::xid::text")
+
+    with contextlib.ExitStack() as stack:
+        connection, first, rewriter, last, writer = (
+            stack.enter_context(connect_to_server(cluster, "db-0")) for _ in range(5)
+        )
+        connection.execute("CREATE TABLE issue (id int)")
+        async with asyncio.timeout(180), open_stream(connection, False) as (stream, session):
+            first_xid = begin_transaction(first)
+            starting = asyncio.create_task(stream.try_start(timeout_seconds=120))
+            await wait_for_slot(first_xid)
+            last_xid = begin_transaction(last)
+            rewriter_xid = begin_transaction(rewriter, "TRUNCATE issue")
+            first.execute("COMMIT")
+            await wait_for_slot(last_xid, rewriter_xid)
+            rewriter.execute("COMMIT")
+            begin_transaction(writer, "INSERT INTO issue VALUES (1)")
+            last.execute("COMMIT")
+            query = "SELECT FROM pg_locks WHERE locktype = 'transactionid' AND NOT granted"
+            while not (starting.done() or connection.execute(query).rowcount):
+                await asyncio.sleep(0.01)
+            writer.execute("COMMIT")
+            await starting
+            assert stream.is_started
+            await run_round(stream, session)
 
 
 async def test_schema_that_is_renamed_before_the_first_snapshot_is_refused(cluster):

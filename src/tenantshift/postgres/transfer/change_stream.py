@@ -16,6 +16,7 @@ from tenantshift.protocol.errors import RefusedError
 
 BEGIN_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
 SLOT_PREFIX = "tenantshift_"
+MAX_SLOT_ATTEMPTS = 3
 
 _LOCK_TIMEOUT_SQLSTATE = "55P03"
 _NO_FREE_SLOT_SQLSTATE = "53400"
@@ -30,6 +31,18 @@ WHERE name = 'logical_decoding_work_mem' AND setting::int < 65536
 """
 _SCHEMA_VERSIONS_QUERY = """
 SELECT oid::regnamespace::text, concat(oid, ' ', xmin) FROM pg_namespace WHERE nspname !~ '^pg_'
+"""
+_NEXT_XID_QUERY = "SELECT pg_snapshot_xmax(pg_current_snapshot())::xid::text"
+_RECENT_DDL_QUERY = """
+WITH temporary AS (SELECT oid FROM pg_class WHERE relpersistence = 't')
+SELECT true FROM (
+    SELECT xmin FROM pg_class WHERE relpersistence <> 't'
+    UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid NOT IN (TABLE temporary)
+    UNION ALL SELECT xmin FROM pg_index WHERE indrelid NOT IN (TABLE temporary)
+    UNION ALL SELECT xmin FROM pg_type WHERE NOT pg_is_other_temp_schema(typnamespace)
+    UNION ALL SELECT xmin FROM pg_namespace WHERE nspname !~ '^pg_'
+    UNION ALL SELECT xmin FROM pg_enum
+) versions WHERE age(xmin) BETWEEN 1 AND age(xid '{}') LIMIT 1
 """
 _FLUSH_QUERY = """
 SELECT pg_current_xact_id()::text::int8 FROM set_config('synchronous_commit', 'local', true),
@@ -100,13 +113,11 @@ class ChangeStream:
         Creating a slot waits for the open write transactions of all databases, for at most
         `timeout_seconds` each.
         """
-        self._schema_versions = set(await self._walsender.fetch_rows(_SCHEMA_VERSIONS_QUERY))
         await self._walsender.execute(f"SET lock_timeout = {int(timeout_seconds * 1000)}")
         try:
-            await self._walsender.execute(
-                f"CREATE_REPLICATION_SLOT {self.slot_name} TEMPORARY "
-                "LOGICAL test_decoding (SNAPSHOT 'nothing')"
-            )
+            if not await self._create_slot():
+                self.obstacle = "tables are altered or truncated whenever a slot is being created"
+                return
         except SqlError as error:
             if error.sqlstate == _LOCK_TIMEOUT_SQLSTATE:
                 writers = await self._server.fetch_column(_OLDEST_WRITER_QUERY)
@@ -125,6 +136,20 @@ class ChangeStream:
         database = self._walsender.info.dbname
         self._awaited_xids = await self._server.fetch_column(_OWN_WRITERS_QUERY, database, database)
         self.is_started = True
+
+    async def _create_slot(self) -> bool:
+        """PostgreSQL can decode with catalogs that lack a change made while it creates a slot."""
+        for _ in range(MAX_SLOT_ATTEMPTS):
+            next_xid = await self._walsender.fetch_value(_NEXT_XID_QUERY)
+            self._schema_versions = set(await self._walsender.fetch_rows(_SCHEMA_VERSIONS_QUERY))
+            await self._walsender.execute(
+                f"CREATE_REPLICATION_SLOT {self.slot_name} TEMPORARY "
+                "LOGICAL test_decoding (SNAPSHOT 'nothing')"
+            )
+            if not await self._walsender.fetch_value(_RECENT_DDL_QUERY.format(next_xid)):
+                return True
+            await self._walsender.execute(f"DROP_REPLICATION_SLOT {self.slot_name}")
+        return False
 
     async def check_schema_names(self, session: SqlSession) -> None:
         """Run in the first snapshot. A change has the name that its table had at that time.
