@@ -5,7 +5,8 @@
 **Cause.** Its pages were ahead of its valid WAL, so it was not rewound.
 
 **Fix.** Before a crashed primary starts, `pg_waldump` must reach its last written page; otherwise it is
-cloned. Damage within that last page is not detected. Cost: one more read of the WAL since the checkpoint.
+cloned. An invalid record in that last page counts too. WAL whose end is zeroed still looks like WAL that was never
+written. Cost: one more read of the WAL since the checkpoint.
 
 **Test.** `test_old_primary_whose_pages_are_ahead_of_its_damaged_wal_is_cloned` in
-tests/postgres/test_clones.py.
+tests/postgres/test_clones.py, and tests/postgres/test_wal_damage.py.

@@ -38,3 +38,26 @@ def test_moving_tenant_waits_for_its_target(create_cluster, is_handed_off):
     assert server == "db-1" or not is_handed_off
     cluster.wait_for_write(moving, server)
     assert api.get_row(moving, "notes", "1").status == 404
+
+
+@pytest.mark.xfail(reason="history-8", strict=True, raises=AssertionError)
+def test_old_disk_is_refused_if_it_lacks_writes_that_no_orchestrator_saw(create_cluster):
+    cluster = create_cluster(1, app_server_count=1, server_defaults={"replica_count": 1})
+    (tenant,) = cluster.create_tenants("db-0")
+    member, api = cluster.get_primary("db-0"), cluster.get_data_api()
+    cluster.wait_for_write(tenant, "db-0")
+    for orchestrator in (orchestrators := cluster.get_processes("orchestrator")):
+        orchestrator.kill()
+    snapshot = member.snapshot_disk()
+    wait_until(lambda: api.put_row(tenant, "notes", "1", b"").status == 204, "a write")
+    member.restore_disk(snapshot)
+
+    for process in (member, *orchestrators):
+        process.start()
+
+    def is_decided():
+        is_quarantined = cluster.get_servers()["db-0"]["state"] == "quarantined"
+        return is_quarantined or api.get_row(tenant, "notes", "1").status != 503
+
+    wait_until(is_decided, "db-0 serves or is quarantined")
+    assert api.get_row(tenant, "notes", "1").status != 404

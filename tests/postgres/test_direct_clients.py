@@ -155,3 +155,22 @@ def test_disk_from_before_a_rebuild_is_closed(create_cluster):
             lambda: "incarnation=1" in cluster.run_command("status").stdout, "status says so"
         )
         assert read_note(lambda: instance.connect(TENANT)) is None
+
+
+@pytest.mark.xfail(reason="docs 4", strict=True, raises=AssertionError)
+def test_old_disk_without_an_admission_file_is_closed_from_its_start(create_cluster):
+    with run_external_server(standby_count=0) as (instance,):
+        cluster = add_external_server(create_cluster, [instance])
+        cluster.run_json("tenant", "create", TENANT)
+        with instance.connect(TENANT) as connection:
+            connection.execute("CREATE TABLE note AS SELECT 'old' AS body")
+        cluster.stop()
+        copy_disk(instance, "backup")
+        instance.start()
+        with instance.connect(TENANT) as connection:
+            connection.execute("UPDATE note SET body = 'new'")
+        restore_disk(instance, "backup")
+
+        instance.start()
+
+        assert read_note(lambda: instance.connect(TENANT)) != "old"

@@ -5,6 +5,7 @@ would undo those, and they would take effect when a new timeline reuses their tr
 """
 
 import os
+import re
 import struct
 from pathlib import Path
 
@@ -14,6 +15,9 @@ from tenantshift.postgres.instance.wal_positions import format_lsn, parse_histor
 
 _CRASHED_STATES = {"in production", "shutting down", "in crash recovery"}
 _PAGE_ADDRESS = struct.Struct("=8xQ")  # XLogPageHeaderData.xlp_pageaddr
+_INVALID_RECORD = re.compile(
+    "incorrect resource manager data checksum|incorrect prev-link|invalid resource manager ID"
+)
 
 
 def find_wal_damage(files: DataFiles, programs: Path, control: dict[str, str]) -> str | None:
@@ -25,16 +29,17 @@ def find_wal_damage(files: DataFiles, programs: Path, control: dict[str, str]) -
     start_lsn = parse_lsn(control["Latest checkpoint's REDO location"])
     if (history_file := files.get_history_file(timeline)).exists():
         start_lsn = max([start_lsn, *parse_history(history_file.read_text()).values()])
-    end_lsn = _find_last_page(
-        files, timeline, int(control["Bytes per WAL segment"]), int(control["WAL block size"])
-    )
+    segment_size = int(control["Bytes per WAL segment"])
+    end_lsn = _find_last_page(files, timeline, segment_size, int(control["WAL block size"]))
+    argv = programs / "pg_waldump", "--quiet", f"--path={files.wal_directory}", f"-t{timeline}"
+    # The last page normally ends with zeros, or with a record whose next page is missing.
+    tail_lsn = max(start_lsn, end_lsn - end_lsn % segment_size)
+    tail = run_program(*argv, f"--start={format_lsn(tail_lsn)}")
+    if _INVALID_RECORD.search(tail.stderr):
+        return tail.stderr.strip()
     if end_lsn <= start_lsn:
         return None
-    result = run_program(
-        programs / "pg_waldump",
-        *("--quiet", f"--path={files.wal_directory}", f"--timeline={timeline}"),
-        *(f"--start={format_lsn(start_lsn)}", f"--end={format_lsn(end_lsn)}"),
-    )
+    result = run_program(*argv, f"--start={format_lsn(start_lsn)}", f"--end={format_lsn(end_lsn)}")
     if result.returncode and "could not find a valid record" in result.stderr:
         # That includes a valid first record which ends after `end_lsn`.
         result = run_program(*result.args[:-1], "--limit=1")
