@@ -3,5 +3,5 @@
 - **Found by** the access tester, a model.
 - **Symptom.** A secret appeared in logs and webhooks.
 - **Cause.** `check_properties` formatted all settings of the database.
-- **Fix.** It names the settings that differ. The comparison of roles' settings was not changed here.
-- **Test.** `tests/postgres/test_interference.py`.
+- **Fix.** It names the settings that differ. So does the comparison of roles.
+- **Test.** `tests/postgres/test_interference.py`, `tests/unit/postgres/test_role_conflicts.py`.

@@ -1,7 +1,20 @@
 # access-2 and pgfault-8: a lock from another database held a cutover
 
-- **Found by** the access tester, a model.
-- **Symptom.** The tenant stayed frozen until that transaction ended.
-- **Cause.** The handoff's rename had no `lock_timeout`.
-- **Fix.** The rename waits 3 s, and the move then rolls back. Still open: the reason does not name the holder, and the fence and the activation wait without limit.
-- **Test.** `tests/postgres/test_interference.py`.
+- **Found by** the access and pgfault testers, and the design review; all are models.
+- **Symptom.** The tenant stayed frozen until that transaction ended, and the server's ledger was blocked.
+- **Cause.** The agents' sessions had no `lock_timeout`, and their waits for terminated backends had no deadline.
+- **Fix.** Sessions have `lock_timeout = 5s`, except those of a copy, which the move's own timeouts cover. `LockWaitMonitor` samples `pg_blocking_pids` while a statement waits, so the error names the holder.
+
+| Wait | Now |
+|---|---|
+| The fence | The attempt fails after a quarter of `max_write_pause_ms`. |
+| The handoff's rename, and its wait for sessions | The move rolls back after 3 s. |
+| The activation, a revival, the fence of an old copy | They update `pg_database`, which no session or lock on the database prevents. |
+| Those three and the unfreeze, behind an uncommitted change of that row | Its client is terminated after 1 s. |
+| A takeover, behind an old backend | After 5 s it ignores an idle one, which handles its signal before any statement. Otherwise `status` names the backend. |
+| `DROP DATABASE` | It fails after 5 s, is repeated, and appears in `status`. Other drops continue. |
+
+- **Rejected.** A default `statement_timeout`: it would interrupt `DROP DATABASE`, and does not cover a commit's wait for standbys.
+- **Remainder.** A *prepared* transaction that has changed the database's row is not rolled back, because its coordinator may have committed. The step then waits, and names it.
+- **Cost.** An operator's open `GRANT ... ON DATABASE` can lose its connection. One query every 0.25 s while a statement is slow.
+- **Test.** `tests/postgres/test_blocked_cutovers.py`, `tests/postgres/test_interference.py`.

@@ -1,5 +1,7 @@
 """The ledger's entry for a copy is no evidence of its database, nor a name of its owner."""
 
+import signal
+
 import pytest
 
 from tenantshift.verification.polling import wait_until
@@ -75,3 +77,26 @@ def test_instance_cannot_be_added_through_a_second_database(create_cluster):
         result = cluster.run_command("server", "add", "db-1", f"--connection-string={url}")
         assert "belongs to server=db-0" in result.stderr
         assert list(cluster.get_servers()) == ["db-0"]
+
+
+def test_old_disk_with_a_prepared_transaction_is_fenced(create_cluster):
+    postgres = {"parameters": {"max_prepared_transactions": "4"}}
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0, postgres=postgres)
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    with connect_to_server(cluster, "db-0", tenant) as connection:
+        connection.execute("BEGIN; PREPARE TRANSACTION 'pending'")
+    instance = cluster.get_process("db-0-postgres-0")
+    instance.kill(signal.SIGTERM)
+    backup = instance.snapshot_disk()
+    cluster.start()
+    with connect_to_server(cluster, "db-0", tenant) as connection:
+        connection.execute("COMMIT PREPARED 'pending'")
+    cluster.run_json("move", tenant, "--to=db-1")
+
+    instance.restore_disk(backup)
+    instance.start()
+
+    wait_for_problem(cluster, f"delete-copy db-0 {tenant}.1")
+    assert list_databases(cluster, "db-0") == [f"{tenant}.1.old"]
+    cluster.run_json("server", "delete-copy", "db-0", f"{tenant}.1", "--yes")
+    assert_nothing_leaked(cluster)

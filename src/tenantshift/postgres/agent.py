@@ -67,6 +67,7 @@ PROBE_INTERVAL_SECONDS = 0.25
 TAKEOVER_TIMEOUT_SECONDS = 15.0
 LOCAL_AGENT_WAIT_SECONDS = 1.5
 ASSIGNMENT_INTERVAL_SECONDS = 5.0
+SILENCE_TIMEOUT_SECONDS = 2.0
 
 logger = structlog.get_logger()
 
@@ -181,9 +182,16 @@ class Agent:
             self._settings.server,
             self._assignment.incarnation if self._assignment else 0,
             self._get_known_position(),
-            self._is_leading,
+            self._is_leading and not self._is_server_silent(),
             self._primary is not None,
         )
+
+    def _is_server_silent(self) -> bool:
+        """The other agent then asks the server whether this one still reaches it."""
+        if self._primary is None or self._primary.driver.ledger.state.conversion_started:
+            return False
+        confirmed_at = self._primary.driver.server.confirmed_at
+        return asyncio.get_running_loop().time() - confirmed_at > SILENCE_TIMEOUT_SECONDS
 
     def _require_primary(self, request: ServerRequest[Any]) -> AgentPrimary:
         self._service.check_request(request)
@@ -322,7 +330,8 @@ class Agent:
         Without the control plane, only an agent that has seen the latest state may go on.
         """
         # The other agent may serve a promoted standby that this one cannot reach.
-        is_tentative = not self._is_peer_reachable and log_end != EMPTY_LOG_POSITION
+        may_peer_serve = self._is_peer_serving or not self._is_peer_reachable
+        is_tentative = may_peer_serve and log_end != EMPTY_LOG_POSITION
         try:
             reply = await self._request_promotion(assignment, log_end, is_tentative, timeline_start)
         except TRANSIENT_ERRORS:

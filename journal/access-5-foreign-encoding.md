@@ -1,0 +1,9 @@
+# access-5: one name from a LATIN1 database ended both agents
+
+- **Found by** the access tester, a model. The design review, also a model, listed the other unobserved failures.
+- **Symptom.** After `CREATE DATABASE josé` both agents exited. After `CREATE ROLE josé`, PgBouncer kept other tenants' old passwords, and `status` was clean.
+- **Cause.** Shared catalogs keep the writer's bytes, which the agents decoded as UTF-8. Background work caught only expected errors, and only logged those.
+- **Fix.** Sessions on the maintenance database escape invalid bytes (`catalog_text.py`). `TaskSupervisor` runs the monitors, deletions, the token's delivery, the unfreeze and the ledger check. It survives any exception, and lists `task_failing` after 5 s of failures. The takeover loop reports any exception too.
+- **Rejected.** `surrogateescape`: a lone surrogate fails later, in a reply or a log line.
+- **Remainder.** A move whose own role, comment or setting has such bytes is refused with that reason, because the target would store the escapes.
+- **Test.** `tests/postgres/test_foreign_encodings.py`, `tests/unit/concurrency/test_supervision.py`.

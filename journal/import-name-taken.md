@@ -1,0 +1,8 @@
+# A tenant stayed under its import's name
+
+- **Found by** a model that read the journal.
+- **Symptom.** A database with the tenant's name was created on the target between the prepare and the activation. The tenant served as `TENANT.EPOCH.new` until its next move, and `status` was clean.
+- **Cause.** An activation must not fail, and nothing renamed the database later.
+- **Fix.** `status` lists `database_name_taken`, and the agent renames the database once the name is free, without ending its sessions.
+- **Remainder.** Until then `current_database()` differs. PostgreSQL can reserve a name only for a database, and waiting would keep the tenant down.
+- **Test.** `test_tenant_gets_its_name_once_that_is_free` in `tests/postgres/test_copy_identity.py`.

@@ -1,0 +1,10 @@
+# pgfault-14: an open `ALTER DATABASE ... SET` committed on the old copy
+
+- **Found by** the pgfault tester, a model.
+- **Symptom.** The move and the `COMMIT` succeeded, and the tenant lacked the setting.
+- **Cause.** The fence sees only the database's own sessions, and this statement keeps no lock on the database. A change that committed after the last comparison was lost too.
+- **Fix.** After its rename, the handoff's transaction writes and resets a setting, which waits for an uncommitted one. It then compares a digest of the owner, grants, comment, labels and settings with the one from before the freeze. Either failure rolls the move back.
+- **Rejected.** Waiting for every writer of `pg_db_role_setting` would let any role stop all moves.
+- **Remainder.** A superuser's statement that *starts* during the handoff's own transaction has already resolved the name, and changes the retired copy.
+- **Cost.** One more statement in the handoff.
+- **Test.** `test_handoff_does_not_lose_a_setting_of_the_database` in `tests/postgres/test_blocked_cutovers.py`.
