@@ -12,7 +12,7 @@ if a region does not answer.
 
 **Failed attempt.** A check in the command line missed `--region` and the API.
 
-**Cost and remainder.** A lookup waits for the timeout of an unavailable region, and a creation for 3 s.
+**Cost and remainder.** A lookup or a creation waits 3 s for an unavailable region.
 Regions must fail independently, so an outage or two simultaneous requests can still create a duplicate.
 No command then removes either tenant without `--region`.
 

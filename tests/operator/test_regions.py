@@ -78,3 +78,14 @@ def test_wait_does_not_succeed_while_a_part_is_open_under_another_id(create_clus
     assert cluster.run_json("wait", repeated_id)["id"] == repeated_id
     drained = cluster.run_json("servers", "--state", "drained")
     assert [server["name"] for server in drained] == ["eu-0", "us-0"]
+
+
+def test_repeated_fill_runs_again_in_the_region_that_had_finished(create_cluster):
+    cluster = create_cluster(servers=SERVERS, orchestrator_count=1, app_server_count=0)
+    cluster.create_tenants("us-0", count=2)
+    cluster.run_json("region", "pause", "--region", "us")
+    first_id = cluster.start_operation("fill", "eu-1", "us-1")
+    cluster.run_json("wait", first_id, "--region", "eu")
+    cluster.run_json("cordon", "eu-1")
+    assert cluster.start_operation("fill", "eu-1", "us-1") != first_id
+    assert cluster.run_json("server", "show", "eu-1")["state"] == "active"

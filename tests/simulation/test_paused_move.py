@@ -28,6 +28,13 @@ def test_pause_outlasts_the_progress_deadline_and_a_source_restart(action, expec
         assert (await fleet.call_admin(lambda api: api.moves.get_move(view.id))).paused
 
         await fleet.call_admin(lambda api: api.moves.control_move(view.id, action))
+
+        async def check_phase():
+            phase = (await fleet.call_admin(lambda api: api.moves.get_move(view.id))).phase
+            assert phase == expected_phase
+
+        # `check_convergence` would cancel the operation while it is still shown as blocked.
+        await fleet.wait_until_passing(check_phase)
         await check_convergence(fleet)
         final_view = await fleet.retry_admin_call(lambda api: api.moves.get_move(view.id))
         assert (final_view.phase, final_view.paused) == (expected_phase, False)

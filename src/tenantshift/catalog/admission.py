@@ -219,7 +219,7 @@ def reserve_copy(target: ServerRecords, copy: CopyId, reservation: Reservation) 
     _check_capacity(target, copy, reservation)
     reservation = replace(reservation, previous_version=target.capacity.version)
     reservations = target.capacity.reservations | {str(copy): reservation}
-    return replace(target.capacity, reservations=reservations)
+    return replace(target.capacity, reservations=reservations, has_had_copies=True)
 
 
 def _check_capacity(target: ServerRecords, copy: CopyId, reservation: Reservation) -> None:

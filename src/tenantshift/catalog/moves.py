@@ -92,6 +92,16 @@ class MoveTransitions:
             replace(move, failure_cause=None, handoff_time=handoff_time), MovePhase.HANDED_OFF
         )
 
+    def record_handoff_time(self, epoch: int, handoff_time: float) -> None:
+        """Correct the tenant's history, if only the target answered before the publication."""
+        move = self.move
+        is_unknown = move.handoff_time is None and move.revival_epoch is None
+        if is_unknown and (move.phase, move.epoch) == (MovePhase.PUBLISHED, epoch):
+            source = Placement(server=move.source, epoch=move.source_epoch)
+            record_handoff_entry(
+                self._transaction, replace(move, handoff_time=handoff_time), source, epoch
+            )
+
     def publish_route(self, target_report: UsageReport) -> None:
         """The target committed its activation."""
         if self._enter_phase(replace(self.move, token=b""), MovePhase.PUBLISHED):

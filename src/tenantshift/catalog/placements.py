@@ -72,4 +72,6 @@ def build_index_entry(placement: Placement) -> TenantEntry:
 def _add_placement_count(transaction: RecordTransaction, server: str | None, change: int) -> None:
     if server is not None and (capacity := transaction.get(CAPACITIES[server])):
         count = capacity.placement_count + change
-        transaction.put(CAPACITIES[server], replace(capacity, placement_count=count))
+        transaction.put(
+            CAPACITIES[server], replace(capacity, placement_count=count, has_had_copies=True)
+        )

@@ -60,6 +60,8 @@ class ServerRecord(Record, frozen=True, kw_only=True):
 
     version: int = 0  # `CapacityRecord.version` of the last decision that changed this record
     adoption_revision: int = 0  # at which the server adopted the catalog's identity in a recovery
+    backup_incarnation: int = 0  # in the last backup that was restored
+    accepted_order: tuple[int, int] = (0, 0)  # incarnation and generation of the last accepted loss
     was_uncordoned: bool = False  # since the last recovery, so a backup's cordon is obsolete
     cordon_operation_id: str | None = None  # this rebuild leaves the server cordoned
     confirmed_boot_id: str | None = None
@@ -90,6 +92,7 @@ class CapacityRecord(Record, frozen=True, kw_only=True):
     report_order: tuple[int, int, int] = (0, 0, 0)
     committed: LogPosition = EMPTY_LOG_POSITION  # as of that report; a disk that lacks it is old
     placement_count: int = 0
+    has_had_copies: bool = False  # in this incarnation, as far as this catalog knows
     reservations: dict[str, Reservation] = {}  # by `str(CopyId)`
     outbound_move_ids: tuple[str, ...] = ()
     deleting_move_ids: tuple[str, ...] = ()  # those of them that hold only files, and no slot

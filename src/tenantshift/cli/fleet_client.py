@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from concurrent.futures import as_completed
+from concurrent.futures import FIRST_COMPLETED, wait
 from functools import partial
 from typing import TypeVar
 
@@ -15,6 +15,7 @@ T = TypeVar("T")
 
 # With several regions, one that is down must not delay the answers of the others for long.
 MULTI_REGION_READ_RETRY_SECONDS = 1.0
+DUPLICATE_WAIT_SECONDS = 3.0
 
 
 def discover_regions(urls: list[str], transport: HttpTransport) -> dict[str, list[str]]:
@@ -87,8 +88,8 @@ class FleetClient:
     ) -> tuple[AdminClient, T]:
         """Return the region that has the resource at `path`.
 
-        Only with `require_unique` does this wait for the other regions. With `require_all`, each
-        of them must also answer.
+        Only with `require_unique` does this wait for the other regions, and only briefly. With
+        `require_all`, each of them must answer.
         """
         calls = {
             start_thread(partial(client.call, "GET", path, view_type, deadline=deadline)): client
@@ -96,14 +97,18 @@ class FleetClient:
         }
         errors: list[Exception] = []
         matches: list[tuple[AdminClient, T]] = []
-        for call in as_completed(calls):
-            try:
-                matches.append((calls[call], call.result()))
-            except (NotFoundError, UnavailableError) as error:
-                errors.append(error)
-            if matches and not require_unique:
-                break
-        if len(matches) > 1:
+        pending = set(calls)
+        while pending and (require_all or not matches):
+            finished, pending = wait(pending, return_when=FIRST_COMPLETED)
+            if require_unique and any(call.exception() is None for call in finished):
+                late, pending = wait(pending, DUPLICATE_WAIT_SECONDS)
+                finished |= late
+            for call in finished:
+                try:
+                    matches.append((calls[call], call.result()))
+                except (NotFoundError, UnavailableError) as error:
+                    errors.append(error)
+        if require_unique and len(matches) > 1:
             regions = ", ".join(sorted(client.region for client, _ in matches))
             raise RefusedError(f"{path} exists in the regions {regions}: choose one with --region")
         failures = [str(error) for error in errors if isinstance(error, UnavailableError)]

@@ -14,6 +14,7 @@ from tenantshift.protocol.admin import (
     OperationSpec,
     OperationState,
     OperationView,
+    RebuildSpec,
     ServerView,
 )
 from tenantshift.protocol.errors import NotFoundError, RefusedError, TenantshiftError
@@ -25,14 +26,14 @@ RegionalSpecs = Mapping[AdminClient, OperationSpec]
 
 def submit_operation(specs: RegionalSpecs) -> list[OperationView]:
     """Start one part in each region. The ID of several parts ends with their number."""
-    if len(specs) > 1 and (parts := _find_open_duplicate(specs)):
-        return parts
     kind = next(iter(specs.values())).__struct_config__.tag
     identifier = f"{kind}-{secrets.token_hex(5)}" + (f"-x{len(specs)}" if len(specs) > 1 else "")
+    if len(specs) > 1 and (parts := _attach_to_duplicate(specs, identifier)):
+        return parts
     parts = []
     for client, spec in specs.items():
         try:
-            parts.append(client.call("PUT", f"/v1/operations/{identifier}", OperationView, spec))
+            parts.append(_submit_part(client, identifier, spec))
         except TenantshiftError as error:
             if not parts:
                 raise
@@ -41,29 +42,37 @@ def submit_operation(specs: RegionalSpecs) -> list[OperationView]:
     return parts if len({part.id for part in parts}) == 1 else _replace_ids(parts, identifier)
 
 
-def _find_open_duplicate(specs: RegionalSpecs) -> list[OperationView]:
+def _attach_to_duplicate(specs: RegionalSpecs, identifier: str) -> list[OperationView]:
     """Return the parts of an unfinished operation with `specs`, if its finished parts still hold.
 
     A region attaches a repeated request only to an open part, and would repeat a finished one.
     """
     parts_by_id: dict[str, dict[AdminClient, OperationView]] = defaultdict(dict)
     for client, spec in specs.items():
-        for part in client.get("/v1/operations", list[OperationView]):
-            if part.spec == spec and part.id.endswith(f"-x{len(specs)}"):
-                parts_by_id[part.id][client] = part
-    for parts in parts_by_id.values():
+        if isinstance(spec, DrainSpec | RebuildSpec):  # Only a new plan can check a balance.
+            for part in client.get("/v1/operations", list[OperationView]):
+                if part.spec == spec and part.id.endswith(f"-x{len(specs)}"):
+                    parts_by_id[part.id][client] = part
+    for earlier_id, parts in parts_by_id.items():
         finished = [(client, part) for client, part in parts.items() if part.state.is_final]
         if len(finished) < len(parts) == len(specs) and all(starmap(_is_result_current, finished)):
-            return list(parts.values())
+            open_clients = [client for client, part in parts.items() if not part.state.is_final]
+            if all(_submit_part(c, identifier, specs[c]).id == earlier_id for c in open_clients):
+                return list(parts.values())
     return []
 
 
+def _submit_part(client: AdminClient, identifier: str, spec: OperationSpec) -> OperationView:
+    return client.call("PUT", f"/v1/operations/{identifier}", OperationView, spec)
+
+
 def _is_result_current(client: AdminClient, part: OperationView) -> bool:
-    drained_servers = part.spec.servers if isinstance(part.spec, DrainSpec) else []
+    if isinstance(part.spec, DrainSpec):
+        expected = dict.fromkeys(part.spec.servers, ServerState.DRAINED)
+    else:
+        expected = dict.fromkeys(part.server_steps, ServerState.ACTIVE)
     states = {server.name: server.state for server in client.get("/v1/servers", list[ServerView])}
-    return part.state == OperationState.SUCCEEDED and all(
-        states.get(name) == ServerState.DRAINED for name in drained_servers
-    )
+    return part.state == OperationState.SUCCEEDED and expected.items() <= states.items()
 
 
 def _replace_ids(parts: Sequence[OperationView], identifier: str) -> list[OperationView]:

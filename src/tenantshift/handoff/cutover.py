@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Callable
 
 import structlog
 
@@ -41,8 +42,15 @@ def check_prepared_lsn(point: FreezePoint, prepared_lsn: int) -> None:
 
 
 class Cutover:
-    def __init__(self, primary: Primary, client: ServerClient, move: MoveParameters) -> None:
+    def __init__(
+        self,
+        primary: Primary,
+        client: ServerClient,
+        move: MoveParameters,
+        get_wall_time: Callable[[], float],
+    ) -> None:
         self._primary = primary
+        self._get_wall_time = get_wall_time
         self._driver = primary.driver
         self._client = client
         self._get_time = asyncio.get_running_loop().time
@@ -69,7 +77,9 @@ class Cutover:
             if point := await self._freeze_and_prepare():
                 self._record_pause(frozen_at)  # A command may ask as soon as the record applies.
                 # No timeout: once this write has started, only its outcome may end the freeze.
-                await self._primary.commit(HandoffCommitted(self.move, point.lsn))
+                await self._primary.commit(
+                    HandoffCommitted(self.move, point.lsn, self._get_wall_time())
+                )
                 self._record_pause(frozen_at)
                 with contextlib.suppress(*TRANSIENT_ERRORS):
                     await self.send_token()

@@ -6,6 +6,8 @@ import itertools
 import re
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from tenantshift.handoff.activations import RecentActivations
 from tenantshift.handoff.driver import Driver
 from tenantshift.handoff.jobs import Jobs
@@ -113,6 +115,9 @@ class Primary:
 
     def get_copy_status(self, copy: CopyId) -> CopyStatus:
         entry, report = self.state.copies.get(copy), self.build_report()
-        return (
+        status = (
             CopyStatus(entry.role, report, entry.is_deferred) if entry else CopyStatus(None, report)
         )
+        if (handoff := self.state.handoffs.get(copy.tenant)) and handoff.time:
+            return replace(status, last_handoff=(handoff.epoch, handoff.time))
+        return status

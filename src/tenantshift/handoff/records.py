@@ -262,6 +262,7 @@ class HandoffCommitted(BaseRecord, frozen=True):
 
     move: MoveParameters
     lsn: int | None = None  # at which the target is prepared
+    time: float | None = None  # as in `Handoff`
 
     def check(self, state: LedgerState) -> None:
         export = state.find_export(self.move)
@@ -273,7 +274,7 @@ class HandoffCommitted(BaseRecord, frozen=True):
         move = self.move
         del state.exports[move.tenant]
         state.put_copy(CopyEntry(move.source_copy, CopyRole.RETIRED, move=move))
-        state.handoffs[move.tenant] = Handoff(move.epoch, move.target, self.lsn)
+        state.handoffs[move.tenant] = Handoff(move.epoch, move.target, self.lsn, self.time)
         state.raise_epoch_floor(move.target_copy)
 
 

@@ -40,6 +40,7 @@ class Source:
     def __init__(self, primary: Primary, environment: Environment) -> None:
         self._primary = primary
         self._random = environment.random
+        self._get_wall_time = environment.get_wall_time
         self._client = ServerClient(environment.network)
         self._cutovers: dict[CopyId, Cutover] = {}
 
@@ -97,7 +98,9 @@ class Source:
 
     def _get_cutover(self, move: MoveParameters) -> Cutover:
         cutover = self._cutovers.pop(move.target_copy, None)
-        self._cutovers[move.target_copy] = cutover or Cutover(self._primary, self._client, move)
+        self._cutovers[move.target_copy] = cutover or Cutover(
+            self._primary, self._client, move, self._get_wall_time
+        )
         if len(self._cutovers) > RETAINED_CUTOVER_COUNT:
             del self._cutovers[next(iter(self._cutovers))]
         return self._cutovers[move.target_copy]
@@ -168,6 +171,7 @@ class Source:
                 copied_bytes=cutover.copied_bytes,
                 write_pause_ms=cutover.write_pause_ms,
                 activation_report=cutover.activation_report,
+                handoff_time=self._primary.state.handoffs[move.tenant].time,
             )
         is_open = self._primary.state.find_export(move) is not None
         return ExportStatus(

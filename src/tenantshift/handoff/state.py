@@ -29,6 +29,7 @@ class Handoff(Struct, frozen=True, array_like=True):
     epoch: int
     target: ServerEndpoint
     lsn: int | None = None  # of the prepare that the token activates
+    time: float | None = None  # Unix time, while the copy was frozen
 
 
 class LedgerState(Struct):

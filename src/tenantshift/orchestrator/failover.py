@@ -104,10 +104,12 @@ def promote_member(
     if request.log_end < reported or (is_empty and capacity.placement_count):
         is_accepted = server.accepted_workflow_ids is not None and not request.is_tentative
         is_repairable = request.timeline_start > reported or (
-            capacity.is_empty and _keeps_old_copies(transaction, server, request)
+            capacity.is_empty and _keeps_old_copies(transaction, server, capacity, request)
         )
         if not (is_accepted or (is_repairable and not is_empty)):
-            return _refuse_old_log(transaction, server, request, reported, not capacity.is_empty)
+            # A catalog that lacks the reported generation may lack the server's tenants too.
+            has_tenants = not capacity.is_empty or reported.generation > current.generation
+            return _refuse_old_log(transaction, server, request, reported, has_tenants)
         server = replace(server, repair_requested_at=transaction.wall_time)
     promoted = rules.apply_promotion(
         current, server.members, request.member, request.log_end, transaction.boot_id
@@ -116,14 +118,20 @@ def promote_member(
 
 
 def _keeps_old_copies(
-    transaction: RecordTransaction, server: ServerRecord, request: RequestPromotion
+    transaction: RecordTransaction,
+    server: ServerRecord,
+    capacity: CapacityRecord,
+    request: RequestPromotion,
 ) -> bool:
     """Return whether a server without tenants continues from its old disk, to fence its copies.
 
-    An agent erases no database, so it refuses a new incarnation while its ledger has a copy.
+    An agent erases no database, so it refuses a new incarnation while its ledger has a copy. A
+    stand-in member would erase them, which is safe only if this catalog knew them: after its loss,
+    the server may have registered with an empty directory in place of this one.
     """
+    may_have_unknown_copies = len(server.members) == 1 and not capacity.has_had_copies
     return (
-        DRIVERS[server.driver].repairs_tenants_after_rollback
+        (DRIVERS[server.driver].repairs_tenants_after_rollback or may_have_unknown_copies)
         and server.state is not ServerState.REBUILDING
         and server.confirmed_boot_id == transaction.boot_id
         and not request.is_tentative

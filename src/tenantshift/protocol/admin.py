@@ -443,7 +443,8 @@ class OperationView(View, frozen=True, kw_only=True):
 # Region
 
 
-class RegionUpdate(Input, frozen=True, kw_only=True):
+# An upgrade sends this to the previous release, which refuses a field that it does not know.
+class RegionUpdate(Input, frozen=True, kw_only=True, omit_defaults=True):
     """Pauses or resumes the admission of moves in a region.
 
     `forget_absent_servers` resumes although a rebuilt catalog lacks servers and their tenants.

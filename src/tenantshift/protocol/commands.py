@@ -60,6 +60,7 @@ class CopyStatus(Struct, frozen=True):
     role: CopyRole | None  # None: the copy's files are gone, and it can never exist again
     report: UsageReport
     is_deferred: bool = False  # as in `CopyEntry`
+    last_handoff: tuple[int, float] | None = None  # the tenant's from this server: epoch and time
 
 
 class ExportState(StrEnum):
@@ -76,6 +77,7 @@ class ExportStatus(Struct, frozen=True):
     write_pause_ms: float | None = None  # None: no cutover yet, or measured by an earlier primary
     activation_report: UsageReport | None = None  # from the target's reply to `ActivateImport`
     failure_cause: FailureCause | None = None  # ABORTED only; None: unknown
+    handoff_time: float | None = None  # HANDED_OFF only, by the source's clock; None: unknown
 
 
 class StartImport(Command[CopyStatus], frozen=True):

@@ -1,16 +1,21 @@
 """An operation succeeds only if its goal holds, and a pin or cordon that succeeded holds."""
 
 import asyncio
+import contextlib
+from unittest import mock
 
 import pytest
 
+from tenantshift.catalog.store import MAX_READ_KEYS
+from tenantshift.catalog.stores.remote import RemoteStore
+from tenantshift.orchestrator.api.webhook import WebhookNotifier
 from tenantshift.orchestrator.operations.rebalancer import Rebalancer
 from tenantshift.protocol import admin
 from tenantshift.protocol.commands import CreateTenants
 from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.protocol.server_client import ServerClient
 from tests.simulation.operations.region import simulate_region
-from tests.simulation.scenario import ignore_product_errors
+from tests.simulation.scenario import ignore_product_errors, send_requests
 
 
 def pause_moves(region, is_paused):
@@ -139,11 +144,30 @@ async def test_pin_is_refused_after_the_handoff(region):
     region.handle_failpoint = pause_target
     operation_id = await region.submit_operation(admin.MoveSpec(tenant="t0-0", target="db-1"))
     await asyncio.wait_for(reached.wait(), 60)
+    await ignore_product_errors(pin_tenant(region, "t0-0", selector={"disk": "encrypted"}))
+    await asyncio.sleep(12)  # That attempt times out, and must leave nothing for its repetition.
     asyncio.get_running_loop().call_later(1, region.members[1].process.resume)
     with pytest.raises(RefusedError, match="already cut over"):
         await pin_tenant(region, "t0-0", selector={"disk": "encrypted"})
     await region.wait_for_state(operation_id, "succeeded")
     assert not (await region.call_admin(lambda api: api.tenants.get_tenant("t0-0"))).selector
+
+
+@simulate_region([0, 1, 0])
+async def test_drain_names_a_drained_server_that_has_not_confirmed_the_catalog(region):
+    await pause_moves(region, True)
+    operation_id = await region.submit_operation(admin.DrainSpec(servers=["db-0", "db-1"]))
+    await asyncio.sleep(5)
+    for node in (region.members[0], region.catalog):
+        node.kill()
+    region.catalog.start()
+    await asyncio.sleep(10)
+    await pause_moves(region, False)
+    await asyncio.sleep(30)
+    view = await region.wait_for_state(operation_id, "blocked")
+    assert "db-0 has not confirmed" in view.blocked_reason
+    region.members[0].start()
+    await region.wait_for_state(operation_id, "succeeded")
 
 
 @simulate_region([2, 2, 2])
@@ -211,3 +235,81 @@ def test_lasting_failures_are_problems_on_every_orchestrator(monkeypatch):
         assert await list_problem_messages(region, "workflow_failing") == []
 
     run_scenario(monkeypatch)
+
+
+async def rebuild_with_old_catalog(region, has_failed):
+    """Restore the catalog of a rebuild's conversion after that rebuild has succeeded."""
+    region.hook_durations = [10]
+    region.failing_hooks = {"convert"} if has_failed else set()
+    operation_id = await region.submit_operation(
+        admin.RebuildSpec(servers=["db-0"], hook="convert")
+    )
+    await asyncio.sleep(15 if has_failed else 5)
+    assert region.hook_calls
+    snapshot, region.failing_hooks = region.catalog.snapshot_disk(), set()
+    await region.control_operation(operation_id, "resume")
+    await region.wait_for_state(operation_id, "succeeded")
+    region.catalog.kill()
+    region.catalog.replace_disk(snapshot)
+    region.catalog.start()
+    region.hook_calls.clear()
+    await asyncio.sleep(20)
+    await pause_moves(region, False)
+    await region.control_operation(operation_id, "resume")
+    return operation_id
+
+
+@simulate_region([2, 2])
+async def test_catalog_from_during_a_hook_finishes_the_rebuild(region):
+    await region.wait_for_state(await rebuild_with_old_catalog(region, False), "succeeded")
+    assert await region.get_server_fields("state") == ["active"] * 2
+    assert not region.hook_calls
+
+
+@simulate_region([2, 2])
+async def test_catalog_from_after_a_failed_hook_ends_the_rebuild(region):
+    await region.wait_for_state(await rebuild_with_old_catalog(region, True), "cancelled")
+    assert await region.get_server_fields("state") == ["active"] * 2
+    assert not region.hook_calls
+
+
+@simulate_region([1])
+async def test_webhook_delivers_more_than_a_page_of_operations_after_an_outage(region):
+    delivered, response = set(), mock.Mock(method="POST", status=503, history=())
+
+    @contextlib.asynccontextmanager
+    async def post_notification(url, json, timeout):
+        if response.status == 200:
+            delivered.add(json["operation"]["id"])
+        yield response
+
+    def deliver_changes(api):
+        store = RemoteStore(region.network, "catalog")
+        context = mock.Mock(store=store, get_services=lambda: api)
+        return WebhookNotifier(context, mock.Mock(post=post_notification)).deliver_changes("url")
+
+    await region.call_admin(deliver_changes)
+    spec = admin.MoveSpec(tenant="t0-0", target="db-0")
+    operation_ids = {await region.submit_operation(spec) for _ in range(MAX_READ_KEYS + 20)}
+    await asyncio.sleep(5)
+    response.status = 200
+    await region.wait_until_passing(lambda: region.call_admin(deliver_changes))
+    assert delivered == operation_ids
+    delivered.clear()
+    await region.submit_operation(spec)
+    await asyncio.sleep(5)
+    for _ in range(2):
+        await region.call_admin(deliver_changes)
+    assert len(delivered) == 1
+
+
+@pytest.mark.xfail(reason="journal 38", strict=True)
+@simulate_region([4, 4], file_count=10)
+async def test_rebalance_after_a_burst_keeps_the_lasting_load_balanced(region):
+    steady = asyncio.create_task(send_requests(region, [t.name for t in region.tenants], 40))
+    await asyncio.sleep(60)
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(send_requests(region, ["t0-0"], 100), 25)
+    await region.run_operation(admin.RebalanceSpec())
+    steady.cancel()
+    assert await region.get_server_fields("tenant_count") == [4, 4]

@@ -2,15 +2,23 @@
 
 import asyncio
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from tenantshift.orchestrator.recovery import backup
 from tenantshift.orchestrator.recovery.forced_start import force_server_start
+from tenantshift.orchestrator.retention import Retention
 from tenantshift.protocol import admin
 from tenantshift.protocol.errors import TenantNotFoundError, TenantshiftError, UnavailableError
 from tests.simulation.scenario import ignore_product_errors
 from tests.unit.orchestrator.region import simulate
-from tests.unit.orchestrator.test_old_disks import accept_rollback, replace_disk, wait_for_problems
+from tests.unit.orchestrator.test_old_disks import (
+    accept_rollback,
+    cut_over_unobserved,
+    replace_disk,
+    wait_for_problems,
+)
 
 
 @simulate
@@ -99,12 +107,33 @@ async def test_empty_catalog_does_not_deny_a_server_to_its_removal(region):
 
 
 @simulate
-async def test_history_lists_every_server_with_the_time_of_its_handoff(region):
+async def test_history_has_the_time_of_a_handoff_that_no_orchestrator_saw(region):
+    move, _ = await cut_over_unobserved(region, "db-0", "server.before_freeze")
+    activated_at = region.fleet.catalog.environment.get_wall_time()
+    region.kill("db-0")
+    region.start("db-0")
+    await asyncio.sleep(15)
+    region.start("orchestrator")
+    await region.wait_for_move(move, "succeeded")
+    _, copy = (await region.call("tenants.get_tenant", "t0")).copies
+    assert move.started_at < copy.live_from.timestamp() < activated_at
+
+
+@simulate
+async def test_history_lists_every_server_until_its_entries_expire(region):
     for index in range(34):
         source, target = ("db-0" if index == 0 else f"db-{2 - index % 2}"), f"db-{1 + index % 2}"
         await region.move_tenant("t0", source, target)
     copies = (await region.call("tenants.get_tenant", "t0")).copies
     assert [copy.server for copy in copies] == ["db-0", *["db-1", "db-2"] * 17]
+
+    async def expire_history(core):
+        settings = replace(core.settings, history_max_age_seconds=1)
+        await Retention(core.environment, settings, core.catalog).delete_expired_records()
+
+    await asyncio.sleep(5)
+    await region.call_with_core(expire_history)
+    assert (await region.call("tenants.get_tenant", "t0")).copies[1:] == copies[-32:]
 
 
 @pytest.mark.parametrize("replica_count", [3])
@@ -135,3 +164,79 @@ async def test_forced_start_with_an_old_catalog_and_an_old_member_loses_no_write
         await region.fleet.read_row(("t0", "table", b"key"))
     primary.start()
     await region.check_value()
+
+
+def test_pause_before_an_upgrade_has_only_fields_of_the_previous_release():
+    for update in (
+        admin.RegionUpdate(moves_paused=False),
+        admin.RegionUpdate(moves_paused=True, reason="upgrade"),
+    ):
+        assert msgspec.to_builtins(update).keys() <= {"moves_paused", "reason"}
+
+
+async def run_with_empty_catalog_and_disks(region, has_backup):
+    """Return the snapshots of the real disks of db-1, which has run twice without them."""
+    await region.write_value("t1")
+    page = await region.call_with_core(backup.read_backup_page, None)
+    nodes = region.get_nodes("db-1")
+    region.kill("db-1")
+    snapshots = [node.snapshot_disk() for node in nodes]
+    for node in nodes:
+        node.replace_disk(None)
+    region.restart_catalog(None)
+    region.kill("orchestrator")
+    region.start("db-1", "orchestrator")
+    await region.wait_for("servers.add_server", region.fleet.servers[1])
+    await region.wait_for_server("db-1", healthy=True)
+    if has_backup:
+        await region.fleet.retry_admin_call(lambda api: backup.restore_backup_page(api.core, page))
+        await wait_for_problems(region, ("missing_copy", "t1"))
+    region.kill("db-1")
+    region.start("db-1")
+    await asyncio.sleep(15)
+    return snapshots
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+@simulate
+async def test_latest_disk_survives_a_run_with_an_empty_directory(region, has_backup):
+    (snapshot,) = await run_with_empty_catalog_and_disks(region, has_backup)
+    replace_disk(region, "db-1", snapshot)
+    if has_backup:
+        await accept_rollback(region, "db-1")
+    await region.wait_for_tenant("t1", server="db-1")
+    await region.check_value("t1")
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+@simulate
+async def test_running_orchestrator_refuses_an_empty_directory_after_a_catalog_loss(
+    region, replica_count
+):
+    await region.write_value("t1")
+    await asyncio.sleep(3)
+    region.kill("db-1")
+    snapshots = {node.name: node.snapshot_disk() for node in region.get_nodes("db-1")}
+    region.restart_catalog(None)
+    for name in snapshots:
+        replace_disk(region, name, None)
+    await asyncio.sleep(3)
+    await region.wait_for("servers.add_server", region.fleet.servers[1])
+    await asyncio.sleep(30)
+    with pytest.raises(UnavailableError):
+        await region.call("tenants.get_tenant", "t1")
+    for name, snapshot in snapshots.items():
+        replace_disk(region, name, snapshot)
+    await region.wait_for_tenant("t1", server="db-1")
+    await region.check_value("t1")
+
+
+@pytest.mark.xfail(reason="recovery-8")
+@pytest.mark.parametrize("replica_count", [3])
+@simulate
+async def test_latest_disks_serve_after_a_run_with_empty_directories(region, replica_count):
+    snapshots = await run_with_empty_catalog_and_disks(region, has_backup=True)
+    for node, snapshot in zip(region.get_nodes("db-1"), snapshots, strict=True):
+        replace_disk(region, node.name, snapshot)
+        await asyncio.sleep(10)
+    await region.check_value("t1")

@@ -9,16 +9,18 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.admission import AdmissionError, CreationRequest, admit_deletion
 from tenantshift.catalog.keys import CREATIONS, DELETIONS, PLACEMENTS, TENANT_INDEX
-from tenantshift.catalog.pins import find_pin_expiry, get_pin_keys, write_pin
+from tenantshift.catalog.pins import get_pin_keys, write_pin
 from tenantshift.catalog.placements import (
     build_unknown_tenant_error,
+    read_placement,
 )
-from tenantshift.catalog.records import Placement
+from tenantshift.catalog.records import MoveRecord, Placement
 from tenantshift.catalog.servers import (
     check_not_recovering,
     check_placements_current,
     get_server_keys,
 )
+from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.admin.lost_names import wait_for_dropped_routes
 from tenantshift.orchestrator.admin.tenant_creation import TenantCreation
 from tenantshift.orchestrator.admin.tenant_views import build_tenant_views, list_live_copies
@@ -90,61 +92,50 @@ class TenantAdmin:
         return admin.TenantBatchResult(tenants=views, errors=errors)
 
     async def update_tenant(self, name: str, update: admin.TenantUpdate) -> admin.TenantView:
-        """An open move that the new constraints forbid is cancelled."""
-        previous = await self._read_placement(name)
-        previous_expiry = find_pin_expiry(self._catalog.mirror, name, previous)
-        await self._write_pin(name, update)
-        if target := await self._cancel_forbidden_move(name, previous):
-            restored = admin.TenantUpdate(
-                pinned=previous.pinned, selector=previous.selector, pin_expires_at=previous_expiry
-            )
-            await self._write_pin(name, restored)
-            raise RefusedError(f"tenant {name} has already cut over to server {target}")
+        """An open move that the new constraints forbid is cancelled first."""
+        try:
+            async with asyncio.timeout(CANCELLATION_TIMEOUT_SECONDS):
+                while not await self._try_update(name, update):
+                    pass
+        except TimeoutError:
+            raise OutcomeUnknownError(
+                f"the update of tenant {name} waits for the catalog, or for the end of its move"
+            ) from None
         return await self.get_tenant(name)
 
-    async def _cancel_forbidden_move(self, name: str, previous: Placement) -> str | None:
-        """Return the server that the tenant has left for in spite of its new pin, if it has."""
-        await self._catalog.synchronize_mirror()
-        placement, moves = await self._read_placement(name), self._core.fleet.open_moves
-
-        def is_forbidden(target: str) -> bool:
-            labels = self._core.fleet.get_server(target).labels
-            return placement.pinned or not placement.selector.items() <= labels.items()
-
-        move = moves.get(placement.workflow_id or "")
-        if move and is_forbidden(move.target):
+    async def _try_update(self, name: str, update: admin.TenantUpdate) -> bool:
+        """Return False if the tenant's placement has changed meanwhile."""
+        placement = await self._read_placement(name)
+        if placement.server is None:
+            return True
+        if placement.workflow_id:
+            await self._catalog.synchronize_mirror()
+        move = self._core.fleet.open_moves.get(placement.workflow_id or "")
+        if move and self._is_move_forbidden(move, update):
             await cancel_move(self._core, move, "the tenant was pinned")
-            try:
-                async with asyncio.timeout(CANCELLATION_TIMEOUT_SECONDS):
-                    await self._wait_until_decided(move.id)
-            except TimeoutError:
-                raise OutcomeUnknownError(
-                    f"the pin is stored, but {move.id} may have cut over: its servers do not answer"
-                ) from None
-            placement = await self._read_placement(name)
-        server = placement.server
-        return server if server and server != previous.server and is_forbidden(server) else None
+            await self._wait_until_decided(move.id)
+            if (await self._read_placement(name)).server == move.target:
+                raise RefusedError(f"tenant {name} has already cut over to server {move.target}")
+            return False
+        server, expiry = placement.server, update.pin_expires_at
+
+        def write_unless_changed(transaction: RecordTransaction) -> bool:
+            expires_at = expiry.timestamp() if expiry else None
+            return read_placement(transaction, name) == placement and write_pin(
+                transaction, name, server, update.pinned, update.selector, expires_at
+            )
+
+        return await self._catalog.transact(get_pin_keys(name, server), write_unless_changed)
+
+    def _is_move_forbidden(self, move: MoveRecord, update: admin.TenantUpdate) -> bool:
+        labels = self._core.fleet.get_server(move.target).labels
+        return bool(update.pinned) or not (update.selector or {}).items() <= labels.items()
 
     async def _wait_until_decided(self, move_id: str) -> None:
         moves = self._core.fleet.open_moves
         await self._catalog.mirror.wait_until(
             lambda: move_id not in moves or moves[move_id].is_decided
         )
-
-    async def _write_pin(self, name: str, update: admin.TenantUpdate) -> None:
-        expires_at = update.pin_expires_at.timestamp() if update.pin_expires_at else None
-        while server := (await self._read_placement(name)).server:
-            keys = get_pin_keys(name, server)
-            write = partial(
-                write_pin,
-                tenant=name,
-                server=server,
-                pinned=update.pinned,
-                selector=update.selector,
-                expires_at=expires_at,
-            )
-            if await self._catalog.transact(keys, write):
-                break
 
     async def delete_tenant(self, name: str, epoch: int | None = None) -> None:
         """Return once the tenant's files are gone. An open move is cancelled first.

@@ -7,6 +7,7 @@ catalog lets one of them at a time deliver each state.
 import asyncio
 import time
 from collections.abc import Callable
+from functools import partial
 
 import aiohttp
 import msgspec
@@ -20,6 +21,8 @@ from tenantshift.catalog.store import (
     Transaction,
     open_session,
 )
+from tenantshift.catalog.tables import Table
+from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.protocol.admin import OperationState, OperationView
 from tenantshift.protocol.errors import TenantshiftError
@@ -30,6 +33,9 @@ DELIVERY_PREFIX = "webhook/"
 POLL_INTERVAL_SECONDS = 2.0
 POST_TIMEOUT = aiohttp.ClientTimeout(total=10)
 RETRY_INTERVAL_SECONDS = 30.0
+
+_DELIVERY_CURSOR = Table("webhook-cursor/", str)["finished"]
+"""The finished operations from this name on, which are the older ones, need no delivery."""
 
 
 class DeliveryRecord(msgspec.Struct, frozen=True):
@@ -62,11 +68,23 @@ class WebhookNotifier:
         session = await open_session(self._context.store)
         snapshot = await session.read_prefix(DELIVERY_PREFIX)
         entries = {entry.key: entry for entry in snapshot.entries}
-        for operation in await self._context.get_services().operations.list_operations():
+        services = self._context.get_services()
+        catalog = services.core.catalog
+        cursor = await catalog.read_record(_DELIVERY_CURSOR)
+        operations, next_cursor = await services.operations.list_recent_operations(cursor)
+        write_cursor = partial(RecordTransaction.put, key=_DELIVERY_CURSOR, record=next_cursor)
+        if cursor is None:
+            await catalog.transact([], write_cursor)
+        is_delivered = True
+        for operation in operations:
             entry = entries.pop(DELIVERY_PREFIX + operation.id, None)
             if entry is None or _is_delivery_due(entry, operation.state):
                 version = entry.version if entry else ABSENT_VERSION
                 await self._deliver_state(url, session, operation, version)
+            elif _decode_record(entry).attempted_at is not None:
+                is_delivered = False
+        if is_delivered and cursor not in (None, next_cursor):
+            await catalog.transact([], write_cursor)
         for key, entry in entries.items():  # Their operations have expired.
             await session.commit(Transaction({key: entry.version}, {key: None}))
 
@@ -86,8 +104,12 @@ class WebhookNotifier:
         await _write_record(session, operation, version, attempted_at=None)
 
 
+def _decode_record(entry: Entry) -> DeliveryRecord:
+    return decode_stored_json(entry.value, DeliveryRecord, entry.key)
+
+
 def _is_delivery_due(entry: Entry, state: OperationState) -> bool:
-    record = decode_stored_json(entry.value, DeliveryRecord, entry.key)
+    record = _decode_record(entry)
     if record.state != state:
         return not record.state.is_final  # Otherwise this orchestrator's view is the older one.
     if record.attempted_at is None:

@@ -48,6 +48,8 @@ from tenantshift.protocol.types import ServerState
 REFILL_PASS_POLICIES = (REFILL_POLICY, REPEATED_REFILL_POLICY)
 """A pass moves each tenant at most once, so a wrong load estimate can leave a deficit."""
 
+_OWNED_STAGES = (Stage.DRAINING, Stage.CONVERTING)
+
 
 async def _advance_stages(
     context: OperationContext, record: OperationRecord, servers: list[str], stage: Stage
@@ -91,7 +93,7 @@ class CampaignWorkflow(OperationWorkflow):
             await conclude_state(self._catalog, record, OperationState.SUCCEEDED)
 
     def _list_released_servers(self, record: OperationRecord) -> list[str]:
-        names = list_servers(record.stages, Stage.DRAINING)
+        names = list_servers(record.stages, *_OWNED_STAGES)
         return [name for name in names if self._fleet.servers[name].operation_id != record.id]
 
     async def _cancel_if_uncordoned(self, operation_id: str, name: str) -> None:
@@ -99,8 +101,9 @@ class CampaignWorkflow(OperationWorkflow):
 
         def cancel(transaction: RecordTransaction, server: ServerRecord, _: object) -> None:
             stage = read_running_operation(transaction, operation_id).stages[name]
-            if stage is Stage.DRAINING and server.operation_id != operation_id:
-                reason = f"server {name} was uncordoned"
+            if stage in _OWNED_STAGES and server.operation_id != operation_id:
+                cause = "uncordoned" if stage is Stage.DRAINING else "found in use by a recovery"
+                reason = f"server {name} was {cause}"
                 set_operation_state(transaction, operation_id, OperationState.CANCELLED, reason)
 
         await change_server(self._catalog, name, cancel, [operation_id])

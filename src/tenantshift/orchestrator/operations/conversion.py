@@ -6,7 +6,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from tenantshift.catalog.keys import SERVERS
-from tenantshift.catalog.records import ServerRecord
+from tenantshift.catalog.records import CapacityRecord, ServerRecord
 from tenantshift.catalog.server_lifecycle import merge_labels
 from tenantshift.catalog.servers import set_server_state, start_next_incarnation, write_server
 from tenantshift.catalog.transaction import RecordTransaction
@@ -45,7 +45,7 @@ class ConversionWorkflow(SchedulingWorkflow[ServerRecord]):
         operation = self._context.operations.get(record.operation_id or "")
         if operation is None or record.name not in operation.converted_incarnations:
             await change_server(self._catalog, record.name, _stop_orphaned_conversion)
-        elif _needs_conversion(record, operation):
+        elif _needs_conversion(record, self._fleet.get_capacity(record.name), operation):
             if await self._run_hook(record, operation.rebuild_spec.hook):
                 reach_failpoint("orchestrator.before_next_incarnation")
                 await change_server(self._catalog, record.name, partial(_end_incarnation, record))
@@ -97,11 +97,17 @@ class ConversionWorkflow(SchedulingWorkflow[ServerRecord]):
                 await change_server(self._catalog, name, partial(_activate_server, server))
 
 
-def _needs_conversion(server: ServerRecord, campaign: OperationRecord) -> bool:
-    """A hook that is killed after it erased the server also causes a new incarnation."""
-    if campaign.rebuild_spec.hook and server.name not in campaign.hook_succeeded_servers:
+def _needs_conversion(
+    server: ServerRecord, capacity: CapacityRecord, campaign: OperationRecord
+) -> bool:
+    """A hook that is killed after it erased the server also causes a new incarnation.
+
+    One with tenants has finished its conversion, although an old catalog may lack that record.
+    """
+    if server.incarnation == campaign.converted_incarnations[server.name]:
         return True
-    return server.incarnation == campaign.converted_incarnations[server.name]
+    has_succeeded = server.name in campaign.hook_succeeded_servers or not capacity.is_empty
+    return campaign.rebuild_spec.hook is not None and not has_succeeded
 
 
 def start_conversion(

@@ -163,8 +163,9 @@ class DrainOperationWorkflow(OperationWorkflow):
     async def _record_outcome(self, record: OperationRecord) -> None:
         """Success tells the operator that the servers may be erased, so the mirror is not used."""
         servers = await self._catalog.read_records(SERVERS, list(record.stages))
-        for server in servers.values():
-            check_confirmed(server, self._fleet.boot_id)
+        with self._context.blockers.report_errors(record.id, "confirmation"):
+            for server in servers.values():
+                check_confirmed(server, self._fleet.boot_id)
         states = {server.visible_state: name for name, server in servers.items()}
         if ServerState.DRAINING in states or ServerState.QUARANTINED in states:
             return

@@ -7,6 +7,7 @@ from datetime import UTC, datetime, timedelta
 from msgspec.structs import replace
 
 from tenantshift.catalog.records import MoveTotals
+from tenantshift.catalog.store import MAX_READ_KEYS, get_prefix_end
 from tenantshift.orchestrator.operations.archive import read_finished_operation, sum_move_totals
 from tenantshift.orchestrator.operations.context import OperationContext
 from tenantshift.orchestrator.operations.records import (
@@ -34,12 +35,29 @@ class OperationReader:
 
     async def list_operations(self) -> list[admin.OperationView]:
         """Return the open operations and one page of the latest finished ones, oldest first."""
+        return (await self.list_recent_operations())[0]
+
+    async def list_recent_operations(
+        self, before_name: str | None = None
+    ) -> tuple[list[admin.OperationView], str]:
+        """Like `list_operations`, but with all in `FINISHED_OPERATIONS` before a `before_name`.
+
+        Also return the `before_name` that selects the latest page, and whatever finishes later.
+        """
         views = {
             view.id: view for view in self._build_open_views(*self._context.operations.values())
         }
-        for finished in (await self._core.catalog.read_page(FINISHED_OPERATIONS)).values():
-            views[finished.record.id] = self._build_finished_view(finished)
-        return sorted(views.values(), key=lambda view: view.created_at)
+        page_end = None
+        async for page in self._core.catalog.scan_pages(
+            FINISHED_OPERATIONS, before_name=before_name
+        ):
+            views |= {item.record.id: self._build_finished_view(item) for item in page.values()}
+            if page_end is None and len(page) == MAX_READ_KEYS:
+                page_end = get_prefix_end(max(page))
+            if before_name is None:
+                break
+        ordered = sorted(views.values(), key=lambda view: view.created_at)
+        return ordered, page_end or before_name or get_prefix_end("")
 
     async def get_operation(self, operation_id: str) -> admin.OperationView:
         catalog = self._core.catalog

@@ -108,11 +108,12 @@ def _restore_server(
         server = replace(server, incarnation=backup.incarnation, version=backup.version)
         restore_server_record(transaction, server)
         begin_recovery(transaction, RECOVERY_REASON, new_identity)
-    if server is None or server.was_uncordoned or server.incarnation != backup.incarnation:
+    if server is None:
         return
-    if backup.cordoned and server.state is ServerState.ACTIVE:
-        cordoned = change_server_state(server, ServerState.CORDONED, RECOVERY_REASON)
-        transaction.put(SERVERS[name], cordoned)
+    may_lack_cordon = (server.state, server.incarnation) == (ServerState.ACTIVE, backup.incarnation)
+    if backup.cordoned and may_lack_cordon and not server.was_uncordoned:
+        server = change_server_state(server, ServerState.CORDONED, RECOVERY_REASON)
+    transaction.put(SERVERS[name], replace(server, backup_incarnation=backup.incarnation))
 
 
 def _restore_tenants(

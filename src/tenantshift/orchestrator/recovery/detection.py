@@ -45,12 +45,12 @@ def confirm_server(
         transaction.put(SERVERS[name], replace(server, confirmed_boot_id=transaction.boot_id))
 
 
-def is_catalog_replaced(server: ServerRecord, seen: CatalogVersion | None) -> bool:
+def is_catalog_replaced(server: ServerRecord, seen: CatalogVersion) -> bool:
     """Whether the server's disk is from before the recovery that gave it the catalog's identity.
 
     Revisions continue across recoveries, so a later catalog has a higher one.
     """
-    return seen is not None and seen.revision < server.adoption_revision
+    return seen.revision < server.adoption_revision
 
 
 def is_assignment_newer(assignment: ServerAssignment, server: ServerRecord | None) -> bool:

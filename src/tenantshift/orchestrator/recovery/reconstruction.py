@@ -148,6 +148,12 @@ class Reconstruction:
             apply_report(ServerRecords(server, capacity), inventory.report),
             reservations=self._reservations[server.name],
             outbound_move_ids=tuple(self._outbound_move_ids[server.name]),
+            has_had_copies=bool(
+                previous_capacity.has_had_copies
+                or capacity.placement_count
+                or inventory.report.tenant_count
+                or inventory.epoch_floors
+            ),
         )
         server = replace(
             server,
@@ -175,11 +181,16 @@ class Reconstruction:
         """Whether the placed copy's server has never had it, so that its disk is the older one.
 
         A copy that has left raises its server's floor. A new incarnation has no floors, and its
-        capacity record counts no placements.
+        capacity record counts no placements. Neither does a restored backup.
         """
-        inventory = self._inventories.get(placement.server or "")
-        capacity = self._previous_capacities.get(placement.server or "")
-        if not (inventory and capacity and capacity.placement_count):
+        name = placement.server or ""
+        if (inventory := self._inventories.get(name)) is None:
+            return False
+        server, capacity = (
+            self._servers[name],
+            self._previous_capacities.get(name, CapacityRecord()),
+        )
+        if not capacity.placement_count and server.incarnation > server.backup_incarnation:
             return False
         floor = max(inventory.epoch_floors.get(tenant, 0), inventory.pruned_epoch)
         return max(floor, self._deleted_epochs.get(tenant, 0)) < placement.epoch

@@ -196,7 +196,8 @@ class _Attempt:
             server, capacity = transaction.get(SERVERS[name]), transaction.get(CAPACITIES[name])
             assert server and capacity, f"server {name} was removed during a recovery"
             server, capacity = rebuilt.build_server(server, capacity)
-            if adopted := self._adopted_versions.get(name):
+            # Otherwise an empty directory may have adopted it, whose revisions continue nothing.
+            if capacity.has_had_copies and (adopted := self._adopted_versions.get(name)):
                 server = replace(server, adoption_revision=adopted.revision)
             transaction.put(CAPACITIES[name], capacity)
             write_server(transaction, replace(server, confirmed_boot_id=transaction.boot_id))

@@ -93,7 +93,7 @@ class MoveSteps:
             return
 
         def record_and_publish(change: MoveTransitions) -> None:
-            change.record_handoff(export.token, export.write_pause_ms)
+            change.record_handoff(export.token, export.write_pause_ms, export.handoff_time)
             change.publish_route(report)
 
         await self._advance("publish", record_and_publish)
@@ -159,7 +159,7 @@ class MoveSteps:
 
     async def _record_export_status(self, status: ExportStatus) -> None:
         def record_handoff(change: MoveTransitions) -> None:
-            change.record_handoff(status.token, status.write_pause_ms)
+            change.record_handoff(status.token, status.write_pause_ms, status.handoff_time)
 
         def record_abort(change: MoveTransitions) -> None:
             change.record_abort(

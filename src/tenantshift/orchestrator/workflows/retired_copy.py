@@ -94,6 +94,8 @@ async def _record_source_status(
     def release_source(change: MoveTransitions) -> None:
         if status.role is CopyRole.FENCED:
             change.report_rollback(move.source, f"it lost the handoff of copy {move.source_copy}")
+        if status.last_handoff:
+            change.record_handoff_time(*status.last_handoff)
         change.release_source(status.report)
 
     with core.pending_releases.announce_release(move.id):
