@@ -3,6 +3,8 @@
 import contextlib
 import shutil
 
+import pytest
+
 from tenantshift.verification.polling import wait_until
 from tests.support.mounts import limit_free_space, mount_data_directory
 
@@ -51,14 +53,27 @@ def test_reads_and_a_drain_continue_when_both_standbys_are_full(create_cluster):
         cluster.assert_seeded_rows([tenant])
 
 
-def test_primary_whose_directory_is_emptied_is_replaced_and_rejoins(create_cluster):
-    """core-10."""
+def test_failing_flush_is_a_problem(create_cluster):
+    """verify-7."""
+    cluster = create_cluster(1)
+    (tenant,) = cluster.create_tenants("db-0")
+    (cluster.get_process("db-0-0").data_directory / f"tenants/{tenant}.1/MANIFEST.next").mkdir()
+    for _ in range(20):
+        cluster.get_data_api().put_row(tenant, "notes", "key", bytes(1 << 20))
+    wait_until(
+        lambda: "cannot flush" in str(cluster.run_json("status")["problems"]), "status names it"
+    )
+
+
+@pytest.mark.parametrize("pattern", ["*", "tenants"])
+def test_primary_whose_directory_is_emptied_is_replaced_and_rejoins(create_cluster, pattern):
+    """core-10 and verify-4."""
     cluster = create_cluster(1, server_defaults=THREE_MEMBERS)
     (tenant,) = cluster.create_tenants("db-0")
     cluster.wait_until_in_sync()
     primary = cluster.get_primary("db-0")
     with primary.keep_paused():
-        for path in primary.data_directory.iterdir():
+        for path in primary.data_directory.glob(pattern):
             shutil.rmtree(path) if path.is_dir() else path.unlink()
     manifest = primary.data_directory / f"tenants/{tenant}.1/MANIFEST"
     wait_until(manifest.exists, "the member has its files again")

@@ -180,3 +180,13 @@ def test_controls_of_a_copying_move_state_their_true_effect(cluster, page):
         click_button(page, "Cancel move")
         expect(confirmation).to_be_hidden()
     expect(page.get_by_label("Details").locator(".badge")).to_have_text("rolled back")
+
+
+def test_part_that_attached_to_an_earlier_operation_is_shown(cluster, page):
+    """verify-6."""
+    cluster.start_operation("drain", "eu-0")
+    operation_id = cluster.start_operation("drain", "eu-0", "us-0")
+    cluster.run_json("region", "resume")
+    card = page.locator(f'#operations article[data-key="{operation_id}"]')
+    expect(card.locator(".badge")).to_have_text("succeeded")
+    expect(card).to_contain_text(f"{operation_id} in eu, us")

@@ -15,6 +15,7 @@ from tenantshift.dbserver.member import Member
 from tenantshift.dbserver.os_disk import OsDisk
 from tenantshift.dbserver.settings import DbServerSettings
 from tenantshift.dbserver.store.state import StorageLimits
+from tenantshift.dbserver.tables.manifest import TENANTS_DIRECTORY
 from tenantshift.dbserver.workers.pool import ProcessPool
 from tenantshift.handoff.disk_space import measure_disk_space
 from tenantshift.runtime.data_api import DataApi
@@ -48,8 +49,8 @@ def register_metrics(member: Member, workers: ProcessPool) -> None:
 
 def restart_if_erased(directory: Path, lock_descriptor: int) -> None:
     """Start over if `directory` was emptied or replaced, instead of writing to unlinked files."""
-    has_wal = (directory / WAL_PATH).exists()
-    if has_wal and os.path.samestat(directory.stat(), os.fstat(lock_descriptor)):
+    has_files = all((directory / name).exists() for name in (WAL_PATH, TENANTS_DIRECTORY))
+    if has_files and os.path.samestat(directory.stat(), os.fstat(lock_descriptor)):
         return
     structlog.get_logger().info("restarting_after_erasure", data_directory=directory)
     for worker in psutil.Process().children():  # The next program image would not reap them.

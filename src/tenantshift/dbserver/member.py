@@ -29,6 +29,7 @@ from tenantshift.protocol.membership import (
     ServerAssignment,
 )
 from tenantshift.protocol.network import Dispatcher, ForwardingDispatcher
+from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.resources import ServerResources
 from tenantshift.protocol.types import Redirect
 from tenantshift.replication.control_plane import ControlPlaneClient, merge_assignment
@@ -126,9 +127,20 @@ class Member:
             report,
             assignment=self._stored_assignment,
             usage=usage,
-            problems=(*report.problems, *self.incarnation.service.list_problems()),
+            problems=(
+                *report.problems,
+                *self.incarnation.service.list_problems(),
+                *self._list_flush_problems(),
+            ),
             is_repairing=report.is_repairing or self.incarnation.engine.is_repairing(),
         )
+
+    def _list_flush_problems(self) -> list[Problem]:
+        if not (cause := self.require_incarnation().engine.get_flush_problem()):
+            return []
+        message = f"member {self._settings.name} {cause}"
+        next_step = "repair its file system, or move tenants off the server"
+        return [Problem(kind="flush_failing", message=message, next_step=next_step)]
 
     def _build_heartbeat(self) -> Heartbeat:
         settings = self._settings

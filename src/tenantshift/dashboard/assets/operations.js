@@ -9,7 +9,7 @@ import { createElement } from "./dom.js";
 import {
   formatCount, formatElapsed, formatInteger, formatLabels, formatTime, sumField,
 } from "./format.js";
-import { findRegion, isCurrent, listItems } from "./regions.js";
+import { countParts, findRegion, isCurrent, listItems } from "./regions.js";
 
 const STATES_BY_URGENCY = ["blocked", "running", "paused", "failed", "cancelled", "succeeded"];
 const MAX_NAMED_SERVERS = 3;
@@ -20,10 +20,10 @@ export const isOpen = ({ state }) => ["running", "blocked", "paused"].includes(s
 const findLatestTime = (parts, field) =>
   parts.map((part) => part[field]).filter(Boolean).sort().at(-1);
 
-/** An ID that ends in -xN has N parts, so fewer known parts leave the state unknown. */
+/** Fewer known parts than the ID names leave the state unknown. */
 function mergeParts(parts) {
   const [{ id, kind, created_at }] = parts;
-  const missingPartCount = Number(id.match(/-x(\d+)$/)?.[1] ?? 1) - parts.length;
+  const missingPartCount = countParts(id) - parts.length;
   const isKnown = missingPartCount <= 0 && parts.every((part) => !isOpen(part) || isCurrent(findRegion(part.region)));
   const state = STATES_BY_URGENCY.find((name) => parts.some((part) => part.state === name));
   const counts = ["total", "succeeded", "running", "rolled_back"].map((name) => [
@@ -45,7 +45,7 @@ export async function fetchOperation(id, regionNames = []) {
       throw new Error(`Region ${region}: ${error.message}`);
     });
   const replies = await Promise.allSettled([...names].map(fetchPart));
-  const parts = replies.flatMap(({ value }) => value ?? []);
+  const parts = replies.flatMap(({ value }) => (value ? { ...value, id } : []));
   if (!parts.length) throw replies[0].reason;
   return mergeParts(parts);
 }

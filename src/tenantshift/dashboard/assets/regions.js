@@ -6,6 +6,7 @@ import { compareNames } from "./format.js";
 export const POLL_INTERVAL_MS = 2000;
 const MAX_CURRENT_AGE_MS = 3 * POLL_INTERVAL_MS;
 const MAX_OPEN_MOVES = 500;
+const MAX_UNLISTED_PARTS = 5;
 
 export const regions = [];
 
@@ -24,10 +25,24 @@ export async function waitForNextPoll() {
   await new Promise(requestAnimationFrame);
 }
 
+/** An ID that ends in -xN has N parts. */
+export const countParts = (id) => Number(id.match(/-x(\d+)$/)?.[1] ?? 1);
+
+/** A part that attached to an earlier operation of its region is listed only under that one's ID. */
+async function fetchUnlistedParts(region, listed) {
+  const otherParts = listItems((other) => (other === region ? [] : other.operations));
+  const ids = [...Map.groupBy(otherParts, (part) => part.id)]
+    .filter(([id, parts]) => parts.length < countParts(id) && !listed.some((part) => part.id === id))
+    .map(([id]) => id);
+  const fetchPart = (id) => callApi(region.name, `operations/${id}`).then((part) => ({ ...part, id }), () => []);
+  return (await Promise.all(ids.slice(-MAX_UNLISTED_PARTS).map(fetchPart))).flat();
+}
+
 export async function refreshRegion(region) {
   const polledAt = performance.now();
   const paths = ["region", "servers", "operations", `moves?limit=${MAX_OPEN_MOVES}`];
   const [view, servers, operations, moves] = await Promise.all(paths.map((path) => callApi(region.name, path)));
+  operations.push(...(await fetchUnlistedParts(region, operations)));
   if (polledAt < region.polledAt) return; // A later poll has already been answered.
   servers.sort((a, b) => compareNames(a.name, b.name));
   Object.assign(region, { view, servers, operations, openMoves: moves.items, polledAt, error: null });
