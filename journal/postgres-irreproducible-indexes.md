@@ -11,6 +11,8 @@ accepts `index:NAME`. `amcheck` would need an extension in the tenant's database
 
 An index whose function reads `current_database()` is refused too, because an import has another name.
 
+A partial index must also have as many rows as its predicate selects.
+
 **Cost and remainder.** The first round evaluates such an index twice more. Only B-tree and hash indexes are checked,
 and only rows of the first snapshot whose key is not NULL. A check that fails or exceeds its timeout is logged, and the
 move continues.

@@ -40,6 +40,7 @@ from tenantshift.postgres.transfer.export import Export, ExportContext
 from tenantshift.postgres.transfer.import_pacer import ImportPacer
 from tenantshift.postgres.transfer.imports import Import, ImportContext, build_interruption_error
 from tenantshift.postgres.transfer.messages import ApplyBatch
+from tenantshift.postgres.transfer.read_views import clean_source_database
 from tenantshift.postgres.transfer.templates import TemplateCache
 from tenantshift.postgres.transfer.work_gate import WorkGate
 from tenantshift.postgres.usage import UsageTracker
@@ -424,7 +425,10 @@ class PostgresDriver:
         self._access_exports.pop(move.target_copy, None)
         self._property_digests.pop(move.target_copy, None)
         # A backend does not notice a closed connection while it runs a query.
-        await self.server.terminate_own_sessions(self.names.get_name(move.source_copy))
+        database = self.names.get_name(move.source_copy)
+        await self.server.terminate_own_sessions(database)
+        if self.ledger.state.get_role(move.source_copy) is CopyRole.ACTIVE:
+            await clean_source_database(self.server, database)
 
     async def _stop_export(self, move: MoveParameters) -> None:
         if export := self._exports.get(move.target_copy):

@@ -179,8 +179,9 @@ class DifferentialFleet:
             is_attempted.set()
         with ThreadPoolExecutor(WRITER_COUNT + 1) as executor:
             futures = [executor.submit(writer.write_until, is_stopped) for writer in writers]
+            has_migration = any(name.startswith("indirect") for name in scenario.features)
             maintenance = executor.submit(tenant.rewrite_tables, is_attempted)
-            max_attempts = MAX_MOVE_ATTEMPTS + scenario.has_maintenance
+            max_attempts = MAX_MOVE_ATTEMPTS + scenario.has_maintenance + has_migration
             try:
                 while not result.is_moved and len(result.refusals) < max_attempts:
                     if refusal := self._run_move(scenario):

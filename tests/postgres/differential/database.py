@@ -26,7 +26,7 @@ SELECT c.oid, relname FROM pg_class c JOIN pg_am a ON a.oid = relam
 WHERE amname = 'btree' AND relkind = 'i' AND relnamespace = 'public'::regnamespace"""
 # Rebuilding an index whose function reads another table could deadlock with a writer.
 _LIST_REWRITABLE_TABLES = """
-SELECT oid::regclass::text FROM pg_class c
+SELECT quote_ident(relname) FROM pg_class c
 WHERE (relkind = 'r' AND relnamespace = 'public'::regnamespace OR relname = 'pg_largeobject')
     AND NOT EXISTS (SELECT FROM pg_index JOIN pg_depend ON objid = indexrelid
                     WHERE indrelid = c.oid AND refclassid = 'pg_proc'::regclass)

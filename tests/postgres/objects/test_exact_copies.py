@@ -187,6 +187,16 @@ def test_comment_on_a_temporary_table_is_no_schema_change(servers):
     pair.assert_move_succeeds("dump")
 
 
+@pytest.mark.parametrize("change", ["ALTER TABLE b ADD c int", "GRANT SELECT ON b TO PUBLIC"])
+def test_rollback_names_the_changed_table_and_not_a_rewritten_one(servers, change):
+    pair = create_pair(
+        servers, "CREATE TABLE a (); ALTER TABLE a ADD c int DEFAULT 0; CREATE TABLE b ()"
+    )
+    with pair.pause_before_freeze("dump") as operation_id:
+        pair.write_to_both(f"{change}\nVACUUM FULL a")
+    assert pair.finish_move(operation_id)["error"].endswith("table public.b")
+
+
 def test_rewrite_of_a_table_with_an_added_default_is_no_schema_change(servers):
     pair = create_pair(servers, "CREATE TABLE a AS SELECT 1 b; ALTER TABLE a ADD c int DEFAULT 0")
     with pair.pause_before_freeze("dump") as operation_id:

@@ -222,6 +222,21 @@ def test_large_table_is_replaced_although_a_foreign_key_references_it(servers, v
 
 
 @pytest.mark.extended
+@pytest.mark.xfail(reason="docs 25: a table without a key is copied in full during the write pause")
+def test_table_without_a_key_moves_under_steady_updates(servers, strategy):
+    case = """-- setup
+    CREATE TABLE counter AS SELECT n AS id, 0 AS value FROM generate_series(1, 3000) n;
+    CREATE FUNCTION delay(id int) RETURNS int LANGUAGE sql IMMUTABLE
+        AS 'SELECT id FROM pg_sleep(0.001)';
+    CREATE INDEX ON counter (delay(id)) WHERE delay(id) > 0 AND delay(value) >= 0;
+-- during move
+UPDATE counter SET value = value + 1 WHERE ctid = (SELECT min(ctid) FROM counter)"""
+    pair = DatabasePair(servers, parse_case(case))
+    with pair.write_continuously():
+        pair.assert_move_succeeds(strategy)
+
+
+@pytest.mark.extended
 def test_million_large_objects_move(servers, strategy):
     pair = DatabasePair(servers, parse_case("-- setup\nSELECT lo_from_bytea(1, 'x');"))
     with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as connection:

@@ -140,11 +140,11 @@ def test_index_build_starts_no_parallel_worker(servers):
     """Older minor releases refuse them, because an import accepts no connections."""
     script = """-- setup
     CREATE FUNCTION get_value(int) RETURNS int LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$ BEGIN
-        ASSERT NOT EXISTS (SELECT FROM pg_stat_get_activity(pg_backend_pid())
-                           WHERE leader_pid <> pid) OR (SELECT datallowconn FROM pg_database
+        ASSERT inet_client_port() IS NOT NULL OR (SELECT datallowconn FROM pg_database
             WHERE oid = (SELECT datid FROM pg_stat_get_activity(pg_backend_pid())));
+        PERFORM pg_sleep(0.001);
         RETURN $1;
     END $$;
-    CREATE TABLE item WITH (parallel_workers = 2) AS SELECT generate_series(1, 20000) AS id;
+    CREATE TABLE item WITH (parallel_workers = 2) AS SELECT generate_series(1, 2000) AS id;
     CREATE INDEX ON item (get_value(id));"""
     DatabasePair(servers, parse_case(script)).assert_move_succeeds("dump")

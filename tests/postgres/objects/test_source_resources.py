@@ -76,7 +76,6 @@ def test_concurrent_index_build_does_not_wait_for_the_first_round(servers):
     assert pair.finish_move(operation_id)["phase"] == "rolled_back"
 
 
-@pytest.mark.skip(reason="pgcopy-7")
 def test_rollback_drops_more_read_views_than_the_lock_table_holds(servers):
     pair = DatabasePair(servers, parse_case("-- setup\nSELECT"))
     with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as connection:
@@ -94,7 +93,9 @@ def test_large_transaction_spills_no_file_for_each_subtransaction(servers):
     setup = "-- setup\nCREATE TABLE item (id int PRIMARY KEY, body text)"
     pair = DatabasePair(servers, parse_case(setup))
     slot_query = """SELECT (SELECT count(*) FROM pg_ls_replslotdir(slot_name))
-        FROM pg_stat_replication_slots WHERE spill_count + stream_count > 0"""
+        FROM pg_stat_replication_slots JOIN pg_replication_slots USING (slot_name)
+        JOIN pg_stat_activity ON pid = active_pid WHERE wait_event = 'WalSenderWriteData'
+            OR lower(wait_event) = 'walsenderwaitforwal' AND spill_count + stream_count > 0"""
     failpoint = servers.cluster.arm_failpoint("postgres.after_first_round", "stop")
     operation_id = pair.start_move("stream")
     with (
@@ -108,18 +109,10 @@ def test_large_transaction_spills_no_file_for_each_subtransaction(servers):
             INSERT INTO item VALUES (n, repeat('x', 1900));
             EXCEPTION WHEN unique_violation THEN END; END LOOP; END $$""")
         if has_slot:  # Another database's transaction can prevent it.
-            wait_until(lambda: observer.execute(slot_query).fetchone(), "memory is exceeded")
-            wait_until(
-                lambda: (
-                    observer.execute(
-                        "SELECT FROM pg_stat_replication JOIN pg_stat_activity USING (pid) "
-                        "WHERE wait_event IN ('WalSenderWaitForWAL', 'WalSenderWaitForWal', "
-                        "'WalSenderWriteData')"
-                    ).rowcount
-                ),
-                "the slot waits",
+            (file_count,) = wait_until(
+                lambda: observer.execute(slot_query).fetchone(), "the slot has decoded the rows"
             )
-            assert fetch_value(observer, slot_query) < 100
+            assert file_count < 100
     move = pair.finish_move(operation_id)
     assert move["phase"] == "succeeded", move["error"]
     with open_connection(servers.get_conninfo(TARGET, pair.tenant)) as connection:

@@ -25,12 +25,11 @@ def accept_difference(servers, pair, name):
     [
         SALES.format(*INLINED, "(get_day(sold_at))"),
         SALES.format(*PROCEDURAL, "USING hash (get_day(sold_at))"),
-        SALES.format(*PROCEDURAL, "(id) WHERE get_day(sold_at) < '1970-01-09'").replace(
-            "Australia/Sydney", "Asia/Tokyo"
-        ),
+        SALES.format(*PROCEDURAL, "(id) WHERE get_day(sold_at) < '1970-01-09'"),
+        SALES.format(*PROCEDURAL, "(id) WHERE get_day(sold_at) > '1970-01-09'"),
         SALES.format(*INLINED, "(id, get_day(sold_at))") + SECURED,
     ],
-    ids=["btree", "hash", "predicate", "secured"],
+    ids=["btree", "hash", "missing_rows", "additional_rows", "secured"],
 )
 def test_index_that_was_written_under_other_settings_is_refused(servers, script):
     pair = DatabasePair(servers, parse_case(f"-- setup\n{script}"))

@@ -123,6 +123,13 @@ _STAMP_QUERIES = [
     f"SELECT concat(count(*), ' ', sum({c.version})) FROM {c.name} WHERE {c.condition}"
     for c in _CATALOGS
 ]
+_VERSIONS_QUERY = "SELECT ARRAY({})".format(
+    " UNION ALL ".join(
+        f"SELECT {c.version} FROM {c.name}" + " WHERE atthasmissing" * (c.name == "pg_attribute")
+        for c in _CATALOGS
+        if c.version != _ROW_VERSION
+    )
+)
 
 
 def build_write_queries(oldest_xid: str) -> list[str]:
@@ -139,12 +146,16 @@ def build_write_queries(oldest_xid: str) -> list[str]:
 class SchemaStamp(NamedTuple):
     queries: list[str]
     values: list[str]
+    added_columns: str
+    versions: list[int]  # of the rows that a rewrite can make the youngest without changing them
 
 
 async def read_schema_stamp(session: SqlSession) -> SchemaStamp:
     added_columns = await session.fetch_value(_ADDED_COLUMNS_QUERY)
     queries = [query.replace(_ADDED_COLUMNS, added_columns) for query in _STAMP_QUERIES]
-    return SchemaStamp(queries, await session.evaluate_queries(queries, _WITH_CLAUSE))
+    values = await session.evaluate_queries(queries, _WITH_CLAUSE)
+    versions = await session.fetch_value(_VERSIONS_QUERY.replace(_ADDED_COLUMNS, added_columns))
+    return SchemaStamp(queries, values, added_columns, versions)
 
 
 async def check_schema_stamp(
@@ -159,8 +170,11 @@ async def check_schema_stamp(
         if int(after.split()[0]) < int(before.split()[0]):
             change = await find_dropped_object() or f"an object was dropped from {catalog.name}"
         else:
+            version = catalog.version.replace(_ADDED_COLUMNS, expected.added_columns)
             change = await session.fetch_value(
                 f"{_WITH_CLAUSE} SELECT pg_describe_object({catalog.address}) FROM {catalog.name} "
-                f"WHERE {catalog.condition} ORDER BY age(xmin) LIMIT 1"
+                f"WHERE {catalog.condition} "
+                f"ORDER BY {version} IN (SELECT unnest(%s::int8[])), age(xmin) LIMIT 1",
+                expected.versions,
             )
         raise RefusedError(f"the schema changed during the move: {change}")

@@ -10,7 +10,7 @@ from collections.abc import Mapping
 import structlog
 
 from tenantshift.postgres.quoting import quote_literal
-from tenantshift.postgres.schema.tables import COMPILED_LANGUAGES
+from tenantshift.postgres.schema.tables import ALL_ROWS, COMPILED_LANGUAGES
 from tenantshift.postgres.schema.unsupported import format_acceptance_fix, read_accepted_differences
 from tenantshift.postgres.session import SqlError, SqlSession
 from tenantshift.postgres.transfer.reader import SourceReader
@@ -45,23 +45,32 @@ WHERE relkind IN ('r', 'm') AND relpersistence <> 't' AND relispopulated AND ind
 logger = structlog.get_logger()
 
 
-def _build_mismatch_query(source: str, predicate: str, keys: list[list[str]], path: str) -> str:
-    """The range of `ctid` makes the outer scan read the table. A lookup cannot find a NULL."""
+def _build_key_query(scan: str, lookup: str, keys: list[list[str]]) -> str:
+    """Select each key for which the index has another number of rows. A lookup finds no NULL."""
     values = ", ".join(f"{key} AS tenantshift_{index}" for index, (key, _) in enumerate(keys))
-    conditions = [
-        f"{key} {equals} g.tenantshift_{index}" for index, (key, equals) in enumerate(keys)
-    ]
     names = ", ".join(f"tenantshift_{index}" for index in range(len(keys)))
+    conditions = " AND ".join(
+        f"{key} {equals} g.tenantshift_{index}" for index, (key, equals) in enumerate(keys)
+    )
     return f"""
         SELECT FROM (
-            SELECT {names}, pg_catalog.count(*) AS tenantshift_count FROM (
-                SELECT {values} FROM {source} t
-                WHERE t.ctid >= '(0,0)'::tid AND CASE WHEN {predicate} THEN true END OFFSET 0) rows
+            SELECT {names}, pg_catalog.count(*) AS tenantshift_count
+            FROM (SELECT {values} {scan} OFFSET 0) keys
             WHERE pg_catalog.num_nulls({names}) = 0 GROUP BY {names}) g
+        WHERE tenantshift_count <> (SELECT pg_catalog.count(*) {lookup} AND {conditions})"""
+
+
+def _build_mismatch_query(source: str, predicate: str, keys: list[list[str]], path: str) -> str:
+    """The range of `ctid` and the CASE keep `scan` from using the index."""
+    scan = f"FROM {source} t WHERE t.ctid >= '(0,0)'::tid AND CASE WHEN {predicate} THEN true END"
+    lookup = f"FROM {source} t WHERE {predicate}"
+    queries = [_build_key_query(scan, lookup, keys)] if keys else []
+    if predicate != ALL_ROWS:
+        count = "SELECT pg_catalog.count(*)"
+        queries.append(f"SELECT WHERE ({count} {scan}) <> ({count} {lookup})")
+    return f"""
+        SELECT FROM ({" UNION ALL ".join(queries)} OFFSET 0) mismatches
         WHERE (SELECT pg_catalog.set_config('search_path', {quote_literal(path)}, true)) IS NOT NULL
-            AND tenantshift_count <> (
-                SELECT pg_catalog.count(*) FROM {source} t
-                WHERE {predicate} AND {" AND ".join(conditions)})
         LIMIT 1"""
 
 
@@ -77,7 +86,7 @@ async def refuse_irreproducible_indexes(
     settings = dict(settings) | {"standard_conforming_strings": "on", "enable_seqscan": "off"}
     for index, table, predicate, size_bytes, keys in indexes:
         difference = f"index:{index}"
-        if not keys or difference in accepted:
+        if (not keys and predicate == ALL_ROWS) or difference in accepted:
             continue
         source = reader.get_source(table)
         query = _build_mismatch_query(source, predicate, keys, settings["search_path"])

@@ -32,6 +32,7 @@ MAX_QUERY_BYTES = 64 << 20
 """The server buffers the result of a confined query, so a large table is read in parts."""
 
 _WITHOUT_INDEXES = {f"enable_{scan}": "off" for scan in ("indexscan", "bitmapscan", "nestloop")}
+_UNDEFINED_OBJECT_SQLSTATES = ("42P01", "42703")  # a relation, a column
 _CATALOG_PREFIX = "pg_catalog.pg_"
 
 # The reading role is the owner, or a superuser's substitute. It is that superuser only if the
@@ -147,6 +148,8 @@ class SourceReader:
                 yield chunk
         except SqlError as error:
             await self._session.execute("ROLLBACK TO scan", "RELEASE scan")
+            if error.sqlstate in _UNDEFINED_OBJECT_SQLSTATES:
+                raise SqlError(f"the schema changed during the move: {name}: {error}") from None
             raise SqlError(f"cannot read {name}: {explain_error(error)}") from None
 
     def read_query(
