@@ -53,7 +53,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.server }} will soon refuse new tables. Add a server or raise its budget."
+          summary: "{{ $labels.server }} is near its file budget, at which it refuses moves, and a stand-in server also new tables. Add a server or raise its budget."
 
       - alert: TenantshiftOperationBlocked
         expr: max by (region, state) (tenantshift_operations{state=~"blocked|paused"}) > 0

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,9 +9,9 @@ import pytest
 
 from tenantshift.verification.endpoints import read_endpoints
 from tests.support.data_api import DataApi
+from tests.support.hosts import NETWORK_PREFIX
 
 HOSTS = ["a", "b", "c"]
-NETWORK_PREFIX = f"127.{1 + os.getpid() // 256 % 250}.{os.getpid() % 256}"
 
 
 def start_host(cluster, host):

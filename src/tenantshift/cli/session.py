@@ -16,7 +16,7 @@ from tenantshift.cli.common_options import CommonOptions
 from tenantshift.cli.fleet_client import FleetClient, discover_regions
 from tenantshift.cli.formatting import format_names
 from tenantshift.handoff.disk_space import measure_disk_space
-from tenantshift.launcher.state import StateDirectory
+from tenantshift.launcher.state import StateDirectory, resolve_state_directory
 from tenantshift.protocol.admin import ErrorView
 from tenantshift.protocol.errors import (
     InvalidRequestError,
@@ -26,7 +26,6 @@ from tenantshift.protocol.errors import (
 )
 from tenantshift.runtime.admin_transport import HttpTransport
 
-DEFAULT_STATE_DIRECTORY = ".tenantshift"
 WATCH_INTERVAL_SECONDS = 1.0
 EXIT_FAILURE = 1
 EXIT_BAD_INPUT = 2
@@ -40,9 +39,7 @@ def _is_interactive() -> bool:
 class CommandSession:
     def __init__(self, options: CommonOptions) -> None:
         self.options = options
-        self.state = StateDirectory(
-            options.state_dir or Path(os.getenv("TENANTSHIFT_STATE_DIR") or DEFAULT_STATE_DIRECTORY)
-        )
+        self.state = StateDirectory(resolve_state_directory(options.state_dir, os.environ))
         environment_url = None if options.state_dir else os.getenv("TENANTSHIFT_API_URL")
         self.api_url = options.api_url or environment_url
         """None if the command addresses the cluster in `state`."""

@@ -64,6 +64,16 @@ class CertificateAuthority:
         write_private_file(output_directory / CA_FILE_NAME, self._certificate_pem)
 
 
+def has_certificate_for(address: str, directory: Path) -> bool:
+    """Return whether the TLS directory has a certificate that is valid at `address`."""
+    path = directory / CERTIFICATE_FILE_NAME
+    if not path.exists():
+        return False
+    extensions = x509.load_pem_x509_certificate(path.read_bytes()).extensions
+    names = extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    return address.lower() in {str(name.value).lower() for name in names}
+
+
 def _create_authority(directory: Path) -> None:
     key = ec.generate_private_key(ec.SECP256R1())
     certificate = (

@@ -1,5 +1,7 @@
 """The part of a fleet that runs on this host."""
 
+import contextlib
+import errno
 import math
 import time
 from collections.abc import Callable, Collection, Iterator
@@ -11,6 +13,7 @@ import psutil
 
 from tenantshift.launcher.fleet import ServerConfig
 from tenantshift.launcher.layout import Deployment, Layout, ProcessSpec
+from tenantshift.launcher.peers import fetch_host_states
 from tenantshift.launcher.process_specs import build_process_specs
 from tenantshift.launcher.processes import (
     describe_exit,
@@ -21,6 +24,8 @@ from tenantshift.launcher.processes import (
 from tenantshift.launcher.registration import (
     build_server_spec,
     describe_server_problem,
+    find_latest_edit,
+    include_applied_edits,
     register_server,
 )
 from tenantshift.launcher.state import (
@@ -31,7 +36,7 @@ from tenantshift.launcher.state import (
     StateDirectory,
     write_json_file,
 )
-from tenantshift.protocol.admin import RegionView, ServerView
+from tenantshift.protocol.admin import RegionView, ServerSpec, ServerView
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotFoundError, RefusedError
 from tenantshift.protocol.postgres import OWNER_ROLE
 from tenantshift.protocol.types import ServerState
@@ -47,6 +52,9 @@ NOTE_INTERVAL_SECONDS = 10.0
 HEARTBEAT_DELAY_SECONDS = 1.5
 # A lost catalog gets its servers back from their heartbeats; registering them would race that.
 RECOVERY_DELAY_SECONDS = 15.0
+# A member reports only to the orchestrators in its flags. After this, others are asked too.
+FALLBACK_DELAY_SECONDS = 5.0
+_ADDRESS_FLAGS = ("--orchestrator-addresses=", "--connection-string=")
 
 
 class Cluster:
@@ -58,7 +66,10 @@ class Cluster:
         self.file = _build_cluster_file(state, deployment)
         self._processes: dict[str, psutil.Process] = {}
         self._started_names: set[str] = set()
-        self._recovery_deadline = math.inf
+        self._recovery_deadline = self._fallback_time = math.inf
+        self.is_changing_addresses = False
+        """Members on other hosts may be unable to become healthy before their own `restart`."""
+        self.tolerated_problem: str | None = None
         self._transport = HttpTransport(self.file.admin_token, self.file.ca_file)
         self._clients = {
             region: AdminClient(region, urls, self._transport)
@@ -72,7 +83,18 @@ class Cluster:
         for record in self.file.processes:
             record.pid = running[record.name].pid if record.name in running else None
         write_json_file(self._state.deployment_file, self._deployment)
-        write_json_file(self._state.cluster_file, self.file)
+        try:
+            write_json_file(self._state.cluster_file, self.file)
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not self._has_only_new_pids():
+                raise
+
+    def _has_only_new_pids(self) -> bool:
+        """No command depends on the stored PIDs."""
+        stored = self._state.read_cluster_file()
+        for old, new in zip(stored.processes, self.file.processes, strict=False):
+            old.pid = new.pid
+        return stored == self.file
 
     def start_processes(self, names: Collection[str] | None = None) -> list[str]:
         """Start those of `names` (default: all) that are not running, and return them."""
@@ -82,6 +104,7 @@ class Cluster:
         for record in self.file.processes:
             if names is not None and record.name not in names:
                 continue
+            self._state.unmark_stopped(record.name)
             if record.name in running:
                 self._processes[record.name] = running[record.name]
             else:
@@ -97,14 +120,22 @@ class Cluster:
         )
         self._started_names.add(record.name)
 
-    def list_outdated_processes(self) -> list[str]:
-        """Return the running processes whose flags are not those of the current fleet."""
-        expected = {record.name: record.argv[1:] for record in self.file.processes}
+    def list_outdated_processes(self, prefixes: tuple[str, ...] = ("",)) -> list[str]:
+        """Return the running processes whose flags with `prefixes` are not the current fleet's."""
+
+        def select_flags(argv: list[str]) -> list[str]:
+            return [flag for flag in argv[1:] if flag.startswith(prefixes)]
+
+        expected = {record.name: select_flags(record.argv) for record in self.file.processes}
         return [
             name
             for name, process in find_processes(self._state).items()
-            if process.info["cmdline"][1:] != expected.get(name)
+            if select_flags(process.info["cmdline"]) != expected.get(name)
         ]
+
+    def has_outdated_addresses(self) -> bool:
+        names = {record.name for record in self.file.processes}
+        return not names.isdisjoint(self.list_outdated_processes(_ADDRESS_FLAGS))
 
     def check_redundancy(self, name: str) -> None:
         """Refuse to stop a healthy member of a server or catalog that already lacks another."""
@@ -149,6 +180,8 @@ class Cluster:
         for record in self._list_records():
             if is_process_running(self._processes[record.name]):
                 continue
+            if record.name in self._state.list_stopped_names():
+                raise RefusedError(f"{record.name} was stopped by `tenantshift down`")
             if record.name in self._started_names:
                 raise RefusedError(describe_exit(record))
             if restarted := find_processes(self._state).get(record.name):  # By `supervise`.
@@ -169,6 +202,7 @@ class Cluster:
         servers = [s for s in self._deployment.fleet.servers if s.name in server_names]
         for server in servers:
             yield from _poll_check(self._register_server, server)
+        self._fallback_time = time.monotonic() + FALLBACK_DELAY_SECONDS
         for server in servers:
             yield from _poll_check(self._check_server, server)
         for record in records:
@@ -186,15 +220,62 @@ class Cluster:
         spec = build_server_spec(server)
         previous = self._deployment.registered_servers.get(server.name)
         may_create = previous is None or time.monotonic() > self._recovery_deadline
-        register_server(self._clients[server.region], spec, previous, may_create=may_create)
-        self._deployment.registered_servers[server.name] = spec
+        client = self._clients[server.region]
+        if previous and previous != spec:
+            self._register_edit(client, spec, previous, may_create)
+        else:
+            register_server(client, spec, previous, may_create=may_create)
+        if previous != spec:  # Saved now, because the wait for health may time out.
+            self._deployment.registered_servers[server.name] = spec
+            write_json_file(self._state.deployment_file, self._deployment)
+
+    def _register_edit(
+        self, client: AdminClient, spec: ServerSpec, previous: ServerSpec, may_create: bool
+    ) -> None:
+        """Repeating another host's edit would undo a `server set` that has followed it."""
+        hosts = fetch_host_states(self._state, self._deployment).values()
+        count, latest = find_latest_edit(spec.name, hosts)
+        own_count = self._deployment.edit_counts.get(spec.name, 0)
+        if latest and count > own_count:
+            previous = include_applied_edits(previous, latest, spec)
+        register_server(client, spec, previous, may_create=may_create)
+        if previous != spec:
+            self._deployment.edit_counts[spec.name] = max(count, own_count) + 1
+        elif latest == spec:
+            self._deployment.edit_counts[spec.name] = count
 
     def _check_server(self, server: ServerConfig) -> str | None:
-        view = self._clients[server.region].get(f"/v1/servers/{server.name}", ServerView)
+        client, path = self._clients[server.region], f"/v1/servers/{server.name}"
+        view = client.get(path, ServerView)
         problem = describe_server_problem(view)
-        if view.state == ServerState.QUARANTINED and time.monotonic() > self._recovery_deadline:
-            raise RefusedError(problem)
-        return None if view.state == ServerState.REBUILDING else problem
+        if view.state == ServerState.QUARANTINED:
+            if time.monotonic() > self._recovery_deadline:
+                raise RefusedError(problem)
+            return problem
+        if problem is None or view.state == ServerState.REBUILDING:
+            return None
+        if time.monotonic() < self._fallback_time:
+            return problem
+        views = [view, *self._read_all_views(client, path)]
+        if not all(map(describe_server_problem, views)):
+            return None
+        if self.is_changing_addresses and any(map(self._are_own_members_ready, views)):
+            self.tolerated_problem = problem
+            return None
+        return problem
+
+    def _read_all_views(self, client: AdminClient, path: str) -> Iterator[ServerView]:
+        for url in client.urls:
+            single_client = AdminClient(client.region, [url], self._transport)
+            single_client.read_retry_seconds = 0
+            with contextlib.suppress(*TRANSIENT_ERRORS):
+                yield single_client.get(path, ServerView)
+
+    def _are_own_members_ready(self, view: ServerView) -> bool:
+        names = {record.name for record in self._list_records()}
+        names -= set(self.list_outdated_processes(_ADDRESS_FLAGS))
+        members = [member for member in view.members if member.name in names]
+        return all(member.healthy and member.name in view.in_sync for member in members)
 
     def _check_region(self, record: ProcessRecord) -> str | None:
         return self._clients[record.region].get("/v1/region", RegionView).recovery_reason

@@ -74,6 +74,9 @@ def apply_fleet(
     previous = read_json_file(state.deployment_file, Deployment)
     _check_unchanged(state, "--host", previous.host, host)
     _check_unchanged(state, f"{fleet_path}: catalog", previous.fleet.catalog, fleet.catalog)
+    if fleet.hosts:
+        base_ports = (item.network.base_port for item in (previous.fleet, fleet))
+        _check_unchanged(state, f"{fleet_path}: network.base_port", *base_ports)
     for region in set(previous.fleet.list_regions()) & set(fleet.list_regions()):
         is_listed = [region in item.etcd.clusters for item in (previous.fleet, fleet)]
         _check_unchanged(state, f"{fleet_path}: region {region} in etcd.clusters", *is_listed)
@@ -84,9 +87,21 @@ def apply_fleet(
         for key in _IMMUTABLE_SERVER_KEYS:
             subject = f"{fleet_path}: server {old.name}: {key}"
             _check_unchanged(state, subject, getattr(old, key), getattr(new, key))
+        if _has_renumbered_members(old.hosts, new.hosts, host):
+            raise InvalidRequestError(
+                f"{fleet_path}: server {old.name}: hosts = {list(new.hosts)}, but its members were "
+                f"created on {list(old.hosts)}, and would start with empty directories: "
+                "keep each remaining host at its index"
+            )
     check_poolers_stay(previous.fleet, fleet)
     fleet = replace(fleet, servers=tuple(servers.values()))
     return replace(previous, fleet=fleet, working_directory=working_directory)
+
+
+def _has_renumbered_members(old: tuple[str, ...], new: tuple[str, ...], host: str | None) -> bool:
+    """Another host can have a new index after two edits, of which this host has missed one."""
+    is_reordered = old != new and set(old) == set(new)
+    return is_reordered or (host in old and host in new and old.index(host) != new.index(host))
 
 
 def _check_unchanged(

@@ -27,6 +27,7 @@ PORT_OFFSETS = {
     ProcessRole.PATRONI_ETCD: 600,
 }
 WORKER_PORT_OFFSET = 1000
+HOST_STATE_PORT_OFFSET = 9
 
 
 class Deployment(msgspec.Struct, kw_only=True):
@@ -38,6 +39,7 @@ class Deployment(msgspec.Struct, kw_only=True):
     working_directory: str
     fleet_file: tuple[str, str] | None = None  # its path and SHA-256 at the last `up FLEET.toml`
     registered_servers: dict[str, ServerSpec] = {}  # as last sent to the catalog
+    edit_counts: dict[str, int] = {}  # by server: orders the hosts' `registered_servers`
     ports: dict[str, dict[str, int]] = {}  # by host address, then by PROCESS/PORT_NAME
 
 
@@ -132,7 +134,7 @@ class Layout:
         ports = self._ports.setdefault(self._get_host_address(process), {})
         key = f"{process.name}/{port_name}"
         if key not in ports:
-            used_ports = set(ports.values())
+            used_ports = {*ports.values(), self.fleet.network.base_port + HOST_STATE_PORT_OFFSET}
             candidates = itertools.count(self.fleet.network.base_port + offset, step)
             unused_ports = (port for port in candidates if port not in used_ports)
             ports[key] = next(unused_ports) if process.host else allocate_loopback_port()
@@ -162,7 +164,22 @@ class Layout:
             "allow_plaintext": not self.fleet.network.tls,
             "failpoint_directory": self.fleet.failpoint_directory,
             "max_log_bytes": self.fleet.max_log_bytes,
+            **self._get_host_state_settings(process),
         }
+
+    def _get_host_state_settings(self, process: ProcessIdentity) -> dict[str, str]:
+        address = self._get_host_address(process)
+        port = self.fleet.network.base_port + HOST_STATE_PORT_OFFSET
+        if process.host is None or port in self._ports[address].values():
+            return {}
+        return {
+            "host_state_address": format_host_state_address(self.fleet, address),
+            "deployment_file": str(self.state.deployment_file),
+        }
+
+
+def format_host_state_address(fleet: FleetConfig, host_address: str) -> str:
+    return f"{host_address}:{fleet.network.base_port + HOST_STATE_PORT_OFFSET}"
 
 
 def _get_process_count(scope: FleetConfig | HostConfig, role: ProcessRole) -> int:

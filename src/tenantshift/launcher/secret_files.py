@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from tenantshift.launcher.certificates import CertificateAuthority
+from tenantshift.launcher.certificates import CertificateAuthority, has_certificate_for
 from tenantshift.launcher.fleet import FleetConfig
 from tenantshift.launcher.state import StateDirectory, write_json_file, write_private_file
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError
@@ -63,15 +63,17 @@ def create_local_secrets(state: StateDirectory) -> None:
 
 
 def issue_host_secrets(fleet: FleetConfig, secrets_directory: Path, *, renew: bool) -> list[str]:
-    """Create the subdirectory of each new host, or of all with `renew`. Return their names."""
+    """Write the subdirectory of each host with a new address, or all with `renew`. Return names."""
     _create_credentials(secrets_directory / CREDENTIALS_FILE_NAME)
     credentials = (secrets_directory / CREDENTIALS_FILE_NAME).read_bytes()
     authority = CertificateAuthority(secrets_directory)
     issued_hosts = []
     for host in fleet.hosts:
         host_directory = secrets_directory / HOSTS_DIRECTORY_NAME / host.name
-        if renew or not (host_directory / CREDENTIALS_FILE_NAME).exists():
-            authority.issue_certificate([host.address or host.name], host_directory)
+        address = host.address or host.name
+        is_complete = (host_directory / CREDENTIALS_FILE_NAME).exists()
+        if renew or not (is_complete and has_certificate_for(address, host_directory)):
+            authority.issue_certificate([address], host_directory)
             write_private_file(host_directory / CREDENTIALS_FILE_NAME, credentials)
             issued_hosts.append(host.name)
     return issued_hosts

@@ -2,7 +2,7 @@
 
 import contextlib
 import fcntl
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from enum import StrEnum
 from pathlib import Path
 from typing import TextIO, TypeVar
@@ -14,6 +14,9 @@ from tenantshift.runtime.data_directory import create_directory, replace_file
 from tenantshift.runtime.stored_json import FORMAT_VERSION, decode_stored_json
 
 T = TypeVar("T")
+
+DEFAULT_STATE_DIRECTORY = ".tenantshift"
+_STOPPED_PREFIX = "stopped."
 
 
 class ProcessRole(StrEnum):
@@ -72,11 +75,19 @@ def write_private_file(path: Path, contents: bytes) -> None:
 
 
 def write_json_file(path: Path, value: object) -> None:
-    write_private_file(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n")
+    contents = msgspec.json.format(msgspec.json.encode(value)) + b"\n"
+    with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+        if msgspec.json.decode(path.read_bytes()) == msgspec.json.decode(contents):
+            return  # A stored 30 is read as 30.0, which must not need space on a full disk.
+    write_private_file(path, contents)
 
 
 def read_json_file(path: Path, value_type: type[T]) -> T:
     return decode_stored_json(path.read_bytes(), value_type, path)
+
+
+def resolve_state_directory(option: Path | None, environment: Mapping[str, str]) -> Path:
+    return option or Path(environment.get("TENANTSHIFT_STATE_DIR") or DEFAULT_STATE_DIRECTORY)
 
 
 class StateDirectory:
@@ -89,6 +100,7 @@ class StateDirectory:
         self.data_directory = self.path / "data"
         self.log_directory = self.path / "logs"
         self.removed_directory = self.path / "removed"
+        self.supervisor_file = self.path / "supervisor"  # `supervise` keeps it open.
 
     def read_cluster_file(self) -> ClusterFile:
         if not self.cluster_file.exists():
@@ -97,6 +109,19 @@ class StateDirectory:
                 "or select a cluster with --state-dir or --api-url"
             )
         return read_json_file(self.cluster_file, ClusterFile)
+
+    def mark_stopped(self, names: Iterable[str]) -> None:
+        """Keep `supervise` from restarting these processes. Empty files need no free block."""
+        for name in names:
+            with contextlib.suppress(OSError):
+                (self.path / f"{_STOPPED_PREFIX}{name}").touch()
+
+    def unmark_stopped(self, name: str) -> None:
+        (self.path / f"{_STOPPED_PREFIX}{name}").unlink(missing_ok=True)
+
+    def list_stopped_names(self) -> set[str]:
+        paths = self.path.glob(f"{_STOPPED_PREFIX}*")
+        return {path.name.removeprefix(_STOPPED_PREFIX) for path in paths}
 
     @contextlib.contextmanager
     def acquire_lock(self, *, blocking: bool = True) -> Iterator[None]:

@@ -20,6 +20,7 @@ from tenantshift.protocol.failpoints import enable_failpoints
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.runtime.addresses import is_loopback, split_address
 from tenantshift.runtime.credentials import CredentialsFile
+from tenantshift.runtime.host_state import build_host_dispatcher
 from tenantshift.runtime.logs import configure_logging
 from tenantshift.runtime.rpc import RpcServer, TcpNetwork
 from tenantshift.runtime.settings import ProcessSettings, parse_settings
@@ -62,6 +63,16 @@ class ProcessContext:
         self._rpc_server = RpcServer(dispatcher, self.get_credentials)
         return await self._rpc_server.listen(host, port, self.server_tls)
 
+    async def serve_host_state(self) -> None:
+        address, path = self.settings.host_state_address, self.settings.deployment_file
+        if address and path:
+            host, port = self.get_listen_address(address)
+            self._host_server = RpcServer(build_host_dispatcher(Path(path)), self.get_credentials)
+            try:
+                await self._host_server.listen(host, port, self.server_tls, reuse_port=True)
+            except OSError as error:  # For example, another user's process has the port.
+                structlog.get_logger().warning("host_state_not_served", error=str(error))
+
 
 def run_process(
     settings_type: type[ProcessSettingsT],
@@ -80,7 +91,9 @@ def run_process(
     gc.set_threshold(*GARBAGE_COLLECTION_THRESHOLDS)
 
     async def serve_until_signal() -> None:
-        task = asyncio.ensure_future(serve(settings, ProcessContext(settings)))
+        context = ProcessContext(settings)
+        await context.serve_host_state()
+        task = asyncio.ensure_future(serve(settings, context))
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
         with contextlib.suppress(asyncio.CancelledError):

@@ -31,6 +31,10 @@ class ProcessSettings(msgspec.Struct, frozen=True, kw_only=True):
     max_log_bytes: Annotated[
         int | None, Meta(description="size at which standard error's file is rotated to FILE.1")
     ] = None
+    host_state_address: Annotated[
+        str | None, Meta(description="HOST:PORT at which to serve --deployment-file to other hosts")
+    ] = None
+    deployment_file: str | None = None
 
 
 SettingsT = TypeVar("SettingsT", bound=msgspec.Struct)

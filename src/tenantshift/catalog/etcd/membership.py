@@ -1,12 +1,27 @@
 """Changes the membership of a running etcd cluster through one of its voters."""
 
+from pathlib import Path
+
 from aetcd import rpc
 
-from tenantshift.catalog.etcd.client import EtcdClient
+from tenantshift.catalog.etcd.client import EtcdClient, connect_members
+from tenantshift.protocol.errors import TRANSIENT_ERRORS
 
 
 async def list_members(client: EtcdClient) -> list[rpc.Member]:
     return list((await client.call("MemberList", rpc.MemberListRequest())).members)
+
+
+async def is_member_answering(member: rpc.Member, tls_directory: Path) -> bool:
+    """A member that was just promoted has not published its client URL yet, and counts too."""
+    addresses = [url.removeprefix("https://") for url in member.clientURLs[:1]]
+    try:
+        async with connect_members(addresses, tls_directory) as clients:
+            for client in clients:
+                await list_members(client)
+    except TRANSIENT_ERRORS:
+        return False
+    return True
 
 
 async def add_learner(client: EtcdClient, peer_url: str) -> list[rpc.Member]:

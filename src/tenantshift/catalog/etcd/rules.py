@@ -14,6 +14,7 @@ from tenantshift.protocol.network import Request
 
 QUORUM_TIMEOUT_SECONDS = 8.0
 ABSENT_MEMBER_TIMEOUT_SECONDS = 5.0
+MAX_FAILURE_COUNT = 3
 
 DataPosition = tuple[int, int, int]
 """The boot count, then the term and index of the last log entry."""
@@ -32,6 +33,7 @@ class MemberStatus(Struct, frozen=True):
     name: str
     state: MemberState
     position: DataPosition | None = None  # None: the data directory has not been inspected
+    failure_count: int = 0  # consecutive failures to inspect the data, or to start etcd with it
 
     @property
     def rank(self) -> tuple[DataPosition, str]:
@@ -46,7 +48,7 @@ def find_member_to_join(own: MemberStatus, peers: Sequence[MemberStatus]) -> str
     """Return a peer that is serving, or else one that bootstraps from data as new as ours."""
     for peer in _select_members(peers, MemberState.SERVING):
         return peer.name
-    for peer in _select_members(peers, MemberState.BOOTSTRAPPING):
+    for peer in _select_members(_omit_failing(peers), MemberState.BOOTSTRAPPING):
         if own.position and peer.position and peer.position >= own.position:
             return peer.name
     return None
@@ -65,7 +67,12 @@ def should_bootstrap(
 
     Two members that both have data hold every commit between them, so they do not wait long for
     the third. Otherwise the third may have the only copy, and they wait until it answers.
+    A third that keeps failing, as on a full disk, counts as absent.
     """
+    return any(_is_newest(own, group, stopped_seconds) for group in (peers, _omit_failing(peers)))
+
+
+def _is_newest(own: MemberStatus, peers: Sequence[MemberStatus], stopped_seconds: float) -> bool:
     members = [own, *peers]
     if any(m.state is not MemberState.STOPPED or m.position is None for m in members):
         return False
@@ -82,6 +89,7 @@ def should_stop(own: MemberStatus, peers: Sequence[MemberStatus], state_seconds:
     serving = _select_members(peers, MemberState.SERVING)
     bootstrapping = _select_members(peers, MemberState.BOOTSTRAPPING)
     if own.state is MemberState.BOOTSTRAPPING and own.position is not None:
+        stopped, bootstrapping = _omit_failing(stopped), _omit_failing(bootstrapping)
         return (
             bool(serving)
             or any(peer.position and peer.position > own.position for peer in stopped)
@@ -92,6 +100,10 @@ def should_stop(own: MemberStatus, peers: Sequence[MemberStatus], state_seconds:
         has_timed_out = state_seconds > QUORUM_TIMEOUT_SECONDS
         return len(stopped) == MEMBER_COUNT - 1 or (has_alternative and has_timed_out)
     return False
+
+
+def _omit_failing(members: Sequence[MemberStatus]) -> list[MemberStatus]:
+    return [member for member in members if member.failure_count < MAX_FAILURE_COUNT]
 
 
 def _select_members(members: Sequence[MemberStatus], *states: MemberState) -> list[MemberStatus]:

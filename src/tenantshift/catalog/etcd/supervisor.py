@@ -18,6 +18,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 import structlog
+from aetcd import rpc
 
 from tenantshift.catalog.etcd import membership, rules
 from tenantshift.catalog.etcd.boot_id import end_boot, has_boot_id, start_boot
@@ -30,7 +31,7 @@ from tenantshift.catalog.etcd.rules import (
     MemberState,
     MemberStatus,
 )
-from tenantshift.catalog.etcd.settings import EtcdSettings
+from tenantshift.catalog.etcd.settings import MEMBER_COUNT, EtcdSettings
 from tenantshift.catalog.etcd.wal import CorruptLogError, commit_whole_log
 from tenantshift.protocol.errors import TRANSIENT_ERRORS, UnavailableError, UnreachableError
 from tenantshift.protocol.failpoints import reach_failpoint
@@ -65,10 +66,13 @@ class EtcdSupervisor:
         self._state = MemberState.STOPPED
         self._state_since = self._get_time()
         self._position: DataPosition | None = None
+        self._inspection_failure_count = self._start_failure_count = 0
+        self._tls_directory = Path(settings.etcd_tls_directory)
 
     @property
     def status(self) -> MemberStatus:
-        return MemberStatus(self._member.name, self._state, self._position)
+        failure_count = max(self._inspection_failure_count, self._start_failure_count)
+        return MemberStatus(self._member.name, self._state, self._position, failure_count)
 
     async def report_status(self, _: GetEtcdMemberStatus) -> MemberStatus:
         return self.status
@@ -92,7 +96,12 @@ class EtcdSupervisor:
         if peer_name := rules.find_member_to_join(self.status, peers):
             await self._join_cluster(self._clients[peer_name])
         elif rules.should_inspect_data(self.status, peers):
-            self._position = await self._inspect_data()
+            try:
+                self._position = await self._inspect_data()
+            except (EtcdExitedError, *TRANSIENT_ERRORS):
+                self._inspection_failure_count += 1
+                raise
+            self._inspection_failure_count = 0
         elif rules.should_bootstrap(self.status, peers, self._get_time() - self._state_since):
             await self._bootstrap_cluster()
         else:
@@ -139,13 +148,20 @@ class EtcdSupervisor:
         flags = {"initial-cluster-token": secrets.token_hex(8)}
         try:
             async with self._runner.run_member(directory, flags) as process:
-                while not await self._is_answering():
-                    await process.sleep_while_running(POLL_INTERVAL_SECONDS)
+                await self._wait_until_answering(process)
                 self._directories.set_current(directory)
                 reach_failpoint("etcd.after_bootstrap")
                 await self._monitor_voter(process)
         finally:
             self._position = None
+
+    async def _wait_until_answering(self, process: EtcdProcess) -> None:
+        try:
+            while not await self._is_answering():
+                await process.sleep_while_running(POLL_INTERVAL_SECONDS)
+        except EtcdExitedError:
+            self._start_failure_count += 1
+            raise
 
     async def _join_cluster(self, voter: EtcdClient) -> None:
         await self._remove_dead_members(voter)
@@ -202,6 +218,7 @@ class EtcdSupervisor:
 
     async def _monitor_voter(self, process: EtcdProcess) -> None:
         """Run until the member has to stop, and then raise the reason."""
+        self._inspection_failure_count = self._start_failure_count = 0
         while True:
             peers = await self._read_peer_statuses()
             self._set_state(await self._read_voter_state())
@@ -220,8 +237,24 @@ class EtcdSupervisor:
             voter_count = sum(not member.isLearner for member in members)
             if voter_count > 1 and self._state is MemberState.BOOTSTRAPPING:
                 await start_boot(self._own_client)
+            if voter_count > MEMBER_COUNT:
+                await self._remove_replaced_voters(members)
         if voter_count == 1 and self._state is MemberState.SERVING:
             raise UnavailableError("leaving a serving cluster with voter_count=1")
+
+    async def _remove_replaced_voters(self, members: list[rpc.Member]) -> None:
+        """With a fourth voter that is gone, one restart would cost the quorum.
+
+        An unknown voter that answers stays: this supervisor's flags may be the outdated ones.
+        """
+        known_urls = {member.peer_url for member in (self._member, *self._peers)}
+        for member in members:
+            if member.isLearner or member.peerURLs[0] in known_urls:
+                continue
+            if not await membership.is_member_answering(member, self._tls_directory):
+                await membership.remove_member(self._own_client, member.ID)
+                logger.warning("etcd_replaced_voter_removed", peer_url=member.peerURLs[0])
+                return
 
     async def _is_answering(self) -> bool:
         try:

@@ -1,11 +1,13 @@
 """Commands that start and stop this host's processes."""
 
 import asyncio
+import contextlib
 import signal
 import time
 from pathlib import Path
 from typing import Annotated
 
+import psutil
 import typer
 
 from tenantshift.cli.formatting import format_count, format_names
@@ -20,8 +22,15 @@ from tenantshift.launcher.deployment import (
 )
 from tenantshift.launcher.fleet_file import read_fleet_file
 from tenantshift.launcher.layout import Deployment
+from tenantshift.launcher.peers import adopt_ports, fetch_host_states
 from tenantshift.launcher.processes import find_processes, stop_processes
 from tenantshift.launcher.secret_files import create_local_secrets
+from tenantshift.launcher.supervision import (
+    InstallationMonitor,
+    find_outdated_supervisors,
+    register_supervisor,
+    renew_supervisor,
+)
 from tenantshift.launcher.supervisor_restart import replace_supervisor
 from tenantshift.launcher.version_check import check_running_version
 from tenantshift.protocol.errors import InvalidRequestError, NotFoundError, TenantshiftError
@@ -66,6 +75,7 @@ def start_fleet(
         raise InvalidRequestError("--host and --secrets-dir need FLEET.toml")
     else:
         session.state.read_cluster_file()  # Fails before the lock would create the directory.
+    _renew_outdated_supervisors(session)
     with session.state.acquire_lock():
         if fleet_path:
             deployment = install_fleet(session.state, fleet, fleet_path, host, secrets_dir)
@@ -74,10 +84,13 @@ def start_fleet(
             _warn_of_edited_fleet_file(session, deployment)
             if deployment.host is None:
                 create_local_secrets(session.state)  # An earlier version may have needed fewer.
+        adopt_ports(session.state, deployment, fetch_host_states(session.state, deployment))
         cluster = Cluster(session.state, deployment)
+        cluster.is_changing_addresses = cluster.has_outdated_addresses()
         started_names = cluster.start_processes()
         if wait:
             cluster.wait_until_healthy(timeout, session.print_note)
+    _warn_of_tolerated_problem(session, cluster)
     if outdated_names := cluster.list_outdated_processes():
         session.print_warning(
             f"these processes run with earlier settings: {format_names(outdated_names)}. "
@@ -86,8 +99,29 @@ def start_fleet(
     session.print_result(
         {"started": started_names, "cluster_file": str(session.state.cluster_file)},
         f"Started {len(started_names)} of {format_count(len(cluster.file.processes), 'process')}"
-        f"{'; all are healthy' if wait else ''}. State and logs are in {session.state.path}.",
+        f"{'; all are healthy' if wait and not cluster.tolerated_problem else ''}. "
+        f"State and logs are in {session.state.path}.",
     )
+
+
+def _renew_outdated_supervisors(session: CommandSession) -> None:
+    """A service manager would kill the running processes together with their supervisor."""
+    for process in find_outdated_supervisors(session.state):
+        if find_processes(session.state):
+            session.print_warning(
+                f"`supervise` (pid={process.pid}) is of an earlier release: "
+                "run `tenantshift down`, then `tenantshift up`"
+            )
+        elif pid := renew_supervisor(session.state, process):
+            session.print_note(f"Replaced `supervise` of an earlier release: it now has {pid=}.")
+
+
+def _warn_of_tolerated_problem(session: CommandSession, cluster: Cluster) -> None:
+    if cluster.tolerated_problem:
+        session.print_warning(
+            f"{cluster.tolerated_problem}. Addresses have changed: "
+            "run `tenantshift up FLEET.toml` and `tenantshift restart` on every host."
+        )
 
 
 def _warn_of_edited_fleet_file(session: CommandSession, deployment: Deployment) -> None:
@@ -109,20 +143,44 @@ def supervise_fleet(
     For a service manager. SIGTERM or SIGINT stops the processes.
     """
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    installation = InstallationMonitor()
     try:
-        start_fleet(session, fleet_path, host, secrets_dir, wait=False)
+        register_supervisor(session.state)
+        if not installation.was_reloaded:
+            _start_supervised_fleet(session, fleet_path, host, secrets_dir)
         is_healthy = False
         while True:
-            if not is_healthy or _has_exited_process(session):
-                is_healthy = _start_stopped_processes(session)
+            installation.reload_if_changed()
+            is_healthy = _supervise_processes(session, is_healthy)
             time.sleep(SUPERVISOR_INTERVAL_SECONDS)
     except KeyboardInterrupt:
         stop_processes(find_processes(session.state).values())
 
 
-def _start_stopped_processes(session: CommandSession) -> bool:
+def _start_supervised_fleet(
+    session: CommandSession, fleet_path: Path, host: str | None, secrets_directory: Path | None
+) -> None:
+    """After a reboot, neither a refused edit nor a full disk may keep the host down."""
+    try:
+        start_fleet(session, fleet_path, host, secrets_directory, wait=False)
+    except (TenantshiftError, OSError) as error:
+        if not session.state.cluster_file.exists() or read_deployment(session.state).host != host:
+            raise
+        _log_warning(session, f"{error}. Using the settings of the last `up`.")
+        for name in session.state.list_stopped_names():
+            session.state.unmark_stopped(name)
+
+
+def _log_warning(session: CommandSession, message: str) -> None:
+    with contextlib.suppress(OSError):  # Standard error may be a file on a full disk.
+        session.print_warning(message)
+
+
+def _supervise_processes(session: CommandSession, was_healthy: bool) -> bool:
     """Use the settings of the last `up`: a half-edited fleet file must not prevent a restart."""
     try:
+        if was_healthy and not _has_exited_process(session):
+            return True
         try:
             with session.state.acquire_lock(blocking=False):
                 cluster = _restart_exited_processes(session)
@@ -132,28 +190,38 @@ def _start_stopped_processes(session: CommandSession) -> bool:
             with session.state.acquire_process_lock():
                 _restart_exited_processes(session)
     except (TenantshiftError, OSError) as error:
-        session.print_warning(str(error))
+        _log_warning(session, str(error))
     return False
 
 
 def _restart_exited_processes(session: CommandSession) -> Cluster:
     cluster = Cluster(session.state, read_deployment(session.state))
-    for name in cluster.start_processes():
-        session.print_warning(f"{name} had exited and was restarted")
+    names = {record.name for record in cluster.file.processes} - session.state.list_stopped_names()
+    for name in cluster.start_processes(names):
+        _log_warning(session, f"{name} had exited and was restarted")
     return cluster
 
 
 def _has_exited_process(session: CommandSession) -> bool:
-    running = find_processes(session.state)
-    return any(record.name not in running for record in session.state.read_cluster_file().processes)
+    names = find_processes(session.state).keys() | session.state.list_stopped_names()
+    return any(record.name not in names for record in session.state.read_cluster_file().processes)
 
 
 def stop_fleet(session: CommandSession, selection: ProcessesArgument = None) -> None:
     """Stop this host's processes, and keep their data."""
-    running = find_processes(session.state)
     if selection:
+        running = find_processes(session.state)
         names = _select_processes(session, [name for name in selection if name not in running])
-        running = {name: running[name] for name in (*selection, *names) if name in running}
+        names += [name for name in selection if name in running]
+        session.state.mark_stopped(names)
+        running = {name: running[name] for name in names if name in running}
+    else:
+        for supervisor in find_outdated_supervisors(session.state):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                supervisor.suspend()  # It would restart the processes. `up` replaces it.
+        with contextlib.suppress(TenantshiftError, OSError):  # `down` works without cluster.json.
+            session.state.mark_stopped(_select_processes(session, None))
+        running = find_processes(session.state)
     stop_processes(running.values())
     session.print_result(
         {"stopped": sorted(running)},
@@ -173,22 +241,29 @@ def restart_fleet(
     """
     names = _select_processes(session, selection or None)
     asyncio.run(check_running_version(session.state))
-    _warn_of_edited_fleet_file(session, read_deployment(session.state))
+    _renew_outdated_supervisors(session)
+    deployment = read_deployment(session.state)
+    _warn_of_edited_fleet_file(session, deployment)
+    is_changing_addresses = Cluster(session.state, deployment).has_outdated_addresses()
     running_names = find_processes(session.state).keys()
     # Together, because one stopped process may need another to become healthy.
     if stopped_names := [name for name in names if name not in running_names]:
-        _restart_processes(session, stopped_names, timeout)
+        _restart_processes(session, stopped_names, timeout, is_changing_addresses)
     for name in names:
         if name in running_names:
-            _restart_processes(session, [name], timeout)
+            _restart_processes(session, [name], timeout, is_changing_addresses)
     session.print_result({"restarted": names}, f"Restarted {format_count(len(names), 'process')}.")
 
 
 def _restart_processes(
-    session: CommandSession, names: list[str], timeout_seconds: float | None
+    session: CommandSession,
+    names: list[str],
+    timeout_seconds: float | None,
+    is_changing_addresses: bool,
 ) -> None:
     with session.state.acquire_lock():
         cluster = Cluster(session.state, read_deployment(session.state))
+        cluster.is_changing_addresses = is_changing_addresses
         session.print_note(f"Restarting {format_names(names)}")
         for name, process in find_processes(session.state).items():
             if name in names:
@@ -197,6 +272,7 @@ def _restart_processes(
                     stop_processes([process])
         cluster.start_processes(names)
         cluster.wait_until_healthy(timeout_seconds, session.print_note)
+    _warn_of_tolerated_problem(session, cluster)
 
 
 def _select_processes(session: CommandSession, selection: list[str] | None) -> list[str]:

@@ -127,7 +127,8 @@ PeerStatuses = dict[InstanceAddress, InstanceStatus]
 
 
 class ProbeInstance(Request[InstanceStatus], frozen=True):
-    pass
+    sender: InstanceAddress | None = None
+    """Set until the sender is first verified. The receiver's flags may have its old address."""
 
 
 class ReinstallInstance(Request[InstanceStatus], frozen=True):

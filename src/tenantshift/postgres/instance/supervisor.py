@@ -24,6 +24,7 @@ from tenantshift.postgres.instance.replica import PatroniReplica
 from tenantshift.postgres.instance.settings import (
     CopySource,
     Installation,
+    InstanceAddress,
     InstanceSettings,
     InstanceStatus,
     PeerStatuses,
@@ -60,6 +61,8 @@ class Supervisor:
         self._pgdata = self._files.pgdata
         self._guard: DataGuard | None = None
         self._needs_clone = False
+        self._was_verified = False
+        self._replacements: dict[str, InstanceAddress] = {}  # by name
         self._eraser = DataEraser(directory.path)
         self._installation_file = directory.path / "installation.json"
         self._installation = Installation(0, settings.major_version)
@@ -77,11 +80,14 @@ class Supervisor:
             raise UnavailableError(self._problem)
 
     async def report_status(self, request: ProbeInstance) -> InstanceStatus:
+        if request.sender and request.sender not in self._settings.instances:
+            self._replacements[request.sender.name] = request.sender
         return await self._read_status()
 
     async def _read_status(self) -> InstanceStatus:
         installation, system_identifier = self._installation, self._files.read_system_identifier()
         wal = await self._wal_reader.read_state() if system_identifier else None
+        self._was_verified |= bool(wal and wal.is_verified)
         if wal and wal.is_verified and wal.is_streaming:
             await self._admission.admit_clients()
         is_running, is_standby = (
@@ -314,16 +320,23 @@ class Supervisor:
         return installations[0] if has_quorum else None
 
     async def _probe_peers(self) -> PeerStatuses:
+        """Return one status for each name. A replacement counts if the known address is silent."""
         peers, network = self._settings.list_peers(), self._context.environment.network
+        peers = [
+            *(self._replacements[p.name] for p in peers if p.name in self._replacements),
+            *peers,
+        ]
+        request = ProbeInstance(None if self._was_verified else self._settings.get_own_address())
         replies = await asyncio.gather(
-            *(network.call(p.rpc_address, ProbeInstance(), PROBE_TIMEOUT_SECONDS) for p in peers),
+            *(network.call(p.rpc_address, request, PROBE_TIMEOUT_SECONDS) for p in peers),
             return_exceptions=True,
         )
-        return {
-            peer: reply
+        statuses = {
+            peer.name: (peer, reply)
             for peer, reply in zip(peers, replies, strict=True)
             if isinstance(reply, InstanceStatus)
         }
+        return dict(statuses.values())
 
     async def _prepare_data(self, may_rejoin: bool) -> int | None:
         """Return the server's system identifier, or None if it is not known yet.

@@ -31,10 +31,13 @@ class Listener:
         create_protocol: Callable[[], asyncio.Protocol],
         *,
         backlog: int = LISTEN_BACKLOG,
+        reuse_port: bool = False,
         has_capacity: Callable[[], bool] = has_handshake_capacity,
     ) -> None:
         family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
-        self._socket = socket.create_server(address, family=family, backlog=backlog)
+        self._socket = socket.create_server(
+            address, family=family, backlog=backlog, reuse_port=reuse_port
+        )
         self._socket.setblocking(False)
         self.port = int(self._socket.getsockname()[1])
         self._create_protocol = create_protocol

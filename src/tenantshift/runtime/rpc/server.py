@@ -45,7 +45,9 @@ class RpcServer:
         self.connections: set[_ServerConnection] = set()
         self.running_handlers: set[asyncio.Future[Any]] = set()
 
-    async def listen(self, host: str, port: int, tls: ssl.SSLContext | None = None) -> int:
+    async def listen(
+        self, host: str, port: int, tls: ssl.SSLContext | None = None, *, reuse_port: bool = False
+    ) -> int:
         """Start accepting connections. Return the port, which the kernel picks if `port` is 0."""
 
         def create_protocol() -> asyncio.Protocol:
@@ -53,7 +55,7 @@ class RpcServer:
                 TlsTransport(_ServerConnection(self), tls, None) if tls else _ServerConnection(self)
             )
 
-        self._listener = Listener(host, port, create_protocol)
+        self._listener = Listener(host, port, create_protocol, reuse_port=reuse_port)
         return self._listener.port
 
     def close(self) -> None:

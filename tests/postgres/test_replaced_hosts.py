@@ -1,0 +1,68 @@
+"""ops-7: a lost host of a PostgreSQL server is replaced by one with another name and address."""
+
+import re
+
+import pytest
+
+from tenantshift.verification.polling import wait_until
+from tests.postgres.support import MAJOR_VERSION, connect_to_url, execute_with_timeout
+from tests.support.hosts import build_host, build_server, open_host_fleet
+
+
+@pytest.fixture
+def fleet(create_cluster):
+    with open_host_fleet(create_cluster) as fleet:
+        write_fleet_file(fleet, "abc")
+        fleet.start_hosts("abce")
+        fleet.tenant_url = fleet.run_json("e", "tenant", "create", "acme")["connection_url"]
+        with connect_to_tenant(fleet) as connection:
+            connection.execute("CREATE TABLE note AS SELECT 1 AS id")
+        yield fleet
+
+
+def write_fleet_file(fleet, names):
+    hosts = [build_host("e", catalog=True, orchestrator_count=1), *map(build_host, names)]
+    server = build_server("db", names, driver="postgres", postgres_version=MAJOR_VERSION)
+    fleet.write_fleet_file(hosts=hosts, servers=[server])
+
+
+def connect_to_tenant(fleet):
+    password = fleet.read_json_file("e", "cluster.json")["postgres_password"]
+    return connect_to_url(fleet.tenant_url, password=password, connect_timeout=5)
+
+
+def wait_for_write(fleet):
+    def update_row():
+        with connect_to_tenant(fleet) as connection:
+            return execute_with_timeout(connection, "UPDATE note SET id = 1 RETURNING id", 10)
+
+    wait_until(update_row, "the tenant accepts a write")
+
+
+def test_instance_with_the_old_address_is_promoted(fleet):
+    fleet.erase_host("b")
+    write_fleet_file(fleet, "adc")
+    fleet.start_hosts("d")
+    children = fleet.find_processes("d")["db-postgres-1"].children(recursive=True)
+    patroni = next(child for child in children if "patroni" in child.cmdline())
+    log_file = fleet.directory / "host-c/logs/db-postgres-2.log"
+    patroni.suspend()  # So that the instance on host c wins the election.
+    try:
+        fleet.run_json("a", "down", "db-postgres-0")
+        wait_until(
+            lambda: re.search("promotion_(waits|refused)", log_file.read_text()), "c is elected"
+        )
+    finally:
+        patroni.resume()
+    wait_for_write(fleet)
+
+
+def test_other_hosts_restart_in_turn(fleet):
+    """The agent on host b cannot reach the new instance until it has restarted."""
+    fleet.erase_host("c")
+    write_fleet_file(fleet, "abd")
+    fleet.start_hosts("d")
+    for host in "ab":
+        fleet.start_hosts(host)
+        fleet.run_json(host, "restart")
+    wait_for_write(fleet)
