@@ -27,6 +27,9 @@ client's statement (apps-2). And a cutover ended a backend that PgBouncer had re
 | `tcpi_last_data_sent` instead of the counts | Its resolution is a clock tick, in which another client's statement can start. |
 | One `sock_diag` dump for the counts | It took 13 ms with 100 connections, and stops the shard. The filter traps `connect` instead, to learn the descriptors. |
 
+Holding a connection drops its packets, so a client that repeated its request without a pause kept the reply out for 30 s.
+A statement is now not held again until TCP has had time to retransmit.
+
 **Cost.** Each server connection and each request waits for the watchdog. Requests to a server without standbys also
 hold their connection. On those versions, each request logs a warning, and one whose client is still sending, as in a
 `COPY`, is dropped.

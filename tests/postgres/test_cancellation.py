@@ -184,6 +184,18 @@ def test_statement_of_a_client_that_cancels_and_disconnects_ends(cluster, server
         wait_for_event("PgSleep", expected_count=0)
 
 
+def test_repeated_cancel_requests_let_the_reply_through(cluster, executor):
+    """Each request holds the connection, which could keep every retransmission out."""
+    with open_client(cluster) as (client, wait_for_event):
+        query = executor.submit(client.execute, "SELECT pg_sleep(600)")
+        wait_for_event("PgSleep")
+        deadline = time.monotonic() + 60
+        while not query.done() and time.monotonic() < deadline:
+            client.cancel_safe()
+        assert query.done()
+        assert isinstance(query.exception(), psycopg.OperationalError)
+
+
 def test_pgbouncer_survives_abandoned_cancel_requests(cluster):
     """Each client closes its request's connection at another stage of the forwarding."""
     with open_client(cluster, "db-1") as (bystander, wait_for_event):

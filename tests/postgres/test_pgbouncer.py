@@ -54,6 +54,7 @@ def test_logins_follow_the_roles_of_the_server(cluster):
 
 
 def test_deleted_tenant_loses_its_route_and_can_be_created_again(cluster):
+    cluster.create_tenants("db-0", file_count=0)  # It keeps the owner's password valid.
     url = cluster.run_json("tenant", "create", "globex")["connection_url"]
     connect_to_tenant(cluster, "globex").close()
     cluster.run_json("tenant", "delete", "globex")

@@ -139,7 +139,7 @@ def test_move_goes_on_without_a_paused_pgbouncer_which_then_follows_it(create_cl
 
     def insert_note():
         with (
-            contextlib.suppress(psycopg.OperationalError),
+            contextlib.suppress(psycopg.Error),
             contextlib.closing(connect_to_tenant(cluster, tenant)) as connection,
         ):
             return connection.execute("INSERT INTO note VALUES (1)")

@@ -10,6 +10,7 @@ import asyncio
 import contextlib
 import ipaddress
 import socket
+from collections.abc import Iterator
 
 import structlog
 
@@ -20,7 +21,7 @@ from tenantshift.pgbouncer.instance.console import Console
 from tenantshift.pgbouncer.instance.descriptors import end_connection
 from tenantshift.pgbouncer.instance.leases import PrimaryKey, PrimaryLeases
 from tenantshift.pgbouncer.instance.pooler import Pooler
-from tenantshift.pgbouncer.instance.server_connections import count_written_bytes
+from tenantshift.pgbouncer.instance.server_connections import SendPosition, count_written_bytes
 from tenantshift.pgbouncer.instance.sockets import SocketAddresses, find_sockets, hold_packets
 from tenantshift.protocol.cancellation import CANCELLATION_TIMEOUT_SECONDS, ConfirmCancellation
 from tenantshift.protocol.errors import TenantshiftError, UnavailableError
@@ -28,8 +29,8 @@ from tenantshift.protocol.failpoints import reach_failpoint
 from tenantshift.protocol.network import Network
 from tenantshift.protocol.postgres import DatabaseLocation
 
-MAX_CONCURRENT_LISTINGS = 2
-"""Each one needs a console connection, whose login would slow a burst of requests."""
+MIN_REPETITION_SECONDS = 1.0
+"""A statement is not held again for this long plus twice its last hold, so TCP can retransmit."""
 
 logger = structlog.get_logger()
 
@@ -68,7 +69,10 @@ class CancelForwarder:
         self._leases = leases
         self._tasks: set[asyncio.Task[None]] = set()
         self._held_connections: set[SocketAddresses] = set()
-        self._listing_slots = asyncio.Semaphore(MAX_CONCURRENT_LISTINGS)
+        self._signalled_positions: set[SendPosition] = set()
+        self._listing_lock = asyncio.Lock()
+        self._listing_count = 0  # of those that have started
+        self._listing: tuple[int, Rows] = 0, []  # the latest complete one, with its count
 
     def start_forwarding(self, cancel: TrappedCancel) -> None:
         task = asyncio.create_task(self._forward_cancel(cancel))
@@ -99,8 +103,13 @@ class CancelForwarder:
         return location is None or location.timeline != 0
 
     async def _list_servers(self) -> Rows:
-        async with self._listing_slots:
-            return await self._console.run_command("SHOW SERVERS")
+        """Return a listing that started after this call. A burst of requests shares one."""
+        earlier_count = self._listing_count
+        async with self._listing_lock:
+            if self._listing[0] <= earlier_count:
+                self._listing_count += 1
+                self._listing = self._listing_count, await self._console.run_command("SHOW SERVERS")
+            return self._listing[1]
 
     async def _deliver_after_renewal(
         self, cancel: TrappedCancel, locations: list[DatabaseLocation]
@@ -131,13 +140,13 @@ class CancelForwarder:
         rows = await self._list_servers()
         if row := next((r for r in rows if (r["addr"], r["port"], r["remote_pid"]) == backend), {}):
             key = SocketAddresses.from_row(row)
-            if row["state"] != "active" or key in self._held_connections:
+            positions = {item for item in cancel.positions if item.local_port == key.local_port}
+            is_repeated = key in self._held_connections or positions & self._signalled_positions
+            if row["state"] != "active" or is_repeated:
                 return
-            descriptors = [p.descriptor for p in cancel.positions if p.local_port == key.local_port]
+            descriptors = [position.descriptor for position in positions]
             if connection := find_sockets(cancel.pgbouncer_pid, [key], descriptors).get(key):
-                with connection, contextlib.ExitStack() as cleanup:
-                    self._held_connections.add(key)
-                    cleanup.callback(self._held_connections.remove, key)
+                with connection, self._exclude_repetitions(key, positions):
                     await self._cancel_held_statement(cancel, row["database"], connection)
                 return
         # The client has disconnected after its request, but its statement still runs.
@@ -146,6 +155,21 @@ class CancelForwarder:
         await self._deliver_after_renewal(
             cancel, [location for location in locations if _may_have_address(location, host, port)]
         )
+
+    @contextlib.contextmanager
+    def _exclude_repetitions(
+        self, key: SocketAddresses, positions: set[SendPosition]
+    ) -> Iterator[None]:
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        self._held_connections.add(key)
+        try:
+            yield
+        finally:
+            self._held_connections.remove(key)
+            self._signalled_positions |= positions
+            delay_seconds = MIN_REPETITION_SECONDS + 2 * (loop.time() - start_time)
+            loop.call_later(delay_seconds, self._signalled_positions.difference_update, positions)
 
     async def _is_same_statement(self, cancel: TrappedCancel, connection: socket.socket) -> bool:
         """Whether the backend has received no later statement. `connection` is held."""
