@@ -8,7 +8,6 @@ from typing import Any
 
 import msgspec
 
-from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff import records
 from tenantshift.handoff.driver import ProgressCallback
@@ -127,6 +126,8 @@ class PostgresDriver:
             for copy, entry in self.ledger.state.copies.items()
             if entry.role in records.IMPORT_ROLES
         }
+        self._superseded_copies: set[CopyId] = set()
+        self._waiting_exports: set[CopyId] = set()  # whose latest check before a cutover failed
         self._cutovers: dict[CopyId, asyncio.Event] = {}  # by the source's copy
         self._rename: Rename | None = None  # commits with the committer's current record
         self.committer = LedgerCommitter(server, store, self._freezes, self._update_volatile_state)
@@ -184,16 +185,15 @@ class PostgresDriver:
         return self.committer.lock.locked() and bool(self._rename and self._rename.copy == copy)
 
     async def commit(self, record: records.Record) -> None:
-        if isinstance(record, records.CopyFenced):  # A refusal would leave the copy writable.
-            fence = self._get_fence(record.move)
-            await retry_transient_errors(lambda: fence.set_access(is_allowed=False))
+        if isinstance(record, records.CopyFenced):
+            await self._close_superseded_copy(record)
         if isinstance(record, records.HandoffCommitted):
             await self._stop_export(record.move)
         try:
             if await self._commit_cutover(record):
                 return
             if isinstance(record, records.HandoffCommitted):  # Autovacuum ignores the fence.
-                await self._terminate_source_sessions(record.move)
+                await self._terminate_source_sessions(record)
             await self.committer.commit_record(record, self._build_effects)
         except StaleEpochError:
             if isinstance(record, records.CopyRevived):
@@ -204,9 +204,21 @@ class PostgresDriver:
                 raise UnavailableError(f"cannot activate copy {record.copy}: {error}") from None
             raise
 
-    async def _terminate_source_sessions(self, move: MoveParameters) -> None:
+    async def _close_superseded_copy(self, record: records.CopyFenced) -> None:
+        """The copy then stays closed, even if `record` is refused."""
+        copy = record.move.source_copy
+        self._superseded_copies.add(copy)
+        while self.ledger.state.get_role(copy) is CopyRole.ACTIVE:
+            with contextlib.suppress(SqlBusyError), self._tasks.track_failures(f"fencing {copy}"):
+                await self._get_fence(record.move).set_access(is_allowed=False)
+                break
+
+    async def _terminate_source_sessions(self, record: records.HandoffCommitted) -> None:
         try:
-            await self._get_fence(move).terminate_sessions(HANDOFF_LOCK_TIMEOUT_SECONDS)
+            await self._get_fence(record.move).terminate_sessions(HANDOFF_LOCK_TIMEOUT_SECONDS)
+        except SqlBusyError:
+            if not isinstance(record, records.CopyFenced):  # That needs no exclusive use.
+                raise
         except SessionLostError as error:  # The record has not been written.
             raise SqlBusyError(str(error)) from None
 
@@ -387,10 +399,19 @@ class PostgresDriver:
                 rate,
                 lambda: self.lifecycle.drop_queue.is_running,
             )
-        await self._exports[move.target_copy].catch_up(report_progress)
+        # A move that cannot cut over now must not suspend its servers' other moves.
+        export = self.ledger.state.find_export(move)
+        is_paused = export is not None and export.move.pause.is_paused
+        was_waiting = move.target_copy in self._waiting_exports
+        self._waiting_exports.add(move.target_copy)
+        suspends_work = not (is_paused or was_waiting)
+        await self._exports[move.target_copy].catch_up(report_progress, suspends_work)
         await self.standbys.confirm_cutover(ServerClient(self._export_context.network), move.target)
         await access.prepare_cutover(await self._export_context.poolers.prepare_cutover(move))
         self._property_digests[move.target_copy] = await read_property_digest(self.server, database)
+        self._waiting_exports.discard(move.target_copy)
+        if was_waiting and not is_paused:
+            await self.copy_until_caught_up(move, report_progress)
 
     async def freeze(self, move: MoveParameters) -> FreezePoint:
         self._cutovers[move.source_copy] = asyncio.Event()
@@ -407,7 +428,8 @@ class PostgresDriver:
     async def unfreeze(self, move: MoveParameters) -> None:
         if export := self._exports.get(move.target_copy):
             await export.wait_for_fence()
-        if self.ledger.state.get_role(move.source_copy) is CopyRole.ACTIVE:
+        is_active = self.ledger.state.get_role(move.source_copy) is CopyRole.ACTIVE
+        if is_active and move.source_copy not in self._superseded_copies:
             await self._freezes.exclude_handoff(move)
             await self._get_fence(move).unblock_writes()
         self._end_cutover(move)
@@ -424,6 +446,7 @@ class PostgresDriver:
         await self._stop_export(move)
         self._access_exports.pop(move.target_copy, None)
         self._property_digests.pop(move.target_copy, None)
+        self._waiting_exports.discard(move.target_copy)
         # A backend does not notice a closed connection while it runs a query.
         database = self.names.get_name(move.source_copy)
         await self.server.terminate_own_sessions(database)

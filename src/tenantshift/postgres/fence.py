@@ -90,6 +90,9 @@ deadline := clock_timestamp() + make_interval(secs => 2 * {{grace_seconds}});
 blocker := ({{prepared_query}} LIMIT 1);
 IF blocker IS NOT NULL THEN RAISE SQLSTATE '{BLOCKED_SQLSTATE}' USING MESSAGE = blocker; END IF;
 """
+_PREPARED_REMEDY = (
+    "; a cutover also holds COMMIT PREPARED in PgBouncer, so suspend two-phase commits for the move"
+)
 _FROZEN_QUERY = "SELECT FROM tenantshift.databases WHERE name = %s AND is_frozen"
 
 
@@ -131,7 +134,8 @@ class Fence:
         try:
             await self._server.execute(self._build_block(statements))
         except SqlBusyError as error:
-            raise UnavailableError(str(error)) from None
+            remedy = _PREPARED_REMEDY if str(error).startswith("prepared transaction") else ""
+            raise UnavailableError(f"{error}{remedy}") from None
         except SqlError as error:
             if error.sqlstate == _CLOSED_SQLSTATE:
                 raise self._build_closed_error() from None
