@@ -5,11 +5,13 @@ import shutil
 import subprocess
 
 import pytest
+from aetcd import rpc
 
 from tenantshift.catalog.etcd.client import connect_members
 from tenantshift.catalog.etcd.existing import ExistingEtcdStore
 from tenantshift.catalog.store import (
     MAX_TRANSACTION_KEYS,
+    CatalogRestartedError,
     Entry,
     Transaction,
     TransactionTooLargeError,
@@ -91,3 +93,35 @@ async def test_transactions_fit_the_default_operation_limit(tmp_path):
             transaction = Transaction(dict.fromkeys(keys[:200], revision), {keys[0]: None})
             with pytest.raises(TransactionTooLargeError):
                 await retry_transient_errors(lambda: session.commit(transaction))
+
+
+async def test_restore_with_a_higher_revision_ends_the_boot(tmp_path):
+    """`etcdutl snapshot restore --bump-revision --mark-compacted` keeps the cluster ID."""
+    etcd = EtcdServer(tmp_path)
+    async with connect_members([etcd.address], etcd.tls_directory) as clients:
+        store = ExistingEtcdStore(clients)
+
+        def call_etcd(method_name, request):
+            return retry_transient_errors(lambda: clients[0].call(method_name, request))
+
+        def write_key(key):
+            return retry_transient_errors(lambda: session.commit(Transaction({}, {key: b"value"})))
+
+        with etcd.keep_running():
+            session = await retry_transient_errors(lambda: open_session(store))
+        shutil.copytree(etcd.data_directory, tmp_path / "old")
+        with etcd.keep_running():
+            revision = await write_key("lost")
+            await call_etcd("Compact", rpc.CompactionRequest(revision=revision))
+            revision = await write_key("lost")  # An ordinary compaction does not end the boot.
+        shutil.rmtree(etcd.data_directory)
+        shutil.copytree(tmp_path / "old", etcd.data_directory)
+        with etcd.keep_running():
+            for _ in range(revision):
+                reply = await call_etcd("Put", rpc.PutRequest(key=b"unrelated"))
+            await call_etcd("Compact", rpc.CompactionRequest(revision=reply.header.revision))
+            with pytest.raises(CatalogRestartedError):
+                await session.commit(Transaction({}, {"key": b"value"}))
+            session = await retry_transient_errors(lambda: open_session(store))
+            snapshot = await retry_transient_errors(lambda: session.read_keys(["key", "lost"]))
+            assert snapshot.entries == []

@@ -40,6 +40,7 @@ _ERRORS_WITHOUT_EFFECT = {
     "etcdserver: too many operations in txn request": TransactionTooLargeError,
     "etcdserver: rpc not supported for learner": UnavailableError,
     "etcdserver: mvcc: required revision has been compacted": RevisionCompactedError,
+    "etcdserver: mvcc: required revision is a future revision": RevisionCompactedError,
 }
 """Every other error is ambiguous."""
 

@@ -8,10 +8,10 @@ from collections.abc import Sequence
 
 from aetcd import rpc
 
-from tenantshift.catalog.etcd.boot_id import build_boot_replacement
+from tenantshift.catalog.etcd.boot_id import BOOT_ID_KEY, build_boot_replacement
 from tenantshift.catalog.etcd.client import EtcdClient
 from tenantshift.catalog.etcd.store import EtcdStore
-from tenantshift.catalog.store import CatalogRestartedError, StoreStatus
+from tenantshift.catalog.store import CatalogRestartedError, RevisionCompactedError, StoreStatus
 from tenantshift.concurrency.batching import split_batches
 
 _DEFAULT_MAX_OPERATION_COUNT = 128
@@ -35,11 +35,11 @@ class ExistingEtcdStore(EtcdStore):
         self, request: rpc.TxnRequest, is_read_only: bool
     ) -> rpc.TxnResponse:
         min_revision = self._revision
-        if len(request.success) > _DEFAULT_MAX_OPERATION_COUNT:
-            reply = await super()._send_transaction(_nest_operations(request), is_read_only)
-            reply = _flatten_responses(reply) if reply.succeeded else reply
-        else:
-            reply = await super()._send_transaction(request, is_read_only)
+        try:
+            reply = await self._send_with_revision_check(request, is_read_only, min_revision)
+        except RevisionCompactedError:
+            await self._check_revision_exists(min_revision)  # The request may name another one.
+            raise
         header = reply.header
         lacks_boot_id = reply.responses and (
             reply.responses[0].HasField("response_range")
@@ -53,6 +53,36 @@ class ExistingEtcdStore(EtcdStore):
             )
         self._revision = max(self._revision, header.revision)
         return reply
+
+    async def _send_with_revision_check(
+        self, request: rpc.TxnRequest, is_read_only: bool, revision: int
+    ) -> rpc.TxnResponse:
+        """Fail without any effect unless etcd can still be read at `revision`.
+
+        A restore with `--bump-revision` has a higher revision, but compacts all earlier ones.
+        """
+        check = {"request_range": {"key": BOOT_ID_KEY, "revision": revision, "keys_only": True}}
+        request = rpc.TxnRequest(
+            compare=request.compare,
+            success=[*request.success, check],
+            failure=[*request.failure, check],
+        )
+        if len(request.success) > _DEFAULT_MAX_OPERATION_COUNT:
+            reply = await super()._send_transaction(_nest_operations(request), is_read_only)
+            reply = _flatten_responses(reply) if reply.succeeded else reply
+        else:
+            reply = await super()._send_transaction(request, is_read_only)
+        del reply.responses[-1]
+        return reply
+
+    async def _check_revision_exists(self, revision: int) -> None:
+        try:
+            await self._send_with_revision_check(rpc.TxnRequest(), True, revision)
+        except RevisionCompactedError:
+            self._cluster_id = None
+            raise CatalogRestartedError(
+                f"etcd may have been restored: it no longer has {revision=}"
+            ) from None
 
 
 def _nest_operations(request: rpc.TxnRequest) -> rpc.TxnRequest:
