@@ -1,5 +1,7 @@
 """One role's hash, password or code opens nothing else, and PgBouncer survives its own exit."""
 
+import asyncio
+
 import psycopg
 import pytest
 
@@ -84,6 +86,36 @@ def test_login_check_calls_no_operator_of_the_tenant(cluster):
         tenant.execute(SOURCE, "ALTER DATABASE {0} SET search_path = public, pg_catalog")
         tenant.assert_can_read("{0}_backup")
         assert fetch_value(direct, "SELECT count(*) FROM calls") == 0
+
+
+async def test_routers_call_no_operator_or_function_of_the_tenant(cluster):
+    (tenant,), api = cluster.create_tenants(SOURCE, file_count=0), cluster.get_data_api()
+    body = "LANGUAGE plpgsql AS 'BEGIN RAISE division_by_zero; END'"
+    with connect_to_server(cluster, SOURCE, tenant) as direct:
+        for type_name in ("text", "bytea"):
+            direct.execute(f"CREATE FUNCTION trap({type_name}, {type_name}) RETURNS bool {body}")
+            for name in ("=", "<>"):
+                arguments = f"LEFTARG = {type_name}, RIGHTARG = {type_name}, FUNCTION = trap"
+                direct.execute(f"CREATE OPERATOR {name} ({arguments})")
+        for signature in (
+            "hashtext(text) RETURNS int",
+            "nextval(regclass) RETURNS int8",
+            "current_setting(text) RETURNS text",
+            "pg_advisory_xact_lock_shared(int8) RETURNS void",
+        ):
+            direct.execute(f"CREATE FUNCTION {signature} {body}")
+        direct.execute(f'ALTER DATABASE "{tenant}" SET search_path = public, pg_catalog')
+
+    def is_served():
+        responses = api.put_row(tenant, "notes", "key", b""), api.get_row(tenant, "notes", "key")
+        return [response.status for response in responses] == [204, 200]
+
+    await asyncio.to_thread(wait_until, is_served, "the data API serves the tenant")
+    async with (
+        open_library_client(cluster) as client,
+        client.begin_transaction(tenant, timeout_seconds=120) as connection,
+    ):
+        await connection.execute("DELETE FROM notes")
 
 
 def test_role_name_in_another_encoding_stops_no_update(cluster):

@@ -1,0 +1,77 @@
+"""Logins that differ from those of a tenant's own server. The README lists them as known issues."""
+
+import socket
+import struct
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from tests.postgres.access.tenants import SOURCE, TARGET, AdoptedTenant
+from tests.postgres.poolers import get_pooler_address
+from tests.postgres.support import connect_to_server, fetch_value
+
+CLIENT_ADDRESS = "127.0.0.2"
+
+
+def try_pooled_login(tenant, role, password, **parameters):
+    """Returns the error of a login and a query, or an empty string."""
+    url = tenant.cluster.get_tenants()[tenant.name]["connection_url"]
+    try:
+        with psycopg.connect(url, user=role, password=password, **parameters) as connection:
+            connection.execute("SELECT")
+    except psycopg.OperationalError as error:
+        return str(error)
+    return ""
+
+
+@pytest.mark.xfail(
+    reason="docs 24: PgBouncer has one hash per role name", raises=AssertionError, strict=True
+)
+def test_roles_of_one_name_keep_their_own_passwords(cluster, tenant):
+    tenant.assert_can_read()
+    tenant.execute(TARGET, "CREATE ROLE {0} LOGIN PASSWORD 'second'")
+    other = AdoptedTenant(cluster, TARGET, tenant.owner)
+    errors = [
+        try_pooled_login(customer, tenant.owner, password)
+        for customer, password in ((tenant, "first"), (other, "second"))
+    ]
+    assert errors == ["", ""]
+
+
+@pytest.mark.xfail(
+    reason="docs 8: a shared group's other members gain access", raises=AssertionError, strict=True
+)
+def test_member_that_only_the_target_knows_gains_no_access(cluster, tenant):
+    other, group = AdoptedTenant(cluster, TARGET), f"{tenant.name}_writers"
+    for customer, server in ((tenant, SOURCE), (other, TARGET)):
+        tenant.execute(server, f"CREATE ROLE {group}; CREATE ROLE {{0}}_common IN ROLE {group}")
+        with connect_to_server(cluster, server, customer.name) as connection:
+            connection.execute(f"GRANT INSERT ON note TO {group}")
+    other.execute(TARGET, f"GRANT {group} TO {{0}}")
+
+    cluster.run_command("move", tenant.name, f"--to={TARGET}")
+
+    if cluster.get_tenants()[tenant.name]["server"] == TARGET:
+        with connect_to_server(cluster, TARGET, tenant.name) as connection:
+            query = "SELECT has_table_privilege(%s, 'note', 'INSERT')"
+            assert not fetch_value(connection, query, other.owner)
+
+
+@pytest.mark.xfail(
+    reason="docs 10: servers see only PgBouncer's address", raises=AssertionError, strict=True
+)
+def test_address_rule_applies_to_a_client_of_pgbouncer(cluster, tenant):
+    rule = f"host all {tenant.owner} {CLIENT_ADDRESS}/32 reject\n"
+    with connect_to_server(cluster, SOURCE) as connection:
+        path = Path(fetch_value(connection, "SHOW hba_file"))
+        path = Path(str(path).replace("/proc/self/", f"/proc/{connection.info.backend_pid}/"))
+        path.write_text(rule + path.read_text())
+        connection.execute("SELECT pg_reload_conf()")
+    tenant.assert_can_read()
+
+    host, port = get_pooler_address(cluster).split(":")
+    with socket.create_connection((host, port), source_address=(CLIENT_ADDRESS, 0)) as client:
+        body = f"\0\3\0\0user\0{tenant.owner}\0database\0{tenant.name}\0\0".encode()
+        client.sendall(struct.pack("!I", len(body) + 4) + body)
+        assert client.recv(1) == b"E"  # an error, and no request for the password
