@@ -14,10 +14,14 @@ because Patroni's rewind looks like an operator's clone. If the WAL is already o
 The first fix prefixed the standby's `primary_conninfo` with an invalid option. That missed standbys that were down, and
 did not stop Patroni. It remains for a read-only `pg_hba.conf`, and is now removed from a promoted standby too.
 
-**Cost and remainder.** A closed primary cannot be cloned or backed up. A standby that reconnects before an agent's first
-check can still be overwritten, unless the start script adds the rule: nothing on an old disk can tell that it is old, and
-PostgreSQL runs no command at its start. Suspending every standby whenever a primary is unreachable was rejected, because
+A standby can reconnect before the first check. So an agent that finds no primary copies each standby's last segment, and
+puts it back once replication is blocked.
+
+**Cost and remainder.** A closed primary cannot be cloned or backed up, and each outage copies one segment on each standby.
+If no agent sees the primary down, a standby can still be overwritten, unless the start script adds the rule: nothing on an old
+disk can tell that it is old, and PostgreSQL runs no command at its start. Suspending every standby whenever a primary is unreachable was rejected, because
 `ALTER SYSTEM` would race with each failover's own change of `primary_conninfo`.
 
 **Test.** tests/postgres/test_external_standbys.py: `test_old_disk_is_closed_until_the_standby_is_promoted[True]` forces
-the race. `test_standby_that_reconnects_before_any_check_can_be_promoted` shows the remainder.
+the race, and `test_overwritten_wal_is_restored_if_an_agent_ran_while_the_primary_was_down` the early reconnection.
+`test_standby_that_reconnects_before_any_check_can_be_promoted` shows the remainder.

@@ -34,7 +34,9 @@ class ExternalInstance:
     def start(self):
         options = f"-p {self.port} -h 127.0.0.1 -k '' --wal_level=logical"
         log_file = self.data_directory / "log"
-        run_program("pg_ctl", "start", "-D", self.pgdata, "-o", options, "-l", log_file)
+        run_program(
+            "pg_ctl", "start", "-D", self.pgdata, "-o", options, "-l", log_file, "-t", "180"
+        )
 
     def print_log_tail(self):
         """pytest shows the output if the test has failed."""

@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import shlex
 from collections.abc import Mapping
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import psycopg
 import structlog
@@ -18,6 +18,7 @@ from tenantshift.postgres.closed_databases import STALE_PRIMARY
 from tenantshift.postgres.hosts import PrimaryHost, close_after_timeout, connect_with_timeout
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.replication_block import set_replication_blocked
+from tenantshift.postgres.saved_wal import discard_segments, restore_segment
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.settings_check import read_settings_manager
@@ -36,6 +37,7 @@ STANDBY_TIMEOUT_SECONDS = 8.0
 CHECK_TIMEOUT_SECONDS = 2 * STANDBY_TIMEOUT_SECONDS
 """The standbys are compared concurrently."""
 MONITOR_INTERVAL_SECONDS = 2.0
+POLL_INTERVAL_SECONDS = 0.25
 
 _TABLE = "tenantshift.checked_primary"
 # The checkpointer also restarts in the recovery that follows a backend's crash.
@@ -73,6 +75,8 @@ class PrimaryCheck:
         self._host = host
         self._is_launched = self._is_restarted = False
         self._stored: _CheckedPrimary | None = None
+        self._absent: list[str] = []  # if only they keep the primary closed
+        self._delayed_error: StalePrimaryError | None = None
         self._block_lock = asyncio.Lock()
         self.may_lack_commits = True
         """Whether its timeline is allowed to lack commits of an earlier one."""
@@ -82,14 +86,22 @@ class PrimaryCheck:
         with close_after_timeout(self._primary, CHECK_TIMEOUT_SECONDS):
             manager = await read_settings_manager(self._primary)
             self._is_launched, self._has_patroni = manager.is_launched, bool(manager.patroni_scope)
-            if not self._is_launched:  # Otherwise its supervisor has compared it.
-                await self._read_start()
-                await self._close_unless_current()
+            if self._is_launched:  # Its supervisor has compared it.
+                return
+            await self._read_start()
+            error = await self._close_unless_current()
+        if error and not (self._absent and await self._do_absent_standbys_refuse()):
+            raise error
+        self._delayed_error = error
 
     async def admit_standbys(self) -> None:
         if self._is_launched:
             return
         with close_after_timeout(self._primary, CHECK_TIMEOUT_SECONDS):
+            if self._delayed_error:
+                await set_replication_blocked(self._primary, False)
+                await self._do_absent_standbys_refuse()
+                raise self._delayed_error
             if self._current != self._stored:
                 await self._store_check()
             await STALE_PRIMARY.open_databases(self._primary)
@@ -105,6 +117,19 @@ class PrimaryCheck:
         except SqlError as error:  # A stale primary must be closed regardless.
             logger.warning("replication_block_failed", error=str(error))
             return False
+        return True
+
+    async def _do_absent_standbys_refuse(self) -> bool:
+        """Return whether they all replay WAL, but refuse logins for `STANDBY_TIMEOUT_SECONDS`.
+
+        After a transaction with many subtransactions, only new WAL lets a standby accept one.
+        """
+        standbys = [self._host.other_hosts[address] for address in self._absent]
+        deadline = asyncio.get_running_loop().time() + STANDBY_TIMEOUT_SECONDS
+        while asyncio.get_running_loop().time() < deadline:
+            if not all(await gather_all(map(_is_replaying_wal, standbys))):
+                return False
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
         return True
 
     async def _read_start(self) -> None:
@@ -138,13 +163,13 @@ class PrimaryCheck:
                 f"({quote_literal(address)}, {start_time}, {first_timeline})",
             )
 
-    async def _close_unless_current(self) -> None:
+    async def _close_unless_current(self) -> StalePrimaryError | None:
         """A standby that was once ahead counts as such, because Patroni may have rewound it."""
         addresses = list(self._host.other_hosts)
         witnesses = await STALE_PRIMARY.list_standbys(self._primary, self._current.first_timeline)
         results = await gather_all(map(self._check_standby, addresses))
         if self._is_accepted:
-            return
+            return None
         states = {a: result.state for a, result in zip(addresses, results, strict=True)}
         intact = [a for a in addresses if states[a] is ComparisonResult.AHEAD]
         overwritten = [a for a in addresses if states[a] is ComparisonResult.OVERWRITTEN]
@@ -154,15 +179,16 @@ class PrimaryCheck:
         if ahead:
             problem = _describe_missing_wal(ahead, states)
         elif self._is_restarted and self._synchronous.may_have_quorum(len(absent), names):
+            self._absent = absent
             problem = (
                 "the primary has restarted, and may lack commits that only "
                 f"{' or '.join(absent)} has. Start that standby, so that an agent can compare them"
             )
         else:
-            return
+            return None
         await self.block_replication()
         await STALE_PRIMARY.close_databases(self._primary, self._host.timeline, ahead)
-        raise StalePrimaryError(
+        return StalePrimaryError(
             f"{problem}. The databases of the primary {self._host} are closed. To continue without "
             f"those commits, run `touch {shlex.quote(self._acceptance_file)}` on its host, and "
             "clone that standby again"
@@ -183,8 +209,10 @@ class PrimaryCheck:
                 result = _StandbyResult(state, name)
                 if self._is_accepted or state is ComparisonResult.CURRENT:
                     await _remove_protection(standby)
-                elif state is not ComparisonResult.UNKNOWN and not await self.block_replication():
-                    await set_streaming_suspended(standby, True)
+                elif state is not ComparisonResult.UNKNOWN:
+                    if not await self.block_replication():
+                        await set_streaming_suspended(standby, True)
+                    await restore_segment(standby)
         except SqlError as error:
             logger.warning("standby_check_failed", standby=address, error=str(error))
         except SessionLostError:
@@ -226,6 +254,15 @@ def _describe_missing_wal(ahead: list[str], states: Mapping[str, ComparisonResul
             )
 
 
+async def _is_replaying_wal(parameters: Mapping[str, Any]) -> bool:
+    """libpq gives a failed connection no SQLSTATE, and a start has the same one anyway."""
+    try:
+        async with connect_with_timeout(parameters, STANDBY_TIMEOUT_SECONDS):
+            return False
+    except SessionLostError as error:
+        return "not yet accepting connections" in str(error)
+
+
 async def _read_application_name(standby: SqlSession) -> str | None:
     with contextlib.suppress(psycopg.ProgrammingError):
         parameters = conninfo_to_dict(await standby.fetch_value("SHOW primary_conninfo"))
@@ -234,9 +271,10 @@ async def _read_application_name(standby: SqlSession) -> str | None:
 
 
 async def _remove_protection(instance: SqlSession) -> None:
-    """An instance keeps both kinds of protection when its role changes."""
+    """An instance keeps each kind of protection when its role changes."""
     await set_replication_blocked(instance, False)
     await set_streaming_suspended(instance, False)
+    await discard_segments(instance)
 
 
 async def check_primary_is_current(primary: SqlSession, host: PrimaryHost) -> None:

@@ -5,23 +5,20 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 import structlog
-from psycopg.conninfo import conninfo_to_dict
 
 from tenantshift.postgres.instance.control_file import read_control_fields
 from tenantshift.postgres.instance.data_files import DataFiles
+from tenantshift.postgres.instance.offline_wal import OfflineWalReader
 from tenantshift.postgres.instance.promotion import can_give_up_data, has_all_commits
 from tenantshift.postgres.instance.settings import CopySource, InstanceSettings, PeerStatuses
 from tenantshift.postgres.instance.wal_damage import find_wal_damage
+from tenantshift.postgres.instance.wal_positions import parse_upstream
 from tenantshift.postgres.instance.wal_reader import WalReader
 
 REWIND_PROBE_COUNT = 20
 REWIND_PROBE_INTERVAL_SECONDS = 0.25
 
 logger = structlog.get_logger()
-
-
-def _parse_address(connection_string: str) -> str:
-    return "{host}:{port}".format_map(conninfo_to_dict(connection_string))
 
 
 def find_copy_source(peers: PeerStatuses) -> CopySource | None:
@@ -58,6 +55,7 @@ class DataGuard:
         """The starts since PostgreSQL last answered."""
         self._settings = settings
         self._wal_reader = wal_reader
+        wal_reader.get_offline_state = OfflineWalReader(files, programs).get_state
         self._probe_peers = probe_peers
         self._programs = programs
 
@@ -81,7 +79,7 @@ class DataGuard:
 
     async def prepare_clone(self, source: str) -> bool:
         """Patroni's leader may create the slot only after it has removed the clone's WAL."""
-        address = _parse_address(source)
+        address = parse_upstream(source)
         await self._wal_reader.provide_slot(address, self._settings.slot_name)
         paths = await self._wal_reader.list_tablespace_directories(address)
         await erase_tablespaces(self.files, self._probe_peers)
@@ -90,7 +88,7 @@ class DataGuard:
 
     async def check_rewind(self, source: str, is_abandoned: Callable[[], bool]) -> bool:
         """Wait for as long as the source has all commits, but no other instance has."""
-        address, refusal_count = _parse_address(source), 0
+        address, refusal_count = parse_upstream(source), 0
         while refusal_count < REWIND_PROBE_COUNT and not is_abandoned():
             peers = await self._probe_peers()
             if not self.is_replaceable_from(address, peers):

@@ -69,9 +69,9 @@ class PatroniReplica:
         self._read_status = read_status
         self._probe_peers = probe_peers
         self._force_file = Path(settings.data_directory, FORCE_FILE_NAME)
-        self._force_file.unlink(missing_ok=True)
         self._condition: tuple[object, ...] = ()
         self._condition_since = 0.0
+        self._offline_since = math.inf
         self._was_primary_reachable = False  # at the last timeout of the same condition
 
     @contextlib.asynccontextmanager
@@ -187,6 +187,27 @@ class PatroniReplica:
         """Patroni demotes only a primary that has lost the leader lock."""
         count = len(self._settings.instances)
         return is_superseded(own, peers.values(), count) and await self._patroni.has_leader_lock()
+
+    def needs_crash_recovery(self, own: InstanceStatus, peers: PeerStatuses) -> bool:
+        """Call this repeatedly. Patroni promotes no instance that accepts no connection.
+
+        Of several with the same WAL, only the first by name may append to it.
+        """
+        now, verdict = asyncio.get_running_loop().time(), self._judge_promotion(own, peers)
+        is_forced = verdict is PromotionVerdict.UNDECIDED and self._force_file.exists()
+        is_candidate = (
+            (wal := own.wal) is not None
+            and wal == self._wal_reader.get_offline_state()
+            and (verdict is PromotionVerdict.APPROVED or is_forced)
+            and not any(
+                status.wal.is_primary
+                or (status.wal.position == wal.position and peer.name < self._settings.name)
+                for peer, status in peers.items()
+                if status.wal
+            )
+        )
+        self._offline_since = min(self._offline_since, now) if is_candidate else math.inf
+        return now - self._offline_since > ELECTION_TIMEOUT_SECONDS
 
     async def repair_standby(self, own: InstanceStatus, peers: PeerStatuses) -> bool:
         """Call this repeatedly, with `peers` read after `own`. Return whether to clone again."""

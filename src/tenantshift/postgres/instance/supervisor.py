@@ -14,13 +14,14 @@ import structlog
 from tenantshift.concurrency.tasks import cancel_tasks
 from tenantshift.postgres.instance.admission import AdmissionFile
 from tenantshift.postgres.instance.control_file import has_invalid_checksum
+from tenantshift.postgres.instance.crash_recovery import run_crash_recovery
 from tenantshift.postgres.instance.data_files import DataFiles
 from tenantshift.postgres.instance.data_guard import DataGuard, erase_tablespaces, find_copy_source
 from tenantshift.postgres.instance.erasure import DataEraser
 from tenantshift.postgres.instance.parameters import build_parameters, format_flags
 from tenantshift.postgres.instance.patroni import Patroni
 from tenantshift.postgres.instance.promotion import has_all_commits
-from tenantshift.postgres.instance.replica import PatroniReplica
+from tenantshift.postgres.instance.replica import FORCE_FILE_NAME, PatroniReplica
 from tenantshift.postgres.instance.settings import (
     CopySource,
     Installation,
@@ -63,6 +64,8 @@ class Supervisor:
         self._needs_clone = False
         self._was_verified = False
         self._replacements: dict[str, InstanceAddress] = {}  # by name
+        self._needs_crash_recovery = False
+        (directory.path / FORCE_FILE_NAME).unlink(missing_ok=True)
         self._eraser = DataEraser(directory.path)
         self._installation_file = directory.path / "installation.json"
         self._installation = Installation(0, settings.major_version)
@@ -162,9 +165,9 @@ class Supervisor:
             self._requested_installation = installation
             self._restart_instance()
 
-    def _restart_instance(self) -> None:
+    def _restart_instance(self, stops_immediately: bool = True) -> None:
         if self._task and not self._task.cancelling():
-            self._directory.stops_immediately = True  # Its checkpoint would be erased.
+            self._directory.stops_immediately = stops_immediately
             self._task.cancel()
 
     async def run(self) -> None:
@@ -184,6 +187,7 @@ class Supervisor:
                 self._erase_data(self._requested_installation, None)
 
     def _erase_data(self, installation: Installation, source: CopySource | None) -> None:
+        (self._directory.path / FORCE_FILE_NAME).unlink(missing_ok=True)
         self._files.store_copy_source(source)
         self._files.only_copy_marker.unlink(missing_ok=True)
         self._files.tablespaces.mark_erasable(self._files.tablespaces.list_directories())
@@ -235,6 +239,9 @@ class Supervisor:
         # Patroni would only log an invalid setting, and run without it.
         argv = [programs / "postgres", "-C", "port", "-D", "/", "--config-file=/dev/null"]
         await self._directory.run_child([*argv, *format_flags(parameters)])
+        if self._needs_crash_recovery and self._files.read_system_identifier():
+            await run_crash_recovery(self._directory, self._files, programs)
+        self._needs_crash_recovery = False
         patroni = Patroni(
             self._settings,
             self._settings.patroni,
@@ -301,6 +308,10 @@ class Supervisor:
         elif await replica.is_superseded_leader(status, peers):
             logger.warning("primary_is_superseded")
             os.kill(int((self._pgdata / "postmaster.pid").read_text().split()[0]), signal.SIGQUIT)
+        elif replica.needs_crash_recovery(status, peers):
+            logger.warning("standby_needs_crash_recovery")
+            self._needs_crash_recovery = True
+            self._restart_instance(stops_immediately=False)  # `pg_control` gets its timeline.
         elif await replica.repair_standby(status, peers):
             self._needs_clone = True
             self._restart_instance()

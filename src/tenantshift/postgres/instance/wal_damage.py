@@ -25,12 +25,8 @@ def find_wal_damage(files: DataFiles, programs: Path, control: dict[str, str]) -
     is_backup = (files.pgdata / "backup_label").exists()
     if is_backup or control.get("Database cluster state") not in _CRASHED_STATES:
         return None
-    timeline = files.read_newest_timeline()
-    start_lsn = parse_lsn(control["Latest checkpoint's REDO location"])
-    if (history_file := files.get_history_file(timeline)).exists():
-        start_lsn = max([start_lsn, *parse_history(history_file.read_text()).values()])
+    timeline, start_lsn, end_lsn = find_wal_range(files, control)
     segment_size = int(control["Bytes per WAL segment"])
-    end_lsn = _find_last_page(files, timeline, segment_size, int(control["WAL block size"]))
     argv = programs / "pg_waldump", "--quiet", f"--path={files.wal_directory}", f"-t{timeline}"
     # The last page normally ends with zeros, or with a record whose next page is missing.
     tail_lsn = max(start_lsn, end_lsn - end_lsn % segment_size)
@@ -44,6 +40,16 @@ def find_wal_damage(files: DataFiles, programs: Path, control: dict[str, str]) -
         # That includes a valid first record which ends after `end_lsn`.
         result = run_program(*result.args[:-1], "--limit=1")
     return result.stderr.strip() if result.returncode > 0 else None
+
+
+def find_wal_range(files: DataFiles, control: dict[str, str]) -> tuple[int, int, int]:
+    """Return the newest timeline, the LSN from which recovery reads it, and its last page."""
+    timeline = files.read_newest_timeline()
+    start_lsn = parse_lsn(control["Latest checkpoint's REDO location"])
+    if (history_file := files.get_history_file(timeline)).exists():
+        start_lsn = max([start_lsn, *parse_history(history_file.read_text()).values()])
+    sizes = int(control["Bytes per WAL segment"]), int(control["WAL block size"])
+    return timeline, start_lsn, _find_last_page(files, timeline, *sizes)
 
 
 def _find_last_page(files: DataFiles, timeline: int, segment_size: int, page_size: int) -> int:

@@ -1,4 +1,11 @@
-"""PostgreSQL's text formats of WAL positions."""
+"""PostgreSQL's text formats of WAL positions, and of a standby's upstream."""
+
+from psycopg.conninfo import conninfo_to_dict
+
+
+def parse_upstream(conninfo: str) -> str:
+    """Return the address in a `primary_conninfo`, or an empty string."""
+    return conninfo and "{host}:{port}".format_map(conninfo_to_dict(conninfo))
 
 
 def parse_lsn(text: str) -> int:

@@ -9,11 +9,15 @@ from datetime import datetime
 from pathlib import Path
 
 from msgspec.structs import replace
-from psycopg.conninfo import conninfo_to_dict
 
 from tenantshift.postgres.hosts import close_after_timeout
 from tenantshift.postgres.instance.settings import WalState
-from tenantshift.postgres.instance.wal_positions import format_lsn, parse_history, parse_lsn
+from tenantshift.postgres.instance.wal_positions import (
+    format_lsn,
+    parse_history,
+    parse_lsn,
+    parse_upstream,
+)
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.standbys import STREAMING_STANDBY_CONDITION
@@ -69,6 +73,7 @@ class WalReader:
         self._position: tuple[int, int] | None = None
         self._first_primary_lsn = 0
         self._has_had_follower = False
+        self.get_offline_state: Callable[[], WalState | None] = lambda: None
         self.position_since = 0.0
         """When `read_state` first returned the current position, in the event loop's clock."""
 
@@ -85,7 +90,7 @@ class WalReader:
                     state = await self._query_state(self._session)
             except (SessionLostError, SqlError):
                 self.close()
-                return None
+                return self.get_offline_state()
             if state.position != self._position:
                 self._position = state.position
                 self.position_since = asyncio.get_running_loop().time()
@@ -190,7 +195,7 @@ class WalReader:
         replay_lsn = await session.fetch_value("SELECT pg_last_wal_replay_lsn()::text")
         rows = await session.fetch_rows(_RECEIVER_POSITION_QUERY)
         timeline, flush_lsn = rows[0] if rows else await self.identify_system(self._sql_address)
-        configured = conninfo and "{host}:{port}".format_map(conninfo_to_dict(conninfo))
+        configured = parse_upstream(conninfo)
         if sender and sender != configured and not is_streaming:
             # The idle WAL receiver of a diverged standby ignores a new `primary_conninfo`.
             with contextlib.suppress(ProcessLookupError):

@@ -1,0 +1,14 @@
+# pgcheck-4: The replication block kept an intact primary closed
+
+**Found by** the `pgcheck` tester, a model. The fix for an [absent standby](absent-standby-after-restart.md) had caused it.
+
+**Cause.** The standby needed new WAL before it could [accept a connection](pgcheck-3-overflowed-subtransactions.md), and
+got none before an agent had compared it.
+
+**Fix.** If every standby that is missing has been replaying WAL without accepting connections for 8 s, and the catalog accepts the
+primary's position, they may stream. The databases stay closed until they are compared.
+
+**Cost and remainder.** Such a standby is unprotected against a primary that lacks only its last second or two. The agent
+recognizes this state by PostgreSQL's English message.
+
+**Test.** `test_adopted_primary_opens_although_its_standby_needs_wal_first` in tests/postgres/test_subtransactions.py.

@@ -1,0 +1,98 @@
+"""Reads the WAL position of a standby that has replayed its WAL, but accepts no connection.
+
+A standby needs a complete list of running transactions. While one has more than 64 subtransactions,
+the WAL has none, and only a primary can write another.
+"""
+
+import asyncio
+import contextlib
+import re
+import time
+from pathlib import Path
+
+import psutil
+
+from tenantshift.postgres.instance.control_file import read_control_fields, run_program
+from tenantshift.postgres.instance.data_files import DataFiles
+from tenantshift.postgres.instance.settings import WalState
+from tenantshift.postgres.instance.wal_damage import find_wal_range
+from tenantshift.postgres.instance.wal_positions import format_lsn, parse_lsn, parse_upstream
+
+MIN_UNCHANGED_SECONDS = 3.0
+
+_STATISTICS_END = re.compile(r"WAL statistics between \S+ and (\w+/\w+)")
+
+
+class OfflineWalReader:
+    def __init__(self, files: DataFiles, programs: Path) -> None:
+        self._files = files
+        self._programs = programs
+        self._signature: list[tuple[str, int]] | None = None
+        self._signature_since = 0.0
+        self._task: asyncio.Task[WalState | None] | None = None
+
+    def get_state(self) -> WalState | None:
+        """Return None until the files have been read, and once any of them changes."""
+        signature = self._read_signature()
+        if signature != self._signature:
+            self._signature, self._signature_since, self._task = signature, time.monotonic(), None
+        if self._task:
+            return self._task.result() if self._task.done() else None
+        is_unchanged = time.monotonic() - self._signature_since > MIN_UNCHANGED_SECONDS
+        if signature and is_unchanged and self._is_replay_idle():
+            self._task = asyncio.create_task(asyncio.to_thread(self._read_state))
+        return None
+
+    def _read_signature(self) -> list[tuple[str, int]] | None:
+        pgdata = self._files.pgdata
+        with contextlib.suppress(FileNotFoundError):
+            pid_file = pgdata / "postmaster.pid"
+            if pid_file.read_text().split()[-1:] == ["starting"]:
+                paths = [
+                    pid_file,
+                    *pgdata.glob("postgresql*.conf"),
+                    *self._files.list_wal_segments(),
+                ]
+                return [(path.name, path.stat().st_mtime_ns) for path in paths]
+        return None
+
+    def _is_replay_idle(self) -> bool:
+        with contextlib.suppress(psutil.Error, FileNotFoundError):
+            pid = int((self._files.pgdata / "postmaster.pid").read_text().split()[0])
+            return pid > 0 and any(
+                "startup" in " ".join(child.cmdline()) and child.status() == psutil.STATUS_SLEEPING
+                for child in psutil.Process(pid).children()
+            )
+        return False
+
+    def _read_state(self) -> WalState | None:
+        """Return None if the WAL does not make the data files consistent."""
+        files, programs = self._files, self._programs
+        with contextlib.suppress(FileNotFoundError, KeyError):  # They have changed meanwhile.
+            control = read_control_fields(files.pgdata, programs)
+            timeline, start_lsn, last_page_lsn = find_wal_range(files, control)
+            output = run_program(
+                *(programs / "pg_waldump", "--stats", f"--path={files.wal_directory}"),
+                *(f"--timeline={timeline}", f"--start={format_lsn(start_lsn)}"),
+                f"--end={format_lsn(last_page_lsn + int(control['WAL block size']))}",
+            ).stdout
+            match = _STATISTICS_END.search(output)
+            conninfo = run_program(
+                programs / "postgres", "-C", "primary_conninfo", "-D", files.pgdata
+            )
+            if (
+                match
+                and not conninfo.returncode
+                and not parse_lsn(control["Backup start location"])
+            ):
+                lsn, upstream = parse_lsn(match[1]), parse_upstream(conninfo.stdout.strip())
+                if lsn >= parse_lsn(control["Minimum recovery ending location"]):
+                    return WalState(
+                        is_primary=False,
+                        timeline=timeline,
+                        flush_lsn=lsn,
+                        replay_lsn=lsn,
+                        is_waiting_for_wal=True,
+                        upstream_addresses=frozenset(filter(None, [upstream])),
+                    )
+        return None
