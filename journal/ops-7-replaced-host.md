@@ -13,6 +13,9 @@ for that name probes both, and uses the new one if the known one is silent. A pa
 verified, so it announces nothing. An etcd supervisor that sees a fourth voter removes one that its flags lack and
 that does not answer.
 
+Rerunning the case showed a second cause: PgBouncer's sidecar never learned the new agent's address, because the feed
+has only changes of routes. It now looks up each server's addresses every 30 s, or every 2 s while no agent answers.
+
 Refusing to restart a primary before its peers was rejected: hosts with primaries of different servers would wait for
 each other, and a crash in between would still stop the server.
 

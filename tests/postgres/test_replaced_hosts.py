@@ -40,6 +40,7 @@ def wait_for_write(fleet):
 
 
 def test_instance_with_the_old_address_is_promoted(fleet):
+    """Only the agent on the new host can tell PgBouncer about it."""
     fleet.erase_host("b")
     write_fleet_file(fleet, "adc")
     fleet.start_hosts("d")
@@ -48,7 +49,7 @@ def test_instance_with_the_old_address_is_promoted(fleet):
     log_file = fleet.directory / "host-c/logs/db-postgres-2.log"
     patroni.suspend()  # So that the instance on host c wins the election.
     try:
-        fleet.run_json("a", "down", "db-postgres-0")
+        fleet.run_json("a", "down", "db-0", "db-postgres-0")
         wait_until(
             lambda: re.search("promotion_(waits|refused)", log_file.read_text()), "c is elected"
         )

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 from collections import Counter
 from collections.abc import Sequence
 from functools import partial
@@ -9,6 +10,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.concurrency.supervision import TaskSupervisor
 from tenantshift.concurrency.wakeup import Wakeup
@@ -19,10 +21,15 @@ from tenantshift.pgbouncer.messages import (
     SupervisorClient,
 )
 from tenantshift.protocol.environment import Environment
-from tenantshift.protocol.errors import TRANSIENT_ERRORS, StaleIncarnationError, UnavailableError
+from tenantshift.protocol.errors import (
+    TRANSIENT_ERRORS,
+    StaleIncarnationError,
+    TenantshiftError,
+    UnavailableError,
+)
 from tenantshift.protocol.poolers import WaitForRoutes
 from tenantshift.protocol.postgres import GetDatabaseDirectory, get_shard_index
-from tenantshift.protocol.routing import Route, RouteSet
+from tenantshift.protocol.routing import MAX_LOOKUP_TENANTS, LookupRoutes, Route, RouteSet
 from tenantshift.protocol.types import DriverName, ServerEndpoint
 from tenantshift.router.feed import follow_feed, list_routes
 from tenantshift.router.orchestrators import OrchestratorClient
@@ -32,6 +39,9 @@ DIRECTORY_TIMEOUT_SECONDS = 2.0
 OUTAGE_INTERVAL_SECONDS = 0.2
 """While none of a server's agents answers, so that clients follow a failover sooner."""
 ROUTE_POLL_SECONDS = 0.005
+ADDRESS_INTERVAL_SECONDS = 2.0
+"""Between lookups for servers without an agent that answers."""
+ROUNDS_PER_FULL_LOOKUP = 15
 
 
 class _AgentAddress(NamedTuple):
@@ -77,6 +87,7 @@ class RouteFollower:
             await retry_transient_errors(partial(self._supervisor.call, RemoveRoutes(foreign)))
         async with self._tasks:
             await self._apply_routes(stored)
+            self._tasks.create_task(self._follow_addresses())
             loading = None
             async for changes in follow_feed(self._orchestrators, subscriber):
                 if changes.is_reset:
@@ -144,6 +155,30 @@ class RouteFollower:
                 self._request_directory(server)
         if deleted:
             await retry_transient_errors(partial(self._supervisor.call, RemoveRoutes(deleted)))
+
+    async def _follow_addresses(self) -> None:
+        """The feed has only changes of routes, and an agent on a replaced host changes none."""
+        for round_number in itertools.count(1):
+            await asyncio.sleep(ADDRESS_INTERVAL_SECONDS)
+            servers = {server for server, count in self._tenant_counts.items() if count}
+            if round_number % ROUNDS_PER_FULL_LOOKUP:
+                servers -= {agent.server for agent in self._serving_agents}
+            if servers:
+                routes = (route for route in self._routes.values() if route.server in servers)
+                tenants = list({route.server: route.tenant for route in routes}.values())
+                with contextlib.suppress(TenantshiftError):
+                    for batch in split_batches(tenants, MAX_LOOKUP_TENANTS):
+                        await self._add_new_addresses(list(batch))
+
+    async def _add_new_addresses(self, tenants: list[str]) -> None:
+        reply = await self._orchestrators.call(LookupRoutes(tenants), DIRECTORY_TIMEOUT_SECONDS)
+        for endpoint in reply.endpoints:
+            known = self._endpoints.get(endpoint.name)
+            if known is None or known.incarnation != endpoint.incarnation:
+                continue
+            if set(endpoint.addresses) - set(known.addresses):
+                self._endpoints[endpoint.name] = endpoint
+                self._request_directory(endpoint.name)
 
     def _request_directory(self, server: str) -> None:
         for address in self._endpoints[server].addresses:
