@@ -1,6 +1,7 @@
 """Edits of a running fleet with `[[hosts]]`."""
 
 import asyncio
+import contextlib
 
 import pytest
 
@@ -131,3 +132,36 @@ def test_etcd_drops_the_voter_of_a_replaced_host(fleet):
     start_fleet("adc", "d")
     expected = {f"https://{build_host(name)['address']}" for name in "adc"}
     wait_until(lambda: asyncio.run(read_peer_urls()) == expected, "only host b's voter is removed")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="deploy-1: no other host answers")
+def test_replaced_host_that_starts_alone_gets_the_ports_that_the_others_use(fleet):
+    servers = [build_server("db-0", "abc")]
+    for edited_servers in (servers, [build_server("db-1", "abc"), *servers]):
+        fleet.write_fleet_file(hosts=build_hosts(), servers=edited_servers)
+        fleet.start_hosts("c", "--no-wait")
+    expected = fleet.get_rpc_addresses("c")
+    fleet.erase_host("c")
+    fleet.start_hosts("c", "--no-wait")
+    assert fleet.get_rpc_addresses("c") == expected
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only host b knows of the edit")
+def test_edit_of_a_stopped_host_is_not_applied_again(fleet):
+    def write_fleet_file(max_tenants):
+        servers = [build_server("db", "abc", max_tenants=max_tenants)]
+        fleet.write_fleet_file(hosts=build_hosts(), servers=servers)
+
+    write_fleet_file(10)
+    fleet.start_hosts("abc")
+    write_fleet_file(20)
+    fleet.start_hosts("b")
+    fleet.run_json("a", "server", "set", "db", "--max-tenants", 30)
+    fleet.run_json("b", "down")
+    while (
+        fleet.read_json_file("c", "deployment.json")["registered_servers"]["db"]["max_tenants"] < 20
+    ):
+        with contextlib.suppress(CommandError):  # The wait for host b's member times out.
+            fleet.start_hosts("c", "--timeout", 1)
+    fleet.start_hosts("b")
+    assert fleet.run_json("a", "server", "show", "db")["max_tenants"] == 30
