@@ -1,10 +1,12 @@
 """PostgreSQL servers and catalogs that come back old, empty or not at all."""
 
+import contextlib
 import signal
 import time
 
 import pytest
 
+from tenantshift.verification.admin_client import ControlPlaneUnavailableError
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support import (
     assert_nothing_leaked,
@@ -37,6 +39,27 @@ def test_fleet_restarts_with_an_empty_catalog(cluster):
     for field in ("server", "epoch", "connection_url"):
         assert actual[field] == expected[field]
     assert_nothing_leaked(cluster)
+
+
+def test_rebuilt_server_that_starts_after_a_catalog_loss_rejoins(cluster):
+    cluster.run_json("rebuild", "db-1", "--yes")
+    (tenant,) = cluster.create_tenants("db-1", file_count=0)
+    cluster.stop()
+    cluster.get_processes("catalog")[0].wipe_disk()
+    for process in cluster.get_processes():
+        if process.name != "db-1-postgres-0":
+            process.start()
+    api, spec = cluster.create_admin_client(), {"driver": "postgres", "replica_count": 2}
+
+    def has_registered_agents():
+        with contextlib.suppress(ControlPlaneUnavailableError):
+            server = api.send_request("POST", "/v1/servers", {"name": "db-1", **spec})
+            return server["state_reason"] and all(member["url"] for member in server["members"])
+
+    wait_until(has_registered_agents, "the agents of db-1 have the first incarnation")
+    cluster.start()
+    wait_until(lambda: cluster.get_servers()["db-1"]["incarnation"] == 2, "db-1 is restored")
+    assert wait_until(lambda: cluster.get_tenants().get(tenant), "the recovery")["server"] == "db-1"
 
 
 def test_restored_backup_is_quarantined(cluster):

@@ -278,6 +278,11 @@ class Agent:
             if stored is None:
                 await refuse_other_ledgers(host)
             takeover.check_single_primary(await list_rival_primaries(primaries), stored)
+            if stored and takeover.is_stored_assignment_newer(stored.assignment, assignment):
+                # The next heartbeat shows it to a catalog that has registered the server anew.
+                self._assignment = merge_assignment(stored.assignment, assignment)
+                self._control_plane.report_change()
+                return None
             stored_generation = stored.position.generation if stored else 0
             timeline_start = takeover.compute_timeline_start(assignment, host.timeline)
             try:

@@ -129,6 +129,16 @@ async def find_log_end(
     raise build_ownership_error(session, stored)
 
 
+def is_stored_assignment_newer(stored: ServerAssignment, assigned: ServerAssignment) -> bool:
+    """Whether `assigned` is from a catalog that has never confirmed the server's stored records."""
+    is_unconfirmed = assigned.catalog is None and stored.catalog is not None
+    return (
+        is_unconfirmed
+        and stored.server == assigned.server
+        and stored.incarnation >= assigned.incarnation
+    )
+
+
 def _is_same_fleet(stored: CatalogVersion | None, current: CatalogVersion | None) -> bool:
     """A server of another fleet can have the same name."""
     return bool(stored and current and stored.identity == current.identity)
