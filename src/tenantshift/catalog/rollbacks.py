@@ -9,7 +9,7 @@ from tenantshift.catalog.servers import read_server, write_capacity, write_serve
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import RefusedError, UnavailableError
-from tenantshift.protocol.types import CopyId
+from tenantshift.protocol.types import CopyId, LogPosition
 
 
 def build_quarantine_reason(server: str, member: str, finding: str) -> str:
@@ -42,6 +42,27 @@ def report_rollback(transaction: RecordTransaction, name: str, finding: str) -> 
         _write_decision(transaction, quarantined)
 
 
+def lacks_position(server: ServerRecord, incarnation: int, position: LogPosition) -> bool:
+    """Whether the server's only member was promoted without the acknowledged `position`."""
+    configuration = server.configuration
+    return (
+        incarnation == server.incarnation
+        and position.generation < configuration.generation
+        and position > configuration.primary_log_end
+        and (incarnation, position.generation) > server.accepted_order
+    )
+
+
+def check_position(
+    transaction: RecordTransaction, name: str, incarnation: int, position: LogPosition
+) -> None:
+    server = transaction.get(SERVERS[name])
+    if server and lacks_position(server, incarnation, position):
+        report_rollback(
+            transaction, name, f"it lacks the acknowledged write at position {position}"
+        )
+
+
 def accept_rollback(transaction: RecordTransaction, name: str) -> None:
     """`server accept-rollback`: end the quarantine with the disk that the server has now."""
     server = transaction.get(SERVERS[name])
@@ -58,6 +79,7 @@ def build_accepted_record(transaction: RecordTransaction, server: ServerRecord) 
         server,
         quarantine_reason=None,
         has_diverged=False,
+        accepted_order=(server.incarnation, server.configuration.generation),
         accepted_workflow_ids=tuple(capacity.workflow_ids),
         repair_requested_at=transaction.wall_time,
     )

@@ -93,6 +93,7 @@ class StorageEngine:
         members = InSyncMembers(log, network, self._peer_service)
         self._parts = MemberParts(
             server=server,
+            incarnation=incarnation,
             rpc_address=member.rpc_address,
             store=store,
             files=self._files,

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.keys import CAPACITIES, REMOVED_SERVERS, SERVERS
 from tenantshift.catalog.records import CapacityRecord, ServerRecord
-from tenantshift.catalog.rollbacks import build_quarantine_reason
+from tenantshift.catalog.rollbacks import build_quarantine_reason, check_position, lacks_position
 from tenantshift.catalog.servers import (
     build_unknown_server_error,
     get_server_keys,
@@ -38,6 +38,7 @@ from tenantshift.protocol.membership import (
     RequestPromotion,
 )
 from tenantshift.protocol.network import Dispatcher
+from tenantshift.protocol.routing import PollRoutes
 from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition, ServerState
 from tenantshift.replication import rules
 
@@ -47,6 +48,8 @@ ReportedPositions = dict[str, tuple[int, LogPosition]]
 REPORTED_POSITIONS = Table("log-position/", ReportedPositions)["all"]
 MIN_STORE_INTERVAL_SECONDS = 1.0
 STORED_POSITIONS_PER_SECOND = 200
+ROUTER_REPORT_SECONDS = 1.0
+"""Routers report their positions within this time of an orchestrator's start."""
 
 _NO_POSITION = (0, EMPTY_LOG_POSITION)
 
@@ -184,6 +187,10 @@ def apply_heartbeat(transaction: RecordTransaction, heartbeat: Heartbeat) -> Non
         _put_server(transaction, replace(server, quarantine_reason=reason))
 
 
+def _has_sole_member(server: ServerRecord) -> bool:
+    return len(server.members) == 1 and DRIVERS[server.driver].agent_count is None
+
+
 class Failover:
     def __init__(self, core: OrchestratorCore) -> None:
         self._core = core
@@ -213,14 +220,28 @@ class Failover:
         server = self._fleet.get_server(heartbeat.server)
         if assignment is None or assignment.incarnation != server.incarnation:
             return
-        position = (assignment.incarnation, report.committed)
-        if position > self._positions.get(server.name, _NO_POSITION):
-            self._positions[server.name] = position
-            self._positions_wakeup.notify()
+        self._record_position(server.name, (assignment.incarnation, report.committed))
         is_newer = assignment.configuration.order > server.configuration.order
         if is_newer or (report.is_damaged and server.quarantine_reason is None):
             self._unapplied_heartbeats[heartbeat.member] = heartbeat
             self._heartbeats_wakeup.notify()
+
+    async def check_router_positions(self, request: PollRoutes) -> None:
+        """Routers witness the writes of a sole member while no orchestrator gets its heartbeats."""
+        for name, (incarnation, position) in request.positions.items():
+            server = self._fleet.servers.get(name)
+            if server and _has_sole_member(server) and incarnation == server.incarnation:
+                self._record_position(name, (incarnation, position))
+                if lacks_position(server, incarnation, position):
+                    check = partial(
+                        check_position, name=name, incarnation=incarnation, position=position
+                    )
+                    await self._catalog.transact(get_server_keys(name), check)
+
+    def _record_position(self, server: str, position: tuple[int, LogPosition]) -> None:
+        if position > self._positions.get(server, _NO_POSITION):
+            self._positions[server] = position
+            self._positions_wakeup.notify()
 
     async def read_assignment(self, request: ReadAssignment) -> AssignmentReply:
         server = await self._catalog.read_record(SERVERS[request.server])
@@ -234,6 +255,11 @@ class Failover:
         return self._fleet.get_assignment_reply(server)
 
     async def request_promotion(self, request: RequestPromotion) -> AssignmentReply:
+        known = self._fleet.servers.get(request.server)
+        uptime = asyncio.get_running_loop().time() - self._fleet.heartbeats.started_at
+        is_restart = known and _has_sole_member(known) and request.log_end != EMPTY_LOG_POSITION
+        if is_restart and uptime < ROUTER_REPORT_SECONDS:
+            await asyncio.sleep(ROUTER_REPORT_SECONDS - uptime)
         stored = await self._catalog.read_record(REPORTED_POSITIONS) or {}
         incarnation, reported = self._get_position(stored, request.server)
         if incarnation != request.incarnation:

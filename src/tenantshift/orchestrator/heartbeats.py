@@ -50,6 +50,7 @@ class HeartbeatTable:
         self._get_time = asyncio.get_running_loop().time
         self._servers: dict[str, dict[str, ReceivedHeartbeat]] = {}
         self._recent: dict[str, RecentHeartbeats] = {}
+        self.started_at = self._get_time()
         self.received_count = 0
         self._latest_numbers: dict[str, int] = {}  # by server, in increasing order
         self.reported_positions: dict[str, tuple[int, LogPosition]] = {}  # see `Failover`

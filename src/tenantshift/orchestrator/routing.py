@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import OrderedDict
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from tenantshift.catalog.keys import LEASES
@@ -43,8 +44,11 @@ class _Subscriber(NamedTuple):
 class RoutingService:
     """Lives for one catalog session. After `run` ends, its handlers raise `UnavailableError`."""
 
-    def __init__(self, core: OrchestratorCore) -> None:
+    def __init__(
+        self, core: OrchestratorCore, check_positions: Callable[[PollRoutes], Awaitable[None]]
+    ) -> None:
         self._core = core
+        self._check_positions = check_positions
         recent_routes = RecentRoutes()
         self._feed = RouteFeed(core.catalog.session, core.fleet, recent_routes)
         self._lookup = RouteLookup(core.catalog, core.fleet, recent_routes)
@@ -87,6 +91,7 @@ class RoutingService:
         return self._feed.find_cached_reply(request) or await self._lookup.look_up_routes(request)
 
     async def _poll_routes(self, request: PollRoutes) -> RouteChanges:
+        await self._check_positions(request)
         now = asyncio.get_running_loop().time()
         next_poll_time = now + request.wait_seconds + request.refresh_interval_seconds
         previous = self._subscribers.get(request.subscriber)

@@ -28,9 +28,9 @@ from tenantshift.protocol.network import Dispatcher
 class Services:
     def __init__(self, core: OrchestratorCore, run_hook: RunHook) -> None:
         self.core = core
-        self._routing = RoutingService(core)
-        core.list_app_servers = self._routing.list_app_servers
         self._failover = Failover(core)
+        self._routing = RoutingService(core, self._failover.check_router_positions)
+        core.list_app_servers = self._routing.list_app_servers
         self._monitor = ServerMonitor(core, self._failover.observe_heartbeat)
         self._poolers = PoolerMonitor(core)
         self.request_fence = RequestFence(core)

@@ -7,7 +7,7 @@ from msgspec import Struct
 from tenantshift.protocol.errors import InvalidRequestError
 from tenantshift.protocol.names import validate_name
 from tenantshift.protocol.network import Request
-from tenantshift.protocol.types import Redirect, ServerEndpoint
+from tenantshift.protocol.types import LogPosition, Redirect, ServerEndpoint
 
 MAX_KEY_BYTES = 1024
 MAX_VALUE_BYTES = 1024 * 1024
@@ -40,6 +40,8 @@ class RowResult(Struct, frozen=True, gc=False, tag=True, omit_defaults=True):
     row_lsn: int | None  # the LSN of the row's last write, which is its ETag; None after DELETE
     value: bytes = b""  # GET only
     move_target: ServerEndpoint | None = None  # of a running move; routers connect to it early
+    position: tuple[int, LogPosition] | None = None
+    """Of a write on a server with one member: its incarnation, and a position that includes it."""
 
 
 class RowRequest(Request[RowResult | Redirect], frozen=True, array_like=True):

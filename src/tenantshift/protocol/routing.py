@@ -2,10 +2,10 @@
 
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
 from tenantshift.protocol.network import Request
-from tenantshift.protocol.types import ServerEndpoint
+from tenantshift.protocol.types import LogPosition, ServerEndpoint
 
 MAX_LOOKUP_TENANTS = 256
 MAX_POLL_WAIT_SECONDS = 30.0
@@ -78,6 +78,8 @@ class PollRoutes(Request[RouteChanges], frozen=True):
     wait_seconds: Annotated[float, Meta(ge=0, le=MAX_POLL_WAIT_SECONDS)]
     refresh_interval_seconds: float = 0.0  # how long the subscriber may take to poll again
     omits_new_tenants: bool = False  # for a cache, in which a first epoch can replace no route
+    positions: dict[str, tuple[int, LogPosition]] = field(default_factory=dict)
+    """By server, the latest `RowResult.position` that no orchestrator has received yet."""
 
 
 class Unsubscribe(Request[None], frozen=True):

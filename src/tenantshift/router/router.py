@@ -15,7 +15,7 @@ from tenantshift.protocol.errors import (
     UnavailableError,
     clear_tracebacks,
 )
-from tenantshift.protocol.types import Redirect
+from tenantshift.protocol.types import LogPosition, Redirect
 from tenantshift.router.feed import follow_feed
 from tenantshift.router.lookups import LookupBatcher
 from tenantshift.router.orchestrators import OrchestratorClient
@@ -53,6 +53,7 @@ class Router:
         self.lookups = LookupBatcher(self._orchestrators, self.cache)
         self._name = name
         self._refresh_interval_seconds = refresh_interval_seconds
+        self._unreported_positions: dict[str, tuple[int, LogPosition]] = {}
         self.applied_revision = 0
         self.redirect_count = 0
         self.retry_count = 0
@@ -65,6 +66,7 @@ class Router:
                 self._name,
                 self._refresh_interval_seconds,
                 omits_new_tenants=True,
+                positions=self._unreported_positions,
             )
             revalidation: asyncio.Task[None] | None = None
             async for changes in feed:
@@ -75,6 +77,11 @@ class Router:
                 self.cache.apply_routes(changes, self.lookups.tenants_in_flight)
                 self.applied_revision = changes.cursor.revision
                 self.lookups.applied_cursor = changes.cursor
+
+    def record_position(self, server: str, position: tuple[int, LogPosition]) -> None:
+        """Report a `RowResult.position` with the next poll of the feed."""
+        known = self._unreported_positions.get(server, position)
+        self._unreported_positions[server] = max(known, position)
 
     async def call(
         self,

@@ -68,6 +68,8 @@ class RowClient:
         attempt = functools.partial(self._call_backend, request)
         is_read = request.operation is RowOperation.GET
         result = await self._router.call(request.tenant, attempt, is_idempotent=is_read)
+        if result.position:
+            self._router.record_position(result.server, result.position)
         if result.move_target:
             self._get_link(self._router.cache.merge_endpoint(result.move_target)).prepare_calls()
         return result

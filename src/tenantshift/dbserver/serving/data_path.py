@@ -8,6 +8,7 @@ from random import Random
 from typing import NoReturn
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tenantshift.concurrency.tasks import discard_future, fail_future, forward_outcome
 from tenantshift.dbserver.serving.admission import PrimaryAdmission
@@ -73,6 +74,7 @@ class DataPath:
         log: ReplicatedLog,
         random: Random,
         activate_copy: Callable[[CopyId, bytes], Awaitable[None]],
+        incarnation: int,
     ) -> None:
         self.write_states = CopyWriteStates(random)
         self.activating_copies: set[CopyId] = set()  # their activation is in the log, uncommitted
@@ -82,6 +84,7 @@ class DataPath:
         self._cache = cache
         self._log = log
         self._activate_copy = activate_copy
+        self._incarnation = incarnation
         self._is_closed = False
         self._admission = PrimaryAdmission(server, self._execute_admitted)
         self._get_time = asyncio.get_running_loop().time
@@ -341,6 +344,8 @@ class DataPath:
     def _finish_writes(self, _: object) -> None:
         """Writes finish in log order, so one callback on the oldest serves a whole group commit."""
         pending_replies = self._pending_replies
+        # Without a peer, only the routers can prove later that a disk lacks these writes.
+        has_witness = self._is_closed or self._log.get_required_peers()
         while pending_replies and pending_replies[0].committed.done():
             pending = pending_replies.popleft()
             pending.write_state.remove_write(pending.change)
@@ -351,8 +356,11 @@ class DataPath:
                 continue
             if error:
                 pending.reply.set_exception(error)
-            else:
+            elif has_witness:
                 pending.reply.set_result(pending.result)
+            else:
+                position = self._incarnation, self._store.applied
+                pending.reply.set_result(replace(pending.result, position=position))
         if pending_replies:
             pending_replies[0].committed.add_done_callback(self._finish_writes)
 

@@ -42,6 +42,7 @@ class MemberParts:
     """The parts of a member that outlive a generation."""
 
     server: str
+    incarnation: int
     rpc_address: str
     store: MemberStore
     files: FileManager
@@ -66,6 +67,7 @@ class StandinDriver:
             parts.log,
             parts.random,
             parts.service.activate_copy,
+            parts.incarnation,
         )
         self._parts = parts
         self._write_states = self.data_path.write_states
