@@ -14,4 +14,5 @@ the promotion quarantines the server, unless an operator has accepted that loss.
 quarantine. It serves the old values until a late report arrives. If the routers have restarted too, no process
 remembers the writes.
 
-**Test.** `tests/unit/orchestrator/test_router_positions.py`. The remainder is an expected failure.
+**Test.** `tests/unit/orchestrator/test_router_positions.py`, `tests/faults/test_forgotten_handoff.py`.
+ The remainder is an expected failure.

@@ -40,7 +40,6 @@ def test_moving_tenant_waits_for_its_target(create_cluster, is_handed_off):
     assert api.get_row(moving, "notes", "1").status == 404
 
 
-@pytest.mark.xfail(reason="history-8", strict=True, raises=AssertionError)
 def test_old_disk_is_refused_if_it_lacks_writes_that_no_orchestrator_saw(create_cluster):
     cluster = create_cluster(1, app_server_count=1, server_defaults={"replica_count": 1})
     (tenant,) = cluster.create_tenants("db-0")
@@ -55,9 +54,6 @@ def test_old_disk_is_refused_if_it_lacks_writes_that_no_orchestrator_saw(create_
     for process in (member, *orchestrators):
         process.start()
 
-    def is_decided():
-        is_quarantined = cluster.get_servers()["db-0"]["state"] == "quarantined"
-        return is_quarantined or api.get_row(tenant, "notes", "1").status != 503
-
-    wait_until(is_decided, "db-0 serves or is quarantined")
+    wait_until(lambda: cluster.get_servers()["db-0"]["state"] == "quarantined", "the quarantine")
+    wait_until(lambda: api.get_row(tenant, "notes", "1").status == 503, "db-0 refuses reads")
     assert api.get_row(tenant, "notes", "1").status != 404

@@ -58,11 +58,12 @@ class CommandSession:
             cluster = self.state.read_cluster_file()
             transport = HttpTransport(token or cluster.admin_token, ca_file or cluster.ca_file)
             region_urls = cluster.get_region_urls()
+        fleet = FleetClient(region_urls, transport, self.print_warning)
         if region := self.options.region:
             if region not in region_urls:
                 raise NotFoundError(f"unknown region {region!r}: use {', '.join(region_urls)}")
-            region_urls = {region: region_urls[region]}
-        return FleetClient(region_urls, transport, self.print_warning)
+            fleet.select_region(region)
+        return fleet
 
     def print_result(self, document: object, text: str | Callable[[], str]) -> None:
         """Print `document` with --json, and otherwise `text`."""

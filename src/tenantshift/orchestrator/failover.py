@@ -198,6 +198,7 @@ class Failover:
         self._fleet = core.fleet
         # They outlive the catalog session, so they expose an old disk also to an old catalog.
         self._positions: ReportedPositions = core.fleet.heartbeats.reported_positions
+        self._unchecked_positions: ReportedPositions = {}  # from routers
         self._unapplied_heartbeats: dict[str, Heartbeat] = {}
         self._positions_wakeup = Wakeup()
         self._heartbeats_wakeup = Wakeup()
@@ -228,15 +229,23 @@ class Failover:
 
     async def check_router_positions(self, request: PollRoutes) -> None:
         """Routers witness the writes of a sole member while no orchestrator gets its heartbeats."""
-        for name, (incarnation, position) in request.positions.items():
+        unchecked = self._unchecked_positions
+        for name, reported in request.positions.items():
             server = self._fleet.servers.get(name)
-            if server and _has_sole_member(server) and incarnation == server.incarnation:
-                self._record_position(name, (incarnation, position))
-                if lacks_position(server, incarnation, position):
-                    check = partial(
-                        check_position, name=name, incarnation=incarnation, position=position
-                    )
-                    await self._catalog.transact(get_server_keys(name), check)
+            if server and _has_sole_member(server) and reported[0] == server.incarnation:
+                self._record_position(name, reported)
+                unchecked[name] = max(reported, unchecked.get(name, reported))
+        for name, (incarnation, position) in list(unchecked.items()):
+            server = self._fleet.servers.get(name)
+            if server and lacks_position(server, incarnation, position):
+                check = partial(
+                    check_position, name=name, incarnation=incarnation, position=position
+                )
+                await self._catalog.transact(get_server_keys(name), check)
+            elif server and not self._fleet.is_available(server):
+                continue  # Another orchestrator may be promoting it without this position.
+            if unchecked.get(name) == (incarnation, position):
+                del unchecked[name]
 
     def _record_position(self, server: str, position: tuple[int, LogPosition]) -> None:
         if position > self._positions.get(server, _NO_POSITION):

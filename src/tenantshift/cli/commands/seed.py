@@ -43,7 +43,10 @@ def seed_tenants(
     """
     started_at = time.monotonic()
     rows = list(read_csv_rows(path, SeedRow))
-    errors = _create_tenants(_group_by_region(session.fleet, path, rows), len(rows))
+    groups = _group_by_region(session.fleet, path, rows)
+    for client, group in groups.items():
+        session.fleet.check_names_in_new_regions(client, [row.name for row in group].copy)
+    errors = _create_tenants(groups, len(rows))
     for name, error in list(errors.items())[:MAX_PRINTED_ERRORS]:
         session.print_note(f"{name}: {error.message}")
     seeded = [row for row in rows if row.name not in errors]

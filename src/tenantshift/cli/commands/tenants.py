@@ -70,6 +70,7 @@ def create_tenant(
         if server not in (None, existing.server):
             raise RefusedError(f"tenant {name} already exists on {existing.server}")
         client = existing_client
+    fleet.check_names_in_new_regions(client, lambda: [name])
     spec = admin.TenantSpec(name=name, server=server, owner=owner, template=template)
     batch = admin.TenantBatch(tenants=[spec])
     result = client.call("POST", "/v1/tenants", admin.TenantBatchResult, batch)
