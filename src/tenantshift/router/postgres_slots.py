@@ -149,7 +149,9 @@ class ConnectionSlots:
         if is_server_full or slots.connection_count >= MAX_CONNECTIONS_PER_COPY:
             return False
         counts = (other.connection_count for other in self._copies.values())
-        if sum(count - 1 for count in counts if count) < MAX_ADDITIONAL_CONNECTIONS:
+        # A copy that has just been given a revoked connection's slot does not count it yet.
+        additional_count = sum(count - 1 for count in counts if count) + self._blocked_copy_count
+        if additional_count < MAX_ADDITIONAL_CONNECTIONS:
             return True
         for connection, (other, released_at) in self._idle.items():
             if other.connection_count > 1 and self._get_time() - released_at > MIN_IDLE_SECONDS:
@@ -191,11 +193,10 @@ class ConnectionSlots:
     async def _acquire_slot(self, slots: _CopySlots) -> None:
         """An additional connection waits for a revoked one, instead of replacing an idle one."""
         is_revoking = any(other.revoked_count for other in self._copies.values())
-        if (
-            self._free_slots.locked()
-            and self._idle
-            and not (slots.connection_count and is_revoking)
-        ):
+        # The semaphore also counts as locked while it has free slots and a waiter has yet to run.
+        used_count = sum(other.connection_count for other in self._copies.values())
+        is_full = used_count + self._blocked_copy_count >= MAX_CONNECTIONS_PER_SERVER
+        if is_full and self._idle and not (slots.connection_count and is_revoking):
             self._close_idle_connection(next(iter(self._idle)))
         self._blocked_copy_count += 1
         try:

@@ -1,5 +1,6 @@
 import asyncio
 from collections import Counter
+from random import Random
 from types import SimpleNamespace
 
 import pytest
@@ -57,6 +58,29 @@ async def test_backlogs_do_not_take_the_connections_of_other_tenants():
     opened_counts = Counter(connection.tenant for connection in pool.connections)
     assert {opened_counts[tenant] for tenant in quiet_tenants} == {1}
     assert max(opened_counts.values()) > 1
+
+
+class StallingLoop(asyncio.SelectorEventLoop):
+    """Has a virtual clock, and stalls at random, so that many timers expire together."""
+
+    def __init__(self, seed):
+        super().__init__()
+        self._now, self._random = 0.0, Random(seed)
+        self._selector.select = self._advance_clock
+
+    def time(self):
+        return self._now
+
+    def _advance_clock(self, timeout):
+        stall_seconds = self._random.random() * 0.3 if self._random.random() < 0.05 else 0
+        self._now += (timeout or 0) + 1e-6 + stall_seconds
+        return []
+
+
+@pytest.mark.parametrize("seed", [0, 3, 6, 61])
+def test_stalls_do_not_cost_quiet_tenants_their_connections(seed):
+    with asyncio.Runner(loop_factory=lambda: StallingLoop(seed)) as runner:
+        runner.run(test_backlogs_do_not_take_the_connections_of_other_tenants())
 
 
 async def test_tenant_without_a_connection_precedes_the_backlogs_of_a_full_server():
