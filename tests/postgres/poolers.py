@@ -38,7 +38,8 @@ def find_pgbouncer_process(cluster):
 def pause_processes(processes):
     try:
         for process in processes:
-            process.suspend()
+            with contextlib.suppress(psutil.NoSuchProcess):  # such as a short-lived backend
+                process.suspend()
         yield
     finally:
         for process in processes:

@@ -23,6 +23,7 @@ from tests.postgres.poolers import (
 from tests.postgres.support import (
     COPY_IDENTITY,
     MAJOR_VERSION,
+    connect_to_pooler_console,
     connect_to_server,
     connect_to_tenant,
     create_postgres_cluster,
@@ -58,24 +59,35 @@ def test_stalled_login_does_not_keep_a_moved_tenant_disabled(cluster):
 
 
 def test_session_cutover_that_meets_a_long_transaction_resumes_and_keeps_it(cluster):
-    """The idle session is closed before the cutover gives up, and reconnects meanwhile."""
+    """The short transaction ends during the pause, before the cutover gives up."""
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     cluster.run_json("tenant", "pool-mode", tenant, "session")
     wait_until(lambda: list_pooler_routes(cluster)[tenant]["pool_mode"] == "session", "it applies")
     agent_log = cluster.get_primary("db-0").log_file
     with (
         contextlib.closing(connect_to_tenant(cluster, tenant)) as job,
-        contextlib.closing(connect_to_tenant(cluster, tenant)) as idle_client,
+        contextlib.closing(connect_to_tenant(cluster, tenant)) as short_client,
+        connect_to_pooler_console(cluster) as console,
     ):
-        idle_client.execute("CREATE TABLE note (id int)")
+        short_client.execute("CREATE TABLE note (id int)")
         with cluster.pause_operation_at(
             "server.before_freeze", "move", tenant, "--to=db-1"
         ) as move:
             job.execute("BEGIN; INSERT INTO note VALUES (1)")
+            short_client.execute("BEGIN")
             retry_count = agent_log.read_text().count("export_retrying")
-        wait_until(
-            lambda: agent_log.read_text().count("export_retrying") > retry_count, "it unfreezes"
-        )
+
+        def has_unfrozen():
+            return agent_log.read_text().count("export_retrying") > retry_count
+
+        def is_paused():
+            return any(
+                r["paused"] for r in console.execute("SHOW DATABASES") if r["name"] == tenant
+            )
+
+        wait_until(lambda: is_paused() or has_unfrozen(), "the tenant is paused")
+        short_client.execute("SELECT pg_sleep(0.2); COMMIT")
+        wait_until(has_unfrozen, "it unfreezes")
         with contextlib.closing(connect_to_tenant(cluster, tenant)) as other_client:
             assert fetch_value(other_client, "SELECT count(*) FROM note") == 0
         job.execute("COMMIT")

@@ -13,6 +13,7 @@ from tenantshift.runtime.credentials import read_credentials
 from tenantshift.runtime.rpc import TcpNetwork
 from tenantshift.verification.polling import wait_until
 from tests.postgres.access.tenants import LOGIN, SOURCE, TARGET, AdoptedTenant, store_password
+from tests.postgres.poolers import wait_for_problem
 from tests.postgres.support import connect_to_server, create_postgres_cluster
 
 
@@ -167,6 +168,10 @@ def test_uncommitted_password_change_delays_only_its_role(cluster, tenant):
         tenant.move()
         other.move(SOURCE)
         assert tenant.list_login_roles(SOURCE) == [""]
+        expected = f'cannot disable role "{tenant.owner}"'
+        wait_until(
+            lambda: expected in wait_for_problem(cluster, "task_failing")["message"], expected
+        )
         connection.execute("ROLLBACK")
     wait_for_disabled_owner(tenant, SOURCE)
 

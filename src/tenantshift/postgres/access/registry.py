@@ -21,7 +21,7 @@ from tenantshift.postgres.schema.roles import DatabaseRoles
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlError
 from tenantshift.protocol.commands import CopyEntry
-from tenantshift.protocol.errors import InvalidRequestError, RefusedError
+from tenantshift.protocol.errors import InvalidRequestError, RefusedError, UnavailableError
 from tenantshift.protocol.postgres import (
     OWNER_ROLE,
     SUPERUSER_ROLE,
@@ -91,6 +91,7 @@ class RoleRegistry:
         self._lock = asyncio.Lock()
         self._reserved_names: dict[CopyId, set[str]] = {}  # while the database is being built
         self._next_cleanup_time = 0.0
+        self._failure: str | None = None  # of the latest role that could not be disabled
 
     async def create_tables(self) -> None:
         await self._server.execute(role_history.HISTORY_TABLE, departures.DEPARTURE_TABLES)
@@ -105,7 +106,10 @@ class RoleRegistry:
             async with self._lock:
                 await self._server.execute(_FORGET_STATEMENT)
                 await departures.delete_orphaned_departures(self._server)
+            self._failure = None
             await self.disable_unused_roles(None)
+        if self._failure:  # This puts it in `status`.
+            raise UnavailableError(self._failure)
 
     async def _alter_roles(self, *statements: str) -> None:
         await self._server.execute(role_sql.SET_LOCK_TIMEOUT, *statements)
@@ -311,6 +315,6 @@ class RoleRegistry:
             await self._alter_roles(*statements)
             logger.info("role_disabled", role=name)
         except SqlError as error:
-            logger.warning("role_not_disabled", role=name, error=str(error))
+            self._failure = f'cannot disable role "{name}": {error}'
             retry_time = asyncio.get_running_loop().time() + CLEANUP_RETRY_SECONDS
             self._next_cleanup_time = min(self._next_cleanup_time, retry_time)
