@@ -8,7 +8,7 @@ that had left, until an operator stopped it.
 **Cause.** The agents stayed with the older of two primaries, because it may have commits that the newer one lacks.
 
 **Fix.** They follow the newer one once that is excluded: the old primary is synchronous and has lost its quorum, the instances
-that do not stream from the new one cannot form a quorum, and the new one has the ledger's position. They then close the old one.
+that do not stream from the new one cannot form a quorum, and the new one can commit and has the ledger's position. They then close the old one.
 
 **Remainder.** An asynchronous old primary still needs an operator. Direct clients read old data until it is closed, because
 PostgreSQL confirms no read. Clients of a restarted primary still wait for an agent, because only an agent can check its disk.

@@ -121,3 +121,15 @@ def test_overload_is_refused_and_a_quiet_tenant_is_served(cluster):
     assert [response.status for response in responses] == [204] * 10
     assert list(check_load_responses(writes)) == []
     assert check_final_values(endpoints, writes) == []
+
+
+def test_owner_who_cannot_set_the_sequence_can_write(cluster):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    cluster.wait_for_write(tenant, "db-0")
+    with connect_to_server(cluster, "db-0", tenant) as connection:
+        connection.execute('REVOKE UPDATE ON SEQUENCE "tenantshift.lsn" FROM tenant_owner')
+        query = "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity "
+        connection.execute(f"{query} WHERE (datname, usename) = (%s, 'tenant_owner')", [tenant])
+    api = cluster.get_data_api()
+
+    wait_until(lambda: api.put_row(tenant, "load-0", "key", b"").status == 204, "a write", 60)

@@ -30,11 +30,14 @@ _FOLLOWERS_QUERY = (
 
 
 async def is_replaced(old: SqlSession, new: SqlSession, instance_count: int) -> bool:
-    """Return whether the primary `old` can commit no more, and `new` has all its commits.
+    """Return whether the primary `old` can commit no more, and `new` can, and has its commits.
 
     Each commit is then on `new` or on one of its followers, which cannot be ahead of it.
     """
     with close_after_timeout(old, TIMEOUT_SECONDS), close_after_timeout(new, TIMEOUT_SECONDS):
+        ((setting, synchronous_count),) = await new.fetch_rows(_QUORUM_QUERY)
+        if synchronous_count < parse_synchronous_standbys(setting).quorum_size:
+            return False
         ((setting, synchronous_count),) = await old.fetch_rows(_QUORUM_QUERY)
         other_count = instance_count - 2 - await new.fetch_value(_FOLLOWERS_QUERY)
         if max(synchronous_count, other_count) >= parse_synchronous_standbys(setting).quorum_size:

@@ -10,11 +10,16 @@ _LOCK_KEY = ROUTER_LOCK_KEY + 1
 _CLOCK = "(extract(epoch FROM statement_timestamp()) * 1000000)::int8"
 # The margin keeps concurrent calls of `nextval` below the new value.
 _IS_BEHIND = f"coalesce(pg_sequence_last_value('{LSN_SEQUENCE}'), 0) < {_CLOCK} - 1000000"
+# A write itself needs only one of these privileges.
+_MAY_SET = (
+    f"has_sequence_privilege('{LSN_SEQUENCE}', 'UPDATE') "
+    f"AND has_sequence_privilege('{LSN_SEQUENCE}', 'USAGE, SELECT')"
+)
 
 ADVANCE_SEQUENCE = [
     "SET LOCAL search_path = pg_catalog, pg_temp",
     "SET LOCAL synchronous_commit = off",  # The write's own commit flushes this one.
     f"SELECT pg_advisory_xact_lock_shared({CUTOVER_LOCK_KEY})",
     f"SELECT pg_advisory_xact_lock({_LOCK_KEY})",
-    f"SELECT setval('{LSN_SEQUENCE}', {_CLOCK}) WHERE {_IS_BEHIND}",
+    f"SELECT setval('{LSN_SEQUENCE}', {_CLOCK}) WHERE CASE WHEN {_MAY_SET} THEN {_IS_BEHIND} END",
 ]
