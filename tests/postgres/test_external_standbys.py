@@ -350,3 +350,34 @@ def test_standby_that_reconnects_before_any_check_can_be_promoted(cluster, insta
     standby.promote()
 
     assert count_rows(standby) == 1
+
+
+@pytest.mark.parametrize("byte_count", [500_000, 50_000_000])
+def test_overwritten_wal_is_restored_if_an_agent_ran_while_the_primary_was_down(
+    cluster, instances, byte_count
+):
+    primary, standby = instances
+    insert_replicated_row(primary, standby, "<marker>")
+    primary.crash()
+    with standby.connect() as connection:
+
+        def is_saved():
+            lsn = fetch_value(connection, "SELECT pg_last_wal_replay_lsn() - '0/0'")
+            return any(standby.pgdata.glob(f"pg_stat_tmp/tenantshift_wal_*_{lsn}"))
+
+        wait_until(is_saved, "the standby's segment is saved")
+        kill_agents(cluster)  # The standby then reconnects first.
+        flip_wal_bit(primary, "<marker>")
+        primary.start()
+        write_wal(primary, byte_count)
+        query = "SELECT pg_last_wal_receive_lsn() > pg_last_wal_replay_lsn()"
+        wait_until(lambda: fetch_value(connection, query), "the standby's WAL is overwritten")
+
+    assert_primary_serves_nobody(cluster, primary, standby)
+    wait_until(lambda: "promote the most" in cluster.run_command("status").stdout, "the advice")
+    primary.crash()
+    standby.promote()
+
+    standby.crash()  # Its crash recovery needs the whole segment.
+    standby.start()
+    assert count_rows(standby) == 1

@@ -40,8 +40,9 @@ from tenantshift.postgres.peers import AgentStatus, ProbeAgent, probe_agents
 from tenantshift.postgres.poolers import PoolerClient
 from tenantshift.postgres.primary import REQUEST_ROUTES, AgentPrimary
 from tenantshift.postgres.promotion_notice import PromotionNotice
+from tenantshift.postgres.saved_wal import WalSaver
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SqlBusyError, SqlSession
+from tenantshift.postgres.session import SessionLostError, SqlBusyError, SqlSession
 from tenantshift.postgres.settings import AgentSettings
 from tenantshift.postgres.stale_primary import PrimaryCheck, check_primary_is_current
 from tenantshift.postgres.standbys import StandbyMonitor
@@ -101,6 +102,7 @@ class Agent:
         self._needs_ledger_check = False  # after a promotion or restore of PostgreSQL
         self._primary: AgentPrimary | None = None
         self._promotion = PromotionNotice()
+        self._wal_saver = WalSaver()
         self._is_leading = self._is_peer_serving = self._is_peer_reachable = False
         self._problem: str | None = None
         self._yielded_incarnation: int | None = None
@@ -245,6 +247,9 @@ class Agent:
                     server, host = result
                     with contextlib.closing(server):
                         await self._serve_generation(server, host, assignment.incarnation)
+            except SessionLostError:
+                self._wal_saver.start_saving(self._get_connection_parameters())
+                raise
             finally:
                 self._is_leading = False
                 self._step_down()
