@@ -121,6 +121,12 @@ def test_late_row_gets_its_index_entry(servers, script):
     pair.assert_equal()
 
 
+@pytest.mark.xfail(reason="pgcopy-18: no ordinary role reads every row", strict=True)
+def test_function_that_needs_grants_moves_under_row_security(servers):
+    script = f"{PRIVATE_FUNCTION} ALTER TABLE person ENABLE ROW LEVEL SECURITY"
+    DatabasePair(servers, parse_case(f"-- superuser setup\n{script}")).assert_move_succeeds("dump")
+
+
 def test_icu_locale_that_the_target_canonicalizes_moves(servers):
     case = "-- database options\nLOCALE_PROVIDER icu ICU_LOCALE 'en_US' ENCODING UTF8"
     pair = DatabasePair(servers, parse_case(case))

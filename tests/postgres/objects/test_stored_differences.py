@@ -28,8 +28,12 @@ def accept_difference(servers, pair, name):
         SALES.format(*PROCEDURAL, "(id) WHERE get_day(sold_at) < '1970-01-09'"),
         SALES.format(*PROCEDURAL, "(id) WHERE get_day(sold_at) > '1970-01-09'"),
         SALES.format(*INLINED, "(id, get_day(sold_at))") + SECURED,
+        pytest.param(
+            SALES.format(*PROCEDURAL, "USING gin ((ARRAY[get_day(sold_at)]))"),
+            marks=pytest.mark.xfail(reason="journal 14: only B-tree and hash", strict=True),
+        ),
     ],
-    ids=["btree", "hash", "missing_rows", "additional_rows", "secured"],
+    ids=["btree", "hash", "missing_rows", "additional_rows", "secured", "gin"],
 )
 def test_index_that_was_written_under_other_settings_is_refused(servers, script):
     pair = DatabasePair(servers, parse_case(f"-- setup\n{script}"))
