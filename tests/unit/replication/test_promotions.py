@@ -19,7 +19,7 @@ MEMBERS = ("db-0", "db-1", "db-2")
 REPORTED = LogPosition(4, 100)
 
 
-def create_transaction(members=MEMBERS, placement_count=1):
+def create_transaction(members=MEMBERS, placement_count=1, **capacity_fields):
     server = ServerRecord(
         name="db",
         driver=DriverName.STANDIN,
@@ -33,7 +33,7 @@ def create_transaction(members=MEMBERS, placement_count=1):
     records = {
         REGION: RegionRecord(identity="catalog"),
         SERVERS["db"]: server,
-        CAPACITIES["db"]: CapacityRecord(placement_count=placement_count),
+        CAPACITIES["db"]: CapacityRecord(placement_count=placement_count, **capacity_fields),
     }
     return RecordTransaction(records, "boot", 0.0)
 
@@ -99,9 +99,16 @@ def test_two_empty_members_cannot_outvote_the_member_with_the_data():
 
 
 def test_old_disk_without_tenants_starts_the_next_incarnation():
-    transaction = create_transaction(MEMBERS[:1], placement_count=0)
+    transaction = create_transaction(MEMBERS[:1], placement_count=0, has_had_copies=True)
     server, refusal = request_promotion(transaction, log_end=LogPosition(1, 1))
     assert (refusal, server.incarnation, server.erasable_incarnation) == (None, 2, 1)
+
+
+def test_old_disk_is_not_erased_if_this_catalog_never_knew_its_copies():
+    """recovery-8."""
+    transaction = create_transaction(MEMBERS[:1], placement_count=0)
+    server, refusal = request_promotion(transaction, log_end=LogPosition(1, 1))
+    assert (refusal, server.incarnation, server.erasable_incarnation) == (None, 1, 0)
 
 
 def test_empty_disk_and_unconfirmed_catalog_do_not_allow_erasing_the_real_disk():
