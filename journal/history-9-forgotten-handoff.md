@@ -16,3 +16,6 @@ as prepared can still be activated by a token that is in transit; the repair the
 
 **Test.** tests/faults/test_forgotten_handoff.py, and `test_restored_source_waits_for_the_target_of_its_open_move` in
 tests/postgres/test_old_disks.py.
+
+On PostgreSQL, the first version also kept a promoted standby from serving if it had restarted before its promotion.
+`test_standby_count.py` showed that. A copy whose freeze it has inherited is closed anyway, and now holds no other tenant.

@@ -442,7 +442,9 @@ class Agent:
                 name, request_verdict = self._settings.server, self._control_plane.call
                 verdict = await check_ledger(driver, name, incarnation, request_verdict)
                 if is_required:
-                    await require_known_handoffs(driver.server, verdict.undecided)
+                    await require_known_handoffs(
+                        driver.server, driver.omit_inherited_freezes(verdict.undecided)
+                    )
                 await clear_lost_commits(driver.server)
                 self._needs_ledger_check = False
 

@@ -147,6 +147,10 @@ class PostgresDriver:
         query = "SELECT datname FROM pg_database WHERE datname ~ %s"
         self.templates.discard_templates(await self.server.fetch_column(query, TEMPLATE_PATTERN))
 
+    def omit_inherited_freezes(self, copies: list[CopyId]) -> list[CopyId]:
+        """Such a copy stays closed until its target has excluded a handoff."""
+        return [copy for copy in copies if copy not in self._freezes.inherited]
+
     async def undo_freezes(self) -> None:
         """End the freezes that the previous primary left, unless that needs their target."""
         for export in self.ledger.state.exports.values():
