@@ -81,3 +81,209 @@ as it is now, read [docs/](../docs).
 
 - [The rebuild benchmark, and what it showed](rebuild-benchmark.md)
 - [Release 0.1.0](release-0.1.0-measurements.md)
+
+## Bugs
+
+One entry for each bug: who found it, how it showed, its cause, its fix and its test.
+
+- [An old disk served while the standby with its commits was down](absent-standby-after-restart.md)
+- [access-1: a tenant reopened its import and became a superuser](access-1-owner-reopens-import.md)
+- [access-2 and pgfault-8: a lock from another database held a cutover](access-2-lock-blocks-handoff.md)
+- [access-3](access-3-connect-query.md)
+- [access-4](access-4-superuser-session.md)
+- [access-5: one name from a LATIN1 database ended both agents](access-5-foreign-encoding.md)
+- [access-6: A revoked membership returns with its tenant](access-6-revoked-membership.md)
+- [access-7: One open migration stops the data API's new tables](access-7-table-creation.md)
+- [access-8: `tenant create --owner` restores a former password](access-8-superseded-password.md)
+- [access-9: The orchestrator restores an abandoned password](access-9-overwritten-rotation.md)
+- [access-11: A hook whose path contains `=` never runs](access-11-hook-path.md)
+- [access-13: a rollback's reason had the values of settings](access-13-settings-in-reason.md)
+- [access-14: `tenant create --owner` ignores another owner](access-14-existing-owner.md)
+- [access-15: a tenant edited the template of other tenants](access-15-owner-alters-template.md)
+- [access-16: A revoked login returns with its tenant](access-16-revoked-login.md)
+- [access-17: A move drops a suspended role's new password](access-17-suspended-role.md)
+- [apps-6: A move drops session pooling](apps-6-lost-pool-mode.md)
+- [campaign-1: `wait` ignores a region's part](campaign-1-missing-part.md)
+- [campaign-2: drained server refilled](campaign-2-drained-server-refilled.md)
+- [campaign-3: a retried conversion erased an unmanaged database](campaign-3-retry-erases-database.md)
+- [campaign-4: interrupted hook](campaign-4-interrupted-hook.md)
+- [campaign-5: A second reinstallation kept the first one's version](campaign-5-reinstalled-version.md)
+- [campaign-6: dropped health failure](campaign-6-dropped-health-failure.md)
+- [campaign-7: Another operation's queued move stalls a drain](campaign-7-queued-move-stalls-drain.md)
+- [campaign-8: drain without seal](campaign-8-drain-without-seal.md)
+- [campaign-9: A tenant leaves its server after `tenant pin`](campaign-9-pin-during-move.md)
+- [campaign-10: concurrent rebuilds](campaign-10-concurrent-rebuilds.md)
+- [campaign-11](campaign-11-disabled-roles.md)
+- [campaign-12: unchecked empty server](campaign-12-unchecked-empty-server.md)
+- [campaign-13: a hook was killed by its own restart of PostgreSQL](campaign-13-restart-kills-hook.md)
+- [campaign-14: `rebalance` and `fill` succeed without their goal](campaign-14-unbalanced-success.md)
+- [campaign-15: A slot's spill files exceeded the file budget](campaign-15-spill-files.md)
+- [campaign-16: A cordon during a rebuild is forgotten](campaign-16-cordon-during-rebuild.md)
+- [campaign-17: A failed hook's background step erases a refilled server](campaign-17-surviving-hook.md)
+- [campaign-18: An open rebalance disables the relief of file pressure](campaign-18-relief-beside-rebalance.md)
+- [ci-1: A clone lost its WAL before its slot existed](ci-1-clone-before-slot.md)
+- [clients-1: A cutover terminates library blocks](clients-1-terminated-blocks.md)
+- [clients-2: A session cutover pauses for 31 s and ends a transaction](clients-2-session-cutover.md)
+- [clients-3: A stale route writes to a released database](clients-3-released-database.md)
+- [clients-4](clients-4-long-hash.md)
+- [clients-5](clients-5-stored-password.md)
+- [clients-6](clients-6-foreign-password.md)
+- [clients-7: A large PUT with an `Upgrade` header gets two responses](clients-7-upgrade-offer.md)
+- [clients-8: An abandoned cancel request ends PgBouncer](clients-8-pgbouncer-exit.md)
+- [clients-9](clients-9-stalled-login.md)
+- [clients-10: One tenant's unread responses refuse every tenant](clients-10-unread-responses.md)
+- [clients-11: A role name that is not UTF-8 stops PgBouncer's updates](clients-11-role-encoding.md)
+- [clients-12](clients-12-invalid-name.md)
+- [clients-13](clients-13-full-disk.md)
+- [clients-14](clients-14-resharding.md)
+- [clients-15](clients-15-conditional-delete.md)
+- [clients-16: A fragmented request exceeds the header limit](clients-16-fragmented-request.md)
+- [core-1: A deposed primary answers 412](core-1-stale-refusal.md)
+- [core-2: A primary that cannot flush is never replaced](core-2-failing-flush.md)
+- [core-3: A paused worker stops every write](core-3-paused-worker.md)
+- [core-4: One compaction stops every tenant's writes](core-4-compaction-stall.md)
+- [core-5: A deposed primary exceeds its file budget](core-5-deposed-deletion.md)
+- [core-6: One damaged manifest stops every tenant](core-6-damaged-manifest.md)
+- [core-7: A target standby's restart rolls a move back](core-7-restarted-target-member.md)
+- [core-8: Full standbys stop reads and drains](core-8-full-standbys.md)
+- [core-9: Deleting rows fills the disk](core-9-compaction-fills-disk.md)
+- [core-10: An emptied primary is neither replaced nor repaired](core-10-emptied-directory.md)
+- [core-11: An unreadable sector is not repaired](core-11-unreadable-sector.md)
+- [core-12: A replaced member never catches up](core-12-endless-catch-up.md)
+- [cutover-1: A standby that was catching up closed its healthy primary](cutover-1-switched-segment.md)
+- [cutover-3: A tablespace at a mount point stopped every agent](cutover-3-tablespace-mount-point.md)
+- [cutover-5: A standby with a tablespace could never be cloned again](cutover-5-tablespace-prevents-clone.md)
+- [cutover-7 and cutover-8: Instances that were being rewound counted as witnesses](cutover-7-empty-witnesses.md)
+- [Cutovers and servers that waited beyond their bound](cutover-bounds.md)
+- [A damaged last WAL frame and a lost disk lose a write](damaged-last-wal-frame.md)
+- [dashboard-2: A cancelled move is reported as too late](dashboard-2-cancelled-move.md)
+- [dashboard-3: An uncordon does not cancel a paused operation](dashboard-3-paused-uncordon.md)
+- [dashboard-4: A confirmation cancels a rebuild that it never named](dashboard-4-stale-confirmation.md)
+- [dashboard-5: A paused server hides its tenants](dashboard-5-paused-server.md)
+- [dashboard-6: Enter opens another tenant](dashboard-6-exact-name.md)
+- [dashboard-7: A paused move keeps copying](dashboard-7-paused-move.md)
+- [dashboard-8: A drain repeats a cancelled move](dashboard-8-repeated-move.md)
+- [dashboard-9: Dialogs omit effects](dashboard-9-omitted-effects.md)
+- [dashboard-11: A preview ignores maintenance windows](dashboard-11-closed-window.md)
+- [dashboard-12: A region that is down blocks the controls](dashboard-12-region-down.md)
+- [dashboard-13: An open page omits a new region](dashboard-13-new-region.md)
+- [dashboard-14: A drain is said to continue for a server that has left it](dashboard-14-recordoned-server.md)
+- [dashboard-15: A late reply closes another confirmation](dashboard-15-late-reply.md)
+- [dashboard-16: Stopped work is shown as running](dashboard-16-old-states.md)
+- [deploy-1: Hosts disagree on ports](deploy-1-ports.md)
+- [deploy-2: A waiting command blocks `supervise`](deploy-2-blocked-supervise.md)
+- [A restore with `--bump-revision` goes unnoticed](etcd-bumped-revision.md)
+- [A failing etcd member blocks the other two](etcd-failing-member.md)
+- [The etcd supervisor loses confirmed writes, or sets an intact directory aside](etcd-lost-writes.md)
+- [Edits of the fleet file that were misapplied](fleet-file-edits.md)
+- [`force-start` loses writes with an old catalog and an old member](forced-start-with-old-catalog.md)
+- [A full disk stops the SQLite catalog](full-catalog-disk.md)
+- [history-1: forgotten server](history-1-forgotten-server.md)
+- [history-2: A repeated `PUT` starts a second drain](history-2-repeated-submission.md)
+- [history-3: A paused orchestrator applies abandoned requests](history-3-late-requests.md)
+- [history-4](history-4-table-excluded.md)
+- [history-5: `tenant show` names the wrong server for a time](history-5-copy-history.md)
+- [history-6](history-6-cancelled-commit.md)
+- [history-7: Clients read a row that a promotion removed](history-7-read-is-undone.md)
+- [history-8: The rollback of a sole member is silent after an outage of the orchestrators](history-8-unobserved-rollback.md)
+- [history-9: A source that had lost its handoff was a second writer](history-9-forgotten-handoff.md)
+- [history-10: An old catalog forgets `region pause`](history-10-forgotten-pause.md)
+- [history-11: A stale WAL receiver blocked every promotion](history-11-stale-wal-receiver.md)
+- [history-12: A resumed primary undid a promotion](history-12-resumed-primary.md)
+- [history-13: A single PostgreSQL instance served an old disk](history-13-old-disk-of-one-instance.md)
+- [history-14: `tenant create` succeeds from an old catalog](history-14-creation-from-old-catalog.md)
+- [history-15](history-15-superseded-read.md)
+- [history-16: a server that was declared lost acknowledged writes](history-16-lost-server-acknowledges.md)
+- [history-17: An asynchronous promotion lost writes, and their ETags recurred](history-17-recurring-etags.md)
+- [history-18: abandoned deletion](history-18-abandoned-deletion.md)
+- [history-19: A drain blames capacity while its target is down](history-19-unavailable-target.md)
+- [A tenant stayed under its import's name](import-name-taken.md)
+- [logins-6: Writes failed without `UPDATE` on the LSN sequence](logins-6-sequence-privilege.md)
+- [ops-1: After a move, the data API logs in as a superuser](ops-1-router-as-superuser.md)
+- [ops-2: A catalog on an existing etcd is never rebuilt](ops-2-etcd-operation-limit.md)
+- [ops-3: "Add an orchestrator" cannot finish](ops-3-added-orchestrator.md)
+- [ops-4: `supervise` stays on the old release](ops-4-outdated-supervisor.md)
+- [ops-5: The upgrade's `region pause` is refused](ops-5-pause-before-upgrade.md)
+- [ops-6: The webhook skips final states](ops-6-webhook-skips-states.md)
+- [ops-7: A replaced host leaves PostgreSQL without a primary](ops-7-replaced-host.md)
+- [ops-8: A capital letter in a host's name prevents every promotion](ops-8-upper-case-host.md)
+- [ops-9: No instance could start while the first etcd member was down](ops-9-first-etcd-member.md)
+- [ops-10: An old catalog leaves a refilled server `rebuilding`](ops-10-old-catalog-strands-server.md)
+- [ops-11: A silent region delays tenant commands by 20 s](ops-11-silent-region.md)
+- [An additional orchestrator moves PgBouncers](pgbouncer-hosts.md)
+- [pgcheck-3: No primary after a power loss during a transaction with many savepoints](pgcheck-3-overflowed-subtransactions.md)
+- [pgcheck-4: The replication block kept an intact primary closed](pgcheck-4-blocked-standby.md)
+- [Copied statistics of a hash index crashed the target](pgcopy-1-hash-index-statistics.md)
+- [VACUUM FULL during a dump emptied large objects](pgcopy-2-large-object-rewrite.md)
+- [Moved regtype values named other tables](pgcopy-3-regtype-values.md)
+- [pgcopy-4: A large table never moved to 16.4](pgcopy-4-parallel-index-builds.md)
+- [pgcopy-5 and access-10: A move or dry run aborted a migration](pgcopy-5-migration-deadlock.md)
+- [Tables that swapped names lost later writes](pgcopy-6-swapped-tables.md)
+- [pgcopy-7: Temporary views filled the source's lock table](pgcopy-7-read-views-fill-lock-table.md)
+- [A moved jsonpath changed its meaning](pgcopy-8-jsonpath-text.md)
+- [A temporary table's comment rolled moves back](pgcopy-9-temporary-comments.md)
+- [pgcopy-10: `temp_buffers` prevented a move](pgcopy-10-owner-settings.md)
+- [pgcopy-11: `ICU_LOCALE 'en_US'` prevented an upgrade](pgcopy-11-icu-locale-name.md)
+- [pgcopy-12: Ordinary schemas never moved](pgcopy-12-ordinary-schemas.md)
+- [A downgrade made an infinite interval finite](pgcopy-13-infinite-interval.md)
+- [Unique indexes changed their order](pgcopy-14-index-order.md)
+- [pgcopy-15: `VACUUM FULL` counted as a schema change](pgcopy-15-rewrite-clears-missing-value.md)
+- [A tenant got another tenant's definitions](pgcopy-16-replaced-template.md)
+- [pgcopy-17: A type change crashed the source](pgcopy-17-stale-read-view.md)
+- [pgcopy-18: A superuser's table with a function index never moved](pgcopy-18-superuser-table-grants.md)
+- [A patched template kept a dropped table's OID](pgcopy-19-oid-array-constants.md)
+- [pgcopy-20: A rewrite during a round caused a duplicate key](pgcopy-20-rewrite-during-round.md)
+- [pgfault-1: A primary that Patroni restarted was not compared with its standby](pgfault-1-own-patroni-old-disk.md)
+- [pgfault-2: A diverged instance blocked every promotion](pgfault-2-diverged-instance.md)
+- [pgfault-3: An unsynced clone counted as complete](pgfault-3-unsynced-clone.md)
+- [pgfault-4: A partial reinstallation erased a refilled server](pgfault-4-partial-reinstallation.md)
+- [pgfault-5: An interrupted erasure blocked every start](pgfault-5-interrupted-erasure.md)
+- [pgfault-6: a slow standby held a cutover](pgfault-6-slow-standby.md)
+- [pgfault-7 and cutover-3: files that the measurement missed, or could not read](pgfault-7-orphan-directories.md)
+- [pgfault-9: a paused backend kept its tenant frozen](pgfault-9-paused-backend.md)
+- [pgfault-10: A standby that could not start was never cloned](pgfault-10-standby-cannot-start.md)
+- [pgfault-11: A clean restart emptied unlogged tables](pgfault-11-unlogged-tables.md)
+- [pgfault-12: agents could not take over a server without free connections](pgfault-12-no-free-connection.md)
+- [pgfault-13: Damaged WAL hid a divergence](pgfault-13-damaged-wal.md)
+- [pgfault-14: an open `ALTER DATABASE ... SET` committed on the old copy](pgfault-14-setting-on-old-copy.md)
+- [pgfault-15: `force-promotion` was ignored](pgfault-15-ignored-force-promotion.md)
+- [Direct writes to PostgreSQL's catalogs](postgres-catalog-writes.md)
+- [A rewrite during a slot's creation broke its stream](postgres-ddl-during-slot-creation.md)
+- [Verification omitted definitions, and trusted what it did not list](postgres-definition-inventory.md)
+- [An index was rebuilt with other entries](postgres-irreproducible-indexes.md)
+- [A renamed schema could hide a streamed change](postgres-renamed-schema-in-stream.md)
+- [A slot kept all WAL under `synchronous_standby_names = '*'`](postgres-slot-under-wildcard-standby.md)
+- [A stored OID named another object after a move](postgres-stored-oids.md)
+- [recovery-1: `declare-lost` activated a half-updated import](recovery-1-partial-import-revived.md)
+- [recovery-2: A disk from before a catalog rebuild overwrites the catalog](recovery-2-disk-before-recovery.md)
+- [recovery-3: removed last copy](recovery-3-removed-last-copy.md)
+- [recovery-4: Two regions have a tenant of one name](recovery-4-duplicate-name.md)
+- [recovery-5 and access-12: `tenant delete` never ended](recovery-5-deletion-never-ends.md)
+- [recovery-6: The upgrade left PostgreSQL down](recovery-6-missing-certificates.md)
+- [recovery-7: A rebuilt PostgreSQL server that starts late never rejoins](recovery-7-late-rebuilt-server.md)
+- [recovery-8: A server erases its latest disk after running with an empty directory](recovery-8-latest-disk-erased.md)
+- [recovery-9: lost tenant copy deleted](recovery-9-lost-tenant-copy-deleted.md)
+- [recovery-10: A restored tenant's role stays `NOLOGIN`](recovery-10-restored-logins.md)
+- [recovery-11: a catalog rebuild gave a half-created database its final name](recovery-11-half-created-database.md)
+- [Checks of `tenant release`, `declare-lost` and `fill` that did not hold](release-and-loss-checks.md)
+- [A stalled router closes quiet tenants' connections](replaced-quiet-connections.md)
+- [A move rounded seg values](reports-1-lossy-extension-text.md)
+- [reports-2: A stale primary streams over its standby (also ci-2)](reports-2-overwritten-standby.md)
+- [reports-3: one PostgreSQL instance could be added as two servers](reports-3-instance-added-twice.md)
+- [review-1: A healed partition erased intact standbys](review-1-erased-standbys.md)
+- [review-2: A view in the maintenance database runs as a superuser](review-2-closure-table.md)
+- [review-3: the last copy was dropped on the ledger's evidence alone](review-3-ledger-confirms-missing-database.md)
+- [review-4: An uncommitted password change blocks a server's imports](review-4-locked-role.md)
+- [A silent PgBouncer holds every move of its shard](silent-pgbouncer.md)
+- [Restores, webhooks, removals and revocations that did the wrong thing](small-operator-mistakes.md)
+- [Clients waited without limit on a superseded primary](superseded-primary-that-runs.md)
+- [A failed writeback is invisible before Linux 5.8](syncfs-on-old-kernels.md)
+- [Failures of an instance that nobody reported](unreported-instance-failures.md)
+- [Failing workflows are only logged](unreported-workflow-failures.md)
+- [verify-1: A repeated `fill` or `rebalance` skips a region](verify-1-repeated-fill-skips-region.md)
+- [verify-2: A drain waits for a drained server without a reason](verify-2-drain-without-reason.md)
+- [verify-3: A refused `tenant pin` stays](verify-3-refused-pin-stays.md)
+- [verify-4: A member without its `tenants` directory is never repaired](verify-4-missing-tenants-directory.md)
+- [verify-5: A region duplicates the names of one that was added later](verify-5-name-in-new-region.md)
+- [verify-6: The dashboard shows an operation with an attached part as unknown](verify-6-attached-part.md)
+- [verify-7: `status` omits a flush that fails on every member](verify-7-unreported-flush.md)
