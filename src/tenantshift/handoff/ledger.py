@@ -48,6 +48,10 @@ class LocalLedger:
     def apply_record(self, record: Record) -> None:
         """Apply a record in log order, or raise `RefusedError` and change nothing."""
         self.check_record(record)
+        self.replay_record(record)
+
+    def replay_record(self, record: Record) -> None:
+        """Apply a record that was accepted, possibly by a version with less strict checks."""
         record.apply(self.state)
         self._holds = {key: hold for key, hold in self._holds.items() if hold[0] != record}
         followed = self.state.catalog

@@ -135,7 +135,7 @@ async def read_ledger(session: SqlSession) -> tuple[LocalLedger, int]:
     )
     ledger = LocalLedger(msgspec.msgpack.decode(snapshot, type=LedgerState))
     for record in records:
-        ledger.apply_record(_decode_record(record))
+        ledger.replay_record(_decode_record(record))
     return ledger, log_index
 
 
