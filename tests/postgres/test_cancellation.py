@@ -13,6 +13,7 @@ import psycopg
 import pytest
 from psycopg.pq import ConnStatus
 
+from tenantshift.pgbouncer.instance.console import COMMAND_TIMEOUT_SECONDS
 from tenantshift.protocol.cancellation import CANCELLATION_TIMEOUT_SECONDS
 from tenantshift.protocol.postgres import PRIMARY_LEASE_SECONDS
 from tenantshift.verification.polling import wait_until
@@ -20,6 +21,7 @@ from tests.postgres.external_server import run_external_server, run_program
 from tests.postgres.poolers import POOLER, find_pgbouncer_process, pause_processes, wait_for_problem
 from tests.postgres.support import (
     connect_to_instance,
+    connect_to_pooler_console,
     connect_to_server,
     connect_to_tenant,
     connect_to_url,
@@ -47,6 +49,12 @@ def cluster(create_shared_cluster):
 
 
 @pytest.fixture
+def cluster_without_standbys(create_cluster):
+    """Its PgBouncer has no lease, whose expiry would end it during a pause."""
+    return create_postgres_cluster(create_cluster, 1, app_server_count=0)
+
+
+@pytest.fixture
 def executor():
     with ThreadPoolExecutor(32) as executor:
         yield executor
@@ -71,6 +79,16 @@ def open_client(cluster, server="db-0"):
 
         client.execute("CREATE TABLE note (id int)")
         yield client, wait_for_event
+
+
+def has_active_backend(cluster, tenant):
+    with (
+        contextlib.suppress(psycopg.OperationalError),  # An expired lease has ended PgBouncer.
+        connect_to_pooler_console(cluster) as console,
+    ):
+        rows = console.execute("SHOW SERVERS")
+        return any((row["database"], row["state"]) == (tenant, "active") for row in rows)
+    return False
 
 
 def pause_wal_senders(cluster):
@@ -151,13 +169,40 @@ def test_delayed_cancel_request_ends_no_later_statement(cluster, executor):
         later_query.result()
 
 
-def test_delayed_cancel_request_ends_its_statement(cluster, executor):
-    with open_client(cluster, "db-1") as (client, wait_for_event):
+def test_cancel_request_spares_a_later_statement_while_pgbouncer_stalls(
+    cluster_without_standbys, executor
+):
+    cluster = cluster_without_standbys
+    with (
+        open_client(cluster) as (client, wait_for_event),
+        connect_to_server(cluster, "db-0", client.info.dbname) as lock_holder,
+    ):
+        lock_holder.execute("SELECT pg_advisory_lock(1), pg_advisory_lock(2)")
+        client.execute("BEGIN")
+        query = executor.submit(client.execute, "SELECT pg_advisory_xact_lock(1)")
+        wait_for_event("advisory")
+        failpoint = cluster.arm_failpoint("sidecar.before_hold", "stop")
+        client.cancel_safe()
+        with contextlib.ExitStack() as stall:
+            with failpoint.keep_paused():
+                lock_holder.execute("SELECT pg_advisory_unlock(1)")
+                query.result()
+                later_query = executor.submit(client.execute, "SELECT pg_advisory_xact_lock(2)")
+                wait_for_event("advisory")
+                stall.enter_context(pause_processes([find_pgbouncer_process(cluster)]))
+            time.sleep(COMMAND_TIMEOUT_SECONDS + 2)
+        lock_holder.close()
+        later_query.result()
+
+
+def test_delayed_cancel_request_ends_its_statement(cluster_without_standbys, executor):
+    cluster = cluster_without_standbys
+    with open_client(cluster) as (client, wait_for_event):
         query = executor.submit(client.execute, "SELECT pg_sleep(60)")
         wait_for_event("PgSleep")
         with pause_processes([cluster.get_process(POOLER).find_process()]):
             client.cancel_safe()
-        assert isinstance(query.exception(), psycopg.OperationalError)
+        assert isinstance(query.exception(), psycopg.errors.QueryCanceled)
         wait_for_event("PgSleep", expected_count=0)
 
 
@@ -182,6 +227,61 @@ def test_statement_of_a_client_that_cancels_and_disconnects_ends(cluster, server
         client.cancel_safe()
         client.close()
         wait_for_event("PgSleep", expected_count=0)
+
+
+@pytest.mark.parametrize("server", ["db-0", "db-1"])
+def test_statement_ends_if_its_client_disconnects_just_before_the_hold(cluster, server):
+    """PgBouncer then sends a Terminate message, which is not a later statement."""
+    with open_client(cluster, server) as (client, wait_for_event):
+        tenant = client.info.dbname
+        client.pgconn.send_query(b"SELECT pg_sleep(600)")
+        wait_for_event("PgSleep")
+        failpoint = cluster.arm_failpoint("sidecar.before_hold", "stop")
+        client.cancel_safe()
+        with failpoint.keep_paused():
+            client.close()
+            wait_until(lambda: not has_active_backend(cluster, tenant), "PgBouncer has closed it")
+        wait_for_event("PgSleep", expected_count=0)
+
+
+def test_cancel_request_during_a_long_quorum_outage_is_delivered_after_it(cluster):
+    with open_client(cluster) as (client, wait_for_event):
+        client.pgconn.send_query(b"SELECT pg_sleep(600)")
+        wait_for_event("PgSleep")
+        with pause_wal_senders(cluster):
+            client.cancel_safe()
+            client.close()
+            time.sleep(CANCELLATION_TIMEOUT_SECONDS + PRIMARY_LEASE_SECONDS + 1)
+            wait_for_event("PgSleep")
+        wait_for_event("PgSleep", expected_count=0)
+
+
+def test_cancel_request_is_delivered_although_pgbouncer_is_killed(cluster):
+    with open_client(cluster, "db-1") as (client, wait_for_event):
+        client.pgconn.send_query(b"SELECT pg_sleep(600)")
+        wait_for_event("PgSleep")
+        with pause_processes([cluster.get_process(POOLER).find_process()]):
+            client.cancel_safe()
+            # This needs a new server connection, so the watchdog has passed the request on.
+            with connect_to_tenant(cluster, client.info.dbname) as other_client:
+                other_client.execute("SELECT")
+            find_pgbouncer_process(cluster).kill()
+        wait_for_event("PgSleep", expected_count=0)
+
+
+def test_paused_watchdog_blocks_no_cancel_request_or_server_connection(
+    cluster_without_standbys, executor
+):
+    cluster = cluster_without_standbys
+    with open_client(cluster) as (client, wait_for_event):
+        watchdog = find_pgbouncer_process(cluster).parent()
+        query = executor.submit(client.execute, "SELECT pg_sleep(120)")
+        wait_for_event("PgSleep")
+        with connect_to_tenant(cluster, client.info.dbname) as other, pause_processes([watchdog]):
+            executor.submit(other.execute, "SELECT").result(timeout=30)
+        with pause_processes([watchdog]):
+            client.cancel_safe(timeout=30)
+            assert isinstance(query.exception(timeout=30), psycopg.errors.QueryCanceled)
 
 
 def test_repeated_cancel_requests_let_the_reply_through(cluster, executor):

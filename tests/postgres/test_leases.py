@@ -233,6 +233,15 @@ def test_clients_are_served_without_agents_and_sidecars(cluster, tenant):
         repeat_action(lambda: connection.execute("SELECT"), 2 * PRIMARY_LEASE_SECONDS)
 
 
+@pytest.mark.xfail(reason="journal 24", strict=True, raises=AssertionError)
+def test_clients_of_a_healthy_primary_outlast_a_paused_supervisor(cluster, tenant):
+    with contextlib.closing(connect_to_tenant(cluster, tenant)) as connection:
+        with pause_processes(find_fault_targets(cluster, "supervisor")):
+            time.sleep(PRIMARY_LEASE_SECONDS + 1)
+        connect_to_tenant(cluster, tenant).close()
+        assert is_answered(connection)
+
+
 def test_idle_tenant_keeps_its_server_connection_and_runs_only_its_own_queries(cluster, tenant):
     query = "SELECT query FROM pg_stat_activity WHERE pid = %s"
     with (

@@ -160,8 +160,10 @@ class PoolerSupervisor:
         """Return once PgBouncer has ended. Raise if it exited before it was ready."""
         async with asyncio.TaskGroup() as tasks:
             starting = tasks.create_task(self._connect_watchdog(watchdog, is_running))
+            resuming = tasks.create_task(watchdog.resume_after_stops())
             was_killed = await watchdog.wait_for_exit(self._cancels.start_forwarding)
             starting.cancel()
+            resuming.cancel()
         was_ready = self._is_ready.is_set()
         self._is_ready.clear()
         if was_killed:

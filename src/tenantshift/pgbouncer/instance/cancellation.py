@@ -31,6 +31,8 @@ from tenantshift.protocol.postgres import DatabaseLocation
 
 MIN_REPETITION_SECONDS = 1.0
 """A statement is not held again for this long plus twice its last hold, so TCP can retransmit."""
+LISTING_RETRY_SECONDS = 0.1
+_TERMINATE_MESSAGE_BYTES = 5
 
 logger = structlog.get_logger()
 
@@ -68,6 +70,7 @@ class CancelForwarder:
         self._pooler = pooler
         self._leases = leases
         self._tasks: set[asyncio.Task[None]] = set()
+        self._is_stopping = False
         self._held_connections: set[SocketAddresses] = set()
         self._signalled_positions: set[SendPosition] = set()
         self._listing_lock = asyncio.Lock()
@@ -80,6 +83,8 @@ class CancelForwarder:
         task.add_done_callback(self._tasks.discard)
 
     async def wait_for_requests(self) -> None:
+        """A request that waits for PgBouncer or for a quorum gets no further attempt."""
+        self._is_stopping = True
         if self._tasks:
             await asyncio.wait(self._tasks)
 
@@ -103,20 +108,38 @@ class CancelForwarder:
         return location is None or location.timeline != 0
 
     async def _list_servers(self) -> Rows:
-        """Return a listing that started after this call. A burst of requests shares one."""
+        """Return a listing that started after this call. A burst of requests shares one.
+
+        Wait while PgBouncer is stalled or restarting.
+        """
         earlier_count = self._listing_count
         async with self._listing_lock:
-            if self._listing[0] <= earlier_count:
+            while self._listing[0] <= earlier_count:
                 self._listing_count += 1
-                self._listing = self._listing_count, await self._console.run_command("SHOW SERVERS")
+                try:
+                    rows = await self._console.run_command("SHOW SERVERS")
+                    self._listing = self._listing_count, rows
+                except UnavailableError:
+                    if self._is_stopping:
+                        raise
+                    await asyncio.sleep(LISTING_RETRY_SECONDS)
             return self._listing[1]
+
+    async def _find_backend_row(self, cancel: TrappedCancel) -> dict[str, str] | None:
+        """Return None if PgBouncer has disconnected the backend, which then gets no statement."""
+        backend = (cancel.peer[0], str(cancel.peer[1]), str(cancel.backend_pid))
+        rows = await self._list_servers()
+        return next((r for r in rows if (r["addr"], r["port"], r["remote_pid"]) == backend), None)
 
     async def _deliver_after_renewal(
         self, cancel: TrappedCancel, locations: list[DatabaseLocation]
     ) -> None:
-        """Drop the request unless a lease renewal shows that the primary still has its quorum."""
+        """Wait until a lease renewal shows a quorum. Drop the request if the lease is released."""
         keys = {PrimaryKey.from_location(location) for location in locations if location.timeline}
-        if locations and all(await gather_all(map(self._leases.wait_for_commit, keys))):
+        while not all(await gather_all(map(self._leases.wait_for_commit, keys))):
+            if self._is_stopping or not all(map(self._leases.get_expiry, keys)):
+                raise UnavailableError(f"no lease renewal has confirmed the quorum of {keys}")
+        if locations:
             await _deliver_packet(cancel)
 
     async def _forward_over_unix_socket(self, cancel: TrappedCancel) -> None:
@@ -136,9 +159,7 @@ class CancelForwarder:
 
     async def _forward_over_tcp(self, cancel: TrappedCancel) -> None:
         host, port = cancel.peer[:2]
-        backend = (host, str(port), str(cancel.backend_pid))
-        rows = await self._list_servers()
-        if row := next((r for r in rows if (r["addr"], r["port"], r["remote_pid"]) == backend), {}):
+        if row := await self._find_backend_row(cancel):
             key = SocketAddresses.from_row(row)
             positions = {item for item in cancel.positions if item.local_port == key.local_port}
             is_repeated = key in self._held_connections or positions & self._signalled_positions
@@ -149,6 +170,8 @@ class CancelForwarder:
                 with connection, self._exclude_repetitions(key, positions):
                     await self._cancel_held_statement(cancel, row["database"], connection)
                 return
+            if await self._find_backend_row(cancel):
+                raise UnavailableError(f"cannot hold the connection {key}")
         # The client has disconnected after its request, but its statement still runs.
         end_connection(cancel.connection)
         locations = self._pooler.loaded.locations.values()
@@ -173,8 +196,12 @@ class CancelForwarder:
 
     async def _is_same_statement(self, cancel: TrappedCancel, connection: socket.socket) -> bool:
         """Whether the backend has received no later statement. `connection` is held."""
-        position = connection.getsockname()[1], count_written_bytes(connection)
-        if any((p.local_port, p.byte_count) == position for p in cancel.positions):
+        port, byte_count = connection.getsockname()[1], count_written_bytes(connection)
+        added_counts = {byte_count - p.byte_count for p in cancel.positions if p.local_port == port}
+        if 0 in added_counts:
+            return True
+        # Sync and CopyDone have the same length, but PgBouncer keeps the connection after them.
+        if _TERMINATE_MESSAGE_BYTES in added_counts and not await self._find_backend_row(cancel):
             return True
         own = SocketAddresses(cancel.connection.getsockname()[1], *cancel.peer[:2])
         return any(  # The client is still sending its statement, and waiting for its request.
@@ -205,6 +232,7 @@ class CancelForwarder:
                 for address in endpoint.addresses
             )
 
+        reach_failpoint("sidecar.before_hold")
         is_signalled = False
         try:
             with hold_packets(connection):

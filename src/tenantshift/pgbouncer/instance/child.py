@@ -9,6 +9,8 @@ import sys
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+import structlog
+
 import tenantshift
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.pgbouncer.instance import watchdog
@@ -19,6 +21,9 @@ from tenantshift.runtime.child_process import ServiceDirectory
 MAX_MESSAGE_BYTES = 1 << 18
 """A cancel request has about 17 bytes for each connection to its server."""
 CHANNEL_BUFFER_BYTES = 4 << 20
+STOP_CHECK_INTERVAL_SECONDS = 0.25
+
+logger = structlog.get_logger()
 
 
 class WatchdogProcess:
@@ -63,6 +68,15 @@ class WatchdogProcess:
             await self._replies.acquire()
         if self._status is not None:
             raise UnavailableError(f"PgBouncer's watchdog, pid={self.pid}, has exited")
+
+    async def resume_after_stops(self) -> None:
+        """Run until the exit. A stopped watchdog would block PgBouncer in its next trapped call."""
+        while self._status is None:
+            with contextlib.suppress(ChildProcessError):  # It is a zombie.
+                if os.waitid(os.P_PID, self.pid, os.WSTOPPED | os.WNOHANG):
+                    os.kill(self.pid, signal.SIGCONT)
+                    logger.warning("watchdog_resumed", pid=self.pid)
+            await asyncio.sleep(STOP_CHECK_INTERVAL_SECONDS)
 
     async def wait_for_exit(self, forward_cancel: Callable[[TrappedCancel], None]) -> bool:
         """Return whether the watchdog was killed. Otherwise PgBouncer exited by itself."""
