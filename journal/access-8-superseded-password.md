@@ -11,7 +11,7 @@ password.
 copy still exists: it sets the stored password, or is refused. After a deletion the hash stays, and `role sync` updates
 it.
 
-**Cost.** The roles that an earlier version disabled lose their hashes at the upgrade, because it recorded no reason. A
-database that is adopted on a server that its role has left needs that role's password set again.
+**Cost.** The roles that an earlier version disabled lose their hashes at the upgrade, because it recorded no reason.
+The erasure caused [logins-1](logins-1-second-hash.md), whose fix copies the current hash from the tenant's server.
 
 **Test.** `tests/postgres/access/test_revocations.py`.

@@ -6,7 +6,7 @@ from collections.abc import Container, Iterator, Mapping
 from typing import Any
 
 from tenantshift.postgres.access.commands import collect_required_roles, list_enabled_roles
-from tenantshift.postgres.access.registry import find_using_databases
+from tenantshift.postgres.access.role_uses import find_using_databases
 from tenantshift.postgres.driver import PostgresDriver
 from tenantshift.postgres.hosts import connect_to_primaries, describe_superseded_primary
 from tenantshift.postgres.programs import find_client_program

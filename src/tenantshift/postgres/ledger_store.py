@@ -10,7 +10,7 @@ import msgspec
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.handoff.records import Record
 from tenantshift.handoff.state import LedgerState
-from tenantshift.postgres.migrations import DATABASES_TABLE, migrate_schema
+from tenantshift.postgres.migrations import DATABASES_TABLE, DEPARTED_TENANTS_TABLE, migrate_schema
 from tenantshift.postgres.quoting import quote_bytes, quote_literal
 from tenantshift.postgres.server import APPLICATION_NAME, POLL_INTERVAL_SECONDS, PostgresServer
 from tenantshift.postgres.session import SqlError, SqlSession
@@ -94,10 +94,15 @@ async def start_generation(
     if stored:
         statements.append(_build_fenced_update(stored.position.generation, generation))
     disabled_oids = "{}"  # The roles of departed tenants survive a rebuild that does not erase.
+    departed_tenants = None
     if stored and stored.assignment.incarnation != assignment.incarnation:
         if await session.fetch_value("SELECT to_regclass('tenantshift.roles')"):
             disabled_oids = await session.fetch_value(
                 "SELECT ARRAY(SELECT role_oid::oid FROM tenantshift.roles WHERE is_disabled)::text"
+            )
+        if await session.fetch_value("SELECT to_regclass('tenantshift.departed_tenants')"):
+            departed_tenants = await session.fetch_value(
+                "SELECT json_agg(d)::text FROM tenantshift.departed_tenants d"
             )
         statements.append("DROP SCHEMA tenantshift CASCADE")
         stored = None
@@ -106,6 +111,9 @@ async def start_generation(
             _SCHEMA,
             "INSERT INTO tenantshift.roles "
             f"SELECT unnest({quote_literal(disabled_oids)}::oid[]), true",
+            DEPARTED_TENANTS_TABLE,
+            "INSERT INTO tenantshift.departed_tenants SELECT * FROM json_populate_recordset("
+            f"NULL::tenantshift.departed_tenants, {quote_literal(departed_tenants)})",
             f"INSERT INTO tenantshift.server VALUES ({FORMAT_VERSION}, "
             f"{_quote_assignment(assignment)}, {generation}, 0, {_quote_encoded(LedgerState())})",
         ]

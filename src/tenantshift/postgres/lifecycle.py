@@ -93,12 +93,11 @@ class DatabaseLifecycle:
         self._ledger = ledger
         self._names = names
         self._usage = usage
-        self._get_passwords = get_passwords
         self._creation_slots = asyncio.Semaphore(MAX_CONCURRENT_CHANGES)
         self._deletion_slots = asyncio.Semaphore(MAX_CONCURRENT_CHANGES)
         self.drop_queue = DropQueue(server, usage, lambda: bool(ledger.state.exports))
         self._adoption_lock = asyncio.Lock()
-        self.roles = RoleRegistry(server, ledger, names)
+        self.roles = RoleRegistry(server, ledger, names, get_passwords)
         self._table_locks = weakref.WeakValueDictionary[CopyId, asyncio.Lock]()
         self._table_slots = asyncio.Semaphore(MAX_CONCURRENT_CHANGES)
         self.partial_imports = PartialImports(server)
@@ -114,7 +113,7 @@ class DatabaseLifecycle:
         await self._service.extend_reservation(copy, required)
         async with self._creation_slots:
             await self._names.store_original_name(copy, self._names.get_original_name(copy))
-            await self.roles.provide_owner(copy, owner, self._get_passwords().get(owner))
+            await self.roles.provide_owner(copy, owner)
             await self._usage.drop_database(name)  # An earlier primary may have started it.
             await create_seeded_database(self._server, name, spec)
             await self._usage.measure_database(name)
@@ -126,8 +125,8 @@ class DatabaseLifecycle:
             if name not in await self._names.list_unmanaged_databases():
                 raise NotFoundError(f'database "{name}" does not exist, or is already a tenant')
             await Fence(self._server, name).check_open()
+            await self.roles.enable_database_roles(copy, name)
             await admit_routes(self._server, copy.tenant, name)
-            await self.roles.enable_database_roles(copy.tenant, name)
             self._usage.reserved_databases.discard(self._names.get_name(copy))
             await self._names.store_entry(copy, DatabaseEntry(name, name, copy.epoch))
             await self._usage.measure_database(name)

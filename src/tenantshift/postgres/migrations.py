@@ -18,6 +18,8 @@ CREATE TABLE tenantshift.logins (
 CREATE INDEX ON tenantshift.logins (role_name);
 CREATE TABLE tenantshift.roles (role_oid oid PRIMARY KEY, is_disabled boolean NOT NULL)
 """
+DEPARTED_TENANTS_TABLE = """CREATE TABLE IF NOT EXISTS tenantshift.departed_tenants (
+    role_oid oid PRIMARY KEY, tenants text[] NOT NULL)"""
 
 
 _HAS_OID_COLUMN_QUERY = """

@@ -17,7 +17,7 @@ from tenantshift.postgres.promotion_delay import PromotionDelayMonitor
 from tenantshift.postgres.resources import ResourceMonitor
 from tenantshift.postgres.stale_primary import monitor_absent_standbys
 from tenantshift.postgres.transfer.messages import ApplyBatch
-from tenantshift.protocol import poolers, postgres, preflight
+from tenantshift.protocol import poolers, postgres, preflight, role_lookup
 from tenantshift.protocol.cancellation import ConfirmCancellation
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.membership import ServerAssignment
@@ -51,6 +51,7 @@ class AgentPrimary:
         self.roles = RoleCommands(
             driver.server, driver.ledger, driver.names, self.directory.shards.invalidate
         )
+        self.absent_roles = driver.lifecycle.roles.absent_roles
         self.resources = ResourceMonitor(driver, service.problems, get_connection_parameters)
         self.promotion_delay = PromotionDelayMonitor(
             driver.server, host, self.directory.confirmer, service.problems
@@ -134,4 +135,7 @@ REQUEST_ROUTES: dict[type, Callable[[AgentPrimary], Callable[[Any], Awaitable[An
     poolers.GetRoleVersion: lambda primary: primary.roles.get_version,
     postgres.SetRoleVerifier: lambda primary: primary.roles.set_verifier,
     postgres.UpdateTenantRoles: lambda primary: primary.roles.update_tenant_roles,
+    role_lookup.ListAbsentRoles: lambda primary: primary.absent_roles.list_absent_roles,
+    role_lookup.ReportRoles: lambda primary: primary.absent_roles.report_roles,
+    role_lookup.OfferRoles: lambda primary: primary.absent_roles.store_offer,
 }

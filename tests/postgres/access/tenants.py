@@ -4,7 +4,10 @@ import contextlib
 import subprocess
 import uuid
 
+import psycopg
+
 from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
+from tenantshift.verification.polling import wait_until
 from tests.postgres.support import (
     connect_to_server,
     connect_to_tenant,
@@ -18,6 +21,20 @@ LOGIN = "LOGIN PASSWORD 'first'"
 def store_password(cluster, role, password):
     argv = [DEFAULT_EXECUTABLE, "role", "password", role]
     subprocess.run(argv, input=f"{password}\n", text=True, env=cluster.environment, check=True)
+
+
+def can_log_in(tenant, server, role, password="first", database=None):
+    role, database = role.format(tenant.name), database or tenant.name
+    try:
+        connect_to_server(tenant.cluster, server, database, role, password=password).close()
+    except psycopg.OperationalError as error:
+        assert "password authentication failed" in str(error) or "not permitted" in str(error)
+        return False
+    return True
+
+
+def wait_for_disabled_owner(tenant, server):
+    wait_until(lambda: "" not in tenant.list_login_roles(server), f"{server} disables the owner")
 
 
 class AdoptedTenant:

@@ -3,7 +3,6 @@
 import contextlib
 import json
 
-import psycopg
 import pytest
 
 from tenantshift.protocol.errors import RefusedError
@@ -12,23 +11,17 @@ from tenantshift.protocol.postgres import GetRoleVerifier, SetRoleVerifier
 from tenantshift.runtime.credentials import read_credentials
 from tenantshift.runtime.rpc import TcpNetwork
 from tenantshift.verification.polling import wait_until
-from tests.postgres.access.tenants import LOGIN, SOURCE, TARGET, AdoptedTenant, store_password
+from tests.postgres.access.tenants import (
+    LOGIN,
+    SOURCE,
+    TARGET,
+    AdoptedTenant,
+    can_log_in,
+    store_password,
+    wait_for_disabled_owner,
+)
 from tests.postgres.poolers import wait_for_problem
 from tests.postgres.support import connect_to_server, create_postgres_cluster
-
-
-def can_log_in(tenant, server, role, password="first", database=None):
-    role, database = role.format(tenant.name), database or tenant.name
-    try:
-        connect_to_server(tenant.cluster, server, database, role, password=password).close()
-    except psycopg.OperationalError as error:
-        assert "password authentication failed" in str(error) or "not permitted" in str(error)
-        return False
-    return True
-
-
-def wait_for_disabled_owner(tenant, server):
-    wait_until(lambda: "" not in tenant.list_login_roles(server), f"{server} disables the owner")
 
 
 def create_tenant(cluster, name, owner):
@@ -84,6 +77,43 @@ def test_revoked_login_with_access_through_public_blocks_the_return(
             tenant.execute(server, f"DROP ROLE IF EXISTS {role}")
 
 
+@pytest.mark.parametrize("revocation", ["DROP ROLE {0}_analyst", "ALTER ROLE {0}_analyst NOLOGIN"])
+def test_login_that_is_revoked_after_a_rotation_blocks_the_return(tenant, revocation):
+    tenant.execute(SOURCE, f"CREATE ROLE {{0}}_analyst {LOGIN}")
+    try:
+        tenant.move()
+        for server in (SOURCE, TARGET):
+            tenant.execute(server, "ALTER ROLE {0}_analyst PASSWORD 'second'")
+        tenant.execute(TARGET, revocation)
+
+        tenant.assert_move_is_refused('ALTER ROLE "{0}_analyst" NOLOGIN', SOURCE)
+        tenant.execute(SOURCE, "ALTER ROLE {0}_analyst NOLOGIN")
+        tenant.move(SOURCE)
+
+        tenant.execute(TARGET, "DROP ROLE IF EXISTS {0}_analyst")
+        tenant.execute(SOURCE, "ALTER ROLE {0}_analyst LOGIN")
+        for server in (TARGET, SOURCE):
+            tenant.move(server)
+    finally:
+        for server in (SOURCE, TARGET):
+            tenant.execute(server, "DROP ROLE IF EXISTS {0}_analyst")
+
+
+@pytest.mark.parametrize("revocation", ["REVOKE {0} FROM {0}_member", "DROP ROLE {0}_member"])
+def test_last_revoked_member_of_a_shared_owner_blocks_the_first_move(cluster, tenant, revocation):
+    other = AdoptedTenant(cluster, owner=tenant.owner)
+    with connect_to_server(cluster, SOURCE, tenant.name) as connection:
+        connection.execute("REVOKE ALL ON note FROM PUBLIC")
+    tenant.execute(SOURCE, f"CREATE ROLE {{0}}_member {LOGIN} IN ROLE {{0}}")
+    other.move()
+    tenant.execute(SOURCE, revocation)
+
+    tenant.assert_move_is_refused("REVOKE {0} FROM {0}_member")
+    for server in (SOURCE, TARGET):
+        tenant.execute(server, "DROP ROLE IF EXISTS {0}_member")
+    tenant.move()
+
+
 def test_role_with_its_own_password_on_each_server_blocks_no_move(tenant):
     for server in (SOURCE, TARGET):
         tenant.execute(server, f"CREATE ROLE {{0}}_monitor LOGIN PASSWORD '{server}'")
@@ -117,6 +147,7 @@ def test_creation_does_not_restore_a_password_that_has_moved(cluster, tenant):
     name = f"{tenant.name}-second"
     tenant.move()
     tenant.execute(TARGET, "ALTER ROLE {0} PASSWORD 'second'")
+    cluster.run_json("tenant", "release", tenant.name)  # No tenant has the new password now.
     assert "has left the server" in create_tenant(cluster, name, tenant.owner).stderr
     wait_for_disabled_owner(tenant, SOURCE)
     query = "SELECT rolpassword FROM pg_authid WHERE rolname = '{0}'"

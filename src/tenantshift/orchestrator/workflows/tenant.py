@@ -6,11 +6,12 @@ from functools import partial
 from tenantshift.catalog import tenants
 from tenantshift.catalog.keys import CREATIONS, DELETIONS
 from tenantshift.catalog.records import CreationRecord, DeletionRecord
-from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS
+from tenantshift.orchestrator.command_sender import LONG_POLL_SECONDS, Recipient
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.engine import Workflow
 from tenantshift.orchestrator.recovery.live_copy import fetch_copy_status
 from tenantshift.orchestrator.recovery.tenant_repair import build_deletion
+from tenantshift.orchestrator.role_lookup import offer_roles
 from tenantshift.protocol.commands import CreateTenants
 from tenantshift.protocol.errors import RefusedError, StaleEpochError
 from tenantshift.protocol.failpoints import reach_failpoint
@@ -55,6 +56,9 @@ class CreationWorkflow(Workflow[CreationRecord]):
     ) -> tuple[dict[str, tuple[str, str]], UsageReport | None]:
         commands = self._core.commands
         refusals: dict[str, tuple[str, str]] = {}
+        if not self._core.fleet.is_lost(creation.server):
+            recipient = Recipient(server=creation.server, incarnation=creation.incarnation)
+            await offer_roles(self._core, recipient, creation.specs)
         while not self._core.fleet.is_lost(creation.server):
             specs = tuple(spec for spec in creation.specs if spec.copy.tenant not in refusals)
             header = commands.get_start_header(creation.server, creation.incarnation, creation.id)

@@ -3,16 +3,12 @@
 A client gets pooled server connections, so the server itself may never check its password.
 """
 
-import base64
-import functools
-import hashlib
-import hmac
-import re
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from tenantshift.pgbouncer.instance.files import quote_text
 from tenantshift.pgbouncer.instance.route_table import RouteTable
+from tenantshift.protocol.password_hashes import SCRAM_VERIFIER, is_hash_of_password
 from tenantshift.protocol.postgres import (
     CONSOLE_DATABASE,
     NO_VERIFIER,
@@ -25,17 +21,9 @@ from tenantshift.protocol.postgres import (
 MAX_NAME_BYTES = 63
 MAX_SECRET_BYTES = 1023
 """Quoting can double it. At an entry of 2,048 bytes, PgBouncer stops reading the file."""
-MAX_ITERATION_COUNT = 100_000
-"""Of a hash that is compared with a stored password. The comparison blocks the supervisor."""
 UNUSABLE_VERIFIER = f"SCRAM-SHA-256$4096:{'A' * 22}==${'A' * 43}=:{'A' * 43}="
 """No password has these zero keys. PgBouncer would give an omitted role an empty password."""
 
-# PgBouncer takes a hash that it cannot parse for a password in clear text.
-_SCRAM_VERIFIER = re.compile(
-    r"SCRAM-SHA-256\$([1-9][0-9]{0,8}):((?:_{4})*(?:_{4}|_{3}=|_{2}==))\$(_{43}=):_{43}=".replace(
-        "_", "[A-Za-z0-9+/]"
-    )
-)
 _RULE_FORMATS = ("host {} {} 0.0.0.0/0 {}\n", "host {} {} ::/0 {}\n")
 _METHOD = "scram-sha-256"
 
@@ -60,21 +48,11 @@ def is_verifier_used(role: str, verifier: str) -> bool:
 def _choose_secret(role: str, verifier: str, password: str) -> str | None:
     """A password never replaces a SCRAM hash: PgBouncer would keep using that hash's keys."""
     if is_verifier_used(role, verifier):
-        secret = verifier if _SCRAM_VERIFIER.fullmatch(verifier) else ""
+        # PgBouncer takes a hash that it cannot parse for a password in clear text.
+        secret = verifier if SCRAM_VERIFIER.fullmatch(verifier) else ""
     else:
         secret = password if verifier else ""
     return secret if _is_loadable(secret, MAX_SECRET_BYTES) else None
-
-
-@functools.lru_cache(maxsize=1 << 14)
-def _is_hash_of_password(verifier: str, role: str, password: str) -> bool:
-    if not (match := _SCRAM_VERIFIER.fullmatch(verifier)):
-        return verifier == "md5" + hashlib.md5((password + role).encode()).hexdigest()
-    if (iteration_count := int(match[1])) > MAX_ITERATION_COUNT:
-        return False
-    salt, stored_key = map(base64.b64decode, match.group(2, 3))
-    salted = hashlib.pbkdf2_hmac("sha256", password.encode(), salt, iteration_count)
-    return hashlib.sha256(hmac.digest(salted, b"Client Key", "sha256")).digest() == stored_key
 
 
 def _format_names(names: Collection[str]) -> str:
@@ -104,7 +82,7 @@ def build_authentication(table: RouteTable, passwords: Mapping[str, str]) -> Aut
                 unverified_logins.update((tenant, role) for tenant in role_set.tenants)
                 admitted.append(role)
             elif secret == verifier or (
-                is_password and _is_hash_of_password(verifier, role, secret)
+                is_password and is_hash_of_password(verifier, role, secret)
             ):
                 admitted.append(role)
         rules += _format_rules(_format_names(role_set.tenants), _format_names(admitted), _METHOD)

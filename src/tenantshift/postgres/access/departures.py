@@ -7,6 +7,7 @@ here is then superseded. After a deletion it is still current, and a restored te
 from collections.abc import Collection
 
 from tenantshift.postgres.access.role_history import PASSWORD_DIGEST
+from tenantshift.postgres.migrations import DEPARTED_TENANTS_TABLE
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.server import PostgresServer
 
@@ -18,12 +19,29 @@ _TABLES = f"""BEGIN IF to_regclass('tenantshift.superseded_passwords') IS NULL T
     CREATE TABLE tenantshift.deleted_logins (
         tenant text, owner_oid oid, role_oid oid, PRIMARY KEY (tenant, owner_oid, role_oid));
 END IF; END"""
-DEPARTURE_TABLES = f"DO {quote_literal(_TABLES)}"
+DEPARTURE_TABLES = (f"DO {quote_literal(_TABLES)}", DEPARTED_TENANTS_TABLE)
+MAX_DEPARTED_TENANTS = 20
+"""For each role. The server of any one of them can report its current password."""
 
 _RECORD_MOVE_QUERY = f"""
 INSERT INTO tenantshift.superseded_passwords
 SELECT oid, {PASSWORD_DIGEST} FROM pg_authid WHERE rolname = ANY(%s::name[])
 ON CONFLICT (role_oid) DO UPDATE SET digest = excluded.digest RETURNING 1
+"""
+_RECORD_TENANT_QUERY = f"""
+INSERT INTO tenantshift.departed_tenants AS known
+SELECT oid, ARRAY[%s::text] FROM pg_authid WHERE rolname = ANY(%s::name[]) ORDER BY oid
+ON CONFLICT (role_oid) DO UPDATE SET tenants =
+    (excluded.tenants || array_remove(known.tenants, excluded.tenants[1]))[:{MAX_DEPARTED_TENANTS}]
+RETURNING 1
+"""
+_DEPARTED_TENANTS_QUERY = """
+SELECT rolname, tenants FROM tenantshift.departed_tenants JOIN pg_authid ON oid = role_oid
+WHERE rolname = ANY(%s::name[])
+"""
+_DELETED_LOGIN_QUERY = """
+SELECT FROM tenantshift.deleted_logins JOIN pg_authid ON oid = role_oid
+WHERE rolname = %s AND tenant = ANY(%s::text[])
 """
 _RECORD_DELETION_QUERY = """
 INSERT INTO tenantshift.deleted_logins SELECT %s, datdba, r.oid FROM pg_database, pg_authid r
@@ -40,12 +58,24 @@ WHERE digest = {PASSWORD_DIGEST} AND coalesce(rolname = ANY(%s::name[]), true)
 _ORPHANS_STATEMENT = f"""
 DELETE FROM tenantshift.superseded_passwords
 WHERE NOT EXISTS (SELECT FROM pg_authid WHERE oid = role_oid AND digest = {PASSWORD_DIGEST});
+DELETE FROM tenantshift.departed_tenants WHERE role_oid NOT IN (SELECT oid FROM pg_authid);
 DELETE FROM tenantshift.deleted_logins WHERE role_oid NOT IN (SELECT oid FROM pg_authid)
 """
 
 
-async def record_move(server: PostgresServer, names: Collection[str]) -> None:
+async def record_move(server: PostgresServer, tenant: str, names: Collection[str]) -> None:
+    await server.fetch_rows(_RECORD_TENANT_QUERY, tenant, list(names))
     await server.fetch_rows(_RECORD_MOVE_QUERY, list(names))
+
+
+async def read_departed_tenants(server: PostgresServer, names: list[str]) -> dict[str, list[str]]:
+    """Return the last tenants that have left with each of the roles `names`."""
+    return dict(await server.fetch_rows(_DEPARTED_TENANTS_QUERY, names)) if names else {}
+
+
+async def has_deleted_login(server: PostgresServer, name: str, tenants: list[str]) -> bool:
+    """Whether `name` was a login role of one of `tenants` at its deletion."""
+    return bool(await server.fetch_rows(_DELETED_LOGIN_QUERY, name, tenants))
 
 
 async def record_deletion(

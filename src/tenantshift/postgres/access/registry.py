@@ -6,21 +6,22 @@ After a move it also loses its password, because only the tenant's server learns
 """
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Callable, Mapping
 
 import structlog
 
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.access import departures, role_history
+from tenantshift.postgres.access.absent_roles import AbsentRoles, choose_definition
 from tenantshift.postgres.access.logins import delete_orphaned_logins, record_logins, store_logins
-from tenantshift.postgres.databases import TEMPLATE_PREFIX, DatabaseNames
+from tenantshift.postgres.access.role_uses import find_using_databases
+from tenantshift.postgres.databases import DatabaseNames
 from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.schema import roles as role_sql
 from tenantshift.postgres.schema.groups import refuse_additional_members
 from tenantshift.postgres.schema.roles import DatabaseRoles
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlError
-from tenantshift.protocol.commands import CopyEntry
 from tenantshift.protocol.errors import InvalidRequestError, RefusedError, UnavailableError
 from tenantshift.protocol.postgres import (
     OWNER_ROLE,
@@ -31,22 +32,6 @@ from tenantshift.protocol.postgres import (
 )
 from tenantshift.protocol.types import CopyId
 
-_USING_DATABASES_QUERY = f"""
-WITH RECURSIVE databases AS MATERIALIZED (
-    SELECT oid, datname FROM pg_database
-    WHERE datname <> ALL(%s::name[]) AND NOT starts_with(datname, '{TEMPLATE_PREFIX}')),
-groups(name, oid) AS (
-    SELECT rolname, oid FROM pg_authid WHERE rolname = ANY(%s::name[])
-    UNION SELECT name, roleid FROM pg_auth_members JOIN groups ON member = groups.oid)
-SELECT name, min(datname::text) FROM groups, LATERAL (
-    SELECT oid FROM (
-        SELECT CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END FROM pg_shdepend
-        WHERE refclassid = 'pg_authid'::regclass AND refobjid = groups.oid
-        UNION ALL SELECT setdatabase FROM pg_db_role_setting WHERE setrole = groups.oid
-        UNION ALL SELECT database_oid FROM tenantshift.logins WHERE role_name = name) uses(oid)
-    WHERE (oid IN (SELECT oid FROM databases)) IS TRUE LIMIT 1) used
-JOIN databases ON databases.oid = used.oid GROUP BY name
-"""
 _TRACKED_ROLES_QUERY = """
 SELECT rolname FROM tenantshift.roles JOIN pg_authid ON oid = role_oid
 WHERE NOT is_disabled AND rolcanlogin AND coalesce(rolname = ANY(%s::name[]), true)
@@ -55,36 +40,22 @@ _FORGET_STATEMENT = """
 DELETE FROM tenantshift.roles WHERE NOT EXISTS (
     SELECT FROM pg_authid WHERE oid = role_oid AND rolcanlogin <> is_disabled)
 """
+_OWNER_QUERY = "SELECT pg_get_userbyid(datdba) FROM pg_database WHERE datname = %s"
 CLEANUP_INTERVAL_SECONDS = 60.0
 CLEANUP_RETRY_SECONDS = 3.0
 
 logger = structlog.get_logger()
 
 
-async def find_using_databases(
-    server: PostgresServer, names: Collection[str], ignored_databases: Collection[str] = ()
-) -> dict[str, str]:
-    """Return a database that uses each of `names`, where there is one."""
-    query = _USING_DATABASES_QUERY
-    return dict(await server.fetch_rows(query, list(ignored_databases), list(names)))
-
-
-def _is_retired(entry: CopyEntry) -> bool:
-    return entry.move is not None and entry.move.source_copy == entry.copy
-
-
-def _describe_missing_owner(name: str, existing: DatabaseRole | None) -> str:
-    alternative = "or store its password with `tenantshift role password`"
-    if existing is None:
-        return f'the server has no role "{name}": create it there, {alternative}'
-    return (
-        f'the password of role "{name}" has left the server with its last tenant: once that move '
-        f"has ended, run ALTER ROLE {quote_identifier(name)} LOGIN PASSWORD there, {alternative}"
-    )
-
-
 class RoleRegistry:
-    def __init__(self, server: PostgresServer, ledger: LocalLedger, names: DatabaseNames) -> None:
+    def __init__(
+        self,
+        server: PostgresServer,
+        ledger: LocalLedger,
+        names: DatabaseNames,
+        get_passwords: Callable[[], Mapping[str, str]],
+    ) -> None:
+        self.absent_roles = AbsentRoles(server, ledger, names, get_passwords)
         self._server = server
         self._ledger = ledger
         self._names = names
@@ -94,7 +65,11 @@ class RoleRegistry:
         self._failure: str | None = None  # of the latest role that could not be disabled
 
     async def create_tables(self) -> None:
-        await self._server.execute(role_history.HISTORY_TABLE, departures.DEPARTURE_TABLES)
+        await self._server.execute(
+            role_history.HISTORY_TABLE,
+            role_history.OWNER_MEMBERS_TABLE,
+            *departures.DEPARTURE_TABLES,
+        )
 
     async def run_maintenance(self) -> None:
         """The cleanup covers a deletion that a crash interrupted, and an operator's changes."""
@@ -103,6 +78,7 @@ class RoleRegistry:
             self._next_cleanup_time = now + CLEANUP_INTERVAL_SECONDS
             await delete_orphaned_logins(self._server)
             await role_history.delete_orphaned_history(self._server)
+            await role_history.record_owner_members(self._server, None)
             async with self._lock:
                 await self._server.execute(_FORGET_STATEMENT)
                 await departures.delete_orphaned_departures(self._server)
@@ -118,8 +94,8 @@ class RoleRegistry:
         async with self._lock:
             await role_sql.provide_roles(self._server, roles)
 
-    async def provide_owner(self, copy: CopyId, name: str, password: str | None) -> None:
-        """Create the role `name` if it is missing, or was only referenced here."""
+    async def provide_owner(self, copy: CopyId, name: str) -> None:
+        """Define the role `name` if it is missing, has left, or was only referenced here."""
         is_internal = name.startswith(
             (role_sql.INTERNAL_ROLE_PREFIX, "pg_", format_password_key(""))
         )
@@ -128,48 +104,59 @@ class RoleRegistry:
         async with self._lock:
             self._reserved_names[copy] = {name}
             await departures.forget_deletion(self._server, copy.tenant)
-            existing = next(iter(await role_sql.read_roles(self._server, [name])), None)
-            is_disabled = bool(await role_sql.list_disabled_roles(self._server, [name]))
-            has_password = existing and (existing.verifier or not is_disabled)
-            if existing and has_password and not await self._is_password_superseded(existing):
+            existing = await role_sql.read_roles(self._server, [name])
+            departed = await self.absent_roles.find_departed_roles(existing)
+            offer = self.absent_roles.take_offer(copy, [*departed.keys() - {OWNER_ROLE}])
+            if existing and not departed:
                 await self._enable_roles([name])
                 return
-            if password is None:
-                raise RefusedError(_describe_missing_owner(name, existing))
-            async with self._server.borrow_session() as session:
-                verifier = session.compute_verifier(name, password)
-            role = DatabaseRole(name, "LOGIN", verifier, [], [])
-            if existing and not is_disabled:
-                await self._alter_roles(*role_sql.build_password_statements(role, None))
+            role = await self.absent_roles.define_owner(name, offer, is_missing=not existing)
+            if existing:
+                await self._restore_roles({name: role})
             else:
-                await self._replace_disabled_roles({name: role})
                 await role_sql.provide_roles(self._server, [role])
 
-    async def _is_password_superseded(self, role: DatabaseRole) -> bool:
-        """Whether the last tenant that used `role` here has moved, and left this hash behind."""
-        if role.server_rights or role.name == OWNER_ROLE or not role.verifier:
-            return False
-        names, copies = [role.name], self._ledger.state.copies
-        retired = [self._names.get_name(c) for c, entry in copies.items() if _is_retired(entry)]
-        if await find_using_databases(self._server, names, retired):
-            return False
-        return bool(
-            await departures.list_superseded_roles(self._server, names)
-            or await find_using_databases(self._server, names)
-        )
+    async def _restore_roles(self, roles: dict[str, DatabaseRole]) -> None:
+        """A departed role is not disabled yet if a retired copy still uses it."""
+        await self._replace_disabled_roles(roles)
+        for actual in await role_sql.read_roles(self._server, list(roles)):
+            role = roles[actual.name]
+            await self._alter_roles(
+                *role_sql.build_password_statements(role, actual),
+                *[f"ALTER ROLE {quote_identifier(role.name)} NOLOGIN"] * (not role.can_log_in),
+                departures.build_confirmation_statement([role.name]),
+            )
 
-    async def enable_database_roles(self, tenant: str, database: str) -> None:
+    async def enable_database_roles(self, copy: CopyId, database: str) -> None:
         """An adopted database may use a role that an earlier tenant has left.
 
         One that restores a deleted tenant also gets the logins that no catalog records.
         """
-        server = self._server
+        server, tenant = self._server, copy.tenant
         required = await role_sql.read_database_roles(server, database)
         async with self._lock:
+            await self._restore_database_roles(copy, database, required.privileged_names)
             logins = await departures.list_deleted_logins(server, tenant, database)
             await store_logins(server, database, dict.fromkeys(logins, True))
             await self._enable_roles([*required.privileged_names, *logins])
             await departures.forget_deletion(server, tenant)
+        await role_history.record_owner_members(server, database)
+
+    async def _restore_database_roles(self, copy: CopyId, database: str, names: list[str]) -> None:
+        """A role gets no password if a membership that it has here was revoked after it left."""
+        existing = await role_sql.read_roles_by_name(self._server, names)
+        departed = await self.absent_roles.find_departed_roles(list(existing.values()))
+        offer = self.absent_roles.take_offer(copy, list(departed))
+        if not (departed and offer):
+            return
+        owners, roles = await self._server.fetch_column(_OWNER_QUERY, database), {}
+        for name in departed:
+            role, groups = choose_definition(offer.reports[name]), set(existing[name].memberships)
+            if name in owners:
+                roles[name] = await self.absent_roles.define_owner(name, offer, is_missing=False)
+            elif role and groups.issubset(role.memberships):
+                roles[name] = role
+        await self._restore_roles(roles)
 
     async def _enable_roles(self, names: list[str]) -> None:
         if disabled := await role_sql.list_disabled_roles(self._server, names):
@@ -184,16 +171,29 @@ class RoleRegistry:
         """Give the roles of `copy` the definitions and passwords that they have on its source."""
         async with self._lock:
             roles = {role.name: role for role in required.roles if role.kind is RoleKind.TENANT}
-            self._reserved_names.setdefault(copy, set()).update(roles)
-            await role_sql.refuse_other_public_grants(self._server, required)
-            await role_history.refuse_revoked_logins(self._server, required)
-            if revocations := await refuse_additional_members(self._server, required):
-                await self._alter_roles(*revocations)
-            public_roles = {r.name: r for r in required.roles if r.kind is RoleKind.PUBLIC}
-            await self._replace_disabled_roles(roles | public_roles)
-            await role_sql.provide_roles(self._server, required.roles)
-            await self._replace_passwords(copy, roles)
-            await self._server.execute(departures.build_confirmation_statement(roles))
+            reserved_names = self._reserved_names.setdefault(copy, set())
+            new_names = list(roles.keys() - reserved_names)
+            reserved_names.update(roles)
+            try:
+                await self._import_definitions(copy, required, roles)
+            except RefusedError:  # The rollback must not mark this server's own hashes superseded.
+                for actual in await role_sql.read_roles(self._server, new_names):
+                    if actual.verifier != roles[actual.name].verifier:
+                        reserved_names.discard(actual.name)
+                raise
+
+    async def _import_definitions(
+        self, copy: CopyId, required: DatabaseRoles, roles: dict[str, DatabaseRole]
+    ) -> None:
+        await role_sql.refuse_other_public_grants(self._server, required)
+        await role_history.refuse_revoked_logins(self._server, required)
+        if revocations := await refuse_additional_members(self._server, required):
+            await self._alter_roles(*revocations)
+        public_roles = {r.name: r for r in required.roles if r.kind is RoleKind.PUBLIC}
+        await self._replace_disabled_roles(roles | public_roles)
+        await role_sql.provide_roles(self._server, required.roles)
+        await self._replace_passwords(copy, roles)
+        await self._server.execute(departures.build_confirmation_statement(roles))
 
     async def _replace_disabled_roles(self, roles: dict[str, DatabaseRole]) -> None:
         if not (names := await role_sql.list_disabled_roles(self._server, list(roles))):
@@ -282,7 +282,7 @@ class RoleRegistry:
         names = {role.name for role in required.roles if role.kind is RoleKind.TENANT}
         entry = self._ledger.state.copies.get(copy)
         if entry and entry.move:
-            await departures.record_move(server, names | reserved_names)
+            await departures.record_move(server, copy.tenant, names | reserved_names)
         elif was_active:
             await departures.record_deletion(server, copy.tenant, database, names)
         return [*reserved_names, *(role.name for role in required.roles)]

@@ -2,6 +2,7 @@
 
 A row has the digest of a role's password hash on this server, from when the tenant arrived or began
 to move. Once no login role matches it, that login has been revoked. Moves carry this knowledge.
+A role that is dropped or loses LOGIN is revoked with any hash: no row shows its later passwords.
 """
 
 import shlex
@@ -15,6 +16,10 @@ from tenantshift.protocol.postgres import OWNER_ROLE, RoleKind
 HISTORY_TABLE = """CREATE TABLE IF NOT EXISTS tenantshift.role_history (
     database_oid oid, role_name name, digest text, is_revoked boolean NOT NULL,
     PRIMARY KEY (database_oid, role_name, digest))"""
+OWNER_MEMBERS_TABLE = """CREATE TABLE IF NOT EXISTS tenantshift.owner_members (
+    owner_oid oid, member_name name, PRIMARY KEY (owner_oid, member_name))"""
+"""A tenant that has never moved has no history, but another one can carry its owner's members."""
+ANY_DIGEST = "*"
 PASSWORD_DIGEST = "encode(sha256(textsend(coalesce(rolpassword, ''))), 'hex')"
 
 _CAN_LOG_IN = "(rolcanlogin AND coalesce(rolvaliduntil > now(), true))"
@@ -25,11 +30,26 @@ WHERE datname = %s AND NOT is_carried
 """
 # An empty digest records only the name.
 _READ_QUERY = f"""
-SELECT role_name, digest, digest <> '' AND CASE WHEN {_CAN_LOG_IN} THEN digest <> {PASSWORD_DIGEST}
-    ELSE is_revoked OR NOT {_IS_DISABLED} END
+SELECT DISTINCT role_name, entries.*
 FROM tenantshift.role_history JOIN pg_database d ON d.oid = database_oid
-    LEFT JOIN pg_authid r ON rolname = role_name
+    LEFT JOIN pg_authid r ON rolname = role_name, LATERAL (
+    SELECT digest, digest <> '' AND CASE
+        WHEN {_CAN_LOG_IN} THEN digest NOT IN ('{ANY_DIGEST}', {PASSWORD_DIGEST})
+        ELSE is_revoked OR NOT {_IS_DISABLED} END
+    UNION ALL SELECT '{ANY_DIGEST}', true
+    WHERE digest <> '' AND NOT is_revoked AND {_CAN_LOG_IN} IS NOT TRUE AND NOT {_IS_DISABLED}
+    ) entries
 WHERE datname = %s AND role_name NOT IN ({_EXCLUDED_NAMES}) ORDER BY 1, 2
+"""
+_RECORD_MEMBERS_QUERY = """
+INSERT INTO tenantshift.owner_members
+SELECT DISTINCT roleid, rolname FROM pg_auth_members JOIN pg_authid m ON m.oid = member
+WHERE roleid IN (SELECT datdba FROM pg_database WHERE coalesce(datname = %s::name, true))
+ORDER BY 1, 2 ON CONFLICT DO NOTHING RETURNING 1
+"""
+_MEMBERS_QUERY = """
+SELECT member_name FROM tenantshift.owner_members JOIN pg_database ON datdba = owner_oid
+WHERE datname = %s
 """
 _OTHER_ROLES_QUERY = f"""
 SELECT rolname FROM pg_authid r
@@ -50,7 +70,7 @@ RETURNING 1
 """
 _REVOKED_LOGINS_QUERY = f"""
 SELECT rolname FROM pg_authid JOIN unnest(%s::name[], %s::text[]) revoked(name, digest)
-    ON (name, digest) = (rolname, {PASSWORD_DIGEST})
+    ON name = rolname AND digest IN ('{ANY_DIGEST}', {PASSWORD_DIGEST})
 WHERE {_CAN_LOG_IN} ORDER BY 1
 """
 
@@ -59,7 +79,9 @@ async def read_history(
     server: PostgresServer, database: str, current: DatabaseRoles, has_public_access: bool
 ) -> RoleHistory:
     rows = await server.fetch_rows(_READ_QUERY, database, database)
-    former_names = {name for name, _, _ in rows} - {role.name for role in current.roles}
+    query = f"{_MEMBERS_QUERY} EXCEPT {_EXCLUDED_NAMES}"
+    names = {*await server.fetch_column(query, database, database), *(row[0] for row in rows)}
+    former_names = names - {role.name for role in current.roles}
     revoked_logins = [(name, digest) for name, digest, is_revoked in rows if is_revoked]
     return RoleHistory(sorted(former_names), revoked_logins, has_public_access)
 
@@ -69,16 +91,20 @@ async def has_history(server: PostgresServer, database: str, name: str) -> bool:
         "SELECT FROM tenantshift.role_history JOIN pg_database ON oid = database_oid "
         "WHERE datname = %s AND role_name = %s"
     )
-    return bool(await server.fetch_rows(query, database, name))
+    is_member = name in await server.fetch_column(_MEMBERS_QUERY, database)
+    return is_member or bool(await server.fetch_rows(query, database, name))
+
+
+async def record_owner_members(server: PostgresServer, database: str | None) -> None:
+    """None selects all databases."""
+    await server.fetch_rows(_RECORD_MEMBERS_QUERY, database)
 
 
 async def list_other_roles(
     server: PostgresServer, database: str, current: DatabaseRoles
 ) -> list[str]:
-    """Return the server's roles that are in none of the tenant's groups, if it has a group."""
+    """Return the server's roles that are in none of the tenant's groups. An owner is a group."""
     privileged = set(current.privileged_names)
-    if len(privileged) < 2 and all(r.can_log_in for r in current.roles if r.name in privileged):
-        return []
     names = await server.fetch_column(_OTHER_ROLES_QUERY, database)
     return [name for name in names if name not in privileged]
 
@@ -93,6 +119,8 @@ async def record_roles(server: PostgresServer, database: str, current: DatabaseR
     ]
     if names:
         await server.fetch_rows(_RECORD_QUERY, database, names)
+    if any(role.memberships for role in current.roles):
+        await record_owner_members(server, database)
 
 
 async def store_history(server: PostgresServer, database: str, required: DatabaseRoles) -> None:
@@ -106,7 +134,9 @@ async def store_history(server: PostgresServer, database: str, required: Databas
 async def delete_orphaned_history(server: PostgresServer) -> None:
     await server.execute(
         "DELETE FROM tenantshift.role_history "
-        "WHERE database_oid NOT IN (SELECT oid FROM pg_database)"
+        "WHERE database_oid NOT IN (SELECT oid FROM pg_database)",
+        "DELETE FROM tenantshift.owner_members WHERE owner_oid NOT IN ("
+        f"SELECT oid FROM pg_authid r WHERE NOT {_IS_DISABLED})",
     )
 
 
@@ -123,7 +153,8 @@ async def refuse_revoked_logins(server: PostgresServer, required: DatabaseRoles)
     columns = map(list, zip(*revoked, strict=True))
     for name in await server.fetch_column(_REVOKED_LOGINS_QUERY, *columns):
         fix = f"run ALTER ROLE {quote_identifier(name)} NOLOGIN there"
-        if name in roles and roles[name].kind is RoleKind.PUBLIC and roles[name].can_log_in:
+        is_rotated = (name, ANY_DIGEST) not in revoked and name in roles and roles[name].can_log_in
+        if is_rotated and roles[name].kind is RoleKind.PUBLIC:
             fix = f"run `tenantshift role sync {shlex.quote(name)} --from SERVER`"
         raise RefusedError(
             f'on the target, role "{name}" would read the tenant with a login or password that '

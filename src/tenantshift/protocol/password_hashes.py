@@ -1,0 +1,42 @@
+"""Parses, checks and computes PostgreSQL's password hashes."""
+
+import base64
+import functools
+import hashlib
+import hmac
+import re
+
+DEFAULT_ITERATION_COUNT = 4096
+MAX_ITERATION_COUNT = 100_000
+"""Of a hash that is compared with a stored password. The comparison blocks its process."""
+
+SCRAM_VERIFIER = re.compile(
+    r"SCRAM-SHA-256\$([1-9][0-9]{0,8}):((?:_{4})*(?:_{4}|_{3}=|_{2}==))\$(_{43}=):_{43}=".replace(
+        "_", "[A-Za-z0-9+/]"
+    )
+)
+
+
+def _compute_keys(password: str, salt: bytes, iteration_count: int) -> tuple[bytes, bytes]:
+    """Return SCRAM's stored key and server key."""
+    salted = hashlib.pbkdf2_hmac("sha256", password.encode(), salt, iteration_count)
+    client_key = hmac.digest(salted, b"Client Key", "sha256")
+    return hashlib.sha256(client_key).digest(), hmac.digest(salted, b"Server Key", "sha256")
+
+
+@functools.lru_cache(maxsize=1 << 14)
+def is_hash_of_password(verifier: str, role: str, password: str) -> bool:
+    if not (match := SCRAM_VERIFIER.fullmatch(verifier)):
+        return verifier == "md5" + hashlib.md5((password + role).encode()).hexdigest()
+    if (iteration_count := int(match[1])) > MAX_ITERATION_COUNT:
+        return False
+    salt, stored_key = map(base64.b64decode, match.group(2, 3))
+    return _compute_keys(password, salt, iteration_count)[0] == stored_key
+
+
+def derive_verifier(role: str, password: str, salt_key: str) -> str:
+    """Return the same hash on each server. `password` must be ASCII, which needs no SASLprep."""
+    salt = hmac.digest(salt_key.encode(), f"{role}\0{password}".encode(), "sha256")[:16]
+    fields = salt, *_compute_keys(password, salt, DEFAULT_ITERATION_COUNT)
+    encoded = [base64.b64encode(field).decode() for field in fields]
+    return "SCRAM-SHA-256${}:{}${}:{}".format(DEFAULT_ITERATION_COUNT, *encoded)
