@@ -5,5 +5,6 @@
 - **Cause.** Shared catalogs keep the writer's bytes, which the agents decoded as UTF-8. Background work caught only expected errors, and only logged those.
 - **Fix.** Sessions on the maintenance database escape invalid bytes (`catalog_text.py`). `TaskSupervisor` runs the monitors, deletions, the token's delivery, the unfreeze and the ledger check. It survives any exception, and lists `task_failing` after 5 s of failures. The takeover loop reports any exception too.
 - **Rejected.** `surrogateescape`: a lone surrogate fails later, in a reply or a log line.
+- **Follow-up.** Such a name among a tenant's former roles, or the source's other roles, also refused the move, even after a rename. Those lists now omit it.
 - **Remainder.** A move whose own role, comment or setting has such bytes is refused with that reason, because the target would store the escapes.
 - **Test.** `tests/postgres/test_foreign_encodings.py`, `tests/unit/concurrency/test_supervision.py`.

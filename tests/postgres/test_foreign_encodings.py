@@ -58,3 +58,18 @@ def test_move_does_not_alter_text_in_another_encoding(cluster, statement):
     cluster.run_json("tenant", "delete", tenant)
     with pytest.raises(psycopg.OperationalError, match="does not exist"):
         connect_to_server(cluster, "db-0", tenant)
+
+
+def test_refused_move_succeeds_once_the_role_is_renamed(cluster):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    execute_in_latin1(cluster, f'CREATE ROLE rené; GRANT CONNECT ON DATABASE "{tenant}" TO rené')
+    assert cluster.run_command("move", tenant, "--to=db-1").returncode == 1
+    execute_in_latin1(cluster, "ALTER ROLE rené RENAME TO rene")
+    cluster.run_json("move", tenant, "--to=db-1")
+
+
+@pytest.mark.xfail(reason="access-5", raises=AssertionError, strict=True)
+def test_tenant_with_a_comment_in_another_encoding_moves(cluster):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    execute_in_latin1(cluster, f"COMMENT ON DATABASE \"{tenant}\" IS 'Société'")
+    assert cluster.run_command("move", tenant, "--to=db-1").returncode == 0

@@ -1,5 +1,6 @@
-"""Logins that differ from those of a tenant's own server. The README lists them as known issues."""
+"""Open bugs of logins, and of locks on a tenant's grants. The README lists them as known issues."""
 
+import contextlib
 import socket
 import struct
 from pathlib import Path
@@ -7,9 +8,15 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from tests.postgres.access.tenants import SOURCE, TARGET, AdoptedTenant
+from tenantshift.verification.polling import wait_until
+from tests.postgres.access.tenants import SOURCE, TARGET, AdoptedTenant, can_log_in
 from tests.postgres.poolers import get_pooler_address
-from tests.postgres.support import connect_to_server, fetch_value
+from tests.postgres.support import (
+    connect_to_server,
+    create_postgres_cluster,
+    fetch_value,
+    get_standby_agent,
+)
 
 CLIENT_ADDRESS = "127.0.0.2"
 
@@ -75,3 +82,41 @@ def test_address_rule_applies_to_a_client_of_pgbouncer(cluster, tenant):
         body = f"\0\3\0\0user\0{tenant.owner}\0database\0{tenant.name}\0\0".encode()
         client.sendall(struct.pack("!I", len(body) + 4) + body)
         assert client.recv(1) == b"E"  # an error, and no request for the password
+
+
+@pytest.mark.xfail(reason="access-9: agents sample the hashes", raises=AssertionError)
+def test_later_of_two_passwords_is_copied(cluster, tenant):
+    """The pause makes the agents read the two changes in the opposite order."""
+    AdoptedTenant(cluster, owner=tenant.owner).move()
+    other = AdoptedTenant(cluster, TARGET)
+    query = "SELECT rolpassword FROM pg_authid WHERE rolname = '{0}'"
+    first_agent, second_agent = (cluster.get_process(f"{SOURCE}-{index}") for index in range(2))
+    with first_agent.keep_paused(), second_agent.keep_paused():
+        tenant.execute(SOURCE, "ALTER ROLE {0} PASSWORD 'earlier'")
+        for customer in (tenant, other):
+            customer.execute(TARGET, "ALTER ROLE {0} PASSWORD 'later'")
+        other.assert_can_read(password="later")  # The target's agent has read both hashes.
+    with contextlib.suppress(TimeoutError):  # After a failover of the agent, no hash is copied.
+        wait_until(
+            lambda: tenant.execute(SOURCE, query) == tenant.execute(TARGET, query),
+            "both servers have one hash",
+            timeout_seconds=20,
+        )
+    assert can_log_in(tenant, TARGET, "{0}", "later", "postgres")
+
+
+@pytest.mark.xfail(reason="access-2: a prepared transaction", raises=TimeoutError, strict=True)
+def test_prepared_grant_does_not_prevent_the_unfreeze(create_cluster):
+    postgres = {"parameters": {"max_prepared_transactions": "1"}}
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0, postgres=postgres)
+    get_standby_agent(cluster, SOURCE).kill()  # The failpoint's pause then causes no takeover.
+    tenant = AdoptedTenant(cluster)
+    grant = "BEGIN; GRANT TEMPORARY ON DATABASE {0} TO pg_monitor; PREPARE TRANSACTION 'grant'"
+    query = "SELECT 1 FROM pg_database WHERE datname = '{0}' AND datallowconn"
+    failpoint = "server.before_handoff_committed"
+    with cluster.pause_operation_at(failpoint, "move", tenant.name, f"--to={TARGET}"):
+        tenant.execute(SOURCE, grant)
+    try:
+        wait_until(lambda: tenant.execute(SOURCE, query), "the freeze ends", timeout_seconds=15)
+    finally:
+        tenant.execute(SOURCE, "ROLLBACK PREPARED 'grant'")

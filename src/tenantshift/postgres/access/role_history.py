@@ -6,7 +6,9 @@ A role that is dropped or loses LOGIN is revoked with any hash: no row shows its
 """
 
 import shlex
+from collections.abc import Iterable
 
+from tenantshift.postgres.catalog_text import has_invalid_bytes
 from tenantshift.postgres.quoting import quote_identifier
 from tenantshift.postgres.schema.roles import DatabaseRoles, RoleHistory
 from tenantshift.postgres.server import PostgresServer
@@ -75,14 +77,22 @@ WHERE {_CAN_LOG_IN} ORDER BY 1
 """
 
 
+def _select_valid_names(names: Iterable[str]) -> set[str]:
+    """A target refuses a name that is not valid UTF-8, so no move has carried such a role."""
+    return {name for name in names if not has_invalid_bytes(name)}
+
+
 async def read_history(
     server: PostgresServer, database: str, current: DatabaseRoles, has_public_access: bool
 ) -> RoleHistory:
     rows = await server.fetch_rows(_READ_QUERY, database, database)
     query = f"{_MEMBERS_QUERY} EXCEPT {_EXCLUDED_NAMES}"
-    names = {*await server.fetch_column(query, database, database), *(row[0] for row in rows)}
+    members = await server.fetch_column(query, database, database)
+    names = _select_valid_names([*members, *(name for name, _, _ in rows)])
     former_names = names - {role.name for role in current.roles}
-    revoked_logins = [(name, digest) for name, digest, is_revoked in rows if is_revoked]
+    revoked_logins = [
+        (name, digest) for name, digest, is_revoked in rows if is_revoked and name in names
+    ]
     return RoleHistory(sorted(former_names), revoked_logins, has_public_access)
 
 
@@ -104,9 +114,8 @@ async def list_other_roles(
     server: PostgresServer, database: str, current: DatabaseRoles
 ) -> list[str]:
     """Return the server's roles that are in none of the tenant's groups. An owner is a group."""
-    privileged = set(current.privileged_names)
     names = await server.fetch_column(_OTHER_ROLES_QUERY, database)
-    return [name for name in names if name not in privileged]
+    return sorted(_select_valid_names(names).difference(current.privileged_names))
 
 
 async def record_roles(server: PostgresServer, database: str, current: DatabaseRoles) -> None:
