@@ -152,6 +152,21 @@ def test_adoption_restores_no_revoked_members_password(cluster, tenant):
     assert not can_log_in(tenant, SOURCE, "{0}_revoked", database=f"{tenant.name}_new")
 
 
+def test_stored_password_is_not_used_while_the_tenants_server_is_down(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0, orchestrator_count=1)
+    tenant = AdoptedTenant(cluster)
+    store_password_on_agents(cluster, tenant.owner, "first")
+    move_away(tenant)
+    tenant.execute(TARGET, "ALTER ROLE {0} PASSWORD 'second'")
+    for index in range(2):
+        cluster.get_process(f"{TARGET}-{index}").kill()
+    assert f"once {TARGET} answers" in add_tenant(tenant, "create").stderr
+
+    cluster.start()
+    wait_until(lambda: not add_tenant(tenant, "create").returncode, "the tenant is created")
+    assert can_log_in(tenant, SOURCE, "{0}", "second", f"{tenant.name}_new")
+
+
 def test_owner_gets_its_password_after_a_rebuild_that_keeps_the_data(create_cluster):
     cluster = create_postgres_cluster(
         create_cluster, app_server_count=0, orchestrator_count=1, hooks={"patch": ["true"]}

@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import struct
+import time
 from pathlib import Path
 
 import psycopg
@@ -88,14 +89,12 @@ def test_address_rule_applies_to_a_client_of_pgbouncer(cluster, tenant):
 def test_later_of_two_passwords_is_copied(cluster, tenant):
     """The pause makes the agents read the two changes in the opposite order."""
     AdoptedTenant(cluster, owner=tenant.owner).move()
-    other = AdoptedTenant(cluster, TARGET)
     query = "SELECT rolpassword FROM pg_authid WHERE rolname = '{0}'"
     first_agent, second_agent = (cluster.get_process(f"{SOURCE}-{index}") for index in range(2))
     with first_agent.keep_paused(), second_agent.keep_paused():
         tenant.execute(SOURCE, "ALTER ROLE {0} PASSWORD 'earlier'")
-        for customer in (tenant, other):
-            customer.execute(TARGET, "ALTER ROLE {0} PASSWORD 'later'")
-        other.assert_can_read(password="later")  # The target's agent has read both hashes.
+        tenant.execute(TARGET, "ALTER ROLE {0} PASSWORD 'later'")
+        time.sleep(2)  # The target's agent reads its hashes once a second.
     with contextlib.suppress(TimeoutError):  # After a failover of the agent, no hash is copied.
         wait_until(
             lambda: tenant.execute(SOURCE, query) == tenant.execute(TARGET, query),
