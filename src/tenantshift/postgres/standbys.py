@@ -18,10 +18,22 @@ HANDOFF_TIMEOUT_SECONDS = 120.0
 """Keeps the write pause under 3 minutes. A copy that a promotion then revives is still frozen."""
 HANDOFF_RETRY_INTERVAL_SECONDS = 0.25
 
-# A WAL archiver has no replay position, and a logical subscriber has a database.
+# A WAL archiver has no replay position, and a logical subscriber has a database. A diverged
+# standby streams the last segment of an earlier timeline, but reports the end of its own WAL.
 STREAMING_STANDBY_CONDITION = """
-state = 'streaming' AND replay_lsn IS NOT NULL
+state = 'streaming' AND replay_lsn IS NOT NULL AND flush_lsn <= sent_lsn
 AND (SELECT datid FROM pg_stat_get_activity(w.pid)) IS NULL
+"""
+LEAVE_FORK_SEGMENT = r"""
+SELECT pg_switch_wal() FROM pg_walfile_name(pg_current_wal_insert_lsn()) name
+WHERE EXISTS (
+    SELECT FROM pg_read_binary_file('pg_wal/' || left(name, 8) || '.history', 0, 1e8::int8, true) h,
+        regexp_matches(encode(h, 'escape'), $$^\d+\t(\w+/\w+)$$, 'gn') fork
+    WHERE pg_walfile_name(fork[1]::pg_lsn + 1) = name)
+"""
+"""PostgreSQL takes a diverged standby's position as the confirmation of each commit below it.
+
+Such a standby streams only if its WAL ends in the segment of a fork, so later commits are safe.
 """
 _COUNT_QUERY = f"""
 SELECT lsn::text, count(pid), count(pid) FILTER (WHERE flush_lsn >= lsn)

@@ -8,6 +8,7 @@ from tenantshift.postgres.ledger_store import StoredIdentity, read_identity, rea
 from tenantshift.postgres.server import APPLICATION_NAME
 from tenantshift.postgres.session import SqlSession
 from tenantshift.postgres.settings_check import FENCED_TIMELINE_SETTING
+from tenantshift.postgres.standbys import LEAVE_FORK_SEGMENT
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.membership import ServerAssignment
 from tenantshift.protocol.postgres import CONFIRM_PRIMARY, PRIMARY_LEASE_SECONDS
@@ -80,6 +81,7 @@ async def wait_for_lease_expiry(
     host: PrimaryHost, stored: StoredIdentity | None, notify_clients: Callable[[], None]
 ) -> None:
     """Once `host` has committed, the primary that it superseded can grant no further lease."""
+    await host.session.execute(LEAVE_FORK_SEGMENT)
     if _is_newly_promoted(host, stored):
         await host.session.commit_durably(CONFIRM_PRIMARY)
         notify_clients()

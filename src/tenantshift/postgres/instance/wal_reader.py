@@ -20,7 +20,7 @@ from tenantshift.postgres.instance.wal_positions import (
 )
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
-from tenantshift.postgres.standbys import STREAMING_STANDBY_CONDITION
+from tenantshift.postgres.standbys import LEAVE_FORK_SEGMENT, STREAMING_STANDBY_CONDITION
 from tenantshift.protocol.postgres import SUPERUSER_ROLE, format_connection_url
 
 QUERY_TIMEOUT_SECONDS = 2.0
@@ -181,6 +181,8 @@ class WalReader:
             self._start_time, self._is_verified, self._verification_target = start_time, False, None
             self._position, self._first_primary_lsn, self._has_had_follower = None, 0, False
         if is_primary:
+            if not self._first_primary_lsn:
+                await session.execute(LEAVE_FORK_SEGMENT)
             ((timeline, text, follower_lsn),) = await session.fetch_rows(_PRIMARY_POSITION_QUERY)
             lsn = parse_lsn(text)
             self._first_primary_lsn = self._first_primary_lsn or lsn
