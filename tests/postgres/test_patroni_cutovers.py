@@ -86,6 +86,8 @@ def test_primary_changes_during_cutover(cluster, step, side, change_primary):
         cluster.wait_for_operation(operation.id)
         cluster.start()
         assert_move_ends(cluster, tenant, operation)
+        if cluster.get_tenants()[tenant]["server"] != SERVERS[side]:
+            writers.loss_window = (0.0, 0.0)  # The other server's promotion excuses no loss.
 
     assert get_primary_instance(cluster, SERVERS[side]) != old_primary
     case = f"{side} {change_primary.__name__} {step}"

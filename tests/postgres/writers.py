@@ -208,6 +208,7 @@ def check_writers(cluster, tenant, synchronous_commit="on"):
         write
         for writes in clients
         for write in list_forfeited_writes(writes, stored_rows, writers.loss_window)
+        if write.copy == final_copy  # A move carries all writes of an earlier copy.
     }
     assert [item for item in writers.stale_reads if item[1] not in forfeited] == []
     stored_rows |= {write.token: write.row_id for write in forfeited}

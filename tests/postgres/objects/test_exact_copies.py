@@ -109,6 +109,7 @@ def test_migration_under_a_read_view_succeeds_and_crashes_no_server(servers, sta
         move = commit_during_second_round(servers, pair, "stream", change, statements)
         other_session.execute("SELECT")
     assert move["phase"] == "rolled_back"
+    assert "the schema changed" in move["error"]
     pair.assert_equal()
 
 

@@ -1,9 +1,11 @@
 """Routers expose a sole member's old disk if no orchestrator saw its last writes."""
 
 import asyncio
+import contextlib
 
 import pytest
 
+from tenantshift.protocol.errors import TenantshiftError
 from tests.unit.orchestrator.region import simulate
 from tests.unit.orchestrator.test_old_disks import accept_rollback, replace_disk
 
@@ -29,6 +31,29 @@ async def test_old_disk_is_refused_until_the_latest_one_returns(region):
     await region.wait_for_server("db-0", state="quarantined")
     replace_disk(region, "db-0", latest)
     await region.check_value()
+
+
+@pytest.mark.parametrize(
+    "is_report_late",
+    [False, pytest.param(True, marks=pytest.mark.xfail(reason="history-8", strict=True))],
+)
+@simulate
+async def test_no_old_value_is_read_before_the_quarantine(region, is_report_late):
+    witness, reader = region.fleet.app_servers
+    snapshot = await write_unobserved(region)
+    reader.kill()
+    reader.start()
+    if is_report_late:
+        witness.process.pause()
+    replace_disk(region, "db-0", snapshot)
+    region.start("orchestrator")
+    for _ in range(100):
+        with contextlib.suppress(TenantshiftError):  # The simulation's checker judges each value.
+            await region.fleet.read_row(("t0", "table", b"key"))
+        await asyncio.sleep(0.05)
+    if is_report_late:
+        witness.process.resume()
+    await region.wait_for_server("db-0", state="quarantined")
 
 
 @simulate

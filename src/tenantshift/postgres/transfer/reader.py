@@ -32,6 +32,7 @@ MAX_QUERY_BYTES = 64 << 20
 """The server buffers the result of a confined query, so a large table is read in parts."""
 
 _WITHOUT_INDEXES = {f"enable_{scan}": "off" for scan in ("indexscan", "bitmapscan", "nestloop")}
+_DATATYPE_MISMATCH_SQLSTATE = "42804"
 _UNDEFINED_OBJECT_SQLSTATES = ("42P01", "42703")  # a relation, a column
 _CATALOG_PREFIX = "pg_catalog.pg_"
 
@@ -148,7 +149,7 @@ class SourceReader:
                 yield chunk
         except SqlError as error:
             await self._session.execute("ROLLBACK TO scan", "RELEASE scan")
-            if error.sqlstate in _UNDEFINED_OBJECT_SQLSTATES:
+            if error.sqlstate in (*_UNDEFINED_OBJECT_SQLSTATES, _DATATYPE_MISMATCH_SQLSTATE):
                 raise SqlError(f"the schema changed during the move: {name}: {error}") from None
             raise SqlError(f"cannot read {name}: {explain_error(error)}") from None
 
