@@ -108,8 +108,12 @@ def test_schema_moves(servers, name):
         "-- setup\nCREATE TABLE person (id int PRIMARY KEY, name text);"
         "INSERT INTO person SELECT generate_series(1, 3000); CREATE INDEX ON person (lower(name));"
         "ALTER DATABASE :database SET temp_buffers = '64MB'",
+        "-- setup\nCREATE TYPE kind AS ENUM ('a');"
+        "CREATE TABLE person (id int, kind kind, PRIMARY KEY (id, kind));"
+        "INSERT INTO person SELECT generate_series(1, 3000), 'a';"
+        "CREATE CAST (kind AS text) WITH INOUT AS IMPLICIT",
     ],
-    ids=["function_that_needs_grants", "temp_buffers"],
+    ids=["function_that_needs_grants", "temp_buffers", "implicit_cast_of_key"],
 )
 def test_late_row_gets_its_index_entry(servers, script):
     pair = DatabasePair(servers, parse_case(script))

@@ -89,6 +89,21 @@ def test_rollback_drops_more_read_views_than_the_lock_table_holds(servers):
         wait_until(lambda: not fetch_value(connection, VIEW_COUNT_QUERY), "the views are dropped")
 
 
+@pytest.mark.parametrize("failpoint_name", ["postgres.after_first_round", "postgres.after_fence"])
+def test_read_views_of_a_crashed_agent_are_dropped(servers, failpoint_name):
+    script = "".join(f"CREATE SEQUENCE s{n};" for n in range(250))
+    pair = DatabasePair(servers, parse_case(f"-- superuser setup\n{script}"))
+    agent = servers.cluster.get_primary(SOURCE)
+    failpoint = servers.cluster.arm_failpoint(failpoint_name)
+    operation_id = pair.start_move("dump")
+    failpoint.wait_until_hit()
+    agent.kill()
+    agent.start()
+    assert pair.finish_move(operation_id)["phase"] == "rolled_back"
+    with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as connection:
+        wait_until(lambda: not fetch_value(connection, VIEW_COUNT_QUERY), "the views are dropped")
+
+
 def test_large_transaction_spills_no_file_for_each_subtransaction(servers):
     setup = "-- setup\nCREATE TABLE item (id int PRIMARY KEY, body text)"
     pair = DatabasePair(servers, parse_case(setup))

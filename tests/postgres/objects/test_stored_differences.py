@@ -28,12 +28,14 @@ def accept_difference(servers, pair, name):
         SALES.format(*PROCEDURAL, "(id) WHERE get_day(sold_at) < '1970-01-09'"),
         SALES.format(*PROCEDURAL, "(id) WHERE get_day(sold_at) > '1970-01-09'"),
         SALES.format(*INLINED, "(id, get_day(sold_at))") + SECURED,
+        "CREATE EXTENSION citext;"
+        + SALES.format(*INLINED, "(((get_day(sold_at) - '1970-01-01')::text::citext) text_ops)"),
         pytest.param(
             SALES.format(*PROCEDURAL, "USING gin ((ARRAY[get_day(sold_at)]))"),
             marks=pytest.mark.xfail(reason="journal 14: only B-tree and hash", strict=True),
         ),
     ],
-    ids=["btree", "hash", "missing_rows", "additional_rows", "secured", "gin"],
+    ids=["btree", "hash", "missing_rows", "additional_rows", "secured", "citext", "gin"],
 )
 def test_index_that_was_written_under_other_settings_is_refused(servers, script):
     pair = DatabasePair(servers, parse_case(f"-- setup\n{script}"))
@@ -56,6 +58,27 @@ def test_index_moves_once_it_agrees_with_the_settings_of_the_database(servers):
     script = SALES.format(*INLINED, "(get_day(sold_at))")
     script += "ALTER DATABASE :database SET TimeZone = 'Australia/Sydney'"
     DatabasePair(servers, parse_case(f"-- setup\n{script}")).assert_move_succeeds("dump")
+
+
+@pytest.mark.parametrize("schema", ["public", "extensions"])
+def test_indexes_with_another_equality_than_their_types_move(servers, schema):
+    script = f"""-- setup
+    CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA {schema};
+    SET search_path = public, extensions;
+    CREATE FUNCTION normalize_email(citext) RETURNS citext IMMUTABLE RETURN btrim($1);
+    CREATE TABLE account AS SELECT (name || n)::citext AS email
+        FROM generate_series(1, 200) n, unnest(ARRAY['user', 'USER']) name;
+    CREATE INDEX ON account (normalize_email(email));
+    CREATE INDEX ON account (normalize_email(email) text_pattern_ops);
+    CREATE INDEX ON account (normalize_email(email) citext_pattern_ops);
+    CREATE INDEX ON account USING hash (normalize_email(email) text_ops);
+    CREATE INDEX ON account (email text_ops) WHERE normalize_email(email) IS NOT NULL;
+    CREATE INDEX ON account (normalize_email(email)) WHERE email IS DISTINCT FROM 'user1';
+    CREATE TYPE price AS (amount numeric);
+    CREATE FUNCTION get_price(numeric) RETURNS price IMMUTABLE RETURN ROW($1)::price;
+    CREATE TABLE offer AS SELECT unnest(ARRAY[1.0, 1.00]) AS amount;
+    CREATE INDEX ON offer (get_price(amount) record_image_ops)"""
+    DatabasePair(servers, parse_case(script)).assert_move_succeeds("dump")
 
 
 @pytest.mark.parametrize("value", ["'audit'::regclass", "ARRAY['audit'::regclass]"])

@@ -68,6 +68,32 @@ CHANGES = """\
 UPDATE item SET amount = 0 WHERE id = 1; UPDATE secured SET amount = 0 WHERE id = 1
 UPDATE administered SET amount = 0 WHERE id = 1; UPDATE booking SET period = '[-2,-1)' WHERE id = 1
 INSERT INTO keyless VALUES (0, 0); INSERT INTO shard VALUES (0, 0)"""
+# The catalogs store values of these types: added columns' defaults, statistics and constants.
+CAST_CASE = f"""
+-- setup
+{FUNCTIONS}
+CREATE TYPE mood AS ENUM ('calm', 'tense');
+CREATE TYPE pair AS (first int, second mood);
+CREATE TYPE span AS RANGE (subtype = int);
+CREATE TABLE item (id int, mood mood DEFAULT 'calm', amount int, PRIMARY KEY (id, mood));
+INSERT INTO item SELECT generate_series(1, 2000);
+ALTER TABLE item ADD added mood DEFAULT 'tense', ADD moods mood[] DEFAULT '{{calm}}',
+    ADD pair pair DEFAULT '(1,calm)', ADD period span DEFAULT '[1,2)';
+CREATE TABLE keyless AS TABLE item;
+CREATE TABLE shard (mood mood) PARTITION BY LIST (mood);
+CREATE TABLE shard_1 PARTITION OF shard FOR VALUES IN ('calm');
+ANALYZE;
+DO $$ DECLARE own text; other text; BEGIN
+  FOREACH own IN ARRAY '{{mood, mood[], pair, span, item, keyless}}'::text[] LOOP
+    FOREACH other IN ARRAY '{{json, jsonb, text, bytea}}'::text[] LOOP
+      EXECUTE format('
+        CREATE FUNCTION convert_to_%2$s(%1$s) RETURNS %2$s RETURN record_superuser()::text::%2$s;
+        CREATE CAST (%1$s AS %2$s) WITH FUNCTION convert_to_%2$s(%1$s)', own, other);
+    END LOOP;
+  END LOOP;
+END $$;
+"""
+CAST_CHANGES = "UPDATE item SET amount = 0 WHERE id = 1; INSERT INTO keyless VALUES (0, 'calm')"
 SCHEMA_CHANGING_CASE = """
 -- setup
 CREATE TABLE item (id int PRIMARY KEY);
@@ -164,10 +190,13 @@ def list_superuser_calls(servers, pair):
     return [line for line in lines if f"{pair.role_prefix} runs as a superuser in" in line]
 
 
-def test_no_tenant_function_runs_as_a_superuser(servers, versions, strategy):
-    pair = DatabasePair(servers, parse_case(CASE))
+@pytest.mark.parametrize(
+    ("case", "changes"), [(CASE, CHANGES), (CAST_CASE, CAST_CHANGES)], ids=["expressions", "casts"]
+)
+def test_no_tenant_function_runs_as_a_superuser(servers, versions, case, changes, strategy):
+    pair = DatabasePair(servers, parse_case(case))
     with pair.pause_before_freeze(strategy) as operation_id:
-        pair.write_to_both(CHANGES)
+        pair.write_to_both(changes)
     move = pair.finish_move(operation_id)
 
     assert list_superuser_calls(servers, pair) == []

@@ -1,6 +1,10 @@
 """Builds the statements that follow pg_dump's script, for state that it omits or changes."""
 
 from tenantshift.postgres.schema.foreign_keys import build_rename_script, build_trigger_order_script
+from tenantshift.postgres.schema.maintain_privilege import (
+    FIRST_MAINTAIN_VERSION,
+    OWNER_MAINTAIN_SCRIPT,
+)
 from tenantshift.postgres.session import SqlSession
 
 _ANCESTORS = """
@@ -39,7 +43,7 @@ SELECT format(CASE WHEN is_granted THEN 'GRANT %s ON %s %s TO %s%s'
                    EXCEPT SELECT *, false FROM aclexplode(nullif(coalesce(acl, default_acl), '{}')))
     ) items(grantor, grantee, privilege_type, is_grantable, is_granted)
     WHERE privtype = 'e' AND objsubid = 0 AND objoid >= 16384 AND grantor = owner
-        AND (is_granted OR grantee <> owner) AND privilege_type <> 'MAINTAIN'
+        AND (is_granted OR grantee <> owner)
         -- PUBLIC keeps a default privilege without a statement, and an ACL stays NULL.
         AND NOT (is_granted AND grantee = 0 AND keyword IN ('ROUTINE', 'TYPE'))
 """
@@ -106,6 +110,8 @@ async def build_correction_script(session: SqlSession) -> str:
     statements = [
         f"{statement};\n" for (statement,) in await session.fetch_rows(_CORRECTIONS_QUERY)
     ]
+    if session.major_version < FIRST_MAINTAIN_VERSION:
+        statements.append(OWNER_MAINTAIN_SCRIPT)
     renames = await build_rename_script(session)
     trigger_order = await build_trigger_order_script(session)
     return "".join([*statements, renames, trigger_order, _MULTIRANGE_OWNERS])

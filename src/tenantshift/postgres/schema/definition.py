@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tenantshift.postgres.schema.amendments import REACTIVATION_SCRIPT, read_amendments
 from tenantshift.postgres.schema.constant_order import delay_array_constants
@@ -14,6 +15,10 @@ from tenantshift.postgres.schema.corrections import build_correction_script
 from tenantshift.postgres.schema.features import read_required_features
 from tenantshift.postgres.schema.index_order import order_indexes, read_index_orders
 from tenantshift.postgres.schema.inventory import SchemaInventory
+from tenantshift.postgres.schema.maintain_privilege import (
+    FIRST_MAINTAIN_VERSION,
+    omit_maintain_privilege,
+)
 from tenantshift.postgres.schema.properties import DatabaseProperties
 from tenantshift.postgres.schema.schema_roles import SchemaRole, create_normalizer
 from tenantshift.postgres.schema.script import DumpEntry, has_storage_setting, split_entries
@@ -37,11 +42,14 @@ class SchemaDefinition(Struct, frozen=True):
     compressed_inventory: bytes
     required_features: list[str]
 
-    def get_entries(self) -> list[RestoreEntry]:
+    def get_entries(self, target_version: int) -> list[RestoreEntry]:
         """The first entry has the session's settings, and the last one ends every script."""
-        return msgspec.msgpack.decode(
+        entries = msgspec.msgpack.decode(
             zlib.decompress(self.compressed_entries), type=list[RestoreEntry]
         )
+        if target_version >= FIRST_MAINTAIN_VERSION:
+            return entries
+        return [replace(entry, script=omit_maintain_privilege(entry.script)) for entry in entries]
 
     def get_inventory(self) -> SchemaInventory:
         return msgspec.msgpack.decode(

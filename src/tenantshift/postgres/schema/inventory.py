@@ -9,6 +9,7 @@ from tenantshift.postgres.schema.inventory_query import (
     InventoryScope,
     build_inventory_query,
 )
+from tenantshift.postgres.schema.maintain_privilege import FIRST_MAINTAIN_VERSION
 from tenantshift.postgres.schema.schema_roles import SchemaRole
 from tenantshift.postgres.session import SqlSession
 
@@ -29,7 +30,7 @@ async def read_inventory(
 ) -> SchemaInventory:
     query = build_inventory_query([role.oid for role in roles], scope)
     (row,) = await session.fetch_rows(query)
-    return SchemaInventory(row[0], row[1], has_maintain_privilege=session.major_version >= 17)
+    return SchemaInventory(row[0], row[1], session.major_version >= FIRST_MAINTAIN_VERSION)
 
 
 async def find_different_object(

@@ -134,7 +134,8 @@ class SchemaRestorer:
         self._paced_session_slots = asyncio.Semaphore(PACED_SERVER_SESSION_COUNT)
 
     async def restore_schema(self, database: str, schema: SchemaDefinition) -> None:
-        script = b"".join(entry.script for entry in schema.get_entries())
+        entries = schema.get_entries(self._server.major_version)
+        script = b"".join(entry.script for entry in entries)
         pieces = await asyncio.to_thread(split_script, script)
         start = 0
         for stage in [*await asyncio.to_thread(plan_parallel_stages, pieces), []]:

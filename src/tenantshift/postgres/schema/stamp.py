@@ -42,9 +42,12 @@ _CATALOGS = (
         f"(attnum > 0 OR attacl IS NOT NULL) AND attrelid NOT IN {_IGNORED_RELATIONS}",
         "'pg_class'::regclass, attrelid, attnum",
         # A rewrite moves the default of an added column from this catalog to the table's rows.
+        # `to_jsonb` of the whole row would call the tenant's cast of that value to json.
         f"""CASE WHEN (attrelid::int8 << 16) + attnum = ANY('{{{_ADDED_COLUMNS}}}')
-            THEN hashtextextended(
-                (to_jsonb(pg_attribute) - 'atthasmissing' - 'attmissingval')::text, 0)
+            THEN hashtextextended(ROW(attrelid, attname, atttypid, attlen, attnum, attndims,
+                atttypmod, attbyval, attalign, attstorage, attcompression, attnotnull, atthasdef,
+                attidentity, attgenerated, attisdropped, attislocal, attinhcount, attcollation,
+                attstattarget, attacl, attoptions, attfdwoptions)::text, 0)
             ELSE {_ROW_VERSION} END""",
     ),
     _Catalog(

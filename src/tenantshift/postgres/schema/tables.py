@@ -149,7 +149,10 @@ unique_keys AS (
         AS is_logged,
         json_agg(json_build_array(
             quoted_name, type_name, call,
-            coalesce('COLLATE ' || nullif(collation_id, 0)::regcollation::text, ''))) AS items
+            coalesce('COLLATE ' || nullif(collation_id, 0)::regcollation::text, ''),
+            type_id IN (
+                SELECT castsource FROM pg_cast JOIN pg_type t ON t.oid = castsource
+                WHERE castcontext = 'i' AND typtype <> 'b' AND casttarget < 16384))) AS items
     FROM key_columns JOIN equality_operators USING (opclass)
     JOIN attributes ON (attrelid, attributes.attnum) = (indrelid, key_columns.attnum)
     JOIN type_forms USING (type_id)
@@ -218,6 +221,7 @@ class KeyColumn(Struct, frozen=True, array_like=True):
     type_name: str  # never a domain, because a domain over an enum has no operators
     equality_operator: str = "="
     collate_clause: str = ""
+    has_implicit_cast: bool = False  # to a built-in type, whose operator is then a candidate too
 
 
 class TableSize(Struct, frozen=True, array_like=True):

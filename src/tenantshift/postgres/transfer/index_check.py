@@ -20,14 +20,22 @@ MIN_TIMEOUT_SECONDS = 30
 MIN_BYTES_PER_SECOND = 100 << 10
 """A slower check has a plan that ignores the index, and would take quadratic time."""
 
-# Each key column has its expression with the index's collation, and its equality operator.
+# Each key column has its expression with the index's collation, its equality operator, and a sort
+# order that agrees with that operator.
 _INDEXES_QUERY = f"""
 SELECT indexrelid::regclass::text, format('%I.%I', nspname, relname),
     coalesce(pg_get_expr(indpred, indrelid), 'true'), pg_relation_size(indrelid), ARRAY(
     SELECT ARRAY[
         format('(%s) %s', pg_get_indexdef(indexrelid, position::int, false),
                'COLLATE ' || nullif(collation_id, 0)::regcollation::text),
-        format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname)]
+        format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname),
+        coalesce((
+            SELECT format('USING OPERATOR(%s.%s)', s.oprnamespace::regnamespace, s.oprname)
+            FROM pg_amop equality
+            JOIN pg_amop ordering USING (amopmethod, amopfamily, amoplefttype, amoprighttype)
+            JOIN pg_am m ON m.oid = amopmethod JOIN pg_operator s ON s.oid = ordering.amopopr
+            WHERE equality.amopopr = o.oid AND m.amname = 'btree' AND ordering.amopstrategy = 1
+            ORDER BY s.oid LIMIT 1), '')]
     FROM unnest(indclass::oid[], indcollation::oid[]) WITH ORDINALITY
         keys(opclass, collation_id, position)
     JOIN pg_opclass oc ON oc.oid = opclass JOIN pg_am am ON am.oid = opcmethod
@@ -46,17 +54,21 @@ logger = structlog.get_logger()
 
 
 def _build_key_query(scan: str, lookup: str, keys: list[list[str]]) -> str:
-    """Select each key for which the index has another number of rows. A lookup finds no NULL."""
-    values = ", ".join(f"{key} AS tenantshift_{index}" for index, (key, _) in enumerate(keys))
+    """Select each key for which the index has another number of rows. A lookup finds no NULL.
+
+    GROUP BY takes its equality from ORDER BY. The type's own can differ from the index's.
+    """
+    values = ", ".join(f"{key} AS tenantshift_{index}" for index, (key, *_) in enumerate(keys))
     names = ", ".join(f"tenantshift_{index}" for index in range(len(keys)))
+    orders = ", ".join(f"tenantshift_{index} {order}" for index, (*_, order) in enumerate(keys))
     conditions = " AND ".join(
-        f"{key} {equals} g.tenantshift_{index}" for index, (key, equals) in enumerate(keys)
+        f"{key} {equals} g.tenantshift_{index}" for index, (key, equals, _) in enumerate(keys)
     )
     return f"""
         SELECT FROM (
             SELECT {names}, pg_catalog.count(*) AS tenantshift_count
             FROM (SELECT {values} {scan} OFFSET 0) keys
-            WHERE pg_catalog.num_nulls({names}) = 0 GROUP BY {names}) g
+            WHERE pg_catalog.num_nulls({names}) = 0 GROUP BY {names} ORDER BY {orders}) g
         WHERE tenantshift_count <> (SELECT pg_catalog.count(*) {lookup} AND {conditions})"""
 
 

@@ -108,12 +108,16 @@ def build_key_literals(table: SqlTable) -> str:
     return f"pg_catalog.format('{template}', {', '.join(f't.{c.name}' for c in table.key)})"
 
 
+def _build_key_comparison(column: KeyColumn) -> str:
+    stored, expected = f"t.{column.name}::{column.type_name}", f"k.{column.name}"
+    if column.has_implicit_cast:  # An array compares its elements without resolving a name.
+        stored, expected = f"ARRAY[{stored}]", f"ARRAY[{expected}]"
+    return f"{stored} {column.equality_operator} {expected} {column.collate_clause}"
+
+
 def build_key_condition(table: SqlTable, keys: Sequence[bytes]) -> str:
     values = build_values((column.type_name for column in table.key), keys)
-    comparisons = " AND ".join(
-        f"t.{c.name}::{c.type_name} {c.equality_operator} k.{c.name} {c.collate_clause}"
-        for c in table.key
-    )
+    comparisons = " AND ".join(map(_build_key_comparison, table.key))
     return f"EXISTS (SELECT FROM ({values}) k({join_names(table.key)}) WHERE {comparisons})"
 
 

@@ -144,7 +144,7 @@ class TemplateCache:
         self, database: str, step: BeginImport, roles: list[SchemaRole], schema: SchemaDefinition
     ) -> None:
         """A copy of a template with the same schema is not verified yet."""
-        entries = schema.get_entries()
+        entries = schema.get_entries(self._server.major_version)
         name = self._select_template(step.properties, schema, entries)
         with self._retain_template(name):
             async with self._locks.setdefault(name, asyncio.Lock()):
@@ -346,7 +346,7 @@ class TemplateCache:
             or not self._has_capacity(step)
         ):
             return False
-        entries = schema.get_entries()
+        entries = schema.get_entries(self._server.major_version)
         base = await asyncio.to_thread(PatchBase, entries)
         with self._usage.count_pending_files(step.footprint):
             await Fence(self._server, database).terminate_sessions()
