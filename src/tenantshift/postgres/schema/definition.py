@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from tenantshift.postgres.schema.amendments import REACTIVATION_SCRIPT, read_amendments
 from tenantshift.postgres.schema.constant_order import delay_array_constants
 from tenantshift.postgres.schema.corrections import build_correction_script
+from tenantshift.postgres.schema.extract_fields import quote_extract_fields
 from tenantshift.postgres.schema.features import read_required_features
 from tenantshift.postgres.schema.index_order import order_indexes, read_index_orders
 from tenantshift.postgres.schema.inventory import SchemaInventory
@@ -98,7 +99,8 @@ async def build_definition(
     normalize = create_normalizer(roles)
 
     def hash_and_compress() -> SchemaDefinition:
-        dumped = order_indexes(delay_array_constants(split_entries(script)), index_orders)
+        dumped = split_entries(quote_extract_fields(script))
+        dumped = order_indexes(delay_array_constants(dumped), index_orders)
         amendments.attach_extension_stubs(dumped)
         entries = [
             RestoreEntry(

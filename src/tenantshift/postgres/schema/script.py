@@ -6,10 +6,10 @@ from typing import NamedTuple
 Address = tuple[int, int]
 """The OIDs of a system catalog and of a row in it, on the source."""
 
+OPAQUE_TOKEN = rb"""(?:--|\\)[^\n]*|'[^']*'|"[^"]*"|(\$\w*\$).*?\1"""
+"""A comment, a psql command or quoted text. It needs `re.DOTALL`, and must be the first group."""
 # A piece is a statement, or part of a rule or function body that has unquoted semicolons.
-_PIECE = re.compile(
-    rb"""(?:(?:--|\\)[^\n]*|'[^']*'|"[^"]*"|(\$\w*\$).*?\1|[^;'"$\\-]+|[^;])*;?""", re.DOTALL
-)
+_PIECE = re.compile(rb"""(?:%s|[^;'"$\\-]+|[^;])*;?""" % OPAQUE_TOKEN, re.DOTALL)
 STATEMENT_PREFIX = rb"(?:\s|(?:--|\\)[^\n]*\n)*+"
 QUALIFIED_NAME = re.compile(rb'(?:"[^"]*")++\.(?:"[^"]*")++')
 _ENTRY_HEADER = re.compile(rb"(?:\s|--[^\n]*\n)*-- TOC entry \d+ \(class (\d+) OID (\d+)\)\n")

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.schema.extract_fields import UNPRINTABLE_FIELDS_QUERY
 from tenantshift.postgres.schema.stamp import KNOWN_CATALOGS
 from tenantshift.postgres.schema.stored_code import build_callers_query
 from tenantshift.postgres.server import PostgresServer
@@ -96,6 +97,7 @@ UNION ALL SELECT format('catalog %s has objects that this release cannot verify'
     FROM pg_class WHERE oid < 12000 AND relkind = 'r' AND NOT relisshared AND CASE
         WHEN relname <> ALL('{{{",".join(sorted(KNOWN_CATALOGS))}}}')
         THEN pg_relation_size(oid) > 0 END
+UNION ALL {UNPRINTABLE_FIELDS_QUERY}
 """
 
 _POSITION_CALLERS_QUERY = build_callers_query(

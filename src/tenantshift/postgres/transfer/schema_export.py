@@ -101,6 +101,7 @@ class SchemaExport:
             session, script, self._inventory, properties, self._schema_roles
         )
         await session.execute("COMMIT")
+        await self._check_stamp()  # pg_dump prints definitions that are newer than the snapshot.
         self.is_session_idle = True
         return CreateDatabase("the database", schema)
 

@@ -15,11 +15,13 @@ from tenantshift.postgres.schema.definition import (
     dump_schema,
     hash_inventory,
 )
-from tenantshift.postgres.schema.inventory import read_inventory
+from tenantshift.postgres.schema.inventory import find_different_object, read_inventory
 from tenantshift.postgres.schema.inventory_query import InventoryScope
 from tenantshift.postgres.schema.properties import DatabaseProperties, read_properties
 from tenantshift.postgres.schema.restore import UNDUMPED_CHANGE_FIX, SchemaMismatchError
 from tenantshift.postgres.schema.schema_roles import SchemaRole, read_schema_roles
+from tenantshift.postgres.schema.stamp import check_schema_stamp, read_schema_stamp
+from tenantshift.postgres.schema.unsupported import refuse_unsupported_objects
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlSession
 from tenantshift.postgres.transfer.change_stream import BEGIN_SNAPSHOT
@@ -114,10 +116,20 @@ class TrialRestorer:
         key = hash_inventory(inventory, properties) + repr(roles).encode()
         if key in self._mismatches:
             return key, None
+        await refuse_unsupported_objects(self._server, session)
+        stamp = await read_schema_stamp(session)
         timeout = f"--lock-wait-timeout={LOCK_TIMEOUT_SECONDS}s"
         encoding = properties.client_encoding
         script = await dump_schema(self._server, database, snapshot, encoding, timeout)
-        return key, await build_definition(session, script, inventory, properties, roles)
+        schema = await build_definition(session, script, inventory, properties, roles)
+        await session.execute("COMMIT")
+        try:  # pg_dump prints definitions that are newer than the snapshot.
+            await check_schema_stamp(
+                session, stamp, lambda: find_different_object(session, roles, inventory)
+            )
+        except RefusedError as error:
+            raise UnavailableError(str(error)) from None
+        return key, schema
 
     async def _restore_schema(
         self,
