@@ -1,6 +1,5 @@
 """Open bugs of logins, and of locks on a tenant's grants. The README lists them as known issues."""
 
-import contextlib
 import socket
 import struct
 import time
@@ -85,23 +84,21 @@ def test_address_rule_applies_to_a_client_of_pgbouncer(cluster, tenant):
         assert client.recv(1) == b"E"  # an error, and no request for the password
 
 
-@pytest.mark.xfail(reason="access-9: agents sample the hashes", raises=AssertionError)
+@pytest.mark.xfail(reason="access-9: agents sample hashes", raises=(AssertionError, TimeoutError))
 def test_later_of_two_passwords_is_copied(cluster, tenant):
-    """The pause makes the agents read the two changes in the opposite order."""
     AdoptedTenant(cluster, owner=tenant.owner).move()
+    tenant.assert_can_read()  # Hashes are copied only for a role that has a pool in PgBouncer.
     query = "SELECT rolpassword FROM pg_authid WHERE rolname = '{0}'"
-    first_agent, second_agent = (cluster.get_process(f"{SOURCE}-{index}") for index in range(2))
-    with first_agent.keep_paused(), second_agent.keep_paused():
-        tenant.execute(SOURCE, "ALTER ROLE {0} PASSWORD 'earlier'")
-        tenant.execute(TARGET, "ALTER ROLE {0} PASSWORD 'later'")
-        time.sleep(2)  # The target's agent reads its hashes once a second.
-    with contextlib.suppress(TimeoutError):  # After a failover of the agent, no hash is copied.
+    for first_server, second_server in [(SOURCE, TARGET), (TARGET, SOURCE)] * 3:
+        time.sleep(2)  # Both agents must have read the common hash.
+        tenant.execute(first_server, "ALTER ROLE {0} PASSWORD 'earlier'")
+        tenant.execute(second_server, "ALTER ROLE {0} PASSWORD 'later'")
         wait_until(
             lambda: tenant.execute(SOURCE, query) == tenant.execute(TARGET, query),
             "both servers have one hash",
-            timeout_seconds=20,
+            timeout_seconds=30,
         )
-    assert can_log_in(tenant, TARGET, "{0}", "later", "postgres")
+        assert can_log_in(tenant, TARGET, "{0}", "later", "postgres")
 
 
 @pytest.mark.xfail(reason="access-2: a prepared transaction", raises=TimeoutError, strict=True)
