@@ -66,6 +66,17 @@ def test_deleted_tenant_loses_its_route_and_can_be_created_again(cluster):
     assert cluster.get_tenants()["globex"]["epoch"] == 2
 
 
+def test_last_tenant_of_a_role_can_be_deleted_and_created_again(create_cluster):
+    """The deletion also removes the role's password."""
+    cluster = create_postgres_cluster(create_cluster, 1, app_server_count=0)
+    for _ in range(2):
+        cluster.run_json("tenant", "create", "globex")
+        with connect_to_tenant(cluster, "globex") as connection:
+            connection.execute("CREATE TABLE note ()")
+        cluster.run_json("tenant", "delete", "globex")
+        wait_until(lambda: "globex" not in list_pooler_routes(cluster), "the route is removed")
+
+
 def test_login_that_outlasts_its_tenant_is_rejected(cluster):
     """Before 1.26.2, such a login would continue with the freed pool.
 
