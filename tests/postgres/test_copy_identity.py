@@ -27,6 +27,7 @@ def cluster(create_cluster):
 def test_retired_copy_stays_if_the_target_has_lost_its_database(cluster, is_recreated):
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     orchestrator = cluster.get_processes("orchestrator")[0]
+    get_standby_agent(cluster, "db-0").kill()  # It would replace the paused agent.
     with cluster.pause_operation_at("server.before_handoff_committed", "move", tenant, "--to=db-1"):
         orchestrator.kill()
     wait_until(lambda: tenant in list_databases(cluster, "db-1"), "the target is active")

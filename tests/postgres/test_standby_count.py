@@ -15,6 +15,7 @@ from tests.postgres.support import (
     create_postgres_cluster,
     fetch_value,
     get_primary_instance,
+    get_standby_agent,
     list_databases,
     list_instances,
     promote_standby,
@@ -78,6 +79,7 @@ def test_cutover_waits_for_an_absent_standby(cluster, tenant, server, step):
 def test_target_is_activated_once_the_standby_of_the_source_has_the_freeze(cluster, tenant):
     standby = get_standby(cluster, "db-0")
     query = "SELECT count(*) FROM pg_database WHERE datname = %s AND datallowconn"
+    get_standby_agent(cluster, "db-0").kill()  # It would replace the paused agent.
     with pause_move_at(cluster, tenant, "server.before_handoff_committed") as operation:
         with connect_to_instance(cluster, standby) as connection:
             wait_until(lambda: fetch_value(connection, query, tenant) == 0, "its copy is closed")
@@ -110,6 +112,7 @@ def test_standby_that_is_promoted_without_the_handoff_stays_frozen_until_the_tar
     target_agents = [cluster.get_process(f"db-1-{index}") for index in range(2)]
     is_target_activated = target_state == "activated"
 
+    get_standby_agent(cluster, "db-0").kill()  # It would replace the paused agent.
     with pause_move_at(cluster, tenant, "server.before_handoff_committed"):
         with connect_to_instance(cluster, standby) as connection:
             query = "SELECT count(*) FROM tenantshift.asynchronous_freezes"
