@@ -32,6 +32,13 @@ CANDIDATE_BACKOFF_SECONDS = 1.5
 logger = structlog.get_logger()
 
 
+def describe_absence(name: str) -> str:
+    return (
+        f"waiting for member {name}, which may hold writes that no other member has. "
+        "Start it, with an empty data directory only if its disk is lost"
+    )
+
+
 async def probe_members(
     group: ReplicaGroup,
     names: Sequence[str],
@@ -68,6 +75,7 @@ class Election:
     ) -> None:
         self.suspects: list[str] = []  # did not answer the last probe
         self.quarantine_reason: str | None = None
+        self.absence_problem: str | None = None  # why a majority has no candidate
         self.self_promotion: ReplicaConfiguration | None = None  # the last without the catalog
         self._has_request_failed = False  # since a primary was last heard
         self._group = group
@@ -103,6 +111,7 @@ class Election:
         if loop.time() < contact_time + HEARTBEAT_TIMEOUT_SECONDS:
             self._backoff_started_at, self._retry_seconds = None, RETRY_SECONDS
             self.quarantine_reason, self._has_request_failed = None, False
+            self.absence_problem = None
             return max(contact_time + HEARTBEAT_TIMEOUT_SECONDS - loop.time(), 0.01)
         generation = self._group.configuration.generation
         replies = await self._probe_peers()
@@ -113,6 +122,7 @@ class Election:
             contact_time,
             generation,
         )
+        self.absence_problem = None
         if has_changed or any(reply.has_primary for reply in replies.values()):
             self._backoff_started_at = None
         elif self._group.own.name in (names := self._list_self_promotion_candidates(reports)):
@@ -120,10 +130,20 @@ class Election:
                 self._promote_itself()
         else:
             names = self._list_candidates(reports, may_be_stale=self._group.may_be_stale())
+            if not names:
+                self._report_absence(reports)
             if self._is_next_candidate(names, reports, loop.time()):
                 await self._request_promotion()
         self._retry_seconds = min(self._retry_seconds * 1.1, MAX_RETRY_SECONDS)
         return self._retry_seconds
+
+    def _report_absence(self, reports: dict[str, ProbeReply]) -> None:
+        """`Restart` reports the absent member if the catalog may be stale."""
+        group = self._group
+        absent_names = [name for name in group.configuration.in_sync if name not in reports]
+        has_quorum = rules.has_quorum(len(reports), len(group.members))
+        if absent_names and has_quorum and not group.may_be_stale():
+            self.absence_problem = describe_absence(absent_names[0])
 
     async def _probe_peers(self) -> dict[str, ProbeReply]:
         """Probe the primary first, so that the others' replies are fresh if it times out."""

@@ -133,7 +133,8 @@ class Replica:
             committed=self._log.applied,
             problem=self._restart.problem
             or self._election.quarantine_reason
-            or self._log.get_storage_problem(),
+            or self._log.get_storage_problem()
+            or (None if self._primary else self._election.absence_problem),
         )
 
     def _require_primary(self) -> LogPrimary:

@@ -10,7 +10,7 @@ from tenantshift.protocol.errors import TRANSIENT_ERRORS, RefusedError, Tenantsh
 from tenantshift.protocol.membership import ReadAssignment
 from tenantshift.protocol.types import EMPTY_LOG_POSITION
 from tenantshift.replication import rules
-from tenantshift.replication.election import probe_members
+from tenantshift.replication.election import describe_absence, probe_members
 from tenantshift.replication.group import ReplicaGroup
 from tenantshift.replication.local_log import LocalLog
 from tenantshift.replication.messages import ProbeReply
@@ -115,10 +115,7 @@ class Restart:
         )
 
     def _report_absence(self, name: str, *, can_force: bool) -> None:
-        problem = (
-            f"waiting for member {name}, which may hold writes that no other member has. "
-            "Start it, with an empty data directory only if its disk is lost"
-        )
+        problem = describe_absence(name)
         if can_force:
             problem += f", or run `tenantshift server force-start {self._group.server}`"
         if problem != self.problem:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import signal
+import sysconfig
 import tempfile
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -66,10 +67,12 @@ class HookRunner:
         watch_group: Callable[[int], None],
     ) -> str | None:
         """Return how the command failed, or None."""
+        # A service's PATH lacks the virtual environment that has the `tenantshift` command.
+        path = os.pathsep.join([*os.get_exec_path(), sysconfig.get_path("scripts")])
         try:
             process = await asyncio.create_subprocess_exec(
                 *argv,
-                env={**os.environ, **self.variables, **variables},
+                env={**os.environ, "PATH": path, **self.variables, **variables},
                 stdin=asyncio.subprocess.DEVNULL,
                 stdout=output_descriptor,
                 stderr=output_descriptor,

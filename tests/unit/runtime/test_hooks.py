@@ -14,6 +14,13 @@ async def test_hook_receives_server_and_incarnation(tmp_path):
     assert output_path.read_text() == "db-0 4\n"
 
 
+async def test_hook_finds_tenantshift_with_the_path_of_a_service(monkeypatch):
+    monkeypatch.setenv("PATH", "/usr/bin:/bin")
+    runner = HookRunner({"convert": ["tenantshift", "--unknown"]}, 60)
+    with pytest.raises(RefusedError, match="exited with status 2"):
+        await runner.run_hook("convert", "db-0", 1)
+
+
 @pytest.mark.parametrize(
     ("commands", "timeout_seconds", "expected"),
     [
