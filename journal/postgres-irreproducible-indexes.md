@@ -13,8 +13,12 @@ An index whose function reads `current_database()` is refused too, because an im
 
 A partial index must also have as many rows as its predicate selects.
 
-**Cost and remainder.** The first round evaluates such an index twice more. Only B-tree and hash indexes are checked,
-and only rows of the first snapshot whose key is not NULL. A check that fails or exceeds its timeout is logged, and the
+A GIN, GiST, SP-GiST or BRIN index must find each row by that row's own key, with `=`, `~=`, `@>` or `&&`, or by all lexemes
+of a `tsvector`. That takes quadratic time if many rows match one key, so it ends after 2 s and 1 s for each 10 MiB of the table.
+
+**Cost and remainder.** The first round evaluates such an index twice more. In those four methods, the check misses the rows
+after its time limit, additional entries such as a stop word, and operator classes without such an operator. No SQL lists an
+index's entries. All methods cover only rows of the first snapshot whose key is not NULL. A check that fails or exceeds its timeout is logged, and the
 move continues.
 
 **Test.** `tests/postgres/objects/test_stored_differences.py`.

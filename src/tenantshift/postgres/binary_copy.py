@@ -1,7 +1,8 @@
 """Reads and writes rows in the binary format of COPY, and hashes them."""
 
+import re
 import struct
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Container, Iterator
 from typing import NamedTuple
 
 from xxhash import xxh3_64_intdigest
@@ -12,6 +13,9 @@ _HEADER = b"PGCOPY\n\xff\r\n\0" + bytes(8)
 _TRAILER = b"\xff\xff"
 _FIELD_COUNT = struct.Struct("!h")
 _FIELD_LENGTH = struct.Struct("!i")
+_ARRAY_HEADER = struct.Struct("!iiI")  # the dimension count, the NULL flag, the elements' type
+_ARRAY_DIMENSION_BYTES = 8
+_FLAGGED_ARRAY_HEADER = re.compile(rb"\x00\x00\x00[\x01-\x06]\x00\x00\x00\x01")
 
 
 class RowDigest(NamedTuple):
@@ -43,6 +47,36 @@ class RowChunk(NamedTuple):
                 offset = start + max(0, _FIELD_LENGTH.unpack_from(data, offset)[0])
                 fields.append(data[start:offset])
             yield fields
+
+
+def normalize_arrays(chunk: RowChunk, array_indexes: Container[int]) -> RowChunk:
+    """Return the rows as the target will send them. `array_indexes` selects the array fields.
+
+    An array's NULL flag stays set when its last NULL element is replaced, until it is read again.
+    """
+    if not _FLAGGED_ARRAY_HEADER.search(chunk.data):
+        return chunk
+    data, rows, offset = memoryview(bytearray(chunk.data)), [], 0
+    while (row_start := offset) < len(data):
+        offset += _FIELD_COUNT.size
+        for index in range(_FIELD_COUNT.unpack_from(data, row_start)[0]):
+            start = offset + _FIELD_LENGTH.size
+            offset = start + max(0, _FIELD_LENGTH.unpack_from(data, offset)[0])
+            if index in array_indexes and offset > start:
+                _clear_unused_null_flag(data[start:offset])
+        rows.append(data[row_start:offset])
+    return RowChunk(bytes(data), _hash_rows(rows))
+
+
+def _clear_unused_null_flag(array: memoryview) -> None:
+    dimension_count, has_null, element_type = _ARRAY_HEADER.unpack_from(array)
+    offset = _ARRAY_HEADER.size + dimension_count * _ARRAY_DIMENSION_BYTES
+    while has_null and offset < len(array):
+        (length,) = _FIELD_LENGTH.unpack_from(array, offset)
+        if length < 0:
+            return
+        offset += _FIELD_LENGTH.size + length
+    _ARRAY_HEADER.pack_into(array, 0, dimension_count, False, element_type)
 
 
 def format_copy_out(query: str) -> str:

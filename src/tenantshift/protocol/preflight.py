@@ -15,6 +15,8 @@ _FEATURE_FIXES = {
     "tablespace": "create it with CREATE TABLESPACE",
     "superuser": "create it with CREATE ROLE ... SUPERUSER",
     "support": "run ALTER TABLE ONLY ... DROP NOT NULL on the parent, or SET NOT NULL on the child",
+    "per-partition": "since version 17, a partition shares its parent's identity, so run "
+    "ALTER TABLE ... ALTER COLUMN ... DROP IDENTITY, or DROP DEFAULT, on the partition",
 }
 
 

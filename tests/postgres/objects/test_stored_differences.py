@@ -11,6 +11,13 @@ CREATE INDEX by_day ON sale {};
 SET TimeZone = 'Australia/Sydney';
 INSERT INTO sale SELECT n, to_timestamp(n * 4000) FROM generate_series(1, 500) n;
 """
+SEARCH = """
+CREATE FUNCTION parse_text(text) RETURNS tsvector IMMUTABLE RETURN to_tsvector($1);
+CREATE TABLE sale (note text);
+CREATE INDEX by_day ON sale USING gin (parse_text(note));
+SET default_text_search_config = simple;
+INSERT INTO sale VALUES ('{}');
+"""
 INLINED = "sql", "SELECT $1::date"
 PROCEDURAL = "plpgsql", "BEGIN RETURN $1::date; END"
 SECURED = "ALTER TABLE sale ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY"
@@ -30,12 +37,18 @@ def accept_difference(servers, pair, name):
         SALES.format(*INLINED, "(id, get_day(sold_at))") + SECURED,
         "CREATE EXTENSION citext;"
         + SALES.format(*INLINED, "(((get_day(sold_at) - '1970-01-01')::text::citext) text_ops)"),
+        SALES.format(*PROCEDURAL, "USING gin ((ARRAY[get_day(sold_at)]))"),
+        SALES.format(*PROCEDURAL, "USING gist (daterange(get_day(sold_at), NULL))"),
+        SEARCH.format("running dogs"),
         pytest.param(
-            SALES.format(*PROCEDURAL, "USING gin ((ARRAY[get_day(sold_at)]))"),
-            marks=pytest.mark.xfail(reason="journal 14: only B-tree and hash", strict=True),
+            SEARCH.format("the dog"),
+            marks=pytest.mark.xfail(reason="journal 14: additional GIN entries", strict=True),
         ),
     ],
-    ids=["btree", "hash", "missing_rows", "additional_rows", "secured", "citext", "gin"],
+    ids=[
+        *("btree", "hash", "missing_rows", "additional_rows", "secured", "citext"),
+        *("gin", "gist", "text_search", "additional_lexeme"),
+    ],
 )
 def test_index_that_was_written_under_other_settings_is_refused(servers, script):
     pair = DatabasePair(servers, parse_case(f"-- setup\n{script}"))
@@ -79,6 +92,28 @@ def test_indexes_with_another_equality_than_their_types_move(servers, schema):
     CREATE TABLE offer AS SELECT unnest(ARRAY[1.0, 1.00]) AS amount;
     CREATE INDEX ON offer (get_price(amount) record_image_ops)"""
     DatabasePair(servers, parse_case(script)).assert_move_succeeds("dump")
+
+
+def test_consistent_indexes_of_other_access_methods_are_checked_and_move(servers):
+    script = r"""-- setup
+    CREATE EXTENSION pg_trgm; CREATE EXTENSION btree_gist; CREATE EXTENSION hstore;
+    CREATE EXTENSION intarray;
+    CREATE FUNCTION fold(text) RETURNS text LANGUAGE plpgsql IMMUTABLE
+        AS 'BEGIN RETURN lower($1); END';
+    CREATE TABLE note AS SELECT unnest(ARRAY['', NULL, 'A b', $$it' 's \ & 'x$$, 'A b']) AS body;
+    CREATE INDEX ON note USING gin (fold(body) gin_trgm_ops, hstore('a', fold(body)));
+    CREATE INDEX ON note USING gist (fold(body) gist_trgm_ops, fold(body), point(length(body), 1));
+    CREATE INDEX ON note USING gin (string_to_array(fold(body), ' ', 'a'));
+    CREATE INDEX ON note USING gin (jsonb_object(ARRAY['a', fold(body)]) jsonb_path_ops);
+    CREATE INDEX ON note USING gin (array_remove(ARRAY[length(fold(body))], NULL) gin__int_ops);
+    CREATE INDEX ON note USING gist (array_remove(ARRAY[length(fold(body))], NULL));
+    CREATE INDEX ON note USING gin (array_to_tsvector(string_to_array(fold(body), '&')));
+    CREATE INDEX ON note USING gist (to_tsvector('english', fold(body)));
+    CREATE INDEX ON note USING spgist (fold(body)) WHERE body <> '';
+    CREATE INDEX ON note USING brin (fold(body))"""
+    DatabasePair(servers, parse_case(script)).assert_move_succeeds("dump")
+    for path in (servers.cluster.state_directory / "logs").glob(f"{SOURCE}-?.log"):
+        assert "public.note_" not in path.read_text()
 
 
 @pytest.mark.parametrize("value", ["'audit'::regclass", "ARRAY['audit'::regclass]"])

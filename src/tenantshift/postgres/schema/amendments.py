@@ -10,6 +10,7 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from tenantshift.postgres.quoting import quote_literal
+from tenantshift.postgres.schema.foreign_keys import CHILD_RENAMES_QUERY
 from tenantshift.postgres.schema.privileges import build_catalog_lock
 from tenantshift.postgres.schema.script import Address, DumpEntry
 from tenantshift.postgres.session import SqlSession
@@ -62,6 +63,7 @@ UNION SELECT catalog, id, '', format({quote_literal(_DEACTIVATION_STATEMENT)}, c
     FROM pg_constraint c,
         LATERAL (VALUES (c.tableoid, c.oid), ('pg_type'::regclass, contypid)) entries(catalog, id)
     WHERE contypid >= 16384 AND contype = 'c'
+UNION {CHILD_RENAMES_QUERY}
 -- The path for implicit operators. The entry of a table, view or domain can include its parts.
 UNION SELECT catalog, id, format('SET search_path = %s;',
         string_agg(DISTINCT oprnamespace::regnamespace::text, ', ')), 'SET search_path = '''';'

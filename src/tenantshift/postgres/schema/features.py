@@ -5,6 +5,7 @@ from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlSession
 
 _NULLABLE_INHERITANCE = "'support for dropping an inherited NOT NULL'"
+_PARTITION_IDENTITY = "'per-partition identity'"
 _FEATURES_QUERY = f"""
 SELECT format('extension %s %s', name, version) FROM pg_available_extension_versions
 UNION SELECT 'collation ' || collname FROM pg_collation
@@ -13,6 +14,7 @@ UNION SELECT 'locale ' || lower(replace(collcollate, '-', '')) FROM pg_collation
 UNION SELECT 'tablespace ' || spcname FROM pg_tablespace
 UNION SELECT 'superuser ' || rolname FROM pg_roles WHERE rolsuper
 UNION SELECT {_NULLABLE_INHERITANCE} WHERE current_setting('server_version_num')::int < 180000
+UNION SELECT {_PARTITION_IDENTITY} WHERE current_setting('server_version_num')::int < 170000
 """
 _REQUIRED_FEATURES_QUERY = f"""
 SELECT format('extension %s %s', extname, extversion) FROM pg_extension
@@ -30,6 +32,14 @@ UNION SELECT 'superuser ' || rolname FROM pg_roles r, pg_database d
 UNION SELECT format('%s (%s.%I)', {_NULLABLE_INHERITANCE}, child, attname)
     FROM ({NULLABLE_INHERITED_COLUMNS}) columns
     WHERE current_setting('server_version_num')::int < 180000
+-- Since version 17, all partitions share the identity of their root.
+UNION SELECT format('%s (%s.%I)', {_PARTITION_IDENTITY}, c.oid::regclass, own.attname)
+    FROM pg_class c JOIN pg_attribute own ON own.attrelid = c.oid
+    WHERE current_setting('server_version_num')::int < 170000 AND relispartition
+        AND relpersistence <> 't' AND NOT own.attisdropped AND CASE WHEN own.atthasdef THEN (
+            SELECT attidentity FROM pg_attribute
+            WHERE (attrelid, attname) = (pg_partition_root(c.oid), own.attname))
+        ELSE own.attidentity END <> ''
 """
 
 

@@ -19,6 +19,23 @@ SELECT string_agg(format('(%L, %L::regclass, %L::regclass, %L::regclass, %L)',
 FROM children JOIN pg_constraint USING (oid) WHERE conparentid <> 0
 """
 
+_CHILD_RENAMES = """DECLARE statement text; BEGIN FOR statement IN
+    SELECT format('ALTER TABLE %%s RENAME CONSTRAINT %%I TO tenantshift_child_%%s',
+        conrelid::regclass, conname, oid)
+    FROM pg_constraint
+    WHERE conrelid = %L::regclass AND conname <> concat('tenantshift_child_', oid)
+        AND conparentid IN (SELECT oid FROM pg_constraint WHERE conrelid = %1$L::regclass)
+LOOP EXECUTE statement; END LOOP; END"""
+CHILD_RENAMES_QUERY = f"""
+SELECT tableoid, oid, '',
+    format('DO %L;', format({quote_literal(_CHILD_RENAMES)}, conrelid::regclass))
+FROM pg_constraint c WHERE contype = 'f' AND conparentid = 0
+    AND confrelid IN (SELECT partrelid FROM pg_partitioned_table) AND conrelid IN (
+        SELECT conrelid FROM pg_constraint
+        WHERE contype = 'f' AND conparentid = 0 AND conname ~ '[0-9]$')
+"""
+"""Amendments that free the names of a key's children, one of which a later key can have."""
+
 # Triggers fire in the order of their names, and those of a constraint end with their OIDs.
 CONSTRAINT_TRIGGERS = """
 SELECT t.oid, tgrelid, tgtype, tgname, prefix, conrelid, conname,

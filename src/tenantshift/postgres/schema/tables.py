@@ -86,7 +86,7 @@ IS_INEXACT_TYPE = (
 """Whether the text form can change a value of the type `t`, apart from its elements."""
 
 # The binary form of an array or a record contains the OIDs of its elements' types. Before version
-# 17, that of an infinite interval means a finite one.
+# 17, that of an infinite interval means a finite one. `normalize_arrays` skips a range's arrays.
 _TYPE_FORMS = f"""
 type_parts(type_id, part_id) AS (
     SELECT DISTINCT type_id, type_id FROM attributes
@@ -103,7 +103,7 @@ type_forms AS (
         WHEN bool_or(is_box AND t.oid = type_id) THEN 'box'
         WHEN bool_and(typsend::oid <> 0 AND typreceive::oid <> 0 AND typelem < 10000 AND CASE
             WHEN typtype <> 'b' THEN typtype IN ('e', 'r', 'm')
-            WHEN typinput = 'array_in'::regproc THEN true
+            WHEN typinput = 'array_in'::regproc THEN t.oid = type_id
             WHEN t.oid = 'interval'::regtype
                 THEN current_setting('server_version_num')::int < 170000
             ELSE {_IS_BINARY_TYPE} END)

@@ -19,15 +19,26 @@ from tenantshift.protocol.errors import FailureCause, RefusedError
 MIN_TIMEOUT_SECONDS = 30
 MIN_BYTES_PER_SECOND = 100 << 10
 """A slower check has a plan that ignores the index, and would take quadratic time."""
+MIN_PROBE_SECONDS = 2
+PROBED_BYTES_PER_SECOND = 10 << 20
+"""Probing each row takes quadratic time if many have one key, so it ends after a linear time."""
+
+_KEY = """format('(%s) %s', pg_get_indexdef(indexrelid, position::int, false),
+    'COLLATE ' || nullif(collation_id, 0)::regcollation::text)"""
+_KEY_CLASSES = """unnest(indclass::oid[], indcollation::oid[]) WITH ORDINALITY
+        keys(opclass, collation_id, position)
+    JOIN pg_opclass oc ON oc.oid = opclass JOIN pg_am am ON am.oid = opcmethod"""
+_TEXT_SEARCH_OPERATOR = "OPERATOR(pg_catalog.@@)"
+_ALL_LEXEMES = r"""pg_catalog.regexp_replace(
+    pg_catalog.strip(g.tenantshift_key)::text, '(''(?:[^'']|'''')*'') ', '\1 & ', 'g')::tsquery"""
 
 # Each key column has its expression with the index's collation, its equality operator, and a sort
-# order that agrees with that operator.
+# order that agrees with that operator. Other access methods have an operator that matches the key.
 _INDEXES_QUERY = f"""
 SELECT indexrelid::regclass::text, format('%I.%I', nspname, relname),
     coalesce(pg_get_expr(indpred, indrelid), 'true'), pg_relation_size(indrelid), ARRAY(
     SELECT ARRAY[
-        format('(%s) %s', pg_get_indexdef(indexrelid, position::int, false),
-               'COLLATE ' || nullif(collation_id, 0)::regcollation::text),
+        {_KEY},
         format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname),
         coalesce((
             SELECT format('USING OPERATOR(%s.%s)', s.oprnamespace::regnamespace, s.oprname)
@@ -36,12 +47,19 @@ SELECT indexrelid::regclass::text, format('%I.%I', nspname, relname),
             JOIN pg_am m ON m.oid = amopmethod JOIN pg_operator s ON s.oid = ordering.amopopr
             WHERE equality.amopopr = o.oid AND m.amname = 'btree' AND ordering.amopstrategy = 1
             ORDER BY s.oid LIMIT 1), '')]
-    FROM unnest(indclass::oid[], indcollation::oid[]) WITH ORDINALITY
-        keys(opclass, collation_id, position)
-    JOIN pg_opclass oc ON oc.oid = opclass JOIN pg_am am ON am.oid = opcmethod
+    FROM {_KEY_CLASSES}
     JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype) = (opcfamily, opcintype, opcintype)
         AND amopstrategy = CASE amname WHEN 'btree' THEN 3 WHEN 'hash' THEN 1 END
-    JOIN pg_operator o ON o.oid = amopopr ORDER BY position)
+    JOIN pg_operator o ON o.oid = amopopr ORDER BY position), ARRAY(
+    SELECT DISTINCT ON (position)
+        ARRAY[{_KEY}, format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname)]
+    FROM {_KEY_CLASSES}
+    JOIN pg_amop ON (amopfamily, amoplefttype, amoppurpose) = (opcfamily, opcintype, 's')
+    JOIN pg_operator o ON o.oid = amopopr,
+        array_position('{{=, ~=, @>, &&, @@}}', oprname) preference
+    WHERE amname NOT IN ('btree', 'hash') AND preference IS NOT NULL AND CASE oprname
+        WHEN '@@' THEN opcintype = 'tsvector'::regtype ELSE amoprighttype = opcintype END
+    ORDER BY position, preference)
 FROM pg_index JOIN pg_class c ON c.oid = indrelid JOIN pg_namespace n ON n.oid = relnamespace
 WHERE relkind IN ('r', 'm') AND relpersistence <> 't' AND relispopulated AND indexrelid IN (
     SELECT objid FROM pg_depend
@@ -72,11 +90,32 @@ def _build_key_query(scan: str, lookup: str, keys: list[list[str]]) -> str:
         WHERE tenantshift_count <> (SELECT pg_catalog.count(*) {lookup} AND {conditions})"""
 
 
-def _build_mismatch_query(source: str, predicate: str, keys: list[list[str]], path: str) -> str:
+def _build_probe_query(scan: str, lookup: str, key: str, operator: str, size_bytes: int) -> str:
+    """Select each row that matches its own key, and that the index does not find by that key."""
+    probe = _ALL_LEXEMES if operator == _TEXT_SEARCH_OPERATOR else "g.tenantshift_key"
+    seconds = MIN_PROBE_SECONDS + size_bytes // PROBED_BYTES_PER_SECOND
+    return f"""
+        SELECT FROM (
+            SELECT t.ctid AS tenantshift_ctid, {key} AS tenantshift_key {scan}
+                AND clock_timestamp() < statement_timestamp() + interval '{seconds} s' OFFSET 0) g
+        WHERE CASE WHEN g.tenantshift_key {operator} {probe} THEN NOT EXISTS (
+            SELECT {lookup} AND {key} {operator} {probe}
+                AND CASE WHEN t.ctid = g.tenantshift_ctid THEN true END OFFSET 0) END"""
+
+
+def _build_mismatch_query(
+    source: str,
+    predicate: str,
+    keys: list[list[str]],
+    probed_keys: list[list[str]],
+    size_bytes: int,
+    path: str,
+) -> str:
     """The range of `ctid` and the CASE keep `scan` from using the index."""
     scan = f"FROM {source} t WHERE t.ctid >= '(0,0)'::tid AND CASE WHEN {predicate} THEN true END"
     lookup = f"FROM {source} t WHERE {predicate}"
     queries = [_build_key_query(scan, lookup, keys)] if keys else []
+    queries += [_build_probe_query(scan, lookup, k, call, size_bytes) for k, call in probed_keys]
     if predicate != ALL_ROWS:
         count = "SELECT pg_catalog.count(*)"
         queries.append(f"SELECT WHERE ({count} {scan}) <> ({count} {lookup})")
@@ -96,12 +135,15 @@ async def refuse_irreproducible_indexes(
     accepted = await read_accepted_differences(session) if indexes else set()
     # The query's literals are in the standard form.
     settings = dict(settings) | {"standard_conforming_strings": "on", "enable_seqscan": "off"}
-    for index, table, predicate, size_bytes, keys in indexes:
+    settings["gin_fuzzy_search_limit"] = "0"
+    for index, table, predicate, size_bytes, keys, probed_keys in indexes:
         difference = f"index:{index}"
-        if (not keys and predicate == ALL_ROWS) or difference in accepted:
+        if (not keys and not probed_keys and predicate == ALL_ROWS) or difference in accepted:
             continue
         source = reader.get_source(table)
-        query = _build_mismatch_query(source, predicate, keys, settings["search_path"])
+        query = _build_mismatch_query(
+            source, predicate, keys, probed_keys, size_bytes, settings["search_path"]
+        )
         timeout = f"{MIN_TIMEOUT_SECONDS + size_bytes // MIN_BYTES_PER_SECOND}s"
         try:
             has_mismatch = await reader.has_row(

@@ -4,7 +4,12 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
-from tenantshift.postgres.binary_copy import RowChunk, format_copy_out, read_chunks
+from tenantshift.postgres.binary_copy import (
+    RowChunk,
+    format_copy_out,
+    normalize_arrays,
+    read_chunks,
+)
 from tenantshift.postgres.confinement import (
     SUBSTITUTE_ROLE,
     SUPPRESS_EVENT_TRIGGERS,
@@ -82,6 +87,11 @@ class _Access(NamedTuple):
 class QueryGroup(NamedTuple):
     queries: Mapping[str, str]  # by the name of the relation that each reads
     type_name: str  # of each query's single value
+
+
+def _normalize_rows(table: SqlTable, chunk: RowChunk) -> RowChunk:
+    indexes = {i for i, column in enumerate(table.columns) if column.transfer_type.endswith("[]")}
+    return normalize_arrays(chunk, indexes) if indexes else chunk
 
 
 class SourceReader:
@@ -209,7 +219,7 @@ class SourceReader:
         types = [column.transfer_type for column in table.columns]
         settings = {} if uses_indexes else _WITHOUT_INDEXES
         async for chunk in self.read_query(table.name, query, types, settings):
-            yield chunk
+            yield _normalize_rows(table, chunk)
 
     async def read_table(self, table: SqlTable) -> AsyncIterator[RowChunk]:
         """Yield all rows, from a scan that uses no index."""
@@ -217,7 +227,7 @@ class SourceReader:
         if statement and not (table.has_generated_column or table.is_materialized_view):
             await self._refuse_object_oids(table, ALL_ROWS)
             async for chunk in self._read_statements(table.name, statement):
-                yield chunk
+                yield _normalize_rows(table, chunk)
             return
         step = max(1, size.page_count * MAX_QUERY_BYTES // max(1, size.size_bytes))
         pages = range(0, size.page_count, step)
