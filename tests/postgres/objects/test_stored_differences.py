@@ -131,6 +131,15 @@ def test_stored_oid_of_a_table_is_refused_also_if_it_arrives_late(servers, value
     pair.assert_move_succeeds("dump")
 
 
+def test_stored_oid_of_a_dropped_table_never_names_another_one(servers):
+    script = """-- setup
+    CREATE TABLE audit AS SELECT id::regclass AS relation FROM generate_series(16384, 60000) id
+        WHERE id NOT IN (SELECT oid FROM pg_class);
+    CREATE TABLE first (); CREATE TABLE dropped (); CREATE TABLE second (); DROP TABLE dropped"""
+    pair = DatabasePair(servers, parse_case(script))
+    pair.assert_move_is_refused("dump", '"relation" may have the OID of a dropped object')
+
+
 def test_row_in_an_unknown_catalog_is_refused(servers):
     pair = DatabasePair(servers, parse_case("-- setup\nSELECT"))
     with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as connection:

@@ -4,6 +4,7 @@ The target reads back what it has stored, and its hash must equal that of the ro
 The number of rows that each key lookup finds, on either server, must equal the number of changes.
 """
 
+import re
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 
@@ -22,12 +23,21 @@ from tenantshift.postgres.transfer.messages import (
 from tenantshift.postgres.transfer.reader import SourceReader
 from tenantshift.postgres.transfer.sender import BATCH_BYTES, MAX_EARLY_BYTES, StepSender
 
+_OID_TYPE = re.compile(r"reg[a-z]+(\[\])?")
+
 
 def _group_by_target(tables: Iterable[SqlTable]) -> Iterable[list[SqlTable]]:
     groups = defaultdict(list)
     for table in tables:
         groups[table.target_name].append(table)
     return groups.values()
+
+
+def _describe_table(table: SqlTable) -> str:
+    """The OID of a dropped object travels as a number, which can name an object of the target."""
+    if names := " or ".join(c.name for c in table.columns if _OID_TYPE.fullmatch(c.type_name)):
+        return f"{table.target_name} (whose column {names} may have the OID of a dropped object)"
+    return table.target_name
 
 
 class RowCopier:
@@ -59,7 +69,7 @@ class RowCopier:
             for table in group:
                 chunks = self._reader.read_table(table)
                 digest = digest.combine(await self._send_rows(table, chunks, is_parallel=True))
-            step = FinishTable(table.target_name, table, str(digest))
+            step = FinishTable(_describe_table(table), table, str(digest))
             if table.size.size_bytes > MAX_EARLY_BYTES:
                 await self._sender.add_step(step)
             else:  # It would have to wait until the schema is confirmed.
