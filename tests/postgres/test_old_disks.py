@@ -218,7 +218,7 @@ def test_old_disk_that_lacks_only_a_tenants_write_is_quarantined(create_cluster)
 
 def test_restored_source_waits_for_the_target_of_its_open_move(create_cluster):
     cluster = create_postgres_cluster(create_cluster, app_server_count=0)
-    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    tenant, resident = cluster.create_tenants("db-0", 2, file_count=0)
     insert_note(cluster, tenant, "before")
     source, target = (cluster.get_process(f"db-{index}-postgres-0") for index in range(2))
     backup = source.snapshot_disk()
@@ -238,10 +238,40 @@ def test_restored_source_waits_for_the_target_of_its_open_move(create_cluster):
         wait_until(
             lambda: "only the target knows" in cluster.run_command("status").stdout, "status"
         )
-        with pytest.raises(psycopg.OperationalError, match="no pg_hba"):
+        cluster.create_tenants("db-0", file_count=0)  # The current agent serves.
+        insert_note(cluster, resident, "later")
+        with pytest.raises(psycopg.OperationalError, match="not currently accepting"):
             connect_to_server(cluster, "db-0", tenant)
         for agent in map(cluster.get_process, ("db-0-0", "db-0-1")):
             agent.restart()
     cluster.start()
     wait_for_problems(cluster, ("kept_copy", tenant))
     assert list_notes(cluster, tenant) == ["before"]
+
+
+def test_restored_servers_with_moves_to_each_other_serve_again(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0)
+    tenants = [cluster.create_tenants(f"db-{index}", file_count=0)[0] for index in range(2)]
+    instances = [cluster.get_process(f"db-{index}-postgres-0") for index in range(2)]
+    for tenant in tenants:
+        insert_note(cluster, tenant, "before")
+    backups = [instance.snapshot_disk() for instance in instances]
+    with contextlib.ExitStack() as transactions:  # They hold both cutovers.
+        for index, tenant in enumerate(tenants):
+            cluster.create_tenants(f"db-{index}", file_count=0)  # The catalog sees later positions.
+            connection = connect_to_server(cluster, f"db-{index}", tenant)
+            transactions.enter_context(contextlib.closing(connection)).execute("BEGIN")
+        for index, tenant in enumerate(tenants):
+            cluster.start_operation("move", tenant, f"--to=db-{1 - index}")
+        wait_until(lambda: len(cluster.list_moves()) == 2, "both moves have started")
+        for instance in instances:
+            instance.pause()
+        for instance, backup in zip(instances, backups, strict=True):
+            instance.restore_disk(backup)
+
+    for instance in instances:
+        start_restored_instance(cluster, instance, starts_timeline=True)
+
+    cluster.wait_until_in_sync()
+    wait_until(lambda: not cluster.create_admin_client().list_moves(), "both moves have ended")
+    assert [list_notes(cluster, tenant) for tenant in tenants] == [["before"], ["before"]]

@@ -2,8 +2,13 @@
 
 import asyncio
 
-from tenantshift.handoff.ledger_check import RequestVerdict, list_unconfirmed_copies
+from tenantshift.handoff.ledger_check import (
+    RequestVerdict,
+    list_unconfirmed_copies,
+    request_repeated_verdict,
+)
 from tenantshift.handoff.primary import Primary
+from tenantshift.handoff.problems import ProblemBoard
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import CopyId
@@ -19,12 +24,16 @@ def describe_held_copy(copy: CopyId) -> str:
 
 
 class HeldCopies:
-    """Volatile, because each generation begins with a ledger check."""
+    """Volatile: each generation calls `set_copies` before it serves."""
 
-    def __init__(self) -> None:
+    def __init__(self, problems: ProblemBoard) -> None:
+        self._problems = problems
         self._copies: dict[str, CopyId] = {}
 
-    def set_copies(self, primary: Primary, copies: list[CopyId]) -> None:
+    def list_copies(self) -> list[CopyId]:
+        return [*self._copies.values()]
+
+    def set_copies(self, copies: list[CopyId]) -> None:
         self._copies = {copy.tenant: copy for copy in copies}
         problems = (
             Problem(
@@ -35,7 +44,7 @@ class HeldCopies:
             )
             for copy in copies
         )
-        primary.problems.set_problems("held_copies", problems)
+        self._problems.set_problems("held_copies", problems)
 
     def check_tenant(self, tenant: str) -> None:
         if copy := self._copies.get(tenant):
@@ -47,8 +56,7 @@ class HeldCopies:
         """Return once no copy is held. The move's workflow fences one that was handed off."""
         while self._copies:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
-            held = [*self._copies.values()]
-            copies = await list_unconfirmed_copies(
-                primary.driver, server, primary.incarnation, request_verdict, held
+            verdict = await request_repeated_verdict(
+                primary.driver, server, primary.incarnation, request_verdict, self.list_copies()
             )
-            self.set_copies(primary, copies)
+            self.set_copies(list_unconfirmed_copies(verdict))

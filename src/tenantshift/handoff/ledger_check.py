@@ -41,19 +41,24 @@ async def check_ledger(
         await asyncio.sleep(RETRY_SECONDS)
 
 
-async def list_unconfirmed_copies(
+async def request_repeated_verdict(
     driver: Driver,
     server: str,
     incarnation: int,
     request_verdict: RequestVerdict,
     copies: list[CopyId],
-) -> list[CopyId]:
-    """Return those of `copies` that are still active, but are or may be superseded."""
+) -> LedgerVerdict:
+    """Ask about those of `copies` that are still active. This starts no repair."""
     request = _build_request(driver, server, incarnation, None)
-    active = [copy for copy in copies if copy in request.active_copies]
-    verdict = await request_verdict(
-        replace(request, active_copies=active, exports=[], is_repeated=True)
+    active = [copy for copy in copies if driver.ledger.state.get_role(copy) is CopyRole.ACTIVE]
+    exports = [move for move in request.exports if move.source_copy in active]
+    return await request_verdict(
+        replace(request, active_copies=active, exports=exports, is_repeated=True)
     )
+
+
+def list_unconfirmed_copies(verdict: LedgerVerdict) -> list[CopyId]:
+    """Return the active copies that are or may be superseded."""
     return [*verdict.undecided, *(move.source_copy for move in verdict.superseded)]
 
 

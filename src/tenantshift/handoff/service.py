@@ -86,13 +86,13 @@ class ServerService:
         """With `request_verdict`, each generation begins with `check_ledger`."""
         self._request_verdict = request_verdict
         self._ledger_check: asyncio.Task[None] | None = None
-        self._held_copies = HeldCopies()
         self._get_resources = get_resources
         self._server = server
         self._environment = environment
         self._run_hook = run_hook
         self._handlers: _Handlers | None = None
         self.problems = ProblemBoard()
+        self._held_copies = HeldCopies(self.problems)
 
     def register_handlers(self, dispatcher: Dispatcher) -> None:
         for request_type in _ROUTES:
@@ -117,7 +117,7 @@ class ServerService:
             max_delay_seconds=RETRY_SECONDS,
         )
         primary.set_suspension(verdict.quarantine_reason, verdict.revision)
-        self._held_copies.set_copies(primary, verdict.undecided)
+        self._held_copies.set_copies(verdict.undecided)
         self._start_handlers(primary)
         await self.problems.tasks.retry_action(
             "asking the catalog about undecided handoffs",

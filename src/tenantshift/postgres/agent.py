@@ -14,7 +14,11 @@ import structlog
 
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.handoff.administration import RunHook
-from tenantshift.handoff.ledger_check import check_ledger
+from tenantshift.handoff.ledger_check import (
+    check_ledger,
+    list_unconfirmed_copies,
+    request_repeated_verdict,
+)
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres import takeover
 from tenantshift.postgres.closed_databases import admit_clients, close_old_disk
@@ -32,8 +36,9 @@ from tenantshift.postgres.ledger_store import LedgerStore, read_identity, start_
 from tenantshift.postgres.lost_commits import (
     clear_lost_commits,
     has_lost_commits,
+    has_restarted,
     mark_lost_commits,
-    require_known_handoffs,
+    record_start,
 )
 from tenantshift.postgres.patroni_monitor import PatroniMonitor
 from tenantshift.postgres.peers import AgentStatus, ProbeAgent, probe_agents
@@ -61,7 +66,7 @@ from tenantshift.protocol.postgres import (
     format_password_key,
 )
 from tenantshift.protocol.resources import ServerResources
-from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition
+from tenantshift.protocol.types import EMPTY_LOG_POSITION, CopyId, LogPosition
 from tenantshift.replication.control_plane import ControlPlaneClient, merge_assignment
 
 PROBE_INTERVAL_SECONDS = 0.25
@@ -430,23 +435,49 @@ class Agent:
                 "checking Patroni's etcd": etcd.monitor_members,
                 "applying the assignment": partial(self._follow_assignment, primary),
                 "restoring database names": partial(restore_original_names, driver, problems),
+                "asking the catalog about undecided handoffs": partial(
+                    driver.unknown_handoffs.release_copies,
+                    partial(self._request_repeated_verdict, driver, incarnation),
+                ),
                 "watching the converted server": driver.conversion_check.monitor_return,
             }
         )
 
     async def _check_ledger(self, driver: PostgresDriver, incarnation: int) -> None:
-        """Only a server that is known to lack commits waits for the control plane."""
-        is_required = await has_lost_commits(driver.server)
-        if is_required or self._needs_ledger_check:
-            with contextlib.suppress(*(() if is_required else TRANSIENT_ERRORS)):
+        """Fence the superseded copies, and close those whose handoff the disk may lack.
+
+        An agent that has seen the latest state does not wait for the control plane.
+        """
+        server, standbys = driver.server, driver.standbys
+        lacks_commits, is_restarted = await has_lost_commits(server), await has_restarted(server)
+        is_synchronous = standbys.required_count > 0 and await standbys.is_synchronous()
+        may_lack_handoff = lacks_commits or (is_restarted and not is_synchronous)
+        needs_check = lacks_commits or self._needs_ledger_check
+        undecided: list[CopyId] = []
+        try:
+            if may_lack_handoff and not needs_check:
+                copies = list(driver.ledger.state.copies)
+                verdict = await self._request_repeated_verdict(driver, incarnation, copies)
+                undecided, needs_check = list_unconfirmed_copies(verdict), bool(verdict.superseded)
+            if needs_check:
                 name, request_verdict = self._settings.server, self._control_plane.call
                 verdict = await check_ledger(driver, name, incarnation, request_verdict)
-                if is_required:
-                    await require_known_handoffs(
-                        driver.server, driver.omit_inherited_freezes(verdict.undecided)
-                    )
-                await clear_lost_commits(driver.server)
-                self._needs_ledger_check = False
+                undecided, self._needs_ledger_check = verdict.undecided, False
+        except TRANSIENT_ERRORS:
+            if lacks_commits or (may_lack_handoff and self._known_position == EMPTY_LOG_POSITION):
+                raise
+        if may_lack_handoff:
+            await driver.unknown_handoffs.hold_copies(undecided)
+        await driver.unknown_handoffs.close_databases()
+        await record_start(server)
+        if lacks_commits:
+            await clear_lost_commits(server)
+
+    async def _request_repeated_verdict(
+        self, driver: PostgresDriver, incarnation: int, copies: list[CopyId]
+    ) -> membership.LedgerVerdict:
+        name, request_verdict = self._settings.server, self._control_plane.call
+        return await request_repeated_verdict(driver, name, incarnation, request_verdict, copies)
 
     async def _follow_assignment(self, primary: AgentPrimary) -> None:
         assignment = self._require_incarnation(primary.incarnation)

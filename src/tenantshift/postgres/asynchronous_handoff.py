@@ -39,7 +39,8 @@ class AsynchronousFreezes:
         self._standbys = standbys
         self._client = client
         self.inherited: set[CopyId] = set()
-        """The copies that were frozen on another timeline."""
+        """The copies that were frozen on another timeline, or exported before a restart."""
+        self.revoked_imports: set[CopyId] = set()
 
     async def start(self) -> None:
         await self._server.execute(
@@ -80,4 +81,5 @@ class AsynchronousFreezes:
         status = await self._client.call(target, request, DISCARD_TIMEOUT_SECONDS)
         if status.role not in (CopyRole.DELETING, None):
             raise StaleEpochError(f"{target.name} has activated copy {move.target_copy}")
+        self.revoked_imports.add(move.target_copy)
         self.inherited.discard(move.source_copy)

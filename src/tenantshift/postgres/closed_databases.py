@@ -86,6 +86,14 @@ class DatabaseClosure(NamedTuple):
         query = f"SELECT standby FROM {self.table} WHERE timeline >= %s"
         return {standby for (standby,) in await session.fetch_rows(query, first_timeline)}
 
+    async def has_database(self, session: SqlSession, name: str) -> bool:
+        query = f"SELECT FROM {self.table} WHERE datname = %s"
+        return await self._has_table(session) and bool(await session.fetch_rows(query, name))
+
+    def build_removal(self, name: str) -> str:
+        """Return a statement after which `open_databases` leaves database `name` closed."""
+        return f"DELETE FROM {self.table} WHERE datname = {quote_literal(name)}"
+
     async def open_databases(self, session: SqlSession) -> None:
         """A database that has been renamed since, as a fenced copy is, stays closed."""
         if await self._has_table(session):

@@ -42,6 +42,7 @@ from tenantshift.postgres.transfer.messages import ApplyBatch
 from tenantshift.postgres.transfer.read_views import clean_source_database
 from tenantshift.postgres.transfer.templates import TemplateCache
 from tenantshift.postgres.transfer.work_gate import WorkGate
+from tenantshift.postgres.unknown_handoffs import UnknownHandoffs
 from tenantshift.postgres.usage import UsageTracker
 from tenantshift.protocol.commands import CopyEntry, DiskScan, FreezePoint
 from tenantshift.protocol.errors import (
@@ -103,6 +104,9 @@ class PostgresDriver:
         self._freezes = AsynchronousFreezes(
             server, standbys, ServerClient(context.network), service.is_target_lost
         )
+        self.unknown_handoffs = UnknownHandoffs(
+            server, self.ledger, self.names, self._freezes, service.problems
+        )
         self._export_gate = WorkGate(
             lambda: MAX_DUMP_COUNT if self.usage.has_traffic() else math.inf
         )
@@ -137,6 +141,7 @@ class PostgresDriver:
         """Load what serving needs."""
         await self.names.load()
         await self._freezes.start()
+        await self.unknown_handoffs.start()
         await self.lifecycle.partial_imports.create_table()
         await self.lifecycle.roles.create_tables()
         await self.server.configure_bulk_writes(has_standbys=self.standbys.required_count > 0)
@@ -147,14 +152,11 @@ class PostgresDriver:
         query = "SELECT datname FROM pg_database WHERE datname ~ %s"
         self.templates.discard_templates(await self.server.fetch_column(query, TEMPLATE_PATTERN))
 
-    def omit_inherited_freezes(self, copies: list[CopyId]) -> list[CopyId]:
-        """Such a copy stays closed until its target has excluded a handoff."""
-        return [copy for copy in copies if copy not in self._freezes.inherited]
-
     async def undo_freezes(self) -> None:
         """End the freezes that the previous primary left, unless that needs their target."""
+        held = {*self._freezes.inherited, *self.unknown_handoffs.held.list_copies()}
         for export in self.ledger.state.exports.values():
-            if export.move.source_copy not in self._freezes.inherited:
+            if export.move.source_copy not in held:
                 with contextlib.suppress(SqlError):  # The export's job repeats it.
                     await self.unfreeze(export.move)
 
@@ -177,6 +179,8 @@ class PostgresDriver:
         self._checkpointer.start_checkpoint()
 
     async def wait_for_cutover(self, copy: CopyId) -> None:
+        if self.ledger.state.get_role(copy) is CopyRole.ACTIVE:
+            self.unknown_handoffs.held.check_tenant(copy.tenant)
         try:
             async with asyncio.timeout(CUTOVER_WAIT_SECONDS):
                 while cutover := self._cutovers.get(copy):
@@ -380,6 +384,8 @@ class PostgresDriver:
     async def copy_until_caught_up(
         self, move: MoveParameters, report_progress: ProgressCallback
     ) -> None:
+        if move.target_copy in self._freezes.revoked_imports:
+            raise build_interruption_error(move.target_copy)
         await self._get_fence(move).check_open()
         access = self._access_exports.setdefault(
             move.target_copy,
@@ -435,6 +441,7 @@ class PostgresDriver:
         is_active = self.ledger.state.get_role(move.source_copy) is CopyRole.ACTIVE
         if is_active and move.source_copy not in self._superseded_copies:
             await self._freezes.exclude_handoff(move)
+            self.unknown_handoffs.held.check_tenant(move.tenant)
             await self._get_fence(move).unblock_writes()
         self._end_cutover(move)
 

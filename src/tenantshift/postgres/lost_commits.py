@@ -1,18 +1,13 @@
-"""Marks a server that continues without commits, until its ledger has been checked.
+"""Marks a server that lacks commits, or may lack them, until its ledger has been checked.
 
 The next generation hides the loss from the catalog, so an agent's memory would not suffice.
 """
 
-import asyncio
-
-from tenantshift.handoff.held_copies import describe_held_copy
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlSession
-from tenantshift.protocol.errors import UnavailableError
-from tenantshift.protocol.types import CopyId
 
 _TABLE = "tenantshift.lost_commits"
-RETRY_SECONDS = 2.0
+_START_TABLE = "tenantshift.checked_start"
 
 
 async def mark_lost_commits(session: SqlSession) -> None:
@@ -28,8 +23,14 @@ async def clear_lost_commits(server: PostgresServer) -> None:
     await server.execute(f"DROP TABLE IF EXISTS {_TABLE}")
 
 
-async def require_known_handoffs(server: PostgresServer, undecided: list[CopyId]) -> None:
-    """A promoted standby may serve, because it has the freeze that preceded any handoff."""
-    if undecided and await server.fetch_column("SELECT pg_last_wal_receive_lsn()") == [None]:
-        await asyncio.sleep(RETRY_SECONDS)  # Each attempt takes a generation.
-        raise UnavailableError(f"{describe_held_copy(undecided[0])}: start it, or declare it lost")
+async def has_restarted(server: PostgresServer) -> bool:
+    """Return whether PostgreSQL has started, possibly on an old disk, since `record_start`."""
+    await server.execute(f"CREATE TABLE IF NOT EXISTS {_START_TABLE} (start_time bigint NOT NULL)")
+    return await server.fetch_column(f"TABLE {_START_TABLE}") not in ([], [server.start_time])
+
+
+async def record_start(server: PostgresServer) -> None:
+    """Call `has_restarted` first. The next ledger record makes this durable."""
+    await server.execute(
+        f"DELETE FROM {_START_TABLE}", f"INSERT INTO {_START_TABLE} VALUES ({server.start_time})"
+    )

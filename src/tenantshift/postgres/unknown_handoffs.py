@@ -1,0 +1,106 @@
+"""Keeps a moving tenant's database closed after a restart, because the disk may lack its handoff.
+
+The target must revoke the import of an open export, which also invalidates a token in transit.
+The catalog must know no other successor, because the disk may also lack the export.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+
+from tenantshift.concurrency.tasks import gather_all
+from tenantshift.handoff.held_copies import POLL_INTERVAL_SECONDS, HeldCopies
+from tenantshift.handoff.ledger import LocalLedger
+from tenantshift.handoff.ledger_check import list_unconfirmed_copies
+from tenantshift.handoff.problems import ProblemBoard
+from tenantshift.postgres.asynchronous_handoff import AsynchronousFreezes
+from tenantshift.postgres.closed_databases import OLD_LEDGER
+from tenantshift.postgres.databases import DatabaseNames
+from tenantshift.postgres.fence import Fence
+from tenantshift.postgres.quoting import quote_literal
+from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import SqlBusyError
+from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.membership import LedgerVerdict
+from tenantshift.protocol.types import CopyId, CopyRole, MoveParameters
+
+_TABLE = "tenantshift.held_copies"
+
+
+class UnknownHandoffs:
+    def __init__(
+        self,
+        server: PostgresServer,
+        ledger: LocalLedger,
+        names: DatabaseNames,
+        freezes: AsynchronousFreezes,
+        problems: ProblemBoard,
+    ) -> None:
+        self._server = server
+        self._ledger = ledger
+        self._names = names
+        self._freezes = freezes
+        self.held = HeldCopies(problems)
+
+    async def start(self) -> None:
+        """Continue the holds of earlier generations."""
+        await self._server.execute(
+            f"CREATE TABLE IF NOT EXISTS {_TABLE} (tenant text NOT NULL, epoch bigint NOT NULL)"
+        )
+        copies = [CopyId(*row) for row in await self._server.fetch_rows(f"TABLE {_TABLE}")]
+        self.held.set_copies(copies)
+        self._freezes.inherited.update(c for c in copies if c.tenant in self._ledger.state.exports)
+
+    async def hold_copies(self, undecided: list[CopyId]) -> None:
+        """Hold `undecided`, and the copy of each export whose import is not revoked now."""
+        exports = self._ledger.state.exports.values()
+        moves = [export.move for export in exports if export.abort_reason is None]
+        self._freezes.inherited.update(move.source_copy for move in moves)
+        await gather_all(self._try_revocation(m) for m in moves if m.source_copy not in undecided)
+        copies = {*self.held.list_copies(), *undecided, *self._freezes.inherited}
+        await self._store_copies(list(filter(self._is_active, copies)))
+
+    async def _try_revocation(self, move: MoveParameters) -> None:
+        with contextlib.suppress(TenantshiftError):  # The export's job repeats it.
+            await self._freezes.exclude_handoff(move)
+
+    async def close_databases(self) -> None:
+        """Call this before `admit_clients`. A database that its operator has closed stays so."""
+        for copy in filter(self._is_active, self.held.list_copies()):
+            name = self._names.get_name(copy)
+            fence = Fence(self._server, name)
+            async with self._server.borrow_session() as session:
+                is_quarantined = await OLD_LEDGER.has_database(session, name)
+            if is_quarantined or not await fence.is_blocked():
+                await fence.set_access(is_allowed=False)
+            if is_quarantined:
+                await self._server.execute(OLD_LEDGER.build_removal(name))
+            with contextlib.suppress(SqlBusyError):  # A paused backend exits once it resumes.
+                await fence.terminate_sessions()
+
+    async def release_copies(
+        self, request_verdict: Callable[[list[CopyId]], Awaitable[LedgerVerdict]]
+    ) -> None:
+        """The export's job or the move's workflow fences a copy that was handed off."""
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        if not (copies := self.held.list_copies()):
+            return
+        verdict = await request_verdict(copies)
+        self._freezes.inherited.difference_update(move.source_copy for move in verdict.aborted)
+        unconfirmed = {*list_unconfirmed_copies(verdict), *self._freezes.inherited}
+        for copy in filter(self._is_active, copies):
+            # An export's job ends its own freeze.
+            if copy not in unconfirmed and copy.tenant not in self._ledger.state.exports:
+                await Fence(self._server, self._names.get_name(copy)).unblock_writes()
+        await self._store_copies([c for c in copies if c in unconfirmed and self._is_active(c)])
+
+    def _is_active(self, copy: CopyId) -> bool:
+        return self._ledger.state.get_role(copy) is CopyRole.ACTIVE
+
+    async def _store_copies(self, copies: list[CopyId]) -> None:
+        if copies != self.held.list_copies():
+            rows = (f"({quote_literal(copy.tenant)}, {copy.epoch})" for copy in copies)
+            await self._server.execute(
+                f"DELETE FROM {_TABLE}", *(f"INSERT INTO {_TABLE} VALUES {row}" for row in rows)
+            )
+            self.held.set_copies(copies)
