@@ -8,6 +8,7 @@ import os
 import random
 import re
 import shutil
+import signal
 
 import aiohttp
 import pytest
@@ -146,6 +147,26 @@ async def test_sqlite_serves_reads_on_a_full_disk_and_writes_again_later(tmp_pat
             assert f"large/{index}" not in await list_keys(session, "large/")
             limit_free_space(disk, 50 << 20)
             await write_key(session, "key/later", bytes(500_000))
+
+
+async def test_sqlite_that_starts_on_a_full_disk_names_that_cause(tmp_path):
+    catalog = CatalogProcesses(tmp_path, "sqlite")
+    (process,) = catalog.processes
+    disk = process.data_directory
+    with mount_file_system(disk, "--types=tmpfs", "--options=size=1m,mode=700", "tmpfs"):
+        async with catalog.run_store() as store:
+            await write_key(await connect_session(store), "key/acknowledged")
+            process.kill(signal.SIGTERM)
+            with pytest.raises(OSError, match="No space"):
+                (disk / "filler").write_bytes(bytes(1 << 20))
+
+            with pytest.raises(AssertionError, match="disk is full"):
+                await catalog.start_processes([process])
+
+            assert "corrupt" not in process.log_file.read_text()
+            (disk / "filler").unlink()
+            await catalog.start_processes([process])
+            assert await list_keys(await connect_session(store)) == ["key/acknowledged"]
 
 
 async def test_etcd_serves_while_each_member_is_paused(etcd):

@@ -2,6 +2,7 @@
 
 import contextlib
 import secrets
+import shutil
 import sqlite3
 from pathlib import Path
 
@@ -18,6 +19,7 @@ from tenantshift.runtime.http_endpoints import serve_process_http
 from tenantshift.runtime.process import ProcessContext, run_process
 
 DATABASE_FILE_NAME = "catalog.sqlite"
+MIN_FREE_BYTES = 1 << 20
 
 
 async def serve_catalog(settings: CatalogSettings, context: ProcessContext) -> None:
@@ -29,10 +31,18 @@ async def serve_catalog(settings: CatalogSettings, context: ProcessContext) -> N
         ):
             await _serve_store(store, context)
     except sqlite3.Error as error:
-        raise StoreError(
-            f"cannot use {path}: {error}. If the file is corrupt, move its directory away and "
-            "start this process again: orchestrators rebuild the catalog from the servers."
-        ) from error
+        raise StoreError(f"cannot use {path}: {error}. {_describe_remedy(path, error)}") from error
+
+
+def _describe_remedy(path: Path, error: sqlite3.Error) -> str:
+    """SQLite reports a full disk as an I/O error if it cannot create its shared-memory file."""
+    is_disk_full = shutil.disk_usage(path.parent).free < MIN_FREE_BYTES
+    if is_disk_full and isinstance(error, sqlite3.OperationalError):
+        return "Its disk is full: free some space, keep its files, and start this process again."
+    return (
+        "If the file is corrupt, move its directory away and start this process again: "
+        "orchestrators rebuild the catalog from the servers."
+    )
 
 
 async def _serve_store(store: SqliteStore, context: ProcessContext) -> None:
