@@ -60,6 +60,17 @@ def build_tombstone(placement: Placement) -> Placement:
     return Placement(epoch=placement.epoch, last_epoch=placement.last_epoch)
 
 
+def bound_first_epoch(previous: Placement, live_epoch: int, deleted_epoch: int = 0) -> Placement:
+    """Return `previous` for a tenant whose copy a server has reported at `live_epoch`.
+
+    If `previous` has no server, the catalog has lost the creation, which followed `deleted_epoch`.
+    """
+    if previous.server:
+        return previous
+    min_first_epoch = max(previous.epoch, deleted_epoch) + 1
+    return replace(previous, first_epoch=live_epoch, min_first_epoch=min_first_epoch)
+
+
 def build_index_entry(placement: Placement) -> TenantEntry:
     return TenantEntry(
         epoch=placement.epoch,

@@ -141,6 +141,7 @@ class Placement(Record, frozen=True, kw_only=True, gc=False):
     server: str | None = None  # None: being created, or deleted
     epoch: int = 0
     first_epoch: int = 1  # higher if an earlier tenant of this name was deleted
+    min_first_epoch: int | None = None  # if set, `first_epoch` is only an upper bound
     last_epoch: int = 0
     workflow_id: str | None = None  # the open move, creation or deletion
     pinned: bool = False

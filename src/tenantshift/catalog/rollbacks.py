@@ -3,7 +3,12 @@
 from msgspec.structs import replace
 
 from tenantshift.catalog.keys import CAPACITIES, SERVERS
-from tenantshift.catalog.placements import compute_next_epoch, read_placement, write_placement
+from tenantshift.catalog.placements import (
+    bound_first_epoch,
+    compute_next_epoch,
+    read_placement,
+    write_placement,
+)
 from tenantshift.catalog.records import CapacityRecord, Placement, ServerRecord
 from tenantshift.catalog.servers import read_server, write_capacity, write_server
 from tenantshift.catalog.transaction import RecordTransaction
@@ -113,9 +118,8 @@ def publish_copy(
 ) -> None:
     """Route the tenant to `copy` on server `name`. The copy of `expected` must not be active."""
     _check_unchanged(transaction, copy.tenant, expected)
-    first_epoch = expected.first_epoch if expected.server else copy.epoch
     placement = replace(
-        expected, server=name, epoch=copy.epoch, first_epoch=first_epoch, revival_epoch=None
+        bound_first_epoch(expected, copy.epoch), server=name, epoch=copy.epoch, revival_epoch=None
     )
     write_placement(transaction, copy.tenant, placement)
     for server in dict.fromkeys([name, expected.server or name]):

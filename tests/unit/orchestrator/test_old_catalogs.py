@@ -10,7 +10,13 @@ from tenantshift.orchestrator.recovery import backup
 from tenantshift.orchestrator.recovery.forced_start import force_server_start
 from tenantshift.orchestrator.retention import Retention
 from tenantshift.protocol import admin
-from tenantshift.protocol.errors import TenantNotFoundError, TenantshiftError, UnavailableError
+from tenantshift.protocol.errors import (
+    PreconditionFailedError,
+    RefusedError,
+    TenantNotFoundError,
+    TenantshiftError,
+    UnavailableError,
+)
 from tests.simulation.scenario import ignore_product_errors
 from tests.unit.orchestrator.region import simulate
 from tests.unit.orchestrator.test_old_disks import (
@@ -240,3 +246,19 @@ async def test_latest_disks_serve_after_a_run_with_empty_directories(region, rep
         replace_disk(region, node.name, snapshot)
         await asyncio.sleep(10)
     await region.check_value("t1")
+
+
+@simulate
+async def test_rebuilt_catalog_reports_only_a_proven_recreation(region):
+    await region.move_tenant("t0")
+    await region.call("tenants.delete_tenant", "t3")
+    await region.create_tenant("t3")
+    region.restart_catalog(None)
+    await region.wait_for_recovery()
+
+    with pytest.raises(PreconditionFailedError):
+        await region.call("tenants.delete_tenant", "t3", 1)
+    with pytest.raises(RefusedError, match="repeat the request with epoch=2") as refusal:
+        await region.call("tenants.delete_tenant", "t0", 1)
+    assert not isinstance(refusal.value, PreconditionFailedError)
+    await region.call("tenants.delete_tenant", "t0", 2)

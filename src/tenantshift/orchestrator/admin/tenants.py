@@ -229,6 +229,12 @@ class TenantAdmin:
 
 
 def _check_not_recreated(name: str, placement: Placement, epoch: int) -> None:
+    if placement.min_first_epoch and placement.min_first_epoch <= epoch < placement.first_epoch:
+        raise RefusedError(
+            f"the catalog was rebuilt, and cannot tell whether {epoch=} belongs to this tenant "
+            f"{name} or to an earlier one. Check the tenant, and repeat the request with "
+            f"epoch={placement.epoch}"
+        )
     if placement.first_epoch > epoch:
         raise PreconditionFailedError(f"tenant {name} was created again after {epoch=}")
 

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from tenantshift.catalog.placements import bound_first_epoch
 from tenantshift.catalog.records import (
     CapacityRecord,
     CreationRecord,
@@ -121,6 +122,9 @@ class Reconstruction:
         elif previous.server and location is None and self._is_copy_missing(tenant, previous):
             location = _Location(previous.epoch, previous.server)
             self._servers_to_repair.add(previous.server)
+        if location:
+            deleted_epoch = self._deleted_epochs.get(tenant, 0)
+            previous = bound_first_epoch(previous, location.epoch, deleted_epoch)
         placement = replace(
             previous,
             has_pin_decision=False,
@@ -129,8 +133,6 @@ class Reconstruction:
             last_epoch=max(previous.last_epoch, self.last_epochs.get(tenant, 0)),
             workflow_id=(location and location.workflow_id) or None,
         )
-        if location and previous.server is None:
-            placement = replace(placement, first_epoch=location.epoch)
         self._placement_counts[placement.server] += 1
         return placement
 
