@@ -1,5 +1,6 @@
 """A deletion ends, and drops only the database of its copy."""
 
+import psutil
 import pytest
 
 from tenantshift.verification.polling import wait_until
@@ -38,10 +39,11 @@ def delete_tenant(cluster, tenant):
     [
         'ALTER DATABASE "{}" IS_TEMPLATE true',
         "BEGIN; CREATE TABLE note (); PREPARE TRANSACTION 'pending'",
+        """BEGIN; GRANT CREATE ON DATABASE "{}" TO PUBLIC; PREPARE TRANSACTION 'grant'""",
         "CREATE SUBSCRIPTION feed CONNECTION 'host=/missing' PUBLICATION p WITH (connect = false)",
         "UPDATE pg_database SET datconnlimit = -2 WHERE datname = '{}'",
     ],
-    ids=["template", "prepared", "subscription", "interrupted drop"],
+    ids=["template", "prepared", "prepared grant", "subscription", "interrupted drop"],
 )
 def test_deletion_removes_its_obstacle(cluster, tenant, statement):
     with connect_to_server(cluster, "db-0", tenant) as connection:
@@ -60,6 +62,19 @@ def test_deletion_drops_the_slot_of_a_subscription(cluster, tenant):
             f"CREATE SUBSCRIPTION feed CONNECTION '{address} user=postgres' PUBLICATION everything"
         )
     delete_tenant(cluster, tenant)
+
+
+def test_drop_that_waits_for_a_paused_backend_is_reported(cluster, tenant):
+    with connect_to_server(cluster, "db-0") as connection:
+        backend = psutil.Process(connection.info.backend_pid)
+        backend.suspend()
+        with cluster.start_command("tenant", "delete", tenant, "--yes"):
+            try:
+                wait_for_problem(cluster, f"DROP DATABASE .*{tenant}.* waits for a PostgreSQL")
+            finally:
+                backend.resume()
+    wait_until(lambda: tenant not in cluster.get_tenants(), "the deletion has ended")
+    assert_nothing_leaked(cluster)
 
 
 def test_blocked_deletion_is_reported_and_spares_a_namesake(cluster, tenant):

@@ -21,6 +21,7 @@ from tenantshift.handoff.ledger_check import (
 )
 from tenantshift.handoff.service import ServerService
 from tenantshift.postgres import takeover
+from tenantshift.postgres.blocked_drops import report_blocked_drops
 from tenantshift.postgres.closed_databases import admit_clients, close_old_disk
 from tenantshift.postgres.driver import PostgresDriver
 from tenantshift.postgres.etcd_monitor import PatroniEtcdMonitor
@@ -439,6 +440,7 @@ class Agent:
                     driver.unknown_handoffs.release_copies,
                     partial(self._request_repeated_verdict, driver, incarnation),
                 ),
+                "finding blocked drops": partial(report_blocked_drops, server, problems),
                 "watching the converted server": driver.conversion_check.monitor_return,
             }
         )

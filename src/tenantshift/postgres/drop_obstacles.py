@@ -12,7 +12,7 @@ from tenantshift.postgres.session import SqlError, SqlSession
 PUBLISHER_TIMEOUT_SECONDS = 10
 
 _OBSTACLES_QUERY = """
-SELECT datistemplate, EXISTS (SELECT FROM pg_prepared_xacts WHERE database = datname)
+SELECT datistemplate, datallowconn, EXISTS (SELECT FROM pg_prepared_xacts WHERE database = datname)
     OR EXISTS (SELECT FROM pg_subscription WHERE subdbid = d.oid)
 FROM pg_database d WHERE datname = %s
 """
@@ -28,23 +28,32 @@ logger = structlog.get_logger()
 async def remove_drop_obstacles(server: PostgresServer, database: str, was_live: bool) -> None:
     """Without `was_live`, a subscription's slot stays on its publisher, for the live copy."""
     subject = f"ALTER DATABASE {quote_identifier(database)}"
-    for is_template, needs_session in await server.fetch_rows(_OBSTACLES_QUERY, database):
+    for is_template, is_open, needs_session in await server.fetch_rows(_OBSTACLES_QUERY, database):
+        if needs_session:
+            if not is_open:
+                await server.execute(f"{subject} CONNECTION LIMIT 0 ALLOW_CONNECTIONS true")
+            await _remove_inner_obstacles(server, database, was_live)
         if is_template:
             await server.execute(f"{subject} IS_TEMPLATE false")
-        if not needs_session:
-            return
-        await server.execute(f"{subject} CONNECTION LIMIT 0 ALLOW_CONNECTIONS true")
-        with contextlib.closing(await server.open_session(database)) as session:
-            fence = Fence(server, database, [session.pid])
-            await fence.set_access(is_allowed=False)
-            await fence.terminate_sessions()
-            for (identifier,) in await session.fetch_rows(_PREPARED_QUERY):
-                await session.execute(f"ROLLBACK PREPARED {quote_literal(identifier)}")
-                logger.info("prepared_transaction_discarded", database=database, gid=identifier)
-            # They would run the tenant's functions as a superuser.
-            await session.execute("UPDATE pg_event_trigger SET evtenabled = 'D'")
-            for name, slot in await session.fetch_rows(_SUBSCRIPTIONS_QUERY):
-                await _drop_subscription(session, quote_identifier(name), slot, was_live)
+
+
+async def _remove_inner_obstacles(server: PostgresServer, database: str, was_live: bool) -> None:
+    with contextlib.closing(await server.open_session(database)) as session:
+        await _discard_prepared_transactions(session, database)  # One may lock the database's row.
+        fence = Fence(server, database, [session.pid])
+        await fence.set_access(is_allowed=False)
+        await fence.terminate_sessions()
+        await _discard_prepared_transactions(session, database)
+        # They would run the tenant's functions as a superuser.
+        await session.execute("UPDATE pg_event_trigger SET evtenabled = 'D'")
+        for name, slot in await session.fetch_rows(_SUBSCRIPTIONS_QUERY):
+            await _drop_subscription(session, quote_identifier(name), slot, was_live)
+
+
+async def _discard_prepared_transactions(session: SqlSession, database: str) -> None:
+    for (identifier,) in await session.fetch_rows(_PREPARED_QUERY):
+        await session.execute(f"ROLLBACK PREPARED {quote_literal(identifier)}")
+        logger.info("prepared_transaction_discarded", database=database, gid=identifier)
 
 
 async def _drop_subscription(

@@ -172,6 +172,7 @@ class DatabaseLifecycle:
         role_names = await self.roles.release_roles(copy, entry.reservation is None)
         # A repeated DROP of the original name could reach somebody else's new database.
         if names.has_original_name(copy):
+            await remove_drop_obstacles(self._server, names.get_name(copy), entry.move is None)
             retired_name = await names.choose_retired_name(copy)
             await self._rename_database(copy, retired_name, is_allowed=False)
         if not names.has_original_name(copy):
@@ -224,6 +225,8 @@ class DatabaseLifecycle:
                 name = self._names.get_name(copy)
                 await self._server.execute(build_ownership_statement(name, is_active=True))
                 await Fence(self._server, name).unblock_writes()
+        else:  # A hold after a restart can outlast its move.
+            await Fence(self._server, self._names.get_name(copy)).unblock_writes()
 
     async def _rename_database(self, copy: CopyId, new_name: str, is_allowed: bool) -> None:
         if not await self._names.has_database(self._names.get_name(copy)):
