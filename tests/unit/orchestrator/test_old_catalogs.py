@@ -262,3 +262,19 @@ async def test_rebuilt_catalog_reports_only_a_proven_recreation(region):
         await region.call("tenants.delete_tenant", "t0", 1)
     assert not isinstance(refusal.value, PreconditionFailedError)
     await region.call("tenants.delete_tenant", "t0", 2)
+
+
+@simulate
+async def test_backup_does_not_restore_a_deleted_tenant_of_a_rebuilt_server(region):
+    page = await region.call_with_core(backup.read_backup_page, None)
+    await region.call("tenants.delete_tenant", "t1")
+    await region.call("operations.submit_operation", "rebuild", admin.RebuildSpec(servers=["db-1"]))
+    await region.wait_for("operations.get_operation", "rebuild", state="succeeded")
+    await region.create_tenant("later", server="db-1")
+    region.restart_catalog(None)
+    await region.wait_for_recovery()
+
+    await region.call_with_core(backup.restore_backup_page, page)
+
+    await region.wait_for_recovery()
+    assert "t1" not in await region.list_routes()

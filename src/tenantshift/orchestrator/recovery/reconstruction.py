@@ -128,6 +128,7 @@ class Reconstruction:
         placement = replace(
             previous,
             has_pin_decision=False,
+            is_from_backup=False,
             server=location.server if location else None,
             epoch=location.epoch if location else previous.epoch,
             last_epoch=max(previous.last_epoch, self.last_epochs.get(tenant, 0)),
@@ -183,7 +184,7 @@ class Reconstruction:
         """Whether the placed copy's server has never had it, so that its disk is the older one.
 
         A copy that has left raises its server's floor. A new incarnation has no floors, and its
-        capacity record counts no placements. Neither does a restored backup.
+        capacity record counts no placements until it is refilled.
         """
         name = placement.server or ""
         if (inventory := self._inventories.get(name)) is None:
@@ -192,7 +193,8 @@ class Reconstruction:
             self._servers[name],
             self._previous_capacities.get(name, CapacityRecord()),
         )
-        if not capacity.placement_count and server.incarnation > server.backup_incarnation:
+        may_predate_incarnation = placement.is_from_backup or not capacity.placement_count
+        if may_predate_incarnation and server.incarnation > server.backup_incarnation:
             return False
         floor = max(inventory.epoch_floors.get(tenant, 0), inventory.pruned_epoch)
         return max(floor, self._deleted_epochs.get(tenant, 0)) < placement.epoch
