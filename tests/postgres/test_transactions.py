@@ -290,3 +290,20 @@ async def test_block_that_outlasts_the_cutovers_lock_wait_gets_no_block_terminat
                 await connection.execute(f"SELECT pg_sleep(1); {INSERT}")
     operation.assert_ends_in("succeeded")
     assert count_notes(cluster, tenant) == 1
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_error"),
+    [
+        ("SELECT pg_terminate_backend(pg_backend_pid())", psycopg.OperationalError),
+        ("SELECT 1 / 0", psycopg.errors.InFailedSqlTransaction),
+    ],
+)
+async def test_block_fails_if_a_handled_error_has_ended_its_transaction(
+    cluster, tenant, statement, expected_error
+):
+    async with open_library_client(cluster) as client:
+        with pytest.raises(expected_error, match="nothing was committed"):
+            async with client.begin_transaction(tenant) as connection:
+                with contextlib.suppress(psycopg.Error):
+                    await connection.execute(statement)

@@ -53,11 +53,20 @@ async def _run_confirmed_transaction(connection: Connection) -> AsyncIterator[No
         async with contextlib.AsyncExitStack() as transaction:
             await transaction.enter_async_context(connection.transaction())
             yield
+            _check_can_commit(connection)
             if connection.info.transaction_status is psycopg.pq.TransactionStatus.INTRANS:
                 cursor = await connection.execute(_LAST_STATEMENTS, prepare=False)
                 if cursor.rowcount:
                     timeout.enter_context(abort_after_timeout(connection, DEFAULT_TIMEOUT_SECONDS))
             await _commit_transaction(connection, transaction.pop_all())
+
+
+def _check_can_commit(connection: Connection) -> None:
+    """If the block has handled the error, psycopg ends a lost transaction without another one."""
+    if connection.closed:
+        raise psycopg.OperationalError("the connection was lost, so nothing was committed")
+    if connection.info.transaction_status is psycopg.pq.TransactionStatus.INERROR:
+        raise psycopg.errors.InFailedSqlTransaction("a statement failed, so nothing was committed")
 
 
 async def _commit_transaction(
