@@ -38,6 +38,7 @@ from tenantshift.protocol.membership import (
     RequestPromotion,
 )
 from tenantshift.protocol.network import Dispatcher
+from tenantshift.protocol.postgres import GENERATIONS_PER_TIMELINE
 from tenantshift.protocol.routing import PollRoutes
 from tenantshift.protocol.types import EMPTY_LOG_POSITION, LogPosition, ServerState
 from tenantshift.replication import rules
@@ -110,14 +111,25 @@ def promote_member(
             capacity.is_empty and _keeps_old_copies(transaction, server, capacity, request)
         )
         if not (is_accepted or (is_repairable and not is_empty)):
-            # A catalog that lacks the reported generation may lack the server's tenants too.
-            has_tenants = not capacity.is_empty or reported.generation > current.generation
+            has_tenants = not capacity.is_empty or _lacks_generation(transaction, server, reported)
             return _refuse_old_log(transaction, server, request, reported, has_tenants)
         server = replace(server, repair_requested_at=transaction.wall_time)
     promoted = rules.apply_promotion(
         current, server.members, request.member, request.log_end, transaction.boot_id
     )
     return _put_server(transaction, _set_configuration(server, promoted)), None
+
+
+def _lacks_generation(
+    transaction: RecordTransaction, server: ServerRecord, reported: LogPosition
+) -> bool:
+    """A catalog that lacks the `reported` generation may lack the server's tenants too."""
+    generation = server.configuration.generation
+    if DRIVERS[server.driver].agent_count is None:
+        return reported.generation > generation
+    # An agent also starts generations while the control plane is down.
+    is_confirmed = generation > 0 and server.confirmed_boot_id == transaction.boot_id
+    return not is_confirmed and reported.generation % GENERATIONS_PER_TIMELINE > generation
 
 
 def _keeps_old_copies(

@@ -11,10 +11,13 @@ from tenantshift.postgres.settings_check import FENCED_TIMELINE_SETTING
 from tenantshift.postgres.standbys import LEAVE_FORK_SEGMENT
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.membership import ServerAssignment
-from tenantshift.protocol.postgres import CONFIRM_PRIMARY, PRIMARY_LEASE_SECONDS
+from tenantshift.protocol.postgres import (
+    CONFIRM_PRIMARY,
+    GENERATIONS_PER_TIMELINE,
+    PRIMARY_LEASE_SECONDS,
+)
 from tenantshift.protocol.types import EMPTY_LOG_POSITION, CatalogVersion, LogPosition
 
-GENERATIONS_PER_TIMELINE = 10**6
 GENERATIONS_PER_INCARNATION = 10**10
 MAX_LOG_INDEX = 2**62
 FAILURE_TIMEOUT_SECONDS = 2.5

@@ -34,6 +34,8 @@ CONFIRM_PRIMARY = (
 
 A promoted standby commits only once they follow it, and then the old primary waits forever.
 """
+GENERATIONS_PER_TIMELINE = 10**6
+"""A ledger's generation has a multiple of this for its timeline and its incarnation."""
 PRIMARY_LEASE_SECONDS = 4
 """How long PgBouncer can use a confirmation. After a promotion, agents wait this long."""
 START_TIME_EXPRESSION = (

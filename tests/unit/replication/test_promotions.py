@@ -149,3 +149,18 @@ def test_promotion_under_a_configuration_that_the_catalog_has_lost_needs_witness
     )
     promoted, _ = request_promotion(transaction, expected=lost, member="db-2")
     assert promoted.configuration.may_be_stale
+
+
+@pytest.mark.parametrize(
+    ("generation", "confirmed_boot_id", "expected_incarnation"),
+    [(10**6 + 4, "earlier", 2), (10**10 + 4, "earlier", 2), (5, "boot", 2), (5, "earlier", 1)],
+)
+def test_erased_postgres_server_is_refused_only_if_the_catalog_may_lack_its_tenants(
+    generation, confirmed_boot_id, expected_incarnation
+):
+    transaction = create_transaction(placement_count=0)
+    server = replace(transaction.get(SERVERS["db"]), driver=DriverName.POSTGRES)
+    transaction.put(SERVERS["db"], replace(server, confirmed_boot_id=confirmed_boot_id))
+    reported = LogPosition(generation, 100)
+    server, _ = request_promotion(transaction, reported, log_end=EMPTY_LOG_POSITION)
+    assert server.incarnation == expected_incarnation
