@@ -1,6 +1,7 @@
 """An abandoned admin request cannot act on later state."""
 
 import asyncio
+import contextlib
 import http.client
 import json
 import socket
@@ -97,3 +98,17 @@ def test_repeated_submission_that_attached_to_an_operation_starts_nothing(cluste
 
     assert api.send_request("PUT", "/v1/operations/second", spec)["state"] == "succeeded"
     assert cluster.get_servers()["db-2"]["state"] == "active"
+
+
+@pytest.mark.xfail(reason="history-3")
+def test_request_that_a_proxy_holds_back_does_not_undo_a_later_one(cluster):
+    (tenant,) = cluster.create_tenants("db-0")
+    address = urlsplit(cluster.get_processes("orchestrator")[0].url).netloc
+    headers = {"Authorization": f"Bearer {cluster.get_endpoints().admin_token}"}
+    with contextlib.closing(http.client.HTTPConnection(address)) as proxy:
+        proxy.connect()
+        path = f"/v1/tenants/{tenant}"
+        cluster.run_json("tenant", "pin", tenant)
+        proxy.request("PATCH", path, json.dumps({"pinned": False}), headers)
+        proxy.getresponse()
+    assert cluster.get_tenants()[tenant]["pinned"]

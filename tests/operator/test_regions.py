@@ -89,3 +89,11 @@ def test_repeated_fill_runs_again_in_the_region_that_had_finished(create_cluster
     cluster.run_json("cordon", "eu-1")
     assert cluster.start_operation("fill", "eu-1", "us-1") != first_id
     assert cluster.run_json("server", "show", "eu-1")["state"] == "active"
+
+
+@pytest.mark.xfail(reason="recovery-4", raises=AssertionError)
+def test_name_stays_unique_while_its_region_is_down(create_cluster):
+    cluster = create_cluster(servers=SERVERS[::2], orchestrator_count=1, app_server_count=0)
+    cluster.run_json("tenant", "create", "acme", "--region=eu")
+    cluster.get_process("orchestrator-eu-0").kill()
+    assert cluster.run_command("tenant", "create", "acme", "--region=us").returncode != 0

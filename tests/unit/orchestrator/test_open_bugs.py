@@ -1,0 +1,107 @@
+"""Known bugs of the recovery. See the known issues in README.md."""
+
+import asyncio
+
+import pytest
+
+from tenantshift.protocol import admin
+from tenantshift.protocol.commands import ActivateImport
+from tenantshift.protocol.errors import TenantshiftError
+from tests.simulation.scenario import ignore_product_errors
+from tests.unit.orchestrator.region import simulate
+from tests.unit.orchestrator.test_old_disks import get_roles, replace_disk
+from tests.unit.orchestrator.test_recovery import declare_lost
+
+
+async def count_acknowledged_writes(region, attempt_count=30):
+    write_count = 0
+    for _ in range(attempt_count):
+        try:
+            await region.fleet.call_rows(lambda rows: rows.put_row("t0", "other", b"key", b""))
+        except TenantshiftError:
+            continue
+        write_count += 1
+    return write_count
+
+
+@pytest.mark.xfail(reason="history-9", strict=True, raises=AssertionError)
+@simulate
+async def test_delayed_token_of_a_forgotten_handoff_activates_no_second_copy(region):
+    (source,), snapshots = region.get_nodes("db-0"), []
+
+    def isolate_source(_):
+        snapshots.append(source.snapshot_disk())
+        region.kill("orchestrator")
+        region.fleet.network.blocked_links = {("db-0-0", "db-1-0")}
+
+    reached = region.arm_failpoint("server.before_handoff_committed", isolate_source)
+    move = await region.start_move()
+    await reached
+    await asyncio.sleep(3)
+    token = source.member.incarnation.engine.store.ledger.state.compute_handoff_token("t0")
+    replace_disk(region, "db-0", snapshots[0])
+    region.start("orchestrator")
+    await asyncio.sleep(10)
+
+    activation = ActivateImport(move.target_copy, token, server="db-1", incarnation=1)
+    await ignore_product_errors(region.call("core.commands.send", activation))
+
+    assert [*get_roles(region, "db-0").values(), *get_roles(region, "db-1").values()].count(
+        "active"
+    ) == 1
+
+
+@pytest.mark.xfail(reason="history-16", strict=True, raises=AssertionError)
+@simulate
+async def test_server_that_is_declared_lost_while_it_runs_acknowledges_no_write(region):
+    await count_acknowledged_writes(region)  # Each router caches the route.
+    names = [node.name for node in region.fleet.orchestrators]
+    region.fleet.network.blocked_links = {
+        link for name in names for link in (("db-0-0", name), (name, "db-0-0"))
+    }
+    await declare_lost(region, "db-0")
+    await asyncio.sleep(10)
+    assert await count_acknowledged_writes(region) == 0
+
+
+@pytest.mark.xfail(reason="recovery-2", strict=True, raises=AssertionError)
+@simulate
+async def test_deleted_tenant_does_not_return_with_an_old_catalog_and_an_old_disk(region):
+    await asyncio.sleep(3)
+    catalog_snapshot = region.fleet.catalog.snapshot_disk()
+    snapshot = region.get_nodes("db-0")[0].snapshot_disk()
+    await region.call("tenants.delete_tenant", "t3")
+    region.kill("orchestrator")
+    region.restart_catalog(catalog_snapshot)
+    replace_disk(region, "db-0", snapshot)
+    region.start("orchestrator")
+    await asyncio.sleep(30)
+    assert "t3" not in await region.list_routes()
+
+
+@pytest.mark.xfail(reason="journal 21", strict=True, raises=AssertionError)
+@pytest.mark.parametrize("replica_count", [3])
+@simulate
+async def test_server_serves_if_a_standby_fails_with_the_catalog(region, replica_count):
+    await count_acknowledged_writes(region)  # Each router caches the route.
+    standby = next(n for n in region.get_nodes("db-0") if not n.member.build_report().is_serving)
+    region.kill("catalog", standby.name)
+    await asyncio.sleep(60)
+    assert await count_acknowledged_writes(region) > 0
+
+
+@pytest.mark.xfail(reason="journal 39", strict=True, raises=AssertionError)
+@simulate
+async def test_retired_copy_of_a_deleted_tenant_does_not_block_a_drain(region):
+    """The rebuild of db-1 and the loss of the catalog erase both records of the deletion."""
+    await region.kill_during_move("server.after_import_activated", "db-0")
+    await region.wait_for_tenant("t0", server="db-1")
+    await region.call("tenants.delete_tenant", "t0")
+    await region.call("operations.submit_operation", "rebuild", admin.RebuildSpec(servers=["db-1"]))
+    await region.wait_for_server("db-1", healthy=True, incarnation=2, state="active")
+    region.restart_catalog(None)
+    region.start("db-0")
+    await region.wait_for_recovery()
+    await region.call("operations.submit_operation", "drain", admin.DrainSpec(servers=["db-0"]))
+    await asyncio.sleep(60)
+    assert get_roles(region, "db-0") == {}
