@@ -19,3 +19,4 @@ tests/postgres/test_old_disks.py.
 
 On PostgreSQL, the first version also kept a promoted standby from serving if it had restarted before its promotion.
 `test_standby_count.py` showed that. A copy whose freeze it has inherited is closed anyway, and now holds no other tenant.
+[record-1](record-1-restarted-postgres-source.md) has since replaced the wait of the whole server.
