@@ -150,6 +150,16 @@ def test_partition_with_its_own_identity_is_named_before_an_upgrade(servers, col
     pair.assert_move_succeeds("dump")
 
 
+@pytest.mark.parametrize("alteration", ["RENAME name TO title", "ADD title text"])
+def test_whole_row_of_a_join_keeps_its_fields(servers, alteration):
+    view = "CREATE OR REPLACE VIEW answer AS SELECT to_json(j) FROM (a JOIN b USING (id)) j"
+    script = f"CREATE TABLE a (id int, name text); CREATE TABLE b (id int); {view}"
+    pair = DatabasePair(servers, parse_case(f"-- setup\n{script}; ALTER TABLE a {alteration}"))
+    pair.assert_move_is_refused("dump", "public.answer")
+    pair.write_to_tenant(view)
+    pair.assert_move_succeeds("dump")
+
+
 def test_icu_locale_that_the_target_canonicalizes_moves(servers):
     case = "-- database options\nLOCALE_PROVIDER icu ICU_LOCALE 'en_US' ENCODING UTF8"
     pair = DatabasePair(servers, parse_case(case))

@@ -1,8 +1,11 @@
 """A move or a dry run exhausts nothing on the source, and aborts none of its transactions."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
+import psycopg
 import pytest
+from psycopg.conninfo import make_conninfo
 
 from tenantshift.verification.polling import wait_until
 from tests.postgres.objects.databases import (
@@ -63,7 +66,10 @@ def test_migration_succeeds_during_a_dry_run(servers):
         assert dry_run.result() is None
 
 
-def test_concurrent_index_build_does_not_wait_for_the_first_round(servers):
+@pytest.mark.parametrize(
+    "lock_timeout", ["30s", pytest.param("1ms", marks=pytest.mark.xfail(reason="drivers-7"))]
+)
+def test_concurrent_index_build_does_not_wait_for_the_first_round(servers, lock_timeout):
     pair = DatabasePair(servers, MIGRATION_CASE)
     with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as batch:
         batch.execute("BEGIN; LOCK account")
@@ -71,9 +77,27 @@ def test_concurrent_index_build_does_not_wait_for_the_first_round(servers):
         query = "SELECT FROM pg_locks WHERE relation = 'account'::regclass AND NOT granted"
         wait_until(lambda: batch.execute(query).rowcount, "the first round waits")
         with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as migration:
-            migration.execute("SET lock_timeout = '30s'")
-            migration.execute("CREATE INDEX CONCURRENTLY ON issue (id)")
-    assert pair.finish_move(operation_id)["phase"] == "rolled_back"
+            migration.execute(f"SET lock_timeout = '{lock_timeout}'")
+            with suppress(psycopg.errors.LockNotAvailable):  # The move must end in any case.
+                migration.execute("CREATE INDEX CONCURRENTLY ON issue (id)")
+            query = "SELECT bool_and(indisvalid) FROM pg_index WHERE indrelid = 'issue'::regclass"
+            is_built = fetch_value(migration, query)
+    phase = pair.finish_move(operation_id)["phase"]
+    assert is_built and phase == "rolled_back"
+
+
+@pytest.mark.xfail(reason="drivers-8", strict=True)
+def test_move_leaves_the_connection_limit_to_the_application(servers):
+    pair = DatabasePair(
+        servers, parse_case("-- setup\nALTER DATABASE :database CONNECTION LIMIT 2")
+    )
+    conninfo = make_conninfo(servers.get_conninfo(SOURCE, pair.tenant), **servers.owner_login)
+    is_connected = False
+    with pair.pause_before_freeze("dump") as operation_id, suppress(psycopg.OperationalError):
+        open_connection(conninfo).close()
+        is_connected = True
+    pair.finish_move(operation_id)
+    assert is_connected
 
 
 def test_rollback_drops_more_read_views_than_the_lock_table_holds(servers):

@@ -274,6 +274,18 @@ _BEHAVIOR_KINDS = (
         "'the', dependent.type, identity, 'has a constant of type', typname, value_hash",
         "objid",
     ),
+    # The whole row of a named join keeps the fields that its tables had when it was parsed.
+    _Kind(
+        rf"""(SELECT DISTINCT classid, objid, captures[1] AS field_names
+             FROM ({EXPRESSION_TREES}) trees(tree, classid, objid),
+                regexp_matches(
+                    CASE WHEN strpos(tree, ':varattno 0 :vartype 2249 ') > 0 THEN tree END,
+                    ':aliasname (?!unnamed_join )(?:[^ \\]|\\.)+ '
+                    ':colnames (\((?:[^)\\]|\\.)*\))\}} :rtekind 2 ', 'g') captures) o,
+            pg_identify_object(classid, objid, 0) dependent WHERE identity IS NOT NULL""",
+        "'the', dependent.type, identity, 'has a join with the fields', field_names",
+        "objid",
+    ),
     _Kind(
         f"({CONSTRAINT_TRIGGERS}) o WHERE trigger_count > 1",
         """'the constraint', conname, 'of', conrelid::regclass, 'acts on', tgrelid::regclass,

@@ -22,7 +22,7 @@ _BLOCKED_SQLSTATE = "TS003"
 _IS_AGENT = f"starts_with(application_name, '{APPLICATION_NAME}')"
 _TIMEOUT_QUERY = "SELECT setting::float8 / 1000 FROM pg_settings WHERE name = 'deadlock_timeout'"
 # A cycle through several of the application's sessions can be noticed by an earlier waiter.
-# CREATE INDEX CONCURRENTLY waits for a snapshot's `virtualxid`.
+# CREATE INDEX CONCURRENTLY waits for a snapshot's `virtualxid`, and always rolls the move back.
 _WATCH = f"""
 DECLARE blocked_pid int; own_pids int[];
 BEGIN
@@ -37,8 +37,8 @@ WHILE EXISTS (SELECT FROM pg_stat_get_activity({{pid}})) LOOP
     ) waiter(pid, datid, blockers), pg_stat_get_activity(NULL) own
     WHERE own.pid = ANY(blockers) AND own.datid = waiter.datid AND {_IS_AGENT} AND EXISTS (
         SELECT FROM pg_locks l WHERE NOT granted AND (
-            l.pid = waiter.pid
-                AND waitstart < clock_timestamp() - make_interval(secs => {{timeout}})
+            l.pid = waiter.pid AND (locktype = 'virtualxid'
+                OR waitstart < clock_timestamp() - make_interval(secs => {{timeout}}))
             OR own.wait_event_type = 'Lock' AND l.pid = ANY(pg_blocking_pids(own.pid))))
     LIMIT 1;
     IF FOUND THEN
