@@ -20,6 +20,8 @@ CREATE TABLE tenantshift.roles (role_oid oid PRIMARY KEY, is_disabled boolean NO
 """
 DEPARTED_TENANTS_TABLE = """CREATE TABLE IF NOT EXISTS tenantshift.departed_tenants (
     role_oid oid PRIMARY KEY, tenants text[] NOT NULL)"""
+_FORMER_RELATIONS_TABLE = """CREATE TABLE IF NOT EXISTS tenantshift.former_relations (
+    database_oid oid PRIMARY KEY, oids oid[] NOT NULL)"""
 
 
 _HAS_OID_COLUMN_QUERY = """
@@ -30,6 +32,7 @@ WHERE attrelid = 'tenantshift.databases'::regclass AND attname = 'recorded_oid'
 
 async def migrate_schema(session: SqlSession, state: LedgerState) -> None:
     await _migrate_version_1(session, state)
+    await session.execute(_FORMER_RELATIONS_TABLE)
     if not await session.fetch_value(_HAS_OID_COLUMN_QUERY):  # Earlier agents can ignore it.
         await session.execute("ALTER TABLE tenantshift.databases ADD recorded_oid oid")
 

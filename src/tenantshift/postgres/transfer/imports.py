@@ -17,6 +17,7 @@ from tenantshift.postgres.schema.environment import CollationCheck, check_enviro
 from tenantshift.postgres.schema.groups import refuse_additional_members
 from tenantshift.postgres.schema.libraries import check_preloaded_libraries
 from tenantshift.postgres.schema.properties import apply_properties
+from tenantshift.postgres.schema.relation_oids import store_former_oids
 from tenantshift.postgres.schema.restore import PACED_SERVER_SESSION_COUNT, verify_schema
 from tenantshift.postgres.schema.schema_roles import resolve_roles
 from tenantshift.postgres.schema.tablespaces import provide_tablespace
@@ -327,6 +328,7 @@ class Import:
             await templates.create_database(self._database, self._first_step, self._roles, schema)
             await self._open_sessions()
             await self._start_parallel_steps(early_steps)
+        await store_former_oids(self._context.server, self._database, self._first_step.former_oids)
         self._collations.check_ascii()
         self._context.checkpointer.add_files(self._first_step.footprint.file_count)
 

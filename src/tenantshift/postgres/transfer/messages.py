@@ -34,6 +34,7 @@ class BeginImport(BaseStep, frozen=True):
     inventory_hash: bytes  # predicts the schema's fingerprint
     footprint: Footprint
     original_name: str | None  # of an adopted database, which `tenant release` restores
+    former_oids: list[int] = []  # from `list_former_oids`
 
 
 class CreateDatabase(BaseStep, frozen=True):

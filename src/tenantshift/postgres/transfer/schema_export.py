@@ -8,6 +8,7 @@ from tenantshift.postgres.schema.definition import build_definition, dump_schema
 from tenantshift.postgres.schema.environment import read_environment
 from tenantshift.postgres.schema.inventory import find_different_object, read_inventory
 from tenantshift.postgres.schema.properties import DatabaseProperties, check_properties
+from tenantshift.postgres.schema.relation_oids import list_former_oids
 from tenantshift.postgres.schema.roles import check_roles_unchanged, read_database_roles
 from tenantshift.postgres.schema.schema_roles import read_schema_roles
 from tenantshift.postgres.schema.stamp import (
@@ -84,6 +85,7 @@ class SchemaExport:
             hash_inventory(self._inventory, self._properties),
             footprint,
             original_name,
+            await list_former_oids(server, session, self._database),
         )
 
     async def _dump_schema(self, snapshot: str, beginning: Awaitable[object]) -> CreateDatabase:

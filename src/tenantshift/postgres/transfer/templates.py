@@ -19,6 +19,7 @@ from tenantshift.postgres.schema.definition import RestoreEntry, SchemaDefinitio
 from tenantshift.postgres.schema.features import read_features
 from tenantshift.postgres.schema.patch import MAX_PATCHED_FRACTION, PatchBase
 from tenantshift.postgres.schema.properties import DatabaseProperties
+from tenantshift.postgres.schema.relation_oids import read_relation_oids, skip_former_oids
 from tenantshift.postgres.schema.restore import SchemaRestorer, verify_schema
 from tenantshift.postgres.schema.schema_roles import (
     SchemaRole,
@@ -40,6 +41,7 @@ from tenantshift.protocol.preflight import find_missing_features
 from tenantshift.protocol.types import Footprint
 
 MAX_TEMPLATE_COUNT = 8
+MAX_RESTORE_ATTEMPTS = 3
 IDLE_TIMEOUT_SECONDS = 15.0
 BUSY_SERVER_IDLE_TIMEOUT_SECONDS = 180.0
 """Longer than the gap between two drains, because a restore there is slow and delays tenants."""
@@ -59,12 +61,16 @@ class _Template:
     base: PatchBase
     role_oids: list[int]  # of the tenant that it was restored for
     inventory_hash: bytes | None  # None once another schema has had the same inventory
+    relation_oids: set[int]
     spare: asyncio.Task[str | None] | None = None  # creates a copy for the next import
     use_count: int = 0
 
     async def remove_spare(self) -> str | None:
         spare, self.spare = self.spare, None
         return await spare if spare else None
+
+    def has_former_oid(self, step: BeginImport) -> bool:
+        return not self.relation_oids.isdisjoint(step.former_oids)
 
     def map_roles(self, roles: list[SchemaRole]) -> dict[int, int] | None:
         """Return None if a role would be both replaced and introduced, which could clash.
@@ -107,7 +113,8 @@ class TemplateCache:
         self, database: str, step: BeginImport, roles: list[SchemaRole]
     ) -> str | None:
         """Return the fingerprint of the template that `database` is now a copy of, if any."""
-        names = {template.inventory_hash: name for name, template in self._templates.items()}
+        unusable = self._list_unusable_templates(step)
+        names = {t.inventory_hash: n for n, t in self._templates.items() if n not in unusable}
         name = names.get(step.inventory_hash)
         if name is None:
             return None
@@ -124,19 +131,25 @@ class TemplateCache:
                 template.inventory_hash = None
         return fingerprint == schema.fingerprint
 
+    def _list_unusable_templates(self, step: BeginImport) -> list[str]:
+        return [name for name, template in self._templates.items() if template.has_former_oid(step)]
+
     def _select_template(
-        self, properties: DatabaseProperties, schema: SchemaDefinition, entries: list[RestoreEntry]
+        self, step: BeginImport, schema: SchemaDefinition, entries: list[RestoreEntry]
     ) -> str:
         """Return the name for the nearest recent schema, or else for `schema` itself."""
-        recent = _RecentSchema(properties.creation_options, {entry.digest for entry in entries})
+        recent = _RecentSchema(step.properties.creation_options, {e.digest for e in entries})
+        unusable = self._list_unusable_templates(step)
         distances = {
             name: len(other.digests ^ recent.digests)
             for name, other in self._recent_schemas.items()
-            if other.creation_options == recent.creation_options
+            if other.creation_options == recent.creation_options and name not in unusable
         }
         name = min(distances, key=distances.__getitem__, default="")
         if not name or distances[name] > MAX_PATCHED_FRACTION * len(entries):
             name = f"{TEMPLATE_PREFIX}{self._server.generation}_{schema.fingerprint}"
+            if name in unusable:
+                name = name.removesuffix(schema.fingerprint) + secrets.token_hex(16)
             self._recent_schemas[name] = recent
         return name
 
@@ -145,35 +158,54 @@ class TemplateCache:
     ) -> None:
         """A copy of a template with the same schema is not verified yet."""
         entries = schema.get_entries(self._server.major_version)
-        name = self._select_template(step.properties, schema, entries)
+        name = self._select_template(step, schema, entries)
         with self._retain_template(name):
             async with self._locks.setdefault(name, asyncio.Lock()):
                 if name not in self._templates:
-                    await self._restore_database(database, step.properties, schema, roles)
-                    if not await self._convert_to_template(database, name, step, roles, schema):
-                        return None
+                    oids = await self._restore_import(database, step, schema, roles)
+                    if not await self._convert_to_template(
+                        database, name, step, roles, schema, oids
+                    ):
+                        return
             template = self._templates[name]
             if template.fingerprint == schema.fingerprint:
                 if await self._copy_template(database, name, step, roles):
-                    return None
+                    return
             elif (patch := await asyncio.to_thread(template.base.build_patch, entries)) and (
                 await self._copy_template(database, name, step, roles)
             ):
                 try:
                     await self._restorer.run_script(database, patch)
-                    return await self._verify_database(database, step.properties, schema, roles)
+                    oids = await self._verify_database(database, step.properties, schema, roles)
+                    if oids.isdisjoint(step.former_oids):
+                        return
                 except RefusedError as error:
                     logger.warning("template_patch_failed", database=database, error=str(error))
-                    await self._usage.drop_database(database)
-        return await self._restore_database(database, step.properties, schema, roles)
+                await self._usage.drop_database(database)
+        await self._restore_import(database, step, schema, roles)
+
+    async def _restore_import(
+        self, database: str, step: BeginImport, schema: SchemaDefinition, roles: list[SchemaRole]
+    ) -> set[int]:
+        """Return the OIDs of its relations, of which none is in `step.former_oids`."""
+        for _ in range(MAX_RESTORE_ATTEMPTS):
+            await skip_former_oids(self._server, step.former_oids, step.footprint.file_count)
+            oids = await self._restore_database(database, step.properties, schema, roles)
+            if oids.isdisjoint(step.former_oids):
+                return oids
+            await self._usage.drop_database(database)
+        raise RefusedError(
+            f"in {MAX_RESTORE_ATTEMPTS} restores, the target gave a table an OID that clients may "
+            "have cached for another: move the tenant again"
+        )
 
     async def _copy_template(
         self, database: str, name: str, step: BeginImport, roles: list[SchemaRole]
     ) -> bool:
-        """Return False if the template's roles cannot be replaced with `roles`."""
+        """Return False if the template's roles cannot become `roles`, or it has a former OID."""
         template = self._templates[name]
         new_oids = template.map_roles(roles)
-        if new_oids is None:
+        if new_oids is None or template.has_former_oid(step):
             return False
         if not await self._take_spare(template, database):
             await self._copy_database(database, name, step)
@@ -306,7 +338,7 @@ class TemplateCache:
         properties: DatabaseProperties,
         schema: SchemaDefinition,
         roles: list[SchemaRole],
-    ) -> None:
+    ) -> set[int]:
         try:
             await self._run_creation(properties.build_create_statement(database, "template0"))
             await self._restorer.restore_schema(database, schema)
@@ -318,7 +350,7 @@ class TemplateCache:
                     cause=FailureCause.TARGET,
                 ) from None
             raise
-        await self._verify_database(database, properties, schema, roles)
+        return await self._verify_database(database, properties, schema, roles)
 
     async def _verify_database(
         self,
@@ -326,9 +358,11 @@ class TemplateCache:
         properties: DatabaseProperties,
         schema: SchemaDefinition,
         roles: list[SchemaRole],
-    ) -> None:
+    ) -> set[int]:
+        """Return the OIDs of its relations."""
         async with self._open_paced_session(database, properties.client_encoding) as session:
             await verify_schema(session, schema, roles)
+            return await read_relation_oids(session)
 
     async def _convert_to_template(
         self,
@@ -337,6 +371,7 @@ class TemplateCache:
         step: BeginImport,
         roles: list[SchemaRole],
         schema: SchemaDefinition,
+        relation_oids: set[int],
     ) -> bool:
         is_shared = name in self._last_use_times or self._user_counts[name] > 1
         if (
@@ -353,7 +388,7 @@ class TemplateCache:
             await self._rename_database(database, name, template_name=name)
             role_oids = [role.oid for role in roles]
             self._templates[name] = _Template(
-                schema.fingerprint, base, role_oids, step.inventory_hash
+                schema.fingerprint, base, role_oids, step.inventory_hash, relation_oids
             )
             self._recent_schemas[name] = _RecentSchema(
                 step.properties.creation_options, {entry.digest for entry in entries}

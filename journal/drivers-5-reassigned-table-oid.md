@@ -1,0 +1,20 @@
+# drivers-5: After a move, JDBC updated the wrong column
+
+**Found by** the `drivers` tester, a model. `updateRow()` succeeded, and stored a title in the column `body`.
+
+**Cause.** pgjdbc caches column names by table OID, and its connection through PgBouncer outlives a move. On servers with close OID
+counters, a table got the OID that another one had on the source.
+
+**Fix.** An import's relations get none of the tenant's former OIDs: those of the source, and up to 10,000 of earlier copies. Before a
+restore, the target advances its counter past the nearby ones with `pg_nextoid`. It checks the result, and restores up to three
+times. A template with such an OID is not copied, and a second one can be built.
+
+**Rejected.** Disconnecting clients at a collision, which is the usual case on new or rebuilt servers. Keeping the source's OIDs:
+templates are shared, and stored expressions contain them.
+
+**Cost.** Two small queries on the source and one on the target. Near a collision, the target skips tens of thousands of OIDs, about
+a million at most. A tenant that cannot use a template is restored in full.
+
+**Remainder.** A table that the tenant creates after the move can still get a former OID, if the target's counter reaches it.
+
+**Test.** tests/postgres/test_relation_oids.py.
