@@ -1,15 +1,12 @@
 """Known bugs of copies. See the known issues in README.md."""
 
-import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
-import psycopg
 import pytest
 
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support import (
     connect_to_server,
-    connect_to_tenant,
     create_postgres_cluster,
     fetch_value,
     get_standby_agent,
@@ -42,23 +39,3 @@ def test_setting_that_starts_during_the_handoff_is_not_lost(create_cluster):
     move.assert_ends_in("succeeded")
     with connect_to_server(cluster, "db-1", tenant) as connection:
         assert change.exception() or fetch_value(connection, "SHOW TimeZone") == "Asia/Tokyo"
-
-
-@pytest.mark.xfail(reason="drivers-5")
-def test_table_oid_never_names_two_tables_on_one_connection(create_cluster):
-    """The JDBC driver caches the names of result columns by this OID."""
-    cluster = create_postgres_cluster(create_cluster, app_server_count=0)
-    (tenant,) = cluster.create_tenants("db-0", file_count=0)
-    names = [f"t{index:03}" for index in reversed(range(100))]
-    with connect_to_tenant(cluster, tenant) as connection:
-
-        def read_names_by_oid():
-            return {connection.execute(f"TABLE {name}").pgresult.ftable(0): name for name in names}
-
-        for index, name in enumerate(names):  # A default takes one more OID.
-            connection.execute(f"CREATE TABLE {name} (id int {'DEFAULT 0' * (index % 2)})")
-        cached_names = read_names_by_oid()
-        cluster.run_json("move", tenant, "--to=db-1")
-        with contextlib.suppress(psycopg.OperationalError):  # A new connection has no cache.
-            for oid, name in read_names_by_oid().items():
-                assert cached_names.get(oid, name) == name

@@ -3,7 +3,12 @@
 import pytest
 
 from tests.postgres.access.tenants import SOURCE, TARGET, AdoptedTenant
-from tests.postgres.support import connect_to_server, create_postgres_cluster, fetch_value
+from tests.postgres.support import (
+    connect_to_server,
+    connect_to_tenant,
+    create_postgres_cluster,
+    fetch_value,
+)
 
 THIRD_SERVER = "db-2"
 NEXT_OID = "pg_nextoid('pg_am', 'oid', 'pg_am_oid_index')::int8"
@@ -92,3 +97,21 @@ def test_table_that_is_created_after_a_move_gets_no_former_oid(cluster):
     with tenant.connect() as connection:
         connection.execute("".join(f"CREATE TABLE later_{index} ();" for index in range(100)))
     assert_no_oid_is_reassigned(earlier, tenant, TARGET)
+
+
+def test_table_oid_never_names_two_tables_on_one_connection(create_cluster):
+    """The JDBC driver caches the names of result columns by this OID."""
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0)
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    names = [f"t{index:03}" for index in reversed(range(100))]
+    with connect_to_tenant(cluster, tenant) as connection:
+
+        def read_names_by_oid():
+            return {connection.execute(f"TABLE {name}").pgresult.ftable(0): name for name in names}
+
+        for index, name in enumerate(names):  # A default takes one more OID.
+            connection.execute(f"CREATE TABLE {name} (id int {'DEFAULT 0' * (index % 2)})")
+        cached_names = read_names_by_oid()
+        cluster.run_json("move", tenant, "--to=db-1")
+        for oid, name in read_names_by_oid().items():
+            assert cached_names.get(oid, name) == name
