@@ -12,4 +12,5 @@ is [confirmed at its end](history-15-superseded-read.md).
 **Remainder.** `pg_cancel_backend`, `pg_terminate_backend` or a direct client's cancel request still make such a commit
 visible to PgBouncer's clients for the rest of the lease. See [cancelled commits](cancelled-commits.md#what-remains).
 
-**Test.** `test_commit_that_the_library_abandons_stays_invisible_without_its_quorum` in tests/postgres/test_lost_commits.py.
+**Test.** `test_commit_that_the_library_abandons_stays_invisible_without_its_quorum` in tests/postgres/test_lost_commits.py,
+and an expected failure for `pg_cancel_backend`.

@@ -22,5 +22,5 @@ each other, and a crash in between would still stop the server.
 **Cost and remainder.** An instance that restarts with the old flags after the new one is verified does not learn the
 address before its host's `up` and `restart`. The lost host must not run again.
 
-**Test.** `tests/postgres/test_replaced_hosts.py`; `tests/operator/test_fleet_edits.py`:
+**Test.** `tests/postgres/test_replaced_hosts.py`, with an expected failure for the remainder; `tests/operator/test_fleet_edits.py`:
 `test_etcd_drops_the_voter_of_a_replaced_host`.

@@ -7,10 +7,13 @@
 **Fix.** Before a cleanly stopped primary starts, its unlogged files get hard links. If its WAL still ends with that
 shutdown checkpoint at its promotion, `recovery_end_command` links them back: after the reset, and before any access. The
 others yield to it at an equal position. A start as a primary was rejected, because it would bypass the promotion check.
+A hard link cannot cross file systems, so those of a tablespace are kept in its own location.
 
 **Cost and remainder.** Such a start lists every database's directory, and can take a second election. A database's
-unlogged tables are still emptied if one is in a tablespace, which a hard link cannot reach, or has a GiST index: recovery
-resets the counter that orders its page splits. A rolling `restart` fails over, and a standby has no unlogged data.
+unlogged tables are still emptied if one has a GiST index: recovery
+resets the counter that orders its page splits. Rewriting the index's pages, or a `REINDEX` before any access, was not built.
+A rolling `restart` fails over, and a standby has no unlogged data.
 
 **Test.** tests/postgres/test_reinstallation.py: `test_clean_restart_keeps_unlogged_tables`,
 `test_unlogged_rows_do_not_return_after_another_primary`, and an expected failure for GiST.
+tests/postgres/test_tablespace_directories.py: `test_clean_restart_keeps_an_unlogged_table`.

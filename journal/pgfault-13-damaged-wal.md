@@ -5,8 +5,13 @@
 **Cause.** Its pages were ahead of its valid WAL, so it was not rewound.
 
 **Fix.** Before a crashed primary starts, `pg_waldump` must reach its last written page; otherwise it is
-cloned. An invalid record in that last page counts too. WAL whose end is zeroed still looks like WAL that was never
-written. Cost: one more read of the WAL since the checkpoint.
+cloned. An invalid record in that last page counts too. WAL whose end is zeroed looks like WAL that was never
+written, so a primary's supervisor stores the flushed position twice a second, and `pg_waldump` must reach that too.
+Cost: one more read of the WAL since the checkpoint.
+
+**Remainder.** Zeros only after the last stored position are not found. Comparing every page's LSN with the WAL's end was not
+built: it reads every changed file before a start, and an index build writes pages before their WAL is flushed, so an intact
+instance could be erased.
 
 **Test.** `test_old_primary_whose_pages_are_ahead_of_its_damaged_wal_is_cloned` in
 tests/postgres/test_clones.py, and tests/postgres/test_wal_damage.py.

@@ -68,6 +68,26 @@ def test_asynchronous_promotion_keeps_acknowledged_writes(lost_write):
     assert lost_write[0] == b"new"
 
 
+@pytest.mark.xfail(reason="history-7", strict=True, raises=AssertionError)
+def test_commit_that_pg_cancel_backend_ends_stays_invisible_without_its_quorum(create_cluster):
+    cluster = create_server(create_cluster, 2)
+    tenant = create_tenant(cluster)
+    primary, _ = get_instances(cluster)
+    with (
+        contextlib.closing(connect_to_instance(cluster, primary, tenant)) as writer,
+        connect_to_instance(cluster, primary, tenant) as reader,
+    ):
+        disconnect_standbys(primary, reader)
+        writer.pgconn.send_query(b"INSERT INTO note DEFAULT VALUES")
+        wait_until(lambda: fetch_value(reader, WAITING_QUERY, tenant), "the commit waits")
+
+        reader.execute("SELECT pg_cancel_backend(%s)", [writer.info.backend_pid])
+
+        query = "SELECT backend_xid IS NULL FROM pg_stat_activity WHERE pid = %s"
+        wait_until(lambda: fetch_value(reader, query, writer.info.backend_pid), "it has ended")
+        assert fetch_value(reader, COUNT_QUERY) == 0
+
+
 async def test_commit_that_the_library_abandons_stays_invisible_without_its_quorum(create_cluster):
     cluster = create_server(create_cluster, 2)
     tenant = create_tenant(cluster)

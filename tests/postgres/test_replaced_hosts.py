@@ -1,10 +1,13 @@
 """ops-7: a lost host of a PostgreSQL server is replaced by one with another name and address."""
 
 import re
+import subprocess
+from types import SimpleNamespace
 
 import pytest
 
 from tenantshift.verification.polling import wait_until
+from tests.postgres.patroni import run_patronictl
 from tests.postgres.support import MAJOR_VERSION, connect_to_url, execute_with_timeout
 from tests.support.hosts import build_host, build_server, open_host_fleet
 
@@ -56,6 +59,37 @@ def test_instance_with_the_old_address_is_promoted(fleet):
     finally:
         patroni.resume()
     wait_for_write(fleet)
+
+
+@pytest.mark.xfail(reason="ops-7")
+def test_instance_that_restarts_with_the_old_address_is_promoted(fleet):
+    """It forgets the address that the new instance announced until it was verified."""
+    fleet.erase_host("b")
+    write_fleet_file(fleet, "adc")
+    fleet.start_hosts("d")
+    supervisor = fleet.find_processes("c")["db-postgres-2"]
+    argv, options = supervisor.cmdline(), {"cwd": supervisor.cwd(), "env": supervisor.environ()}
+    fleet.run_json("c", "down", "db-postgres-2")
+    log_file = fleet.directory / "old-flags.log"
+    primary = SimpleNamespace(data_directory=fleet.directory / "host-a/data/db-postgres-0")
+
+    def is_promoted():
+        return "selected new timeline" in log_file.read_text()
+
+    with (
+        log_file.open("w") as log,
+        subprocess.Popen(argv, stdout=log, stderr=log, **options) as process,
+    ):
+        try:
+            wait_until(lambda: "no action" in log_file.read_text(), "it follows the primary")
+            run_patronictl(primary, "switchover", "--candidate=db-postgres-2", "--force")
+            wait_until(
+                lambda: is_promoted() or log_file.read_text().count("promotion_waits") > 2,
+                "it is elected",
+            )
+            assert is_promoted()
+        finally:
+            process.terminate()
 
 
 def test_other_hosts_restart_in_turn(fleet):

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 
 import pytest
 
@@ -10,14 +11,23 @@ from tenantshift.verification.cluster import create_cluster_directory
 from tenantshift.verification.polling import wait_until
 from tests.postgres.external_server import SERVICE_USER
 from tests.postgres.replicated_server import (
+    COUNT_QUERY,
     assert_instances_have_rows,
     crash_instances,
+    crash_with_unsent_wal,
     create_server,
     create_tenant,
+    execute_when_available,
     get_instances,
     insert_row,
 )
-from tests.postgres.support import connect_to_server, list_instances, wait_for_standbys
+from tests.postgres.support import (
+    connect_to_instance,
+    connect_to_server,
+    list_instances,
+    promote_standby,
+    wait_for_standbys,
+)
 
 
 @pytest.fixture
@@ -42,18 +52,37 @@ def start_with_own_location(instance, directory, monkeypatch):
     wait_until(lambda: instance.find_process().cmdline() == instance._argv, f"{instance} runs")
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="mounts need root")
-def test_standby_with_a_tablespace_is_cloned_again(create_cluster, directory, monkeypatch):
+@pytest.fixture
+def cluster(directory, create_cluster, monkeypatch):
+    if os.geteuid() != 0:
+        pytest.skip("mounts need root")
     cluster = create_server(create_cluster, 2)
     cluster.stop()
     for instance in list_instances(cluster, "db-0"):
         start_with_own_location(instance, directory, monkeypatch)
+    return cluster
+
+
+@pytest.fixture
+def tenant(cluster, directory):
+    """Its table is in a tablespace, and has one row."""
     tenant = create_tenant(cluster)
     with connect_to_server(cluster, "db-0", tenant) as connection:
         connection.execute(f"CREATE TABLESPACE archive LOCATION '{directory}/shared'")
         connection.execute("ALTER TABLE note SET TABLESPACE archive")
     insert_row(cluster, tenant)
     wait_for_standbys(cluster, "db-0")
+    return tenant
+
+
+def wait_for_stamps(instance):
+    """Returns after two more stamps. The first may have begun before this call."""
+    path, records = instance.data_directory / "tablespace-stamps.json", set()
+    wait_until(path.exists, f"{instance} has a stamp")
+    wait_until(lambda: records.add(path.read_text()) or len(records) > 2, "the stamp advances")
+
+
+def test_standby_with_a_tablespace_is_cloned_again(cluster, tenant, directory, monkeypatch):
     _, standby = get_instances(cluster)
     crash_instances(standby)
     (standby.data_directory / "incomplete-copy").touch()
@@ -61,6 +90,120 @@ def test_standby_with_a_tablespace_is_cloned_again(create_cluster, directory, mo
     start_with_own_location(standby, directory, monkeypatch)
 
     assert_instances_have_rows(cluster, tenant, 1)
+
+
+@pytest.mark.parametrize(
+    ("role", "disk"), [("standby", "old"), ("standby", "empty"), ("primary", "old")]
+)
+def test_instance_with_a_replaced_tablespace_is_cloned(
+    cluster, tenant, directory, monkeypatch, role, disk
+):
+    """The primary has diverged, so Patroni would rewind it before any start."""
+    instance = get_instances(cluster)[role == "standby"]
+    location, replacement = directory / instance.name, create_location(directory / "replacement")
+    with connect_to_instance(cluster, instance) as connection:
+        if disk == "old":
+            subprocess.run(["cp", "-aT", location, replacement], check=False)  # Files can vanish.
+        insert_row(cluster, tenant)
+        with connect_to_server(cluster, "db-0") as primary_connection:
+            primary_connection.execute("CHECKPOINT")
+        wait_for_standbys(cluster, "db-0")
+        connection.execute("CHECKPOINT")
+    wait_for_stamps(instance)
+    if role == "primary":
+        crash_with_unsent_wal(cluster, instance)
+        promote_standby(cluster, instance)
+    else:
+        crash_instances(instance)
+    shutil.rmtree(location)
+    replacement.rename(location)
+
+    start_with_own_location(instance, directory, monkeypatch)
+
+    cluster.start()
+    wait_for_standbys(cluster, "db-0")
+    with connect_to_instance(cluster, instance, tenant) as connection:
+        assert connection.execute("TABLE note").rowcount == 2  # A write would repair the page.
+
+
+def test_standby_that_has_lost_only_its_data_directory_is_cloned(
+    cluster, tenant, directory, monkeypatch
+):
+    _, standby = get_instances(cluster)
+    (other_directory := directory / standby.name / "lost+found").mkdir(0)
+    wait_for_stamps(standby)
+    standby.wipe_disk()
+
+    start_with_own_location(standby, directory, monkeypatch)
+
+    assert_instances_have_rows(cluster, tenant, 1)
+    assert other_directory.exists()
+    (link,) = standby.data_directory.glob("pgdata/pg_tblspc/*")
+    assert link.readlink() == directory / "shared"
+
+
+def test_clone_keeps_a_directory_of_an_unknown_instance(cluster, tenant, directory, monkeypatch):
+    _, standby = get_instances(cluster)
+    standby.wipe_disk()
+    for path in (directory / standby.name).glob("*.tenantshift-*"):
+        path.unlink()
+    (path,) = (directory / standby.name).glob("PG_*")
+
+    start_with_own_location(standby, directory, monkeypatch)
+
+    wait_until(lambda: "another instance may use" in standby.log_file.read_text(), "it refuses")
+    assert any(path.iterdir())
+    path.rename(directory / "removed")
+    assert_instances_have_rows(cluster, tenant, 1)
+
+
+def test_power_loss_clones_no_intact_tablespace(cluster, tenant, directory, monkeypatch):
+    instances = get_instances(cluster)
+    for instance in instances:
+        wait_for_stamps(instance)
+    crash_instances(*instances)
+
+    for instance in instances:
+        start_with_own_location(instance, directory, monkeypatch)
+
+    assert_instances_have_rows(cluster, tenant, 1)
+    with connect_to_server(cluster, "db-0", tenant) as connection:
+        connection.execute("DROP TABLE note")
+        connection.execute("DROP TABLESPACE archive")
+    wait_until(lambda: not any(directory.glob("*/PG_*")), "the stamps are removed")
+    assert not any("tablespace_is_unusable" in item.log_file.read_text() for item in instances)
+
+
+def test_clean_restart_keeps_an_unlogged_table(cluster, tenant, directory, monkeypatch):
+    """Its index and its sequence are in the default tablespace."""
+    with connect_to_server(cluster, "db-0", tenant) as connection:
+        connection.execute("ALTER TABLE note SET UNLOGGED")
+    cluster.stop()
+
+    for instance in list_instances(cluster, "db-0"):
+        start_with_own_location(instance, directory, monkeypatch)
+    cluster.start()
+
+    assert execute_when_available(cluster, tenant, COUNT_QUERY) == 1
+    assert insert_row(cluster, tenant) > 1
+    wait_until(lambda: not any(directory.glob("*/tenantshift-*")), "the hard links are removed")
+
+
+def test_single_instance_does_not_start_without_its_tablespace(create_cluster, directory):
+    cluster = create_server(create_cluster, 1)
+    tenant, location = create_tenant(cluster), create_location(directory / "disk")
+    with connect_to_server(cluster, "db-0") as connection:
+        connection.execute(f"CREATE TABLESPACE archive LOCATION '{location}'")
+    (instance,) = get_instances(cluster)
+    wait_for_stamps(instance)
+
+    latest_disk = location.rename(directory / "latest")
+
+    wait_until(lambda: not instance.list_process_tree(), f"{instance} has exited")
+    assert "mount its latest disk" in instance.log_file.read_text()
+    latest_disk.rename(location)
+    cluster.start()
+    assert_instances_have_rows(cluster, tenant, 0)
 
 
 def test_only_own_unshared_directories_are_erased(tmp_path):

@@ -7,9 +7,30 @@ import pytest
 from tenantshift.postgres.instance.control_file import read_control_fields
 from tenantshift.postgres.instance.data_files import DataFiles
 from tenantshift.postgres.instance.wal_damage import find_wal_damage
+from tenantshift.postgres.instance.wal_positions import parse_lsn
 from tenantshift.postgres.programs import find_server_directory
+from tenantshift.verification.polling import wait_until
 from tests.postgres.external_server import run_external_server
-from tests.postgres.support import MAJOR_VERSION, flip_wal_bit
+from tests.postgres.replicated_server import (
+    COUNT_QUERY,
+    crash_instances,
+    create_server,
+    create_tenant,
+    disconnect_standbys,
+    get_instances,
+    insert_row,
+)
+from tests.postgres.support import (
+    MAJOR_VERSION,
+    connect_to_instance,
+    connect_to_server,
+    fetch_value,
+    flip_wal_bit,
+    promote_standby,
+    wait_for_standbys,
+)
+
+POSITION_QUERY = "SELECT * FROM pg_walfile_name_offset(pg_logical_emit_message(true, '', ''))"
 
 
 def check_instance(instance):
@@ -24,8 +45,7 @@ def crashed_primary():
     with run_external_server(standby_count=0) as (instance,):
         with instance.connect() as connection:
             connection.execute("SELECT pg_switch_wal()")
-            query = "SELECT * FROM pg_walfile_name_offset(pg_logical_emit_message(true, '', ''))"
-            name, offset = connection.execute(query).fetchone()
+            name, offset = connection.execute(POSITION_QUERY).fetchone()
             connection.execute("SELECT pg_logical_emit_message(true, '', '<marker>')")
         instance.crash()
         yield instance, instance.pgdata / "pg_wal" / name, offset
@@ -36,6 +56,42 @@ def test_flipped_bit_in_the_last_page_is_found(crashed_primary):
     assert check_instance(instance) is None
     flip_wal_bit(instance, "<marker>")
     assert "checksum" in check_instance(instance)
+
+
+def test_old_primary_whose_flushed_wal_is_zeroed_to_its_end_is_cloned(create_cluster):
+    cluster = create_server(create_cluster, shared_buffers="2MB")
+    tenant = create_tenant(cluster)
+    primary, *_ = get_instances(cluster)
+    files = DataFiles(primary.data_directory)
+    insert_row(cluster, tenant)
+    with connect_to_instance(cluster, primary, tenant) as connection:
+        connection.execute("VACUUM FREEZE note")
+        connection.execute("CHECKPOINT")
+        name, offset = connection.execute(POSITION_QUERY).fetchone()
+        wait_for_standbys(cluster, "db-0")
+        disconnect_standbys(primary, connection)
+        # The insertion evicts the page of `note`.
+        connection.execute(
+            "DELETE FROM note; CREATE TABLE filler (body text); "
+            "INSERT INTO filler SELECT repeat('x', 1900) FROM generate_series(1, 4000)"
+        )
+        lsn = parse_lsn(fetch_value(connection, "SELECT pg_current_wal_flush_lsn()"))
+    wait_until(lambda: files.read_flush_lsn(int(name[:8], 16)) >= lsn, "the position is stored")
+    crash_instances(primary)
+    for path in files.list_wal_segments():
+        if path.name >= name:
+            os.truncate(path, offset if path.name == name else 0)
+            os.truncate(path, 16 << 20)
+    promote_standby(cluster, primary)
+    with connect_to_server(cluster, "db-0") as connection:
+        for _ in range(100):  # One of them has the transaction ID of the DELETE.
+            connection.execute("SELECT pg_current_xact_id()")
+
+    cluster.start()
+
+    wait_for_standbys(cluster, "db-0")
+    with connect_to_instance(cluster, primary, tenant) as connection:
+        assert fetch_value(connection, COUNT_QUERY) == 1
 
 
 @pytest.mark.xfail(reason="pgfault-13", strict=True, raises=AssertionError)

@@ -1,6 +1,8 @@
 """The files of an instance's data directory, which can be read while PostgreSQL is stopped."""
 
+import contextlib
 import fcntl
+import os
 import sys
 from pathlib import Path
 
@@ -26,6 +28,7 @@ class DataFiles:
         self._marker = directory / "incomplete-copy"
         self._lock_file = directory / "copy.lock"
         self._source_file = directory / "copy-source.json"
+        self._flush_file = directory / "flushed-wal"
         self.only_copy_marker = directory / "only-copy"
 
     @property
@@ -52,6 +55,24 @@ class DataFiles:
         elif self._source_file.exists():
             self._source_file.unlink()
             sync_directory(self._source_file.parent)
+
+    def store_flush_position(self, timeline: int, lsn: int) -> None:
+        """It is not synced, because an older or missing position is also a lower bound."""
+        text = f"{self.read_system_identifier()} {timeline} {lsn}".ljust(63) + "\n"
+        flags = os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW
+        with (
+            contextlib.suppress(OSError),
+            open(os.open(self._flush_file, flags, 0o600), "w") as file,
+        ):
+            file.write(text)
+
+    def read_flush_lsn(self, timeline: int) -> int:
+        """Return an LSN that this instance has flushed as the primary of `timeline`, or 0."""
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            *key, lsn = map(int, self._flush_file.read_bytes().split())
+            if key == [self.read_system_identifier(), timeline]:
+                return lsn
+        return 0
 
     def has_interrupted_copy(self) -> bool:
         """Return whether a clone or rewind has left files, and no longer runs."""

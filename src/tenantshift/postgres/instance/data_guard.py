@@ -11,6 +11,8 @@ from tenantshift.postgres.instance.data_files import DataFiles
 from tenantshift.postgres.instance.offline_wal import OfflineWalReader
 from tenantshift.postgres.instance.promotion import can_give_up_data, has_all_commits
 from tenantshift.postgres.instance.settings import CopySource, InstanceSettings, PeerStatuses
+from tenantshift.postgres.instance.tablespace_stamps import TablespaceStamps
+from tenantshift.postgres.instance.tablespaces import get_stamp_file, list_stamp_files
 from tenantshift.postgres.instance.wal_damage import find_wal_damage
 from tenantshift.postgres.instance.wal_positions import parse_upstream
 from tenantshift.postgres.instance.wal_reader import WalReader
@@ -47,8 +49,10 @@ class DataGuard:
         wal_reader: WalReader,
         probe_peers: Callable[[], Awaitable[PeerStatuses]],
         programs: Path,
+        stamps: TablespaceStamps,
     ) -> None:
         self.files = files
+        self.tablespace_problem: str | None = None
         self.is_damaged = False
         self.awaits_follower = False
         self.start_count = 0
@@ -58,11 +62,14 @@ class DataGuard:
         wal_reader.get_offline_state = OfflineWalReader(files, programs).get_state
         self._probe_peers = probe_peers
         self._programs = programs
+        self._stamps = stamps
 
     async def check_start(self) -> bool:
         """Damaged WAL is replayed only if no other instance has data."""
         self.start_count += 1
         if self.files.is_incomplete:
+            return False
+        if not await self._check_tablespaces():
             return False
         self.files.remove_unused_histories()
         self.files.tablespaces.clear_marks()
@@ -77,17 +84,44 @@ class DataGuard:
             self.is_damaged = False
         return not self.is_damaged
 
+    async def _check_tablespaces(self) -> bool:
+        await asyncio.to_thread(self.files.tablespaces.finish_staging)
+        self._set_tablespace_problem(await asyncio.to_thread(self._stamps.check_directories))
+        self.is_damaged |= self.tablespace_problem is not None
+        return self.tablespace_problem is None
+
+    def _set_tablespace_problem(self, problem: str | None) -> None:
+        if problem and problem != self.tablespace_problem:
+            logger.warning("tablespace_is_unusable", problem=problem)
+        self.tablespace_problem = problem
+
     async def prepare_clone(self, source: str) -> bool:
         """Patroni's leader may create the slot only after it has removed the clone's WAL."""
         address = parse_upstream(source)
         await self._wal_reader.provide_slot(address, self._settings.slot_name)
         paths = await self._wal_reader.list_tablespace_directories(address)
+        tablespaces, owner = self.files.tablespaces, self._stamps.owner
+        # After the loss of the data directory, only its stamp shows whose a directory is.
+        tablespaces.mark_erasable(
+            path for path in paths if list_stamp_files(path) == [get_stamp_file(path, owner)]
+        )
         await erase_tablespaces(self.files, self._probe_peers)
-        self.files.tablespaces.mark_erasable(path for path in paths if not path.exists())
+        for path in paths:
+            if any(path.glob("*")) or (path.exists() and list_stamp_files(path)):
+                self._set_tablespace_problem(
+                    f"a clone needs {path}, which another instance may use. If none does, remove it"
+                )
+                return False
+        self._set_tablespace_problem(None)
+        tablespaces.mark_erasable(path for path in paths if not path.exists())
+        await asyncio.to_thread(tablespaces.prepare_staging, paths, owner)
         return True
 
     async def check_rewind(self, source: str, is_abandoned: Callable[[], bool]) -> bool:
         """Wait for as long as the source has all commits, but no other instance has."""
+        # pg_rewind copies only the pages that the WAL names.
+        if not self.files.is_incomplete and not await self._check_tablespaces():
+            return False
         address, refusal_count = parse_upstream(source), 0
         while refusal_count < REWIND_PROBE_COUNT and not is_abandoned():
             peers = await self._probe_peers()

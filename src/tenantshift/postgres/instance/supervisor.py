@@ -32,6 +32,7 @@ from tenantshift.postgres.instance.settings import (
     ProbeInstance,
     ReinstallInstance,
 )
+from tenantshift.postgres.instance.tablespace_stamps import STAMP_INTERVAL_SECONDS, TablespaceStamps
 from tenantshift.postgres.instance.tablespaces import identify_directory
 from tenantshift.postgres.instance.wal_reader import WalReader
 from tenantshift.postgres.programs import find_server_directory
@@ -109,7 +110,8 @@ class Supervisor:
             tablespace_identities=self._identify_tablespaces(),
         )
         if wal is None:
-            self._problem = "PostgreSQL does not accept connections"
+            problem = self._guard.tablespace_problem if self._guard else None
+            self._problem = problem or "PostgreSQL does not accept connections"
         else:
             self._problem = None if status.is_ready else "this standby has not caught up"
         return status
@@ -234,8 +236,12 @@ class Supervisor:
         programs = find_server_directory(major_version)
         parameters = build_parameters(self._settings, self._directory)
         self._admission.reset_contents()
+        stamps = TablespaceStamps(self._files, f"{self._settings.name}-{system_identifier}")
         if self._settings.patroni is None:
-            return await self._run_postgres(programs, parameters)
+            if problem := await asyncio.to_thread(stamps.advance_counters):
+                raise RefusedError(problem)
+            async with self._stamp_tablespaces(stamps):
+                return await self._run_postgres(programs, parameters)
         # Patroni would only log an invalid setting, and run without it.
         argv = [programs / "postgres", "-C", "port", "-D", "/", "--config-file=/dev/null"]
         await self._directory.run_child([*argv, *format_flags(parameters)])
@@ -250,7 +256,7 @@ class Supervisor:
             system_identifier,
         )
         self._guard = DataGuard(
-            self._settings, self._files, self._wal_reader, self._probe_peers, programs
+            self._settings, self._files, self._wal_reader, self._probe_peers, programs, stamps
         )
         replica = PatroniReplica(
             self._settings,
@@ -261,7 +267,11 @@ class Supervisor:
             self._read_status,
             self._probe_peers,
         )
-        async with replica.serve_approvals() as socket_name, self._run_monitor(replica):
+        async with (
+            self._stamp_tablespaces(stamps),
+            replica.serve_approvals() as socket_name,
+            self._run_monitor(replica),
+        ):
             return await patroni.run(programs, parameters, socket_name)
 
     async def _run_postgres(self, programs: Path, parameters: dict[str, str]) -> None:
@@ -270,6 +280,30 @@ class Supervisor:
         argv = [programs / "postgres", "-D", self._directory.child_path / "pgdata", *flags]
         async with self._run_monitor(None):
             await self._directory.run_child(argv, signal.SIGINT)
+
+    @contextlib.asynccontextmanager
+    async def _stamp_tablespaces(self, stamps: TablespaceStamps) -> AsyncIterator[None]:
+        task = asyncio.create_task(self._monitor_tablespaces(stamps))
+        try:
+            yield
+        finally:
+            await cancel_tasks(task)
+            with contextlib.suppress(OSError):  # This one covers the shutdown's checkpoint.
+                await asyncio.to_thread(stamps.advance_counters)
+
+    async def _monitor_tablespaces(self, stamps: TablespaceStamps) -> None:
+        """Stop PostgreSQL if a disk is replaced while it runs."""
+        was_current = False
+        while True:
+            try:
+                problem = await asyncio.to_thread(stamps.advance_counters)
+                if problem and was_current and (self._pgdata / "postmaster.pid").exists():
+                    logger.warning("tablespace_was_replaced", problem=problem)
+                    self._restart_instance()
+                was_current = problem is None
+            except Exception:
+                logger.exception("tablespace_monitor_failed")
+            await asyncio.sleep(STAMP_INTERVAL_SECONDS)
 
     @contextlib.asynccontextmanager
     async def _run_monitor(self, replica: PatroniReplica | None) -> AsyncIterator[None]:
@@ -296,6 +330,8 @@ class Supervisor:
             await asyncio.sleep(interval_seconds)
 
     async def _repair_instance(self, replica: PatroniReplica, status: InstanceStatus) -> None:
+        if status.wal and status.wal.is_primary:
+            await asyncio.to_thread(self._files.store_flush_position, *status.wal.position)
         peers = {} if status.is_ready and not status.may_be_primary else await self._probe_peers()
         if status.is_only_copy and any(peer.system_identifier for peer in peers.values()):
             self._files.only_copy_marker.unlink(missing_ok=True)

@@ -1,4 +1,8 @@
-"""Erases the tablespaces of an erased or partly cloned instance. A clone needs them to be empty."""
+"""Replaces the tablespaces of an erased or partly cloned instance.
+
+pg_basebackup needs an empty location, and Patroni deletes it after a failure. So a clone writes to
+a staging directory inside each location, which can have other files.
+"""
 
 import json
 import re
@@ -11,12 +15,26 @@ from tenantshift.runtime.data_directory import sync_directory
 
 _VERSION_DIRECTORY = re.compile(r"PG_\d+_\d+")
 _BOOT_ID_FILE = Path("/proc/sys/kernel/random/boot_id")
+_STAGING_PREFIX = "tenantshift-clone-"
 
 
 def identify_directory(path: Path) -> str:
     """Return a value that is equal only for the same directory of the same host."""
     status = path.stat()
     return f"{_BOOT_ID_FILE.read_text().strip()}/{status.st_dev}/{status.st_ino}"
+
+
+def get_stamp_file(directory: Path, owner: str) -> Path:
+    """It is beside `directory`, in which any file would fail DROP TABLESPACE."""
+    return directory.with_name(f"{directory.name}.tenantshift-{owner}")
+
+
+def list_stamp_files(directory: Path) -> list[Path]:
+    return list(directory.parent.glob(get_stamp_file(directory, "*").name))
+
+
+def _is_staged(link: Path) -> bool:
+    return link.resolve().name.startswith(_STAGING_PREFIX)
 
 
 class TablespaceDirectories:
@@ -26,14 +44,44 @@ class TablespaceDirectories:
         self._directory = directory
         self._record = directory / "erasable-tablespaces.json"
 
-    def list_directories(self) -> list[Path]:
-        """Return the directories that the data directory uses."""
+    def _list_all_links(self) -> list[Path]:
+        return sorted(filter(Path.is_symlink, self._directory.glob("pgdata/pg_tblspc/*")))
+
+    def list_links(self) -> list[Path]:
+        return [link for link in self._list_all_links() if not _is_staged(link)]
+
+    def list_directories(self, links: Iterable[Path] | None = None) -> list[Path]:
+        """Return the directories that the data directory uses, or only those of `links`."""
         try:
             version = (self._directory / "pgdata/PG_VERSION").read_text().strip()
         except FileNotFoundError:
             return []
-        links = filter(Path.is_symlink, self._directory.glob("pgdata/pg_tblspc/*"))
-        return [path for link in links for path in link.readlink().glob(f"PG_{version}_*")]
+        links = self.list_links() if links is None else links
+        return [path for link in links for path in link.resolve().glob(f"PG_{version}_*/")]
+
+    def prepare_staging(self, directories: Iterable[Path], owner: str) -> None:
+        """Write the arguments that pg_basebackup.sh adds."""
+        arguments = []
+        for location in {directory.parent for directory in directories}:
+            staging = location / f"{_STAGING_PREFIX}{owner}"
+            shutil.rmtree(staging, ignore_errors=True)
+            old, new = (str(path).replace("=", r"\=") for path in (location, staging))
+            arguments.append(f"--tablespace-mapping={old}={new}\n")
+        write_service_file(self._directory / "clone-arguments", "".join(arguments))
+
+    def finish_staging(self) -> None:
+        """Move a complete clone's tablespaces into their locations. This can be repeated."""
+        for link in filter(_is_staged, self._list_all_links()):
+            staging, new_link = link.readlink(), self._directory / "tablespace-link"
+            if staging.exists():  # Otherwise its disk is absent, which the next check finds.
+                for path in staging.glob("PG_*"):
+                    path.rename(staging.parent / path.name)
+                sync_directory(staging.parent)
+            new_link.unlink(missing_ok=True)
+            new_link.symlink_to(staging.parent)
+            new_link.replace(link)
+            sync_directory(link.parent)
+            shutil.rmtree(staging, ignore_errors=True)
 
     def list_erasable(self) -> list[Path]:
         return [*map(Path, json.loads(self._record.read_text()))] if self._record.exists() else []
@@ -55,5 +103,7 @@ class TablespaceDirectories:
             is_unused = identify_directory(path) not in used_identities
             if _VERSION_DIRECTORY.fullmatch(path.name) and is_own and is_unused:
                 shutil.rmtree(path)
+                for stamp_file in list_stamp_files(path):
+                    stamp_file.unlink()
                 sync_directory(path.parent)
         self.clear_marks()

@@ -5,6 +5,7 @@ links before the start. PostgreSQL puts those back if it is promoted without any
 """
 
 import os
+import secrets
 import shutil
 import sys
 from pathlib import Path
@@ -17,9 +18,12 @@ from tenantshift.runtime.child_process import write_service_file
 from tenantshift.runtime.data_directory import sync_directory
 
 _DIRECTORY_NAME = "unlogged-files"
+_TABLESPACE_PREFIX = "tenantshift-unlogged-"
 RESTORE_COMMAND = (
-    f"test ! -d ../{_DIRECTORY_NAME} || "
-    f"{{ cp -Rl --remove-destination ../{_DIRECTORY_NAME}/base . && sync base/* || exit 127; }}"
+    f"test -d ../{_DIRECTORY_NAME} || exit 0; "
+    f"cp -Rl --remove-destination ../{_DIRECTORY_NAME}/base . && sync base/* || exit 127; "
+    f"for t in pg_tblspc/*; do s=../{_DIRECTORY_NAME}/$t; test ! -L $s || "
+    "{ cp -Rl --remove-destination $s/* $t/ && sync -f $t/; } || exit 127; done"
 )
 """As `recovery_end_command`, it follows the reset, and precedes any access. 127 ends PostgreSQL."""
 _MAX_CHECKPOINT_BYTES = 200  # with a page header
@@ -41,18 +45,21 @@ class UnloggedFiles:
         if control.get("Database cluster state") != "shut down":
             return
         self.discard_files()
-        paths = [path for item in self._pgdata.glob("base/*") for path in self._list_files(item)]
+        paths = [
+            path.relative_to(self._pgdata)
+            for item in self._group_database_directories(control["Catalog version number"])
+            for path in _list_files(item)
+        ]
         if not paths:
             return
-        directories = [self._directory, self._directory / "base"]
-        directories += {directories[1] / path.parent.name for path in paths}
+        directories = sorted({Path("base"), *(item for path in paths for item in path.parents)})
         for directory in directories:
-            directory.mkdir()
-            os.chown(directory, self._pgdata.stat().st_uid, -1)
+            self._create_directory(directory)
         for path in paths:
-            os.link(path, self._directory / path.relative_to(self._pgdata), follow_symlinks=False)
-        for directory in (*directories, self._directory.parent):
-            sync_directory(directory)
+            os.link(self._pgdata / path, self._directory / path, follow_symlinks=False)
+        for directory in directories:
+            sync_directory(self._directory / directory)
+        sync_directory(self._directory.parent)
         timeline, lsn = (
             control["Latest checkpoint's TimeLineID"],
             control["Latest checkpoint location"],
@@ -70,28 +77,49 @@ class UnloggedFiles:
         if self._directory.exists():
             self._checkpoint_file.unlink(missing_ok=True)
             sync_directory(self._directory)
+            for link in self._directory.glob("pg_tblspc/*"):
+                if link.readlink().name.startswith(_TABLESPACE_PREFIX):
+                    shutil.rmtree(link.readlink(), ignore_errors=True)  # Its disk can be absent.
             shutil.rmtree(self._directory)
 
-    def _list_files(self, database: Path) -> list[Path]:
-        """Return the unlogged files of `database`, unless some of them cannot be restored.
+    def _group_database_directories(self, catalog_version: str) -> list[list[Path]]:
+        """Return each database's directories."""
+        directories: dict[str, list[Path]] = {}
+        for pattern in ("base/*", f"pg_tblspc/*/PG_*_{catalog_version}/*"):
+            for path in self._pgdata.glob(pattern):
+                directories.setdefault(path.name, []).append(path)
+        return list(directories.values())
 
-        A hard link cannot cross into a tablespace. A GiST index needs a counter that recovery
-        resets, or its scans return rows twice.
-        """
-        init_forks = list(database.glob("*_init"))
-        if not init_forks:
-            return []
-        in_tablespaces = self._pgdata.glob(f"pg_tblspc/*/PG_*/{database.name}/*_init")
-        if any(in_tablespaces) or any(map(_is_gist_index, init_forks)):
-            logger.warning("unlogged_tables_are_emptied", database_oid=database.name)
-            return []
-        numbers = {path.name.removesuffix("_init") for path in init_forks}
-        return [
-            path
-            for path in database.iterdir()
-            if path.name.partition(".")[0].partition("_")[0] in numbers
-            if not path.name.endswith("_init")
-        ]
+    def _create_directory(self, relative_path: Path) -> None:
+        """A hard link cannot cross file systems, so a tablespace's are in its own location."""
+        path = self._directory / relative_path
+        if relative_path.parent == Path("pg_tblspc"):
+            location = (self._pgdata / relative_path).resolve()
+            path.symlink_to(location / f"{_TABLESPACE_PREFIX}{secrets.token_hex(4)}")
+            sync_directory(path.parent)
+            path.readlink().mkdir()
+            sync_directory(location)
+        else:
+            path.mkdir()
+        os.chown(path, self._pgdata.stat().st_uid, -1)
+
+
+def _list_files(directories: list[Path]) -> list[Path]:
+    """Return the unlogged files of one database, unless some of them cannot be restored.
+
+    A GiST index needs a counter that recovery resets, or its scans return rows twice.
+    """
+    init_forks = {path for directory in directories for path in directory.glob("*_init")}
+    if any(map(_is_gist_index, init_forks)):
+        logger.warning("unlogged_tables_are_emptied", database_oid=directories[0].name)
+        return []
+    return [
+        path
+        for directory in {init_fork.parent for init_fork in init_forks}
+        for path in directory.iterdir()
+        if directory / f"{path.name.partition('.')[0].partition('_')[0]}_init" in init_forks
+        if path not in init_forks
+    ]
 
 
 def _is_gist_index(init_fork: Path) -> bool:

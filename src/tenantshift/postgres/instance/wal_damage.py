@@ -15,6 +15,7 @@ from tenantshift.postgres.instance.wal_positions import format_lsn, parse_histor
 
 _CRASHED_STATES = {"in production", "shutting down", "in crash recovery"}
 _PAGE_ADDRESS = struct.Struct("=8xQ")  # XLogPageHeaderData.xlp_pageaddr
+_MAX_PAGE_HEADER_BYTES = 40
 _INVALID_RECORD = re.compile(
     "incorrect resource manager data checksum|incorrect prev-link|invalid resource manager ID"
 )
@@ -33,6 +34,10 @@ def find_wal_damage(files: DataFiles, programs: Path, control: dict[str, str]) -
     tail = run_program(*argv, f"--start={format_lsn(tail_lsn)}")
     if _INVALID_RECORD.search(tail.stderr):
         return tail.stderr.strip()
+    # Zeros look like WAL that was never written. A flush at a page's start can split a record.
+    flush_lsn = files.read_flush_lsn(timeline)
+    if flush_lsn % int(control["WAL block size"]) > _MAX_PAGE_HEADER_BYTES:
+        end_lsn = max(end_lsn, flush_lsn)
     if end_lsn <= start_lsn:
         return None
     result = run_program(*argv, f"--start={format_lsn(start_lsn)}", f"--end={format_lsn(end_lsn)}")
