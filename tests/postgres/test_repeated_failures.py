@@ -18,6 +18,7 @@ from tests.postgres.patroni import (
     find_postmaster,
     send_etcd_request,
 )
+from tests.postgres.poolers import pause_processes
 from tests.postgres.replicated_server import (
     assert_instances_have_rows,
     crash_instances,
@@ -104,6 +105,33 @@ def test_diverged_instance_follows_each_new_candidate(create_cluster):
     cluster.start()
 
     assert_instances_have_rows(cluster, tenant, 1)
+
+
+def find_checkpointer(cluster, instance):
+    query = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
+    with connect_to_instance(cluster, instance) as connection:
+        return psutil.Process(fetch_value(connection, query))
+
+
+def test_instance_whose_rewind_source_has_failed_blocks_no_promotion(create_cluster):
+    cluster = create_server(create_cluster)
+    tenant = create_tenant(cluster)
+    first, *standbys = get_instances(cluster)
+    with pause_processes([find_checkpointer(cluster, standby) for standby in standbys]):
+        crash_with_unsent_wal(cluster, first)
+        second = promote_standby(cluster, first)
+        (third,) = set(standbys) - {second}
+        read_log = watch_log(first)
+        first.start()
+        wait_until(lambda: "Waiting for checkpoint" in read_log(), f"{first} needs a rewind")
+        read_log = watch_log(third)
+        crash_instances(second)
+    expire_leader_lock(cluster, second)
+    wait_until(lambda: "promotion_waits_for_peers" in read_log(), f"{third} is the candidate")
+
+    cluster.start()
+
+    assert_instances_have_rows(cluster, tenant, 0)
 
 
 def test_forced_promotion_of_a_standby_that_missed_one_takes_a_new_timeline(create_cluster):

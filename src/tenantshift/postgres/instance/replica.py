@@ -44,6 +44,7 @@ ELECTION_TIMEOUT_SECONDS = 5.0
 STALL_TIMEOUT_SECONDS = 25.0
 """Longer than the leader lock's TTL, so a standby of a failed leader is not cloned again."""
 MAX_START_COUNT = 5
+_STOPPED_STATES = "stopped", "crashed", "start failed"
 _PEER_USER_ID = struct.Struct("4xI4x")  # struct ucred
 
 logger = structlog.get_logger()
@@ -72,6 +73,8 @@ class PatroniReplica:
         self._condition: tuple[object, ...] = ()
         self._condition_since = 0.0
         self._offline_since = math.inf
+        self._next_stop_check_time = 0.0
+        self._stopped_start_count: int | None = None  # if the last check found PostgreSQL stopped
         self._was_primary_reachable = False  # at the last timeout of the same condition
 
     @contextlib.asynccontextmanager
@@ -208,6 +211,27 @@ class PatroniReplica:
         )
         self._offline_since = min(self._offline_since, now) if is_candidate else math.inf
         return now - self._offline_since > ELECTION_TIMEOUT_SECONDS
+
+    async def is_kept_stopped(self, own: InstanceStatus, peers: PeerStatuses) -> bool:
+        """Call this repeatedly. Return whether only a restart makes Patroni start PostgreSQL.
+
+        Once Patroni has decided on a rewind, it waits for the checkpoint of any later leader. But
+        that one's promotion may need this instance as a witness.
+        """
+        now = asyncio.get_running_loop().time()
+        has_primary = any(peer.wal and peer.wal.is_primary for peer in peers.values())
+        is_needed = own.system_identifier and not (own.wal or own.is_damaged or has_primary)
+        if is_needed and now < self._next_stop_check_time:
+            return False
+        self._next_stop_check_time = now + ELECTION_TIMEOUT_SECONDS
+        previous_count, self._stopped_start_count = self._stopped_start_count, None
+        if is_needed:
+            with contextlib.suppress(UnavailableError):
+                state = json.loads(await self._patroni.call_api("/patroni"))
+                follows_leader = not (state.get("cluster_unlocked") or state.get("pause"))
+                if follows_leader and state["state"] in _STOPPED_STATES:
+                    self._stopped_start_count = self._guard.start_count
+        return previous_count is not None and previous_count == self._stopped_start_count
 
     async def repair_standby(self, own: InstanceStatus, peers: PeerStatuses) -> bool:
         """Call this repeatedly, with `peers` read after `own`. Return whether to clone again."""

@@ -348,6 +348,9 @@ class Supervisor:
             logger.warning("standby_needs_crash_recovery")
             self._needs_crash_recovery = True
             self._restart_instance(stops_immediately=False)  # `pg_control` gets its timeline.
+        elif await replica.is_kept_stopped(status, peers):
+            logger.warning("standby_is_kept_stopped")
+            self._restart_instance(stops_immediately=False)
         elif await replica.repair_standby(status, peers):
             self._needs_clone = True
             self._restart_instance()
