@@ -4,6 +4,8 @@ import base64
 import json
 import re
 
+import pytest
+
 from tenantshift.verification.polling import wait_until
 from tests.postgres.external_server import add_external_server, run_external_server
 from tests.postgres.patroni import (
@@ -73,26 +75,47 @@ def test_diverged_standby_neither_confirms_commits_nor_allows_its_own_rewind(cre
     assert "servers diverged" not in read_log()
 
 
+def require_confirmations(*instances):
+    for instance in instances:
+        instance.change_setting("synchronous_standby_names", "walreceiver")
+
+
+def promote_with_unsent_wal(first, second):
+    first.change_setting("primary_conninfo", f"postgresql://postgres@{second.address}")
+    first.change_setting("wal_retrieve_retry_interval", "100ms")
+    with first.connect() as connection:
+        connection.execute(COMMIT)
+        second.crash()
+        connection.execute(f"SET synchronous_commit = local; {LARGE_COMMIT}")
+    first.crash()
+    second.start()
+    second.promote()
+
+
+def assert_standby_confirms_nothing(first, second):
+    (first.pgdata / "standby.signal").touch()
+    first.start()
+    log_file = first.data_directory / "log"
+    wait_until(lambda: log_file.read_text().count(DIVERGENCE_MESSAGE) > 1, "it streamed")
+    with second.connect() as connection:
+        assert execute_with_timeout(connection, COMMIT, 2) is None
+
+
 def test_diverged_standby_confirms_no_commit_of_an_adopted_server(create_cluster):
     with run_external_server() as (first, second):
-        for instance in (first, second):
-            instance.change_setting("synchronous_standby_names", "walreceiver")
+        require_confirmations(first, second)
         add_external_server(create_cluster, [first, second])
-        first.change_setting("primary_conninfo", f"postgresql://postgres@{second.address}")
-        first.change_setting("wal_retrieve_retry_interval", "100ms")
-        second.crash()
-        with first.connect() as connection:
-            connection.execute(f"SET synchronous_commit = local; {LARGE_COMMIT}")
-        first.crash()
-        second.start()
-        second.promote()
+        promote_with_unsent_wal(first, second)
         with second.connect() as connection:
             query = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
             wait_until(lambda: fetch_value(connection, query), "an agent waits for a standby")
 
-            (first.pgdata / "standby.signal").touch()
-            first.start()
+        assert_standby_confirms_nothing(first, second)
 
-            log_file = first.data_directory / "log"
-            wait_until(lambda: log_file.read_text().count(DIVERGENCE_MESSAGE) > 1, "it streamed")
-            assert execute_with_timeout(connection, COMMIT, 2) is None
+
+@pytest.mark.xfail(reason="failover-1", raises=AssertionError)
+def test_diverged_standby_confirms_no_commit_before_an_agent_connects():
+    with run_external_server() as (first, second):
+        require_confirmations(first, second)
+        promote_with_unsent_wal(first, second)
+        assert_standby_confirms_nothing(first, second)

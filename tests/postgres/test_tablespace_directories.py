@@ -6,10 +6,12 @@ import subprocess
 
 import pytest
 
+from tenantshift.postgres.instance.data_files import DataFiles
+from tenantshift.postgres.instance.tablespace_stamps import TablespaceStamps
 from tenantshift.postgres.instance.tablespaces import TablespaceDirectories, identify_directory
 from tenantshift.verification.cluster import create_cluster_directory
 from tenantshift.verification.polling import wait_until
-from tests.postgres.external_server import SERVICE_USER
+from tests.postgres.external_server import SERVICE_USER, run_external_server
 from tests.postgres.replicated_server import (
     COUNT_QUERY,
     assert_instances_have_rows,
@@ -235,3 +237,21 @@ def test_tablespace_with_an_unreadable_directory_stops_no_agent(create_cluster, 
     cluster.start()
 
     assert_instances_have_rows(cluster, tenant, 0)
+
+
+@pytest.mark.xfail(reason="record-6", strict=True, raises=AssertionError)
+def test_disk_from_after_the_last_stamp_is_found_to_be_old(directory):
+    location, snapshot = create_location(directory / "disk"), directory / "snapshot"
+    with run_external_server(standby_count=0) as (instance,):
+        stamps = TablespaceStamps(DataFiles(instance.data_directory), "owner")
+        with instance.connect() as connection:
+            connection.execute(f"CREATE TABLESPACE archive LOCATION '{location}'")
+            stamps.advance_counters()
+            shutil.copytree(location, snapshot)
+            connection.execute("CREATE TABLE note TABLESPACE archive AS SELECT 1")
+            connection.execute("CHECKPOINT")
+        instance.crash()
+        shutil.rmtree(location)
+        snapshot.rename(location)
+
+        assert stamps.check_directories()
