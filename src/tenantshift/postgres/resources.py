@@ -17,6 +17,7 @@ from tenantshift.postgres.server import APPLICATION_NAME
 from tenantshift.postgres.session import SqlError, SqlSession
 from tenantshift.postgres.settings_check import CONNECTIONS_PER_MOVE
 from tenantshift.postgres.transfer.change_stream import SLOT_PREFIX
+from tenantshift.postgres.wal_sender_quota import AVAILABLE_SENDERS_EXPRESSION, SENDER_QUOTA_QUERY
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.resources import ServerResources
@@ -36,8 +37,7 @@ SELECT current_setting('max_connections')::int
     least(
         current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots
             WHERE NOT starts_with(slot_name, '{SLOT_PREFIX}')),
-        current_setting('max_wal_senders')::int - (SELECT count(*) FROM pg_stat_replication
-            WHERE NOT starts_with(application_name, '{APPLICATION_NAME}')))
+        {AVAILABLE_SENDERS_EXPRESSION} - coalesce(({SENDER_QUOTA_QUERY} LIMIT 1), 0))
 """
 
 

@@ -14,6 +14,7 @@ from tenantshift.postgres.lock_waits import LockWaitMonitor
 from tenantshift.postgres.programs import find_client_program
 from tenantshift.postgres.session import SESSION_OPTIONS, SqlBusyError, SqlError, SqlSession
 from tenantshift.postgres.session_pool import SessionPool
+from tenantshift.postgres.wal_sender_quota import WalSenderQuota
 from tenantshift.protocol.errors import NotPrimaryError
 from tenantshift.protocol.postgres import START_TIME_EXPRESSION
 
@@ -66,6 +67,7 @@ class PostgresServer:
         self._sessions: weakref.WeakSet[SqlSession] = weakref.WeakSet()
         self.pool = SessionPool(self._open_pooled_session)
         self._lock_waits = LockWaitMonitor(self.fetch_rows)
+        self._sender_quota = WalSenderQuota(self.fetch_column)
         self._is_closed = False
         self._default_settings: dict[str, str] = {}
         self._defaults_expiry_time = 0.0
@@ -117,9 +119,13 @@ class PostgresServer:
         self, database: str, encoding: str = "UTF8", **parameters: str
     ) -> SqlSession:
         """Return a session that the caller closes."""
-        session = await self._connect(
-            dbname=database, client_encoding=encoding, options=self._options, **parameters
-        )
+        with contextlib.ExitStack() as cleanup:
+            if database != self.maintenance_database and "replication" not in parameters:
+                parameters |= await self._sender_quota.reserve_sender(database, cleanup)
+            session = await self._connect(
+                dbname=database, client_encoding=encoding, options=self._options, **parameters
+            )
+            session.cleanup = cleanup.pop_all()
         try:
             async with self.borrow_session() as maintenance:
                 await self.check_generation(maintenance)
@@ -201,21 +207,23 @@ class PostgresServer:
             options += " -c transaction_timeout=0"
         parameters = self._parameters | {"dbname": database, "options": options}
         password = parameters.pop("password", None)
-        process = await asyncio.create_subprocess_exec(
-            await asyncio.to_thread(find_client_program, name, self.major_version),
-            f"--dbname={make_conninfo(**parameters)}",
-            "--no-password",
-            *arguments,
-            env=os.environ | ({"PGPASSWORD": password} if password else {}),
-            stdin=asyncio.subprocess.PIPE if standard_input else asyncio.subprocess.DEVNULL,
-            stdout=asyncio.subprocess.PIPE,
-            stderr=asyncio.subprocess.PIPE,
-        )
-        try:
-            output, errors = await process.communicate(standard_input or None)
-        finally:
-            if process.returncode is None:
-                process.kill()
+        with contextlib.ExitStack() as cleanup:
+            parameters |= await self._sender_quota.reserve_sender(database, cleanup)
+            process = await asyncio.create_subprocess_exec(
+                await asyncio.to_thread(find_client_program, name, self.major_version),
+                f"--dbname={make_conninfo(**parameters)}",
+                "--no-password",
+                *arguments,
+                env=os.environ | ({"PGPASSWORD": password} if password else {}),
+                stdin=asyncio.subprocess.PIPE if standard_input else asyncio.subprocess.DEVNULL,
+                stdout=asyncio.subprocess.PIPE,
+                stderr=asyncio.subprocess.PIPE,
+            )
+            try:
+                output, errors = await process.communicate(standard_input or None)
+            finally:
+                if process.returncode is None:
+                    process.kill()
         if process.returncode:
             raise SqlError(f"{name} failed: {' '.join(errors.decode(errors='replace').split())}")
         return output

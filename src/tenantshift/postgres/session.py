@@ -121,6 +121,8 @@ class SqlSession:
         self.lock_holders = ""
         """Describes the transactions that the latest statement was seen to wait for."""
         self.is_preemptive = False
+        self.cleanup = contextlib.ExitStack()
+        """`close` runs its callbacks."""
         self.info = connection.info
         self.pid = connection.info.backend_pid
         self.major_version = connection.info.server_version // 10_000
@@ -137,6 +139,8 @@ class SqlSession:
             raise ConnectionFailedError(f"cannot connect to PostgreSQL: {cause}") from None
         if not is_strict and connection.info.encoding == "utf-8":
             escape_invalid_text(connection)
+        if parameters.get("replication") == "database":  # It has no extended query protocol.
+            connection.cursor_factory = psycopg.AsyncClientCursor
         session = cls(connection)
         try:
             # An older server would reject it as a start-up option. A physical walsender has no SQL.
@@ -160,6 +164,7 @@ class SqlSession:
     def close(self) -> None:
         """Disconnect without waiting. An operation in progress fails with `SessionLostError`."""
         self._is_aborted = True
+        self.cleanup.close()
         if not self._operation_count:
             self._pgconn.finish()
         else:

@@ -1,7 +1,7 @@
 """A move or a dry run exhausts nothing on the source, and aborts none of its transactions."""
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, contextmanager, suppress
 
 import psycopg
 import pytest
@@ -25,6 +25,8 @@ CREATE EXTENSION tsm_system_time;
 COMMENT ON EXTENSION tsm_system_time IS ':tenant'; -- No earlier trial restore covers this.
 ALTER DATABASE :database SET deadlock_timeout = '3s';
 """)
+CONNECTION_LIMIT = 10
+LIMITED_CASE = MIGRATION_CASE | {"database options": f"CONNECTION LIMIT {CONNECTION_LIMIT}"}
 # After its own check for a deadlock, a waiting session would not be the one that is aborted.
 LONG_WAIT_QUERY = """
 SELECT FROM pg_locks waiting JOIN pg_locks held USING (pid)
@@ -86,18 +88,70 @@ def test_concurrent_index_build_does_not_wait_for_the_first_round(servers, lock_
     assert is_built and phase == "rolled_back"
 
 
+@contextmanager
+def block_schema_dump(servers, pair, strategy):
+    """Start a move, and yield its operation's ID while pg_dump holds a lock on `account`."""
+    query = """SELECT FROM pg_locks waiting JOIN pg_locks held USING (pid) WHERE NOT waiting.granted
+        AND waiting.relation = 'issue'::regclass AND held.relation = 'account'::regclass"""
+    with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as batch:
+        batch.execute("BEGIN; LOCK issue")
+        operation_id = pair.start_move(strategy)
+        wait_until(lambda: batch.execute(query).rowcount, "pg_dump waits")
+        yield operation_id
+
+
+def test_migration_with_a_short_lock_timeout_ends_the_first_round(servers):
+    pair = DatabasePair(servers, MIGRATION_CASE)
+
+    def try_migration():  # A busy machine can delay one poll beyond the timeout.
+        with suppress(psycopg.errors.LockNotAvailable):
+            return migration.execute("SET lock_timeout = '200ms'; ALTER TABLE account ADD n int")
+
+    with (
+        block_schema_dump(servers, pair, "dump") as operation_id,
+        open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as migration,
+    ):
+        wait_until(try_migration, "the migration succeeds")
+    assert "needs an exclusive lock" in pair.finish_move(operation_id)["error"]
+
+
+@pytest.mark.parametrize("strategy", ["dump", "stream"])
+def test_move_leaves_the_connection_limit_to_the_application(servers, strategy):
+    pair = DatabasePair(servers, LIMITED_CASE)
+    with block_schema_dump(servers, pair, strategy) as operation_id:
+        client_count = measure_client_capacity(servers, pair)
+    move = pair.finish_move(operation_id)
+    assert (client_count, move["phase"]) == (CONNECTION_LIMIT, "succeeded"), move["error"]
+
+
 @pytest.mark.xfail(reason="drivers-8", strict=True)
-def test_move_leaves_the_connection_limit_to_the_application(servers):
-    pair = DatabasePair(
-        servers, parse_case("-- setup\nALTER DATABASE :database CONNECTION LIMIT 2")
-    )
-    conninfo = make_conninfo(servers.get_conninfo(SOURCE, pair.tenant), **servers.owner_login)
-    is_connected = False
-    with pair.pause_before_freeze("dump") as operation_id, suppress(psycopg.OperationalError):
-        open_connection(conninfo).close()
-        is_connected = True
+def test_move_without_free_wal_senders_leaves_the_connection_limit(servers):
+    pair = DatabasePair(servers, LIMITED_CASE)
+    with (
+        exhaust_connections(make_conninfo(servers.get_conninfo(SOURCE), replication="database")),
+        block_schema_dump(servers, pair, "dump") as operation_id,
+    ):
+        client_count = measure_client_capacity(servers, pair)
     pair.finish_move(operation_id)
-    assert is_connected
+    assert client_count == CONNECTION_LIMIT
+
+
+@contextmanager
+def exhaust_connections(conninfo):
+    with ExitStack() as connections:
+        with suppress(psycopg.OperationalError):
+            while True:
+                connections.enter_context(open_connection(conninfo))
+        yield
+
+
+def measure_client_capacity(servers, pair):
+    """Return how many sessions the tenant's database accepts besides the agent's."""
+    query = f"""SELECT count(*) FROM pg_stat_activity WHERE datname = '{pair.tenant}'
+        AND backend_type = 'client backend' AND application_name !~ '^tenantshift-agent'"""
+    conninfo = make_conninfo(servers.get_conninfo(SOURCE, pair.tenant), **servers.owner_login)
+    with open_connection(servers.get_conninfo(SOURCE)) as observer, exhaust_connections(conninfo):
+        return fetch_value(observer, query)
 
 
 def test_rollback_drops_more_read_views_than_the_lock_table_holds(servers):

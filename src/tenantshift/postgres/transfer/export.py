@@ -60,7 +60,9 @@ WITH own AS (
     SELECT pid, state, wait_event_type, backend_type FROM pg_stat_activity
     WHERE datname = %s AND starts_with(application_name, '{APPLICATION_NAME}'))
 SELECT
-    EXISTS (SELECT FROM own WHERE state = 'active' AND backend_type = 'client backend'
+    EXISTS (SELECT FROM own WHERE state = 'active'
+            AND backend_type IN ('client backend', 'walsender')
+            AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = pid)
             AND wait_event_type IS DISTINCT FROM 'Lock'),
     (SELECT coalesce(max(pg_current_wal_lsn() - restart_lsn), 0) FROM pg_replication_slots
      WHERE active_pid IN (SELECT pid FROM own))

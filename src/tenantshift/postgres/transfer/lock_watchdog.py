@@ -21,6 +21,11 @@ VERDICT_TIMEOUT_SECONDS = 0.2
 _BLOCKED_SQLSTATE = "TS003"
 _IS_AGENT = f"starts_with(application_name, '{APPLICATION_NAME}')"
 _TIMEOUT_QUERY = "SELECT setting::float8 / 1000 FROM pg_settings WHERE name = 'deadlock_timeout'"
+# A schema change rolls the move back anyway, so it need not wait. A table's rewrite does not.
+_IS_MIGRATION = (
+    "query ~* '(^|[;/\n])[[:space:]]*(alter|drop|create or replace)[[:space:]]' "
+    "AND query !~* '[[:<:]](truncate|vacuum|refresh|cluster|reindex)[[:>:]]'"
+)
 # A cycle through several of the application's sessions can be noticed by an earlier waiter.
 # CREATE INDEX CONCURRENTLY waits for a snapshot's `virtualxid`, and always rolls the move back.
 _WATCH = f"""
@@ -30,14 +35,14 @@ WHILE EXISTS (SELECT FROM pg_stat_get_activity({{pid}})) LOOP
     SELECT waiter.pid, ARRAY(SELECT pid FROM pg_stat_get_activity(NULL)
                              WHERE {_IS_AGENT} AND pid = ANY(blockers))
     INTO blocked_pid, own_pids
-    FROM (SELECT pid, datid, pg_blocking_pids(pid) FROM pg_stat_get_activity(NULL)
+    FROM (SELECT pid, datid, pg_blocking_pids(pid), {_IS_MIGRATION} FROM pg_stat_get_activity(NULL)
           WHERE wait_event_type = 'Lock' AND wait_event IN ('relation', 'virtualxid')
             AND backend_type = 'client backend' AND NOT {_IS_AGENT}
             AND datid = (SELECT datid FROM pg_stat_get_activity({{pid}})) OFFSET 0
-    ) waiter(pid, datid, blockers), pg_stat_get_activity(NULL) own
+    ) waiter(pid, datid, blockers, is_migration), pg_stat_get_activity(NULL) own
     WHERE own.pid = ANY(blockers) AND own.datid = waiter.datid AND {_IS_AGENT} AND EXISTS (
         SELECT FROM pg_locks l WHERE NOT granted AND (
-            l.pid = waiter.pid AND (locktype = 'virtualxid'
+            l.pid = waiter.pid AND (locktype = 'virtualxid' OR is_migration
                 OR waitstart < clock_timestamp() - make_interval(secs => {{timeout}}))
             OR own.wait_event_type = 'Lock' AND l.pid = ANY(pg_blocking_pids(own.pid))))
     LIMIT 1;
