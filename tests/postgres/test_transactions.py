@@ -307,3 +307,14 @@ async def test_block_fails_if_a_handled_error_has_ended_its_transaction(
             async with client.begin_transaction(tenant) as connection:
                 with contextlib.suppress(psycopg.Error):
                     await connection.execute(statement)
+
+
+async def test_block_fails_if_an_abandoned_stream_has_ended_its_transaction(cluster, tenant):
+    query = "SELECT repeat('x', 100000), pg_sleep(0.01) FROM generate_series(1, 100000)"
+    async with open_library_client(cluster) as client:
+        with pytest.raises(psycopg.errors.InFailedSqlTransaction):
+            async with client.begin_transaction(tenant) as connection:
+                await connection.execute(INSERT)
+                async for _ in connection.cursor().stream(query):
+                    break
+    assert count_notes(cluster, tenant) == 0

@@ -54,7 +54,8 @@ async def _run_confirmed_transaction(connection: Connection) -> AsyncIterator[No
             await transaction.enter_async_context(connection.transaction())
             yield
             _check_can_commit(connection)
-            if connection.info.transaction_status is psycopg.pq.TransactionStatus.INTRANS:
+            # An abandoned `cursor.stream` is still active. Its cancellation fails this statement.
+            if connection.info.transaction_status is not psycopg.pq.TransactionStatus.IDLE:
                 cursor = await connection.execute(_LAST_STATEMENTS, prepare=False)
                 if cursor.rowcount:
                     timeout.enter_context(abort_after_timeout(connection, DEFAULT_TIMEOUT_SECONDS))
