@@ -133,3 +133,38 @@ def test_owner_who_cannot_set_the_sequence_can_write(cluster):
     api = cluster.get_data_api()
 
     wait_until(lambda: api.put_row(tenant, "load-0", "key", b"").status == 204, "a write", 60)
+
+
+def test_missing_table_of_a_trigger_is_not_a_missing_row(cluster):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    cluster.wait_for_write(tenant, "db-0")
+    api, row = cluster.get_data_api(), (tenant, "load-0", "key")
+    condition = {"If-Match": api.put_row(*row, b"value").headers["etag"]}
+    with connect_to_server(cluster, "db-0", tenant) as connection:
+        connection.execute(
+            "CREATE FUNCTION audit_row() RETURNS trigger LANGUAGE plpgsql "
+            "AS 'BEGIN INSERT INTO audit_log VALUES (1); RETURN NULL; END';"
+            'CREATE TRIGGER audit AFTER UPDATE OR DELETE ON "load-0" '
+            "FOR EACH ROW EXECUTE FUNCTION audit_row()"
+        )
+
+    responses = (
+        api.delete_row(*row),
+        api.delete_row(*row, headers=condition),
+        api.put_row(*row, b""),
+    )
+
+    assert [response.status for response in responses] == [409] * 3
+    assert all(b"audit_log" in response.body for response in responses)
+    assert api.get_row(*row).body == b"value"
+
+
+def test_missing_sequence_is_not_a_missing_row(cluster):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    cluster.wait_for_write(tenant, "db-0")
+    api, row = cluster.get_data_api(), (tenant, "load-0", "key")
+    assert api.put_row(*row, b"value").status == 204
+    with connect_to_server(cluster, "db-0", tenant) as connection:
+        connection.execute('DROP SEQUENCE "tenantshift.lsn"')
+
+    assert (api.delete_row(*row).status, api.get_row(*row).status) == (409, 200)

@@ -14,6 +14,7 @@ from tenantshift.protocol.data import RowOperation, RowRequest, RowResult
 from tenantshift.protocol.errors import (
     OutcomeUnknownError,
     PreconditionFailedError,
+    RefusedError,
     RowNotFoundError,
 )
 from tenantshift.protocol.postgres import CONFIRM_PRIMARY, CUTOVER_LOCK_KEY, LSN_SEQUENCE
@@ -65,20 +66,41 @@ _writing_connections: weakref.WeakSet[Connection] = weakref.WeakSet()
 
 async def execute_request(connection: Connection, request: RowRequest, server: str) -> RowResult:
     """After a `psycopg.Error`, the request was not applied. Only a PUT needs its table to exist."""
-    try:
-        if request.operation is RowOperation.GET:
-            lsn, value = await _read_row(connection, request)
-            return RowResult(server, request.epoch, lsn, lsn, value)
-        lsn = await _write_row(connection, request)
-    except psycopg.errors.UndefinedTable:
-        await _roll_back_request(connection)
-        if request.operation is RowOperation.PUT:
-            raise
-        if request.operation is RowOperation.DELETE and not _is_precondition_met(request, None):
-            raise _build_precondition_error(None) from None
-        raise _build_missing_row_error(request) from None
+    for _ in range(2):  # The table can be created between the first attempt and the lookup.
+        try:
+            return await _access_row(connection, request, server)
+        except psycopg.errors.UndefinedTable as error:
+            await connection.rollback()
+            if await _has_table(connection, request):
+                problem = describe_error(error)  # about a trigger's table, or the LSN's sequence
+                continue
+            await confirm_primary(connection)
+            if request.operation is RowOperation.PUT:
+                raise
+            if request.operation is RowOperation.DELETE and not _is_precondition_met(request, None):
+                raise _build_precondition_error(None) from None
+            raise _build_missing_row_error(request) from None
+    raise RefusedError(f"table {request.table}: {problem}")
+
+
+async def _access_row(connection: Connection, request: RowRequest, server: str) -> RowResult:
+    if request.operation is RowOperation.GET:
+        lsn, value = await _read_row(connection, request)
+        return RowResult(server, request.epoch, lsn, lsn, value)
+    lsn = await _write_row(connection, request)
     row_lsn = lsn if request.operation is RowOperation.PUT else None
     return RowResult(server, request.epoch, lsn, row_lsn)
+
+
+async def _has_table(connection: Connection, request: RowRequest) -> bool:
+    query = "SELECT pg_catalog.to_regclass(%s) IS NOT NULL"
+    cursor = await connection.execute(query, [_quote_table(connection, request)], prepare=False)
+    return await cursor.fetchone() == (True,)
+
+
+def _quote_table(connection: Connection, request: RowRequest) -> str:
+    name = pq.Escaping(connection.pgconn).escape_identifier(request.table.encode())
+    return f"public.{name.decode()}"
 
 
 async def _read_row(connection: Connection, request: RowRequest) -> tuple[int, bytes]:
@@ -122,7 +144,7 @@ def _build_precondition_error(row_lsn: int | None) -> PreconditionFailedError:
 async def _format_statements(connection: Connection, request: RowRequest) -> list[str]:
     escaping, table = pq.Escaping(connection.pgconn), request.table.encode()
     arguments = {
-        "table": f"public.{escaping.escape_identifier(table).decode()}",
+        "table": _quote_table(connection, request),
         "name": escaping.escape_literal(table).decode(),
         "key": rf"E'\\x{request.key.hex()}'::pg_catalog.bytea",
         "value": rf"E'\\x{request.value.hex()}'::pg_catalog.bytea",
