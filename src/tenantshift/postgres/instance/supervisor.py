@@ -20,6 +20,7 @@ from tenantshift.postgres.instance.data_guard import DataGuard, erase_tablespace
 from tenantshift.postgres.instance.erasure import DataEraser
 from tenantshift.postgres.instance.parameters import build_parameters, format_flags
 from tenantshift.postgres.instance.patroni import Patroni
+from tenantshift.postgres.instance.postmaster_watchdog import PostmasterWatchdog
 from tenantshift.postgres.instance.promotion import has_all_commits
 from tenantshift.postgres.instance.replica import FORCE_FILE_NAME, PatroniReplica
 from tenantshift.postgres.instance.settings import (
@@ -76,12 +77,13 @@ class Supervisor:
         self._requested_installation = self._installation
         self._wal_reader = WalReader(settings.get_own_address().sql_address, self._get_password)
         self._admission = AdmissionFile(directory.path, self._wal_reader)
+        self._watchdog = PostmasterWatchdog(self._pgdata)
         self._problem: str | None = "PostgreSQL has not started"
         self._task: asyncio.Task[None] | None = None
 
     def check_health(self) -> None:
-        if self._problem:
-            raise UnavailableError(self._problem)
+        if problem := self._watchdog.get_problem() or self._problem:
+            raise UnavailableError(problem)
 
     async def report_status(self, request: ProbeInstance) -> InstanceStatus:
         if request.sender and request.sender not in self._settings.instances:
@@ -177,6 +179,13 @@ class Supervisor:
         for path in self._directory.path.glob("diverged-*"):
             self._move_to_removed_directory(path)
         self._eraser.resume_erasures()
+        watchdog_task = asyncio.create_task(self._watchdog.run())
+        try:
+            await self._run_with_restarts()
+        finally:
+            await cancel_tasks(watchdog_task)
+
+    async def _run_with_restarts(self) -> None:
         while True:
             self._task = asyncio.create_task(self._run_instance())
             try:

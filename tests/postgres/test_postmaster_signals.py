@@ -1,0 +1,102 @@
+"""Signals that reach only a postmaster, whose open sessions continue."""
+
+import contextlib
+import signal
+import time
+
+import psutil
+import psycopg
+import pytest
+
+from tenantshift.verification.polling import wait_until
+from tenantshift.verification.process import is_process_alive
+from tests.postgres.poolers import pause_processes
+from tests.postgres.replicated_server import (
+    assert_instances_have_rows,
+    create_server,
+    create_tenant,
+    get_instances,
+    insert_row,
+    watch_log,
+)
+from tests.postgres.support import connect_to_instance, fetch_value, wait_for_problem
+
+OBSERVATION_SECONDS = 8
+"""More than twice the watchdog's delay."""
+
+
+@pytest.fixture(scope="module")
+def replicated_cluster(create_shared_cluster):
+    return create_server(create_shared_cluster)
+
+
+@pytest.fixture(scope="module")
+def single_cluster(create_shared_cluster):
+    return create_server(create_shared_cluster, replica_count=1)
+
+
+def find_checkpointer(connection):
+    query = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
+    return psutil.Process(fetch_value(connection, query))
+
+
+def wait_for_login(cluster, instance):
+    def try_login():
+        instance.start()  # As the host's supervisor does: a single instance exits with PostgreSQL.
+        with contextlib.suppress(psycopg.OperationalError), connect_to_instance(cluster, instance):
+            return True
+
+    wait_until(try_login, f"{instance} admits a session")
+
+
+@pytest.mark.parametrize("signal_name", ["SIGTERM", "SIGSTOP"])
+@pytest.mark.parametrize("role", ["primary", "standby", "single"])
+def test_instance_admits_sessions_again(request, role, signal_name):
+    fixture_name = "single_cluster" if role == "single" else "replicated_cluster"
+    cluster = request.getfixturevalue(fixture_name)
+    tenant = create_tenant(cluster)
+    insert_row(cluster, tenant)
+    instance = get_instances(cluster)[1 if role == "standby" else 0]
+
+    with contextlib.closing(connect_to_instance(cluster, instance)) as connection:
+        postmaster = find_checkpointer(connection).parent()
+        postmaster.send_signal(signal.Signals[signal_name])
+        if signal_name == "SIGTERM":
+            wait_until(lambda: not is_process_alive(postmaster), "the postmaster has exited")
+        wait_for_login(cluster, instance)
+
+    assert_instances_have_rows(cluster, tenant, 1)
+
+
+def test_long_shutdown_is_reported_and_stays_clean(single_cluster):
+    cluster = single_cluster
+    cluster.start()
+    (instance,) = get_instances(cluster)
+    read_log = watch_log(instance)
+    with connect_to_instance(cluster, instance) as connection:
+        checkpointer = find_checkpointer(connection)
+    postmaster = checkpointer.parent()
+
+    with pause_processes([checkpointer]):
+        postmaster.send_signal(signal.SIGINT)
+        time.sleep(OBSERVATION_SECONDS)
+        wait_for_problem(cluster, "db-0 .*(not healthy|cannot commit)")
+        assert is_process_alive(postmaster)
+
+    wait_for_login(cluster, instance)
+    assert "database system was shut down at" in read_log()
+
+
+@pytest.mark.xfail(reason="trace-3", strict=False)
+def test_smart_shutdown_without_a_supervisor_is_reported(create_cluster):
+    """An adopted server has no supervisor either."""
+    cluster = create_server(create_cluster, replica_count=1)
+    wait_until(lambda: not cluster.run_json("status")["problems"], "status has no problem")
+    (instance,) = get_instances(cluster)
+    with (
+        pause_processes([instance.find_process()]),
+        contextlib.closing(connect_to_instance(cluster, instance)) as connection,
+    ):
+        find_checkpointer(connection).parent().terminate()
+
+        wait_until(lambda: cluster.run_json("status")["problems"], "status has a problem", 15)
