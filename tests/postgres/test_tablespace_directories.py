@@ -208,6 +208,15 @@ def test_single_instance_does_not_start_without_its_tablespace(create_cluster, d
     assert_instances_have_rows(cluster, tenant, 0)
 
 
+def test_up_names_a_tablespace_that_all_instances_lack(cluster, tenant):
+    cluster.stop()
+
+    def is_reported():  # The instances that `up` starts do not have their mounts.
+        return "has no data: mount its disk" in cluster.run_command("up", "--timeout=10").stderr
+
+    wait_until(is_reported, "`up` names the tablespace", timeout_seconds=120)
+
+
 def test_only_own_unshared_directories_are_erased(tmp_path):
     (tmp_path / "pgdata/pg_tblspc").mkdir(parents=True)
     (tmp_path / "pgdata/PG_VERSION").write_text("15\n")

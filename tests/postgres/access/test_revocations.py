@@ -99,6 +99,37 @@ def test_login_that_is_revoked_after_a_rotation_blocks_the_return(tenant, revoca
             tenant.execute(server, "DROP ROLE IF EXISTS {0}_analyst")
 
 
+@pytest.mark.parametrize(
+    "method",
+    [
+        "sync from target",
+        "sync from source",
+        pytest.param(
+            "alter", marks=pytest.mark.xfail(reason="leads-1", strict=True, raises=AssertionError)
+        ),
+    ],
+)
+def test_intermediate_password_blocks_the_return(cluster, tenant, method):
+    role, server = f"{tenant.name}_analyst", TARGET if method == "sync from target" else SOURCE
+    tenant.execute(SOURCE, f"CREATE ROLE {role} {LOGIN}")
+    try:
+        tenant.move()
+        tenant.execute(server, f"ALTER ROLE {role} PASSWORD 'second'")
+        if method == "alter":
+            tenant.execute(TARGET, f"ALTER ROLE {role} PASSWORD 'second'")
+        else:
+            cluster.run_json("role", "sync", role, f"--from={server}")
+        tenant.execute(TARGET, f"ALTER ROLE {role} PASSWORD 'third'")
+
+        tenant.assert_move_is_refused(f"role sync {role}", SOURCE)
+        cluster.run_json("role", "sync", role, f"--from={TARGET}")
+        tenant.move(SOURCE)
+        assert can_log_in(tenant, SOURCE, role, "third")
+    finally:
+        for server in (SOURCE, TARGET):
+            tenant.execute(server, f"DROP ROLE IF EXISTS {role}")
+
+
 @pytest.mark.parametrize("revocation", ["REVOKE {0} FROM {0}_member", "DROP ROLE {0}_member"])
 def test_last_revoked_member_of_a_shared_owner_blocks_the_first_move(cluster, tenant, revocation):
     other = AdoptedTenant(cluster, owner=tenant.owner)

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from tenantshift.handoff.ledger import LocalLedger
 from tenantshift.postgres.access.indirect_roles import read_all_roles
 from tenantshift.postgres.access.logins import record_logins, store_logins
-from tenantshift.postgres.access.role_history import has_history
+from tenantshift.postgres.access.role_history import build_digest_statement, has_history
 from tenantshift.postgres.databases import DatabaseNames
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.roles import list_disabled_roles, read_database_roles, read_roles
@@ -88,7 +88,9 @@ class RoleCommands:
             IF NOT FOUND THEN RAISE 'role % has changed meanwhile: run the command again', {role};
             END IF; END"""
         async with self._server.borrow_session() as session:
-            await session.commit_durably(f"DO {quote_literal(update)}")
+            await session.commit_durably(
+                f"DO {quote_literal(update)}", build_digest_statement(request.role)
+            )
         self._notify_poolers()
 
     async def _check_listed_role(self, database: str, name: str, is_carried: bool) -> None:

@@ -1,7 +1,8 @@
 """Remembers the roles that a tenant has had, because other servers keep their copies of them.
 
 A row has the digest of a role's password hash on this server, from when the tenant arrived or began
-to move. Once no login role matches it, that login has been revoked. Moves carry this knowledge.
+to move, or from `role sync`. Once no login role matches it, that login has been revoked. Moves
+carry this knowledge.
 A role that is dropped or loses LOGIN is revoked with any hash: no row shows its later passwords.
 """
 
@@ -9,7 +10,7 @@ import shlex
 from collections.abc import Iterable
 
 from tenantshift.postgres.catalog_text import has_invalid_bytes
-from tenantshift.postgres.quoting import quote_identifier
+from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.roles import DatabaseRoles, RoleHistory
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.protocol.errors import RefusedError
@@ -130,6 +131,15 @@ async def record_roles(server: PostgresServer, database: str, current: DatabaseR
         await server.fetch_rows(_RECORD_QUERY, database, names)
     if any(role.memberships for role in current.roles):
         await record_owner_members(server, database)
+
+
+def build_digest_statement(name: str) -> str:
+    """Record the current hash of role `name` for each tenant that has had it as a login here."""
+    return f"""INSERT INTO tenantshift.role_history
+        SELECT DISTINCT database_oid, role_name, {PASSWORD_DIGEST}, false
+        FROM tenantshift.role_history JOIN pg_authid ON rolname = role_name
+        WHERE role_name = {quote_literal(name)} AND digest <> '' AND NOT is_revoked
+        ORDER BY 1 ON CONFLICT DO NOTHING"""
 
 
 async def store_history(server: PostgresServer, database: str, required: DatabaseRoles) -> None:

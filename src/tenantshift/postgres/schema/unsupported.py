@@ -60,6 +60,14 @@ WHERE c.oid IN (SELECT inhrelid FROM pg_inherits) AND NOT relispartition AND rel
          WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped)
 """
 
+# Before version 16, the range table of a view's query has the view itself as OLD and NEW.
+_SELF_REFERENCING_VIEWS = """
+SELECT ev_class FROM pg_rewrite r JOIN pg_class c ON c.oid = ev_class
+WHERE r.oid >= 16384 AND ev_type = '1' AND relkind = 'v' AND relpersistence <> 't'
+    AND regexp_count(ev_action::text, concat(' :rtekind 0 :relid ', ev_class, ' '))
+        > CASE WHEN current_setting('server_version_num')::int < 160000 THEN 2 ELSE 0 END
+"""
+
 _ALL_OBJECTS_QUERY = f"""{_SHARED_OBJECTS_QUERY.format("current_database()")}
 UNION ALL SELECT format('event trigger %I would fire during the copy', evtname),
         format('run ALTER EVENT TRIGGER %I DISABLE, and enable it after the move', evtname)
@@ -92,6 +100,8 @@ UNION ALL SELECT format('pg_dump omits the privileges on the row type of %s', ty
 UNION ALL SELECT format('pg_dump would reorder the columns of table %s', oid::regclass),
         'create that inheritance child again'
     FROM ({_REORDERED_CHILDREN}) children
+UNION ALL SELECT format('view %s selects from itself', ev_class::regclass), 'replace or drop it'
+    FROM ({_SELF_REFERENCING_VIEWS}) views
 UNION ALL SELECT format('catalog %s has objects that this release cannot verify', relname),
         'upgrade tenantshift'
     FROM pg_class WHERE oid < 12000 AND relkind = 'r' AND NOT relisshared AND CASE
