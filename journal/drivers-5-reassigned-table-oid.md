@@ -6,8 +6,8 @@
 counters, a table got the OID that another one had on the source.
 
 **Fix.** An import's relations get none of the tenant's former OIDs: those of the source, and up to 10,000 of earlier copies. Before a
-restore, the target advances its counter past the nearby ones with `pg_nextoid`. It checks the result, and restores up to three
-times. A template with such an OID is not copied, and a second one can be built.
+restore, the target advances its counter past the nearby ones with `pg_nextoid`. It checks the result, and
+[reserves the OIDs](recheck-2-widely-spread-oids.md) if skipping fails. A template with such an OID is not copied, and a second one can be built.
 
 **Rejected.** Disconnecting clients at a collision, which is the usual case on new or rebuilt servers. Keeping the source's OIDs:
 templates are shared, and stored expressions contain them.

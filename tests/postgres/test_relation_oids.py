@@ -87,6 +87,28 @@ def test_template_with_a_former_oid_is_not_copied(cluster):
             other.move(server)
 
 
+def test_tenant_whose_oids_span_millions_moves(cluster):
+    oid = choose_unused_oid(cluster)
+    for server in (SOURCE, TARGET, THIRD_SERVER):
+        advance_counter(cluster, server, oid)
+    tenant = AdoptedTenant(cluster)
+    with connect_to_server(cluster, SOURCE, tenant.name) as connection:
+        for index in range(1000):
+            connection.execute(
+                f"SET ROLE {tenant.owner}; CREATE TABLE spread_{index} (body text); RESET ROLE;"
+                f"SELECT max({NEXT_OID}) FROM generate_series(1, {0 if index % 5 else 20_000})"
+            )
+    earlier = read_tables(tenant, SOURCE)
+    count_query = "SELECT count(*) FROM pg_class WHERE relkind = 'c'"
+
+    for server in (TARGET, THIRD_SERVER, TARGET):
+        tenant.move(server)
+        assert_no_oid_is_reassigned(earlier, tenant, server)
+        earlier |= read_tables(tenant, server)
+        with connect_to_server(cluster, server, tenant.name) as connection:
+            assert fetch_value(connection, count_query) == 0
+
+
 @pytest.mark.xfail(reason="drivers-5: a later table", raises=AssertionError)
 def test_table_that_is_created_after_a_move_gets_no_former_oid(cluster):
     advance_counter(cluster, SOURCE, choose_unused_oid(cluster))

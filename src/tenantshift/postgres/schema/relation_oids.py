@@ -4,7 +4,7 @@ A result names each column's table by its OID. Clients such as JDBC cache names 
 connections that outlive moves. An unknown OID makes them read the catalog again.
 """
 
-import bisect
+from collections.abc import Sequence
 
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlSession
@@ -15,6 +15,7 @@ OID_MARGIN = 20_000
 """Covers concurrent allocations, and lets tenants with adjacent OIDs share a template."""
 OIDS_PER_FILE = 4
 MAX_SKIPPED_OID_COUNT = 1_000_000
+"""About a second of work. Beyond it, a restore reserves the OIDs instead."""
 
 _RELATIONS_QUERY = """
 SELECT oid FROM pg_class
@@ -37,6 +38,26 @@ ON CONFLICT (database_oid) DO UPDATE SET oids = excluded.oids RETURNING 1
 _SKIP_QUERY = """
 SELECT max(pg_nextoid('pg_am', 'oid', 'pg_am_oid_index')) FROM generate_series(1, %s::int)
 """
+# PostgreSQL gives no relation an OID that pg_class has. Autovacuum ignores composite types.
+_RESERVATION_QUERY = """
+WITH placeholders AS (
+    INSERT INTO pg_class
+    SELECT placeholder.*
+    FROM (SELECT unnest(%s::oid[]) EXCEPT SELECT oid FROM pg_class) former (oid), pg_class base,
+        jsonb_populate_record(base, jsonb_build_object(
+            'oid', former.oid, 'relname', 'tenantshift_reserved_' || former.oid,
+            'relnamespace', 'pg_toast'::regnamespace::oid, 'relkind', 'c', 'reltype', 0,
+            'relnatts', 0, 'relhasrules', false, 'relacl', NULL)) placeholder
+    WHERE base.oid = 'pg_tables'::regclass)
+SELECT 1
+"""
+_RELEASE_STATEMENT = """
+DELETE FROM pg_class WHERE relnamespace = 'pg_toast'::regnamespace AND relkind = 'c'
+"""
+
+
+def _format_array(oids: Sequence[int]) -> str:
+    return f"{{{','.join(map(str, oids))}}}"
 
 
 async def read_relation_oids(session: SqlSession) -> set[int]:
@@ -50,14 +71,36 @@ async def list_former_oids(server: PostgresServer, session: SqlSession, database
 
 
 async def store_former_oids(server: PostgresServer, database: str, oids: list[int]) -> None:
-    await server.fetch_rows(_STORE_QUERY, f"{{{','.join(map(str, oids))}}}", database)
+    await server.fetch_rows(_STORE_QUERY, _format_array(oids), database)
 
 
-async def skip_former_oids(server: PostgresServer, oids: list[int], file_count: int) -> None:
-    """Advance the server's OID counter until a restore is unlikely to assign any of `oids`."""
+async def reserve_oids(session: SqlSession, oids: Sequence[int]) -> None:
+    """No new relation of the session's database gets any of `oids` until `release_oids`."""
+    await session.fetch_rows(_RESERVATION_QUERY, _format_array(oids))
+
+
+async def release_oids(session: SqlSession) -> None:
+    await session.execute(_RELEASE_STATEMENT)
+
+
+def _find_unused_range(sorted_oids: list[int], start: int, length: int) -> int:
+    """Return the first value from `start` with no OID within `length` after it, or the margin."""
+    for oid in sorted_oids:
+        if oid <= start + length + OID_MARGIN:
+            start = max(start, oid + OID_MARGIN)
+    return start
+
+
+async def skip_former_oids(server: PostgresServer, oids: list[int], file_count: int) -> bool:
+    """Advance the server's OID counter until a restore is unlikely to assign any of `oids`.
+
+    Return False if that takes more than `MAX_SKIPPED_OID_COUNT`.
+    """
     oids, skip_count, total_count = sorted(oids), 1, 0
-    while oids and skip_count > 0 and total_count < MAX_SKIPPED_OID_COUNT:
-        (counter,) = await server.fetch_column(_SKIP_QUERY, skip_count)
+    while oids and skip_count:
         total_count += skip_count
-        index = bisect.bisect(oids, counter + OID_MARGIN + OIDS_PER_FILE * file_count)
-        skip_count = oids[index - 1] + OID_MARGIN - counter if index else 0
+        if total_count > MAX_SKIPPED_OID_COUNT:
+            return False
+        (counter,) = await server.fetch_column(_SKIP_QUERY, skip_count)
+        skip_count = _find_unused_range(oids, counter, OIDS_PER_FILE * file_count) - counter
+    return True

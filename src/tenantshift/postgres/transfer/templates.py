@@ -5,7 +5,7 @@ import contextlib
 import secrets
 import weakref
 from collections import Counter
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterator, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -19,7 +19,12 @@ from tenantshift.postgres.schema.definition import RestoreEntry, SchemaDefinitio
 from tenantshift.postgres.schema.features import read_features
 from tenantshift.postgres.schema.patch import MAX_PATCHED_FRACTION, PatchBase
 from tenantshift.postgres.schema.properties import DatabaseProperties
-from tenantshift.postgres.schema.relation_oids import read_relation_oids, skip_former_oids
+from tenantshift.postgres.schema.relation_oids import (
+    read_relation_oids,
+    release_oids,
+    reserve_oids,
+    skip_former_oids,
+)
 from tenantshift.postgres.schema.restore import SchemaRestorer, verify_schema
 from tenantshift.postgres.schema.schema_roles import (
     SchemaRole,
@@ -41,7 +46,6 @@ from tenantshift.protocol.preflight import find_missing_features
 from tenantshift.protocol.types import Footprint
 
 MAX_TEMPLATE_COUNT = 8
-MAX_RESTORE_ATTEMPTS = 3
 IDLE_TIMEOUT_SECONDS = 15.0
 BUSY_SERVER_IDLE_TIMEOUT_SECONDS = 180.0
 """Longer than the gap between two drains, because a restore there is slow and delays tenants."""
@@ -188,15 +192,13 @@ class TemplateCache:
         self, database: str, step: BeginImport, schema: SchemaDefinition, roles: list[SchemaRole]
     ) -> set[int]:
         """Return the OIDs of its relations, of which none is in `step.former_oids`."""
-        for _ in range(MAX_RESTORE_ATTEMPTS):
-            await skip_former_oids(self._server, step.former_oids, step.footprint.file_count)
+        if await skip_former_oids(self._server, step.former_oids, step.footprint.file_count):
             oids = await self._restore_database(database, step.properties, schema, roles)
             if oids.isdisjoint(step.former_oids):
                 return oids
             await self._usage.drop_database(database)
-        raise RefusedError(
-            f"in {MAX_RESTORE_ATTEMPTS} restores, the target gave a table an OID that clients may "
-            "have cached for another: move the tenant again"
+        return await self._restore_database(
+            database, step.properties, schema, roles, step.former_oids
         )
 
     async def _copy_template(
@@ -338,10 +340,18 @@ class TemplateCache:
         properties: DatabaseProperties,
         schema: SchemaDefinition,
         roles: list[SchemaRole],
+        reserved_oids: Sequence[int] = (),
     ) -> set[int]:
+        encoding = properties.client_encoding
         try:
             await self._run_creation(properties.build_create_statement(database, "template0"))
+            if reserved_oids:
+                async with self._open_paced_session(database, encoding) as session:
+                    await reserve_oids(session, reserved_oids)
             await self._restorer.restore_schema(database, schema)
+            if reserved_oids:
+                async with self._open_paced_session(database, encoding) as session:
+                    await release_oids(session)
         except SqlError as error:
             features = set(await read_features(self._server))
             for finding in find_missing_features(schema.required_features, features):
