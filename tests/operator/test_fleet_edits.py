@@ -165,3 +165,14 @@ def test_edit_of_a_stopped_host_is_not_applied_again(fleet):
             fleet.start_hosts("c", "--timeout", 1)
     fleet.start_hosts("b")
     assert fleet.run_json("a", "server", "show", "db")["max_tenants"] == 30
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="ops-3", raises=TimeoutError)
+def test_new_orchestrator_reaches_a_server_before_its_host_restarts(fleet):
+    servers = [build_server("db", "c")]
+    fleet.write_fleet_file(hosts=build_hosts(), servers=servers)
+    fleet.start_hosts("ac")
+    fleet.write_fleet_file(hosts=build_hosts("b"), servers=servers)
+    fleet.start_hosts("b")
+    wait_until(lambda: fleet.run_json("b", "server", "show", "db")["healthy"], "db is healthy", 20)

@@ -8,11 +8,20 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from tenantshift.verification.polling import wait_until
+from tests.postgres.external_server import run_external_server
+from tests.postgres.replicated_server import COUNT_QUERY, create_server, execute_when_available
 from tests.postgres.support import (
+    connect_to_server,
     connect_to_tenant,
     create_postgres_cluster,
+    fetch_value,
     get_primary_instance,
+    get_standby_agent,
 )
+from tests.postgres.test_cancellation import cancel_unreplicated_commit, open_client
+from tests.postgres.test_reinstallation import create_unlogged_row
+from tests.postgres.test_unknown_handoffs import kill_processes, list_agents
 
 
 @pytest.mark.xfail(reason="docs 17", strict=True, raises=AssertionError)
@@ -52,3 +61,71 @@ def test_tenant_with_steady_two_phase_commits_moves(create_cluster):
             assert cluster.run_command("move", tenant, "--to=db-1").returncode == 0
         finally:
             stopped.set()
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="pgfault-11: a standby has no unlogged rows", raises=AssertionError)
+def test_rolling_restart_keeps_unlogged_tables(create_cluster):
+    cluster = create_server(create_cluster, 2)
+    tenant = create_unlogged_row(cluster)
+    cluster.run_json("restart", "db-0-postgres-0", "db-0-postgres-1")
+    assert execute_when_available(cluster, tenant, COUNT_QUERY) == 1
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="import-name-taken", raises=AssertionError)
+def test_tenant_keeps_its_name_if_the_target_gets_a_namesake_during_the_handoff(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0)
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    get_standby_agent(cluster, "db-0").kill()
+    step = "server.after_handoff_committed"
+    with (
+        cluster.pause_operation_at(step, "move", tenant, "--to=db-1") as move,
+        connect_to_server(cluster, "db-1") as connection,
+        contextlib.suppress(psycopg.errors.DuplicateDatabase),
+    ):
+        connection.execute(f'CREATE DATABASE "{tenant}"')
+    move.assert_ends_in("succeeded")
+    with connect_to_tenant(cluster, tenant) as client:
+        assert fetch_value(client, "SELECT current_database()") == tenant
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="release-and-loss-checks", raises=AssertionError)
+def test_running_server_without_agents_cannot_be_declared_lost(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0)
+    kill_processes(*list_agents(cluster, "db-0"))
+    wait_until(lambda: not cluster.get_servers()["db-0"]["healthy"], "db-0 is unhealthy")
+    assert cluster.run_command("server", "declare-lost", "db-0", "--yes").returncode == 1
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="reports-3", raises=AssertionError)
+def test_instance_cannot_be_added_under_two_names_at_once(create_cluster):
+    with run_external_server(standby_count=0) as (primary,):
+        with primary.connect() as connection:
+            connection.execute("CREATE DATABASE other")
+        url = f"postgresql://postgres@{primary.address}"
+        servers = [
+            {"name": f"db-{index}", "driver": "postgres", "connection_string": f"{url}/{database}"}
+            for index, database in enumerate(["postgres", "other"])
+        ]
+        cluster = create_cluster(0, app_server_count=0, servers=servers, start=False)
+        result = cluster.run_command("up", cluster.fleet_file, "--timeout=30")
+        assert result.returncode == 1, result
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="cancelled-commits", raises=AssertionError)
+def test_commit_that_starts_as_its_cancel_request_is_delivered_stays_invisible(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, 1, {"replica_count": 2}, app_server_count=0)
+    with (
+        open_client(cluster) as (client, wait_for_event),
+        ThreadPoolExecutor(1) as executor,
+        cancel_unreplicated_commit(
+            cluster, executor, client, wait_for_event, "SELECT", "INSERT INTO note VALUES (1)"
+        ),
+        connect_to_server(cluster, "db-0", client.info.dbname) as reader,
+    ):
+        row_count = fetch_value(reader, "SELECT count(*) FROM note")
+    assert row_count == 0

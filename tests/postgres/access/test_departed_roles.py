@@ -178,3 +178,17 @@ def test_owner_gets_its_password_after_a_rebuild_that_keeps_the_data(create_clus
 
     assert add_tenant(tenant, "create").returncode == 0
     assert_pooled_logins(cluster, tenant.owner, "first")
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="logins-1: the salt is random", raises=AssertionError)
+def test_servers_compute_the_same_hash_of_a_non_ascii_password(cluster, tenant):
+    """The hash is erased, because concurrent creations cannot see each other's."""
+    role, verifiers = f"{tenant.name}_app", []
+    store_password_on_agents(cluster, role, "Société")
+    for server in (SOURCE, TARGET):
+        name = f"{role}-{server}"
+        cluster.run_json("tenant", "create", name, f"--server={server}", f"--owner={role}")
+        verifiers.append(tenant.execute(server, VERIFIER_QUERY.format(role)))
+        tenant.execute(server, f"ALTER ROLE {role} PASSWORD NULL")
+    assert verifiers[0] == verifiers[1]

@@ -9,6 +9,7 @@ import pytest
 from tenantshift.catalog.store import MAX_READ_KEYS
 from tenantshift.catalog.stores.remote import RemoteStore
 from tenantshift.orchestrator.api.webhook import WebhookNotifier
+from tenantshift.orchestrator.operations import archive
 from tenantshift.orchestrator.operations.rebalancer import Rebalancer
 from tenantshift.protocol import admin
 from tenantshift.protocol.commands import CreateTenants
@@ -301,6 +302,14 @@ async def test_webhook_delivers_more_than_a_page_of_operations_after_an_outage(r
     for _ in range(2):
         await region.call_admin(deliver_changes)
     assert len(delivered) == 1
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="ops-6", raises=AssertionError)
+def test_webhook_delivers_operations_that_exceed_the_history(monkeypatch):
+    monkeypatch.setattr(archive, "MAX_FINISHED_OPERATIONS", MAX_READ_KEYS)
+    monkeypatch.setattr(archive, "_ARCHIVE_COUNT_PER_TRIM", MAX_READ_KEYS + 15)
+    test_webhook_delivers_more_than_a_page_of_operations_after_an_outage(monkeypatch)
 
 
 @pytest.mark.xfail(reason="journal 38", strict=True)

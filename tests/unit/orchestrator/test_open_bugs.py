@@ -7,6 +7,7 @@ import pytest
 from tenantshift.protocol import admin
 from tenantshift.protocol.commands import ActivateImport
 from tenantshift.protocol.errors import TenantshiftError
+from tests.simulation.disk import VirtualDisk
 from tests.simulation.scenario import ignore_product_errors
 from tests.unit.orchestrator.region import simulate
 from tests.unit.orchestrator.test_old_disks import get_roles, replace_disk
@@ -105,3 +106,34 @@ async def test_retired_copy_of_a_deleted_tenant_does_not_block_a_drain(region):
     await region.call("operations.submit_operation", "drain", admin.DrainSpec(servers=["db-0"]))
     await asyncio.sleep(60)
     assert get_roles(region, "db-0") == {}
+
+
+@pytest.mark.xfail(reason="history-10", raises=AssertionError)
+@simulate
+async def test_pause_outlasts_a_catalog_rollback_before_the_next_heartbeat(region):
+    await asyncio.sleep(3)
+    snapshot = region.fleet.catalog.snapshot_disk()
+    await region.call("region_admin.update_region", admin.RegionUpdate(moves_paused=True))
+    region.kill("orchestrator")
+    region.restart_catalog(snapshot)
+    region.start("orchestrator")
+    await asyncio.sleep(30)
+    assert (await region.wait_for("region_admin.get_region")).moves_paused_reason
+
+
+@pytest.mark.xfail(reason="journal 28")
+@simulate
+async def test_tenant_can_leave_a_full_copy_on_write_file_system(region, monkeypatch):
+    write_durably = VirtualDisk.write_durably
+
+    async def write_to_new_blocks(disk, *arguments):
+        disk._check_space()
+        await write_durably(disk, *arguments)
+
+    monkeypatch.setattr(VirtualDisk, "write_durably", write_to_new_blocks)
+    region.kill("db-0")  # Its WAL holds the original method.
+    region.start("db-0")
+    await region.write_value()
+    region.get_nodes("db-0")[0].volume.is_full = True
+    await region.move_tenant()
+    await region.check_value()

@@ -402,3 +402,17 @@ def test_jitter_restores_the_long_timeouts(role_index):
 
     for seed in range(5):
         run_scenario(scenario, seed)
+
+
+@pytest.mark.xfail(reason="journal 32", raises=AssertionError)
+def test_first_stall_of_a_busy_primary_changes_no_role():
+    async def scenario(server):
+        await write_steadily(server, STABLE_SECONDS + 1)
+        primary = server.get_roles()[0]
+        primary.process.pause()
+        await asyncio.sleep(1.0)
+        primary.process.resume()
+        await asyncio.sleep(5)
+        assert server.configuration.primary == primary.name
+
+    run_scenario(scenario)

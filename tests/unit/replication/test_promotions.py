@@ -164,3 +164,13 @@ def test_erased_postgres_server_is_refused_only_if_the_catalog_may_lack_its_tena
     reported = LogPosition(generation, 100)
     server, _ = request_promotion(transaction, reported, log_end=EMPTY_LOG_POSITION)
     assert server.incarnation == expected_incarnation
+
+
+@pytest.mark.xfail(reason="upgrade-3", strict=True, raises=AssertionError)
+def test_erased_postgres_server_is_accepted_after_an_unrecorded_takeover_and_a_catalog_restart():
+    """An old catalog has the same records, so a fix needs further evidence."""
+    transaction = create_transaction(placement_count=0)
+    server = replace(transaction.get(SERVERS["db"]), driver=DriverName.POSTGRES)
+    transaction.put(SERVERS["db"], replace(server, confirmed_boot_id="earlier"))
+    server, _ = request_promotion(transaction, LogPosition(5, 100), log_end=EMPTY_LOG_POSITION)
+    assert server.incarnation == 2

@@ -1,0 +1,35 @@
+"""Known bugs of the copy of a schema. See the known issues in README.md."""
+
+from contextlib import suppress
+
+import psycopg
+import pytest
+
+from tenantshift.verification.polling import wait_until
+from tests.postgres.objects.databases import SOURCE, DatabasePair, open_connection, parse_case
+from tests.postgres.objects.test_source_resources import LONG_WAIT_QUERY, MIGRATION_CASE
+
+pytestmark = pytest.mark.extended
+
+
+@pytest.mark.xfail(reason="pgcopy-12", raises=AssertionError)
+def test_array_constant_that_names_an_index_moves(servers):
+    case = """-- setup
+    CREATE TABLE item (id int); CREATE INDEX item_id ON item (id);
+    CREATE VIEW indexes AS SELECT '{item_id}'::regclass[] AS names;
+    """
+    DatabasePair(servers, parse_case(case)).assert_move_succeeds("dump")
+
+
+@pytest.mark.xfail(reason="pgcopy-5", raises=AssertionError)
+def test_migration_with_a_lower_deadlock_timeout_succeeds_during_a_move(servers):
+    pair, is_committed = DatabasePair(servers, MIGRATION_CASE), False
+    with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as migration:
+        migration.execute("BEGIN; SET deadlock_timeout = '1ms'; ALTER TABLE issue ADD note text")
+        operation_id = pair.start_move("dump")
+        wait_until(lambda: migration.execute(LONG_WAIT_QUERY).rowcount, "pg_dump waits")
+        with suppress(psycopg.errors.DeadlockDetected):  # The move must end in any case.
+            migration.execute("ALTER TABLE account ADD note text; COMMIT")
+            is_committed = True
+    pair.finish_move(operation_id)
+    assert is_committed

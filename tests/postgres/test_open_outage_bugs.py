@@ -1,0 +1,150 @@
+"""Known outages of PostgreSQL tenants and their moves. See the known issues in README.md."""
+
+import contextlib
+import select
+import socket
+import struct
+import time
+
+import psycopg
+import pytest
+from psycopg.pq import ConnStatus
+
+from tenantshift.verification.polling import wait_until
+from tests.postgres.external_server import run_external_server, run_program
+from tests.postgres.poolers import POOLER, find_pgbouncer_process, get_pooler_address, list_sidecars
+from tests.postgres.support import (
+    connect_to_server,
+    connect_to_tenant,
+    connect_to_url,
+    create_postgres_cluster,
+    fetch_value,
+    get_password,
+    get_standby_agent,
+)
+from tests.postgres.test_cancellation import WAIT_QUERY, open_client, pause_wal_senders
+from tests.postgres.test_unknown_handoffs import (
+    accepts_connections,
+    kill_processes,
+    list_agents,
+    start_processes,
+    wait_for_database,
+)
+
+pytestmark = pytest.mark.extended
+
+RECOVERY_TIMEOUT_SECONDS = 30
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    postgres = {"parameters": {"max_prepared_transactions": "1"}}
+    return create_postgres_cluster(create_cluster, app_server_count=0, postgres=postgres)
+
+
+@pytest.fixture
+def tenant(cluster):
+    return cluster.create_tenants("db-0", file_count=0)[0]
+
+
+@pytest.mark.xfail(reason="journal 36", raises=psycopg.OperationalError)
+def test_move_of_a_tenant_with_its_own_types_refuses_no_login(cluster, tenant):
+    """A login in progress prolongs the refusals to `LOGIN_TIMEOUT_SECONDS`."""
+    url, password = cluster.get_tenants()[tenant]["connection_url"], get_password(cluster)
+    with connect_to_tenant(cluster, tenant) as connection:
+        connection.execute("CREATE TYPE state AS ENUM ('open')")
+    with socket.create_connection(get_pooler_address(cluster).split(":")) as slow_client:
+        body = f"\0\3\0\0user\0tenant_owner\0database\0{tenant}\0\0".encode()
+        slow_client.sendall(struct.pack("!I", len(body) + 4) + body)
+        slow_client.recv(1)
+        with cluster.start_command("move", tenant, "--to=db-1") as move:
+            while move.poll() is None:
+                psycopg.connect(url, password=password).close()
+                time.sleep(0.05)
+
+
+@pytest.mark.xfail(reason="silent-pgbouncer", raises=TimeoutError)
+def test_tenant_moves_while_both_sidecars_are_down(cluster, tenant):
+    kill_processes(*list_sidecars(cluster))
+    cluster.start_operation("drain", "db-0")
+    wait_until(
+        lambda: cluster.get_tenants()[tenant]["server"] == "db-1",
+        f"{tenant} is on db-1",
+        RECOVERY_TIMEOUT_SECONDS + 20,  # A silent PgBouncer is awaited for 20 s.
+    )
+
+
+@pytest.mark.xfail(reason="record-1", raises=TimeoutError)
+def test_restarted_source_serves_a_moving_tenant_without_its_target(cluster):
+    get_standby_agent(cluster, "db-0").kill()
+    moving, resident = cluster.create_tenants("db-0", 2, file_count=0)
+    source = [*list_agents(cluster, "db-0"), cluster.get_process("db-0-postgres-0")]
+    with cluster.pause_operation_at("server.before_freeze", "move", moving, "--to=db-1"):
+        kill_processes(*list_agents(cluster, "db-1"), *source)
+    start_processes(*source)
+    wait_for_database(cluster, "db-0", resident)
+    wait_until(
+        lambda: accepts_connections(cluster, "db-0", moving),
+        f"db-0 serves {moving=}",
+        RECOVERY_TIMEOUT_SECONDS,
+    )
+
+
+@pytest.mark.xfail(reason="record-3", raises=TimeoutError)
+def test_prepared_grant_of_another_database_does_not_prevent_a_deletion(cluster, tenant):
+    with connect_to_server(cluster, "db-0") as connection:
+        grant = f'GRANT CREATE ON DATABASE "{tenant}" TO PUBLIC'
+        connection.execute(f"BEGIN; {grant}; PREPARE TRANSACTION 'grant'")
+    with cluster.start_command("tenant", "delete", tenant, "--yes") as command:
+        try:
+            wait_until(lambda: command.poll() == 0, "the deletion ends", RECOVERY_TIMEOUT_SECONDS)
+        finally:
+            command.kill()
+
+
+@pytest.mark.xfail(reason="ci-3", raises=TimeoutError)
+def test_waiting_cancel_request_outlasts_its_supervisor(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, 1, {"replica_count": 2}, app_server_count=0)
+    with open_client(cluster) as (client, wait_for_event):
+        tenant = client.info.dbname
+        client.pgconn.send_query(b"SELECT pg_sleep(600)")
+        wait_for_event("PgSleep")
+        with pause_wal_senders(cluster):
+            client.cancel_safe()
+            cluster.get_process(POOLER).kill()
+    cluster.start()
+    with connect_to_server(cluster, "db-0") as monitor:
+        wait_until(
+            lambda: not fetch_value(monitor, WAIT_QUERY, tenant, "PgSleep"),
+            "the statement is cancelled",
+            RECOVERY_TIMEOUT_SECONDS,
+        )
+
+
+@pytest.mark.xfail(reason="clients-8", raises=(AssertionError, psycopg.OperationalError))
+def test_pgbouncer_survives_abandoned_cancel_requests_for_a_unix_socket(create_cluster):
+    with run_external_server(standby_count=0) as (primary,):
+        directory = primary.data_directory
+        options = f"-p {primary.port} -h 127.0.0.1 -k {directory} --wal_level=logical"
+        run_program(
+            "pg_ctl", "restart", "-D", primary.pgdata, "-o", options, "-l", directory / "log"
+        )
+        cluster = create_cluster(0, app_server_count=0, orchestrator_count=1)
+        conninfo = f"host={directory} port={primary.port} user=postgres dbname=postgres"
+        cluster.run_json("server", "add", "db-0", f"--connection-string={conninfo}")
+        cluster.run_json("tenant", "create", "acme")
+        url, password = cluster.get_tenants()["acme"]["connection_url"], get_password(cluster)
+        pgbouncer = find_pgbouncer_process(cluster)
+        for index in range(40):
+            with contextlib.closing(connect_to_url(url, password=password)) as client:
+                client.pgconn.send_query(b"SELECT pg_sleep(0.2)")
+                time.sleep(0.05)
+                request = client.pgconn.cancel_conn()
+                request.start()
+                while request.status not in (ConnStatus.AWAITING_RESPONSE, ConnStatus.BAD):
+                    select.select([], [request.socket], [], 1)
+                    request.poll()
+                time.sleep(0.0001 * index)
+                request.finish()
+                time.sleep(0.3)
+            assert pgbouncer.is_running()
