@@ -1,7 +1,11 @@
 """A source with one instance restarts during a move, on a disk that may lack the handoff."""
 
+import contextlib
+import signal
+
 import psycopg
 import pytest
+from psycopg.conninfo import make_conninfo
 
 from tenantshift.verification.polling import wait_until
 from tests.postgres.support import (
@@ -93,3 +97,127 @@ def test_restarted_source_without_an_export_waits_for_the_target(cluster):
     cluster.wait_for_operation(move.id)
     wait_for_database(cluster, "db-0", moving)
     assert_nothing_leaked(cluster)
+
+
+@pytest.fixture
+def two_phase_cluster(create_cluster):
+    postgres = {"parameters": {"max_prepared_transactions": "4"}}
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0, postgres=postgres)
+    get_standby_agent(cluster, "db-0").kill()
+    return cluster
+
+
+def prepare_grant(cluster, tenant, statement="SELECT"):
+    """The prepared transaction locks the row of `tenant` in `pg_database`."""
+    with connect_to_server(cluster, "db-0", tenant) as connection:
+        grant = f'GRANT TEMP ON DATABASE "{tenant}" TO PUBLIC'
+        connection.execute(f"BEGIN; {grant}; {statement}; PREPARE TRANSACTION 'grant'")
+
+
+def restart_source_without_target(cluster, tenant):
+    """Return the ID of a cancelled move of `tenant`, which ends once the target is started."""
+    instance, agents = cluster.get_process("db-0-postgres-0"), list_agents(cluster, "db-0")
+    step = "server.before_export_started"
+    with cluster.pause_operation_at(step, "move", tenant, "--to=db-1") as move:
+        kill_processes(*list_agents(cluster, "db-1"), *agents, instance)
+    start_processes(instance, *agents)
+    cluster.create_admin_client().send_request("POST", f"/v1/operations/{move.id}/cancel")
+    return move.id
+
+
+def read_connection_string(cluster, tenant):
+    with connect_to_server(cluster, "db-0", tenant) as connection:
+        return make_conninfo(connection.info.dsn, password=connection.info.password)
+
+
+def read_database_settings(cluster):
+    with connect_to_server(cluster, "db-0") as connection:
+        return connection.execute("TABLE pg_db_role_setting ORDER BY 1, 2").fetchall()
+
+
+def test_prepared_grant_of_a_held_copy_closes_only_its_database(two_phase_cluster):
+    cluster = two_phase_cluster
+    moving, resident = cluster.create_tenants("db-0", 2, file_count=0)
+    with connect_to_server(cluster, "db-0") as connection:  # It overrides a database's setting.
+        connection.execute("ALTER ROLE CURRENT_USER SET session_preload_libraries = plpgsql")
+    settings = read_database_settings(cluster)
+    connection_string = read_connection_string(cluster, moving)
+    prepare_grant(cluster, moving)
+
+    move_id = restart_source_without_target(cluster, moving)
+
+    wait_for_database(cluster, "db-0", resident)
+    assert not accepts_connections(cluster, "db-0", moving)
+    with (
+        psycopg.connect(connection_string, replication="database", autocommit=True) as sender,
+        pytest.raises(psycopg.errors.ReadOnlySqlTransaction),
+    ):
+        sender.execute("CREATE TABLE note ()")
+    cluster.start()
+    cluster.wait_for_operation(move_id)
+    wait_for_database(cluster, "db-0", moving)
+    assert read_database_settings(cluster) == settings
+    with connect_to_server(cluster, "db-0", moving) as connection:
+        connection.execute("COMMIT PREPARED 'grant'")
+    assert_nothing_leaked(cluster)
+
+
+def test_source_that_cannot_close_a_held_copy_serves_once_the_target_answers(two_phase_cluster):
+    cluster = two_phase_cluster
+    moving, resident = cluster.create_tenants("db-0", 2, file_count=0)
+    connection_string = read_connection_string(cluster, moving)
+    prepare_grant(cluster, moving, f'ALTER DATABASE "{moving}" SET work_mem = 8192')
+
+    restart_source_without_target(cluster, moving)
+
+    wait_for_problem(cluster, "a prepared transaction")
+    with pytest.raises(psycopg.OperationalError):
+        psycopg.connect(connection_string)
+    cluster.start()
+    wait_for_database(cluster, "db-0", resident)
+    wait_for_database(cluster, "db-0", moving)
+
+
+def test_superseded_copy_with_a_prepared_grant_is_no_second_writer(two_phase_cluster):
+    cluster = two_phase_cluster
+    moved, resident = cluster.create_tenants("db-0", 2, file_count=0)
+    connection_string = read_connection_string(cluster, moved)
+    prepare_grant(cluster, moved)
+    instance = cluster.get_process("db-0-postgres-0")
+    instance.kill(signal.SIGTERM)
+    backup = instance.snapshot_disk()
+    cluster.start()
+    wait_for_database(cluster, "db-0", moved)
+    with connect_to_server(cluster, "db-0", moved) as connection:
+        connection.execute("COMMIT PREPARED 'grant'")
+    cluster.run_json("move", moved, "--to=db-1")
+
+    instance.restore_disk(backup)
+    instance.start()
+    wait_for_problem(cluster, "accept-rollback")
+    cluster.run_json("server", "accept-rollback", "db-0", "--yes")
+
+    wait_for_database(cluster, "db-0", resident)
+    wait_for_problem(cluster, "only the target knows")
+    wait_for_problem(cluster, "a prepared transaction")
+    assert not accepts_connections(cluster, "db-0", moved)
+    options = "-c session_preload_libraries="
+    with (
+        psycopg.connect(connection_string, options=options, autocommit=True) as connection,
+        contextlib.suppress(psycopg.OperationalError),  # The fence follows the commit at once.
+    ):
+        connection.execute("COMMIT PREPARED 'grant'")
+    wait_for_problem(cluster, f"delete-copy db-0 {moved}.1")
+    assert f"{moved}.1.old" in list_databases(cluster, "db-0")
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="restore-2", strict=True, raises=TimeoutError)
+def test_source_that_cannot_close_a_held_copy_serves_its_other_tenants(two_phase_cluster):
+    cluster = two_phase_cluster
+    moving, resident = cluster.create_tenants("db-0", 2, file_count=0)
+    prepare_grant(cluster, moving, f'ALTER DATABASE "{moving}" SET work_mem = 8192')
+
+    restart_source_without_target(cluster, moving)
+
+    wait_until(lambda: accepts_connections(cluster, "db-0", resident), "db-0 serves", 40)

@@ -464,13 +464,20 @@ class Agent:
             if needs_check:
                 name, request_verdict = self._settings.server, self._control_plane.call
                 verdict = await check_ledger(driver, name, incarnation, request_verdict)
-                undecided, self._needs_ledger_check = verdict.undecided, False
+                undecided, self._needs_ledger_check = list_unconfirmed_copies(verdict), False
+                may_lack_handoff |= bool(verdict.superseded)  # Their `CopyFenced` was refused.
         except TRANSIENT_ERRORS:
             if lacks_commits or (may_lack_handoff and self._known_position == EMPTY_LOG_POSITION):
                 raise
         if may_lack_handoff:
             await driver.unknown_handoffs.hold_copies(undecided)
-        await driver.unknown_handoffs.close_databases()
+        try:
+            await driver.unknown_handoffs.close_databases()
+        except SqlBusyError:  # The next generation need not close a copy that is released now.
+            await driver.unknown_handoffs.release_copies(
+                partial(self._request_repeated_verdict, driver, incarnation)
+            )
+            raise
         await record_start(server)
         if lacks_commits:
             await clear_lost_commits(server)

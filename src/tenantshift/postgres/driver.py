@@ -217,9 +217,14 @@ class PostgresDriver:
         copy = record.move.source_copy
         self._superseded_copies.add(copy)
         while self.ledger.state.get_role(copy) is CopyRole.ACTIVE:
-            with contextlib.suppress(SqlBusyError), self._tasks.track_failures(f"fencing {copy}"):
-                await self._get_fence(record.move).set_access(is_allowed=False)
-                break
+            fence = self._get_fence(record.move)
+            try:
+                with self._tasks.track_failures(f"fencing {copy}"):
+                    await fence.close_database()
+                    break
+            except SqlBusyError:
+                if await fence.login_block.is_effective():
+                    raise
 
     async def _terminate_source_sessions(self, record: records.HandoffCommitted) -> None:
         try:

@@ -5,8 +5,10 @@ out. The export's own sessions are already connected and never need to reconnect
 `is_frozen` distinguishes this fence from a database that its operator has closed.
 """
 
+import contextlib
 from collections.abc import Sequence
 
+from tenantshift.postgres.login_block import LoginBlock
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.server import TERMINATION_TIMEOUT_SECONDS, PostgresServer
 from tenantshift.postgres.session import BLOCKED_SQLSTATE, SqlBusyError, SqlError
@@ -100,6 +102,7 @@ class Fence:
     def __init__(self, server: PostgresServer, database: str, own_pids: Sequence[int] = ()) -> None:
         self._server = server
         self._database = database
+        self.login_block = LoginBlock(server, database)
         self._literals = {
             "database": quote_literal(database),
             "own_pids": f"ARRAY{list(own_pids)}::int[]",
@@ -167,6 +170,20 @@ class Fence:
     async def unblock_writes(self) -> None:
         if await self._is_frozen() and await self.is_blocked():
             await self.set_access(is_allowed=True)
+        else:
+            await self.login_block.unblock_logins()
+
+    async def close_database(self) -> None:
+        """If the database's row stays locked, try `login_block`, and raise `SqlBusyError`."""
+        try:
+            await self.set_access(is_allowed=False)
+        except SqlBusyError:
+            # A repetition must not terminate the superuser who resolves the prepared transaction.
+            if not await self.login_block.is_effective():
+                await self.login_block.block_logins()
+                with contextlib.suppress(SqlBusyError):  # A paused backend exits once it resumes.
+                    await self.terminate_sessions()
+            raise
 
     async def set_access(self, is_allowed: bool) -> None:
         """A crash may lose this change, but it also ends the generation that relies on it.
@@ -175,7 +192,9 @@ class Fence:
         """
         async with self._server.borrow_session() as session:
             with session.preempt_blockers():
-                await session.execute(self._build_access_statements(is_allowed))
+                await session.execute(
+                    self._build_access_statements(is_allowed), self.login_block.build_removal()
+                )
 
     def _build_access_statements(self, is_allowed: bool) -> str:
         """Unlike ALTER DATABASE, an UPDATE also accepts the rest of an interrupted DROP."""

@@ -71,10 +71,15 @@ class UnknownHandoffs:
             fence = Fence(self._server, name)
             async with self._server.borrow_session() as session:
                 is_quarantined = await OLD_LEDGER.has_database(session, name)
-            if is_quarantined or not await fence.is_blocked():
-                await fence.set_access(is_allowed=False)
             if is_quarantined:
+                await fence.set_access(is_allowed=False)
                 await self._server.execute(OLD_LEDGER.build_removal(name))
+            elif not (await fence.is_blocked() or await fence.login_block.is_effective()):
+                try:
+                    await fence.close_database()
+                except SqlBusyError:
+                    if not await fence.login_block.is_effective():
+                        raise
             with contextlib.suppress(SqlBusyError):  # A paused backend exits once it resumes.
                 await fence.terminate_sessions()
 
