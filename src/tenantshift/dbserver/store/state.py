@@ -148,8 +148,11 @@ class MemberStore:
             self._update_delay(copy)
 
     def get_flush_problem(self) -> str | None:
-        """Return the cause if a flush that is needed has been failing for a while."""
-        if self.flush_failures and self.flush_needed.is_set():
+        """Return the cause if a flush that is needed has been failing for a while.
+
+        No flush is retried before a generation's first write, so a failure may be outdated then.
+        """
+        if self.flush_failures and self.flush_needed.is_set() and self.has_replicated_changes():
             failure = min(self.flush_failures.values())
             if asyncio.get_running_loop().time() - failure.first_time > _FLUSH_FAILURE_SECONDS:
                 return f"cannot flush to the table files: {failure.message}"
