@@ -144,6 +144,36 @@ def test_standby_that_has_lost_only_its_data_directory_is_cloned(
     assert link.readlink() == directory / "shared"
 
 
+def rejoin_after_divergence(cluster, instance, directory, monkeypatch):
+    crash_with_unsent_wal(cluster, instance)
+    promote_standby(cluster, instance)
+    start_with_own_location(instance, directory, monkeypatch)
+
+
+def test_rewound_instance_that_loses_its_data_directory_is_cloned(
+    cluster, tenant, directory, monkeypatch
+):
+    instance, standby = get_instances(cluster)
+    wait_for_stamps(standby)
+    rejoin_after_divergence(cluster, instance, directory, monkeypatch)
+    assert_instances_have_rows(cluster, tenant, 1)
+    instance.wipe_disk()
+
+    start_with_own_location(instance, directory, monkeypatch)
+
+    assert_instances_have_rows(cluster, tenant, 2)
+
+
+def test_failover_keeps_another_clusters_directory(cluster, tenant, directory, monkeypatch):
+    instance, _ = get_instances(cluster)
+    (path := create_location(directory / instance.name / "PG_12_201909212") / "table").touch()
+
+    rejoin_after_divergence(cluster, instance, directory, monkeypatch)
+
+    assert_instances_have_rows(cluster, tenant, 1)
+    assert path.exists()
+
+
 def test_clone_keeps_a_directory_of_an_unknown_instance(cluster, tenant, directory, monkeypatch):
     _, standby = get_instances(cluster)
     standby.wipe_disk()

@@ -33,7 +33,11 @@ from tenantshift.postgres.instance.settings import (
     ProbeInstance,
     ReinstallInstance,
 )
-from tenantshift.postgres.instance.tablespace_stamps import STAMP_INTERVAL_SECONDS, TablespaceStamps
+from tenantshift.postgres.instance.tablespace_stamps import (
+    STAMP_INTERVAL_SECONDS,
+    TablespaceStamps,
+    format_stamp_owner,
+)
 from tenantshift.postgres.instance.tablespaces import identify_directory
 from tenantshift.postgres.instance.wal_reader import WalReader
 from tenantshift.postgres.programs import find_server_directory
@@ -245,7 +249,9 @@ class Supervisor:
         programs = find_server_directory(major_version)
         parameters = build_parameters(self._settings, self._directory)
         self._admission.reset_contents()
-        stamps = TablespaceStamps(self._files, f"{self._settings.name}-{system_identifier}")
+        stamps = TablespaceStamps(
+            self._files, format_stamp_owner(self._settings.name, system_identifier)
+        )
         if self._settings.patroni is None:
             if problem := await asyncio.to_thread(stamps.advance_counters):
                 raise RefusedError(problem)

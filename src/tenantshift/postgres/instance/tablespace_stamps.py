@@ -33,6 +33,10 @@ class StampRecord(msgspec.Struct, frozen=True):
     format_version: int = FORMAT_VERSION
 
 
+def format_stamp_owner(instance_name: str, system_identifier: int | None) -> str:
+    return f"{instance_name}-{system_identifier}"
+
+
 def _encode_counter(counter: int) -> bytes:
     return b"%020d\n" % counter
 

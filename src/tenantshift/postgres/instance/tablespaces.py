@@ -59,6 +59,16 @@ class TablespaceDirectories:
         links = self.list_links() if links is None else links
         return [path for link in links for path in link.resolve().glob(f"PG_{version}_*/")]
 
+    def list_foreign_entries(self) -> list[Path]:
+        """Return the locations' entries that belong to neither this cluster nor a supervisor."""
+        return [
+            path
+            for directory in self.list_directories()
+            for path in directory.parent.iterdir()
+            if path not in (directory, *list_stamp_files(directory))
+            if not path.name.startswith("tenantshift-")
+        ]
+
     def prepare_staging(self, directories: Iterable[Path], owner: str) -> None:
         """Write the arguments that pg_basebackup.sh adds."""
         arguments = []
