@@ -167,6 +167,20 @@ def test_stored_password_is_not_used_while_the_tenants_server_is_down(create_clu
     assert can_log_in(tenant, SOURCE, "{0}", "second", f"{tenant.name}_new")
 
 
+@pytest.mark.xfail(reason="recheck-3", strict=True, raises=AssertionError)
+def test_creation_while_another_server_is_down_makes_no_second_hash(create_cluster):
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0, orchestrator_count=1)
+    tenant = AdoptedTenant(cluster, TARGET)
+    store_password_on_agents(cluster, tenant.owner, "first")
+    expected = tenant.execute(TARGET, VERIFIER_QUERY)
+    for index in range(2):
+        cluster.get_process(f"{TARGET}-{index}").kill()
+
+    add_tenant(tenant, "create").check_returncode()
+
+    assert tenant.execute(SOURCE, VERIFIER_QUERY) == expected
+
+
 def test_owner_gets_its_password_after_a_rebuild_that_keeps_the_data(create_cluster):
     cluster = create_postgres_cluster(
         create_cluster, app_server_count=0, orchestrator_count=1, hooks={"patch": ["true"]}
