@@ -31,7 +31,7 @@ def delete_without_confirmation(patch):
 
 def serve_without_verdict(patch):
     async def list_nothing(*_):
-        return []
+        return [], []
 
     patch(verdict, "_list_superseded_copies", list_nothing)
 
