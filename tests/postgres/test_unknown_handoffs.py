@@ -12,8 +12,10 @@ from tests.postgres.support import (
     assert_nothing_leaked,
     connect_to_server,
     create_postgres_cluster,
+    get_primary_instance,
     get_standby_agent,
     list_databases,
+    list_instances,
     wait_for_problem,
 )
 
@@ -78,6 +80,31 @@ def test_source_that_lacks_an_unseen_handoff_is_no_second_writer(cluster, step):
     cluster.start()
     cluster.assert_operation_reaches(move.id, "succeeded")
     assert f"{moving}.1.old" in list_databases(cluster, "db-0")
+
+
+def test_restored_source_with_a_synchronous_standby_is_no_second_writer(create_cluster):
+    servers = [{"name": "db-0", "replica_count": 2}, {"name": "db-1"}]
+    cluster = create_postgres_cluster(create_cluster, app_server_count=0, servers=servers)
+    get_standby_agent(cluster, "db-0").kill()
+    moving, resident = cluster.create_tenants("db-0", 2, file_count=0)
+    instances, agents = list_instances(cluster, "db-0"), list_agents(cluster, "db-0")
+    primary = get_primary_instance(cluster, "db-0")
+    instances.sort(key=lambda instance: instance == primary)  # No standby's backup is ahead.
+    with cluster.pause_operation_at("server.before_freeze", "move", moving, "--to=db-1") as move:
+        assert move.id
+        kill_processes(*cluster.get_processes("orchestrator"))
+        backups = [instance.snapshot_disk() for instance in instances]
+    wait_for_database(cluster, "db-1", moving)
+    kill_processes(*list_agents(cluster, "db-1"), *agents, *instances)
+
+    for instance, backup in zip(instances, backups, strict=True):
+        instance.restore_disk(backup)
+    start_processes(*instances, *agents, *cluster.get_processes("orchestrator"))
+
+    wait_for_database(cluster, "db-0", resident)
+    assert not accepts_connections(cluster, "db-0", moving)
+    cluster.start()
+    cluster.assert_operation_reaches(move.id, "succeeded")
 
 
 def test_restarted_source_without_an_export_waits_for_the_target(cluster):

@@ -450,10 +450,10 @@ class Agent:
 
         An agent that has seen the latest state does not wait for the control plane.
         """
-        server, standbys = driver.server, driver.standbys
+        server = driver.server
         lacks_commits, is_restarted = await has_lost_commits(server), await has_restarted(server)
-        is_synchronous = standbys.required_count > 0 and await standbys.is_synchronous()
-        may_lack_handoff = lacks_commits or (is_restarted and not is_synchronous)
+        # A synchronous standby proves nothing: it may be a clone of the same restored disk.
+        may_lack_handoff = lacks_commits or is_restarted
         needs_check = lacks_commits or self._needs_ledger_check
         undecided: list[CopyId] = []
         try:
