@@ -122,6 +122,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [campaign-17: A failed hook's background step erases a refilled server](campaign-17-surviving-hook.md)
 - [campaign-18: An open rebalance disables the relief of file pressure](campaign-18-relief-beside-rebalance.md)
 - [ci-1: A clone lost its WAL before its slot existed](ci-1-clone-before-slot.md)
+- [ci-3: The statement of a client that cancelled and disconnected kept running](ci-3-dropped-cancel-request.md)
+- [ci-4: A move that a type change rolled back did not name that cause](ci-4-unnamed-type-change.md)
+- [ci-5: An instance that waited for a rewind blocked every promotion](ci-5-rewind-blocks-promotion.md)
 - [clients-1: A cutover terminates library blocks](clients-1-terminated-blocks.md)
 - [clients-2: A session cutover pauses for 31 s and ends a transaction](clients-2-session-cutover.md)
 - [clients-3: A stale route writes to a released database](clients-3-released-database.md)
@@ -172,9 +175,19 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [dashboard-16: Stopped work is shown as running](dashboard-16-old-states.md)
 - [deploy-1: Hosts disagree on ports](deploy-1-ports.md)
 - [deploy-2: A waiting command blocks `supervise`](deploy-2-blocked-supervise.md)
+- [drivers-1: The field of `EXTRACT` lost its case, and could run statements as a superuser](drivers-1-extract-field.md)
+- [drivers-2: The `regclass` value of a dropped table looked like corruption](drivers-2-dropped-table-oid.md)
+- [drivers-3: A partition with its own identity failed each upgrade, after a clean dry run](drivers-3-partition-identity.md)
+- [drivers-4: An array whose NULL element was replaced kept its tenant from moving](drivers-4-array-null-flag.md)
+- [drivers-5: After a move, JDBC updated the wrong column](drivers-5-reassigned-table-oid.md)
+- [drivers-6: Two unnamed foreign keys to a partitioned table never moved](drivers-6-foreign-key-names.md)
+- [drivers-7: A move failed a migration with a short `lock_timeout` (partly open)](drivers-7-short-lock-timeout.md)
+- [drivers-8: A move's sessions counted toward a database's `CONNECTION LIMIT` (partly open)](drivers-8-connection-limit.md)
+- [drivers-9: A move changed the JSON keys of a view](drivers-9-whole-row-of-join.md)
 - [A restore with `--bump-revision` goes unnoticed](etcd-bumped-revision.md)
 - [A failing etcd member blocks the other two](etcd-failing-member.md)
 - [The etcd supervisor loses confirmed writes, or sets an intact directory aside](etcd-lost-writes.md)
+- [failover-1: A diverged standby confirmed commits that it did not have](failover-1-diverged-standby-confirms-commits.md)
 - [Edits of the fleet file that were misapplied](fleet-file-edits.md)
 - [`force-start` loses writes with an old catalog and an old member](forced-start-with-old-catalog.md)
 - [A full disk stops the SQLite catalog](full-catalog-disk.md)
@@ -198,7 +211,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [history-18: abandoned deletion](history-18-abandoned-deletion.md)
 - [history-19: A drain blames capacity while its target is down](history-19-unavailable-target.md)
 - [A tenant stayed under its import's name](import-name-taken.md)
+- [leads-1: A superseded password read a tenant after its return](leads-1-intermediate-password.md)
+- [leads-3: Values and a view that PostgreSQL cannot restore rolled a move back](leads-3-rejected-input.md)
+- [logins-1: `tenant create --owner` gave a role a second hash](logins-1-second-hash.md)
+- [logins-2: The target of a rolled-back move refused `tenant create --owner`](logins-2-creation-after-rollback.md)
+- [logins-3: A role that was dropped after a rotation read its tenant again](logins-3-dropped-after-rotation.md)
+- [logins-4: A shared owner's last revoked member regained access](logins-4-shared-owners-member.md)
+- [logins-5: `tenant adopt` left the owner without a password](logins-5-adopted-owner.md)
 - [logins-6: Writes failed without `UPDATE` on the LSN sequence](logins-6-sequence-privilege.md)
+- [logins-7: A paused watchdog blocks PgBouncer](logins-7-paused-watchdog.md)
 - [ops-1: After a move, the data API logs in as a superuser](ops-1-router-as-superuser.md)
 - [ops-2: A catalog on an existing etcd is never rebuilt](ops-2-etcd-operation-limit.md)
 - [ops-3: "Add an orchestrator" cannot finish](ops-3-added-orchestrator.md)
@@ -211,8 +232,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [ops-10: An old catalog leaves a refilled server `rebuilding`](ops-10-old-catalog-strands-server.md)
 - [ops-11: A silent region delays tenant commands by 20 s](ops-11-silent-region.md)
 - [An additional orchestrator moves PgBouncers](pgbouncer-hosts.md)
+- [pgcheck-1: A move ran a tenant's cast to `json` as a superuser](pgcheck-1-cast-to-json.md)
+- [pgcheck-2: A rolled-back export left its views in the source database](pgcheck-2-leftover-read-views.md)
 - [pgcheck-3: No primary after a power loss during a transaction with many savepoints](pgcheck-3-overflowed-subtransactions.md)
 - [pgcheck-4: The replication block kept an intact primary closed](pgcheck-4-blocked-standby.md)
+- [pgcheck-5: The privilege `MAINTAIN` refused moves, and an upgrade took it from owners](pgcheck-5-maintain-privilege.md)
+- [pgcheck-6: An intact index on `citext` was refused](pgcheck-6-citext-index.md)
 - [Copied statistics of a hash index crashed the target](pgcopy-1-hash-index-statistics.md)
 - [VACUUM FULL during a dump emptied large objects](pgcopy-2-large-object-rewrite.md)
 - [Moved regtype values named other tables](pgcopy-3-regtype-values.md)
@@ -250,10 +275,22 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Direct writes to PostgreSQL's catalogs](postgres-catalog-writes.md)
 - [A rewrite during a slot's creation broke its stream](postgres-ddl-during-slot-creation.md)
 - [Verification omitted definitions, and trusted what it did not list](postgres-definition-inventory.md)
+- [A key with an implicit cast could not move under writes](postgres-implicit-cast-of-key.md)
 - [An index was rebuilt with other entries](postgres-irreproducible-indexes.md)
 - [A renamed schema could hide a streamed change](postgres-renamed-schema-in-stream.md)
 - [A slot kept all WAL under `synchronous_standby_names = '*'`](postgres-slot-under-wildcard-standby.md)
 - [A stored OID named another object after a move](postgres-stored-oids.md)
+- [recheck-1: A rewound instance was not cloned after it lost its data directory](recheck-1-copied-stamp.md)
+- [recheck-2: A tenant whose OIDs span millions did not move](recheck-2-widely-spread-oids.md)
+- [recheck-3: A creation while a server is down gives a role a second hash](recheck-3-creation-during-an-outage.md)
+- [recheck-4: A rewind deleted another cluster's tablespace](recheck-4-rewind-deletes-other-cluster.md)
+- [record-1: A restored PostgreSQL source was a second writer](record-1-restarted-postgres-source.md)
+- [record-2: A server that had lost commits waited for the target of one move](record-2-whole-server-waits-for-a-target.md)
+- [record-3: A prepared GRANT blocked a deletion for ever](record-3-prepared-grant-blocks-deletion.md)
+- [record-4: A rebuilt catalog claimed that a tenant had been created again](record-4-false-recreation-after-rebuild.md)
+- [record-5: A catalog on a full disk advised moving its directory away](record-5-catalog-starts-on-a-full-disk.md)
+- [record-5: An instance whose tablespace outlived its data directory was never cloned](record-5-surviving-tablespace.md)
+- [record-6: A standby with an old or empty tablespace was promoted](record-6-old-tablespace-disk.md)
 - [recovery-1: `declare-lost` activated a half-updated import](recovery-1-partial-import-revived.md)
 - [recovery-2: A disk from before a catalog rebuild overwrites the catalog](recovery-2-disk-before-recovery.md)
 - [recovery-3: removed last copy](recovery-3-removed-last-copy.md)
@@ -270,16 +307,27 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A move rounded seg values](reports-1-lossy-extension-text.md)
 - [reports-2: A stale primary streams over its standby (also ci-2)](reports-2-overwritten-standby.md)
 - [reports-3: one PostgreSQL instance could be added as two servers](reports-3-instance-added-twice.md)
+- [restore-1: A library block that abandons a stream succeeds without a commit](restore-1-abandoned-stream.md)
+- [restore-2: One tenant's prepared `GRANT` kept a restarted server down](restore-2-prepared-grant-of-a-held-copy.md)
 - [review-1: A healed partition erased intact standbys](review-1-erased-standbys.md)
 - [review-2: A view in the maintenance database runs as a superuser](review-2-closure-table.md)
 - [review-3: the last copy was dropped on the ledger's evidence alone](review-3-ledger-confirms-missing-database.md)
 - [review-4: An uncommitted password change blocks a server's imports](review-4-locked-role.md)
 - [A silent PgBouncer holds every move of its shard](silent-pgbouncer.md)
+- [simulation-1: A member whose disk has space again stays out of sync](simulation-1-outdated-flush-failure.md)
 - [Restores, webhooks, removals and revocations that did the wrong thing](small-operator-mistakes.md)
 - [Clients waited without limit on a superseded primary](superseded-primary-that-runs.md)
 - [A failed writeback is invisible before Linux 5.8](syncfs-on-old-kernels.md)
+- [trace-1: A majority waits, and `status` does not say why](trace-1-unnamed-absent-member.md)
+- [trace-2: A library block succeeded although nothing was committed](trace-2-block-succeeds-without-commit.md)
+- [trace-3: A postmaster admits no session after SIGTERM or SIGSTOP](trace-3-postmaster-admits-no-session.md)
+- [trace-4: The data API answers 404 to the DELETE of a row that exists](trace-4-delete-answers-404.md)
 - [Failures of an instance that nobody reported](unreported-instance-failures.md)
 - [Failing workflows are only logged](unreported-workflow-failures.md)
+- [upgrade-1: An upgraded agent could not read its ledger](upgrade-1-replay-with-newer-checks.md)
+- [upgrade-2: A catalog backup brought back a deleted tenant](upgrade-2-backup-restores-deleted-tenant.md)
+- [upgrade-3: A drained PostgreSQL server was quarantined after its erasure](upgrade-3-erased-server-is-quarantined.md)
+- [upgrade-4: The documented hook is not found, and a new wheel is not installed](upgrade-4-deployment-steps.md)
 - [verify-1: A repeated `fill` or `rebalance` skips a region](verify-1-repeated-fill-skips-region.md)
 - [verify-2: A drain waits for a drained server without a reason](verify-2-drain-without-reason.md)
 - [verify-3: A refused `tenant pin` stays](verify-3-refused-pin-stays.md)
