@@ -1,17 +1,21 @@
 """Known outages of PostgreSQL tenants and their moves. See the known issues in README.md."""
 
 import contextlib
+import random
 import select
 import socket
 import struct
+import subprocess
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 from psycopg.pq import ConnStatus
 
 from tenantshift.verification.polling import wait_until
-from tests.postgres.external_server import run_external_server, run_program
+from tests.postgres.external_server import add_external_server, run_external_server, run_program
 from tests.postgres.poolers import POOLER, find_pgbouncer_process, get_pooler_address, list_sidecars
 from tests.postgres.support import (
     connect_to_server,
@@ -148,3 +152,45 @@ def test_pgbouncer_survives_abandoned_cancel_requests_for_a_unix_socket(create_c
                 request.finish()
                 time.sleep(0.3)
             assert pgbouncer.is_running()
+
+
+@pytest.mark.xfail(reason="limits-2", raises=psycopg.OperationalError)
+def test_cancelling_clients_stay_connected_during_moves(cluster, tenant):
+    is_finished = threading.Event()
+
+    def cancel_statements():
+        with contextlib.closing(connect_to_tenant(cluster, tenant)) as client:
+            while not is_finished.is_set():
+                timer = threading.Timer(random.uniform(0, 0.06), client.cancel_safe)
+                timer.start()
+                try:
+                    with contextlib.suppress(psycopg.errors.QueryCanceled):
+                        client.execute("SELECT pg_sleep(0.04)")
+                finally:
+                    timer.join()
+
+    with ThreadPoolExecutor(6) as executor:
+        clients = [executor.submit(cancel_statements) for _ in range(6)]
+        try:
+            for target in ["db-1", "db-0"] * 8:
+                cluster.run_json("move", tenant, f"--to={target}")
+        finally:
+            is_finished.set()
+    for client in clients:
+        client.result()
+
+
+@pytest.mark.xfail(reason="limits-3", raises=subprocess.CalledProcessError)
+def test_paused_agent_of_a_stream_does_not_delay_a_fast_shutdown(create_cluster):
+    with run_external_server(0) as (source,), run_external_server(0) as (target,):
+        cluster = add_external_server(create_cluster, [source])
+        url = f"postgresql://postgres@{target.address}/postgres"
+        cluster.run_json("server", "add", "db-1", f"--connection-string={url}")
+        (tenant,) = cluster.create_tenants("db-0", file_count=0)
+        get_standby_agent(cluster, "db-0").kill()
+        arguments = ("move", tenant, "--to=db-1", "--strategy=stream")
+        with cluster.pause_operation_at("postgres.after_first_round", *arguments):
+            with source.connect() as connection:
+                connection.execute("CREATE TABLE unconfirmed_wal ()")
+            timeout = f"--timeout={RECOVERY_TIMEOUT_SECONDS}"
+            run_program("pg_ctl", "stop", "-D", source.pgdata, "--mode=fast", timeout)

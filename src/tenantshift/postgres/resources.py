@@ -37,8 +37,9 @@ SELECT current_setting('max_connections')::int
     least(
         current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots
             WHERE NOT starts_with(slot_name, '{SLOT_PREFIX}')),
-        {AVAILABLE_SENDERS_EXPRESSION} - coalesce(({SENDER_QUOTA_QUERY} LIMIT 1), 0))
+        {AVAILABLE_SENDERS_EXPRESSION} - coalesce(({SENDER_QUOTA_QUERY} LIMIT 1) + 1, 0))
 """
+"""With a quota for sessions, a second WAL sender stays free, because `pg_basebackup` needs two."""
 
 
 class _Measurement(NamedTuple):
