@@ -213,6 +213,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A tenant stayed under its import's name](import-name-taken.md)
 - [leads-1: A superseded password read a tenant after its return](leads-1-intermediate-password.md)
 - [leads-3: Values and a view that PostgreSQL cannot restore rolled a move back](leads-3-rejected-input.md)
+- [limits-1: Moves of tenants with a `CONNECTION LIMIT` make `pg_basebackup` fail](limits-1-senders-for-a-backup.md)
+- [limits-2: A client that cancels a statement during a cutover is disconnected](limits-2-cancel-during-a-cutover.md)
+- [limits-3: A source's fast restart takes 60 s if its agent is paused during a stream](limits-3-shutdown-with-a-paused-agent.md)
 - [logins-1: `tenant create --owner` gave a role a second hash](logins-1-second-hash.md)
 - [logins-2: The target of a rolled-back move refused `tenant create --owner`](logins-2-creation-after-rollback.md)
 - [logins-3: A role that was dropped after a rotation read its tenant again](logins-3-dropped-after-rotation.md)
@@ -309,6 +312,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [reports-3: one PostgreSQL instance could be added as two servers](reports-3-instance-added-twice.md)
 - [restore-1: A library block that abandons a stream succeeds without a commit](restore-1-abandoned-stream.md)
 - [restore-2: One tenant's prepared `GRANT` kept a restarted server down](restore-2-prepared-grant-of-a-held-copy.md)
+- [restore-3: A restored source with a synchronous standby was a second writer](restore-3-restored-source-with-a-standby.md)
 - [review-1: A healed partition erased intact standbys](review-1-erased-standbys.md)
 - [review-2: A view in the maintenance database runs as a superuser](review-2-closure-table.md)
 - [review-3: the last copy was dropped on the ledger's evidence alone](review-3-ledger-confirms-missing-database.md)
