@@ -14,7 +14,14 @@ from tenantshift.catalog.servers import read_server, write_capacity, write_serve
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.protocol.drivers import DRIVERS
 from tenantshift.protocol.errors import RefusedError, UnavailableError
+from tenantshift.protocol.membership import ReplicaConfiguration
 from tenantshift.protocol.types import CopyId, LogPosition
+
+
+def set_configuration(server: ServerRecord, configuration: ReplicaConfiguration) -> ServerRecord:
+    """A member that can lead ends a quarantine, unless it is the one with the old disk."""
+    reason = server.quarantine_reason if server.has_diverged else None
+    return replace(server, configuration=configuration, quarantine_reason=reason)
 
 
 def build_quarantine_reason(server: str, member: str, finding: str) -> str:

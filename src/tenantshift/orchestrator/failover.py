@@ -13,7 +13,12 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.keys import CAPACITIES, REMOVED_SERVERS, SERVERS
 from tenantshift.catalog.records import CapacityRecord, ServerRecord
-from tenantshift.catalog.rollbacks import build_quarantine_reason, check_position, lacks_position
+from tenantshift.catalog.rollbacks import (
+    build_quarantine_reason,
+    check_position,
+    lacks_position,
+    set_configuration,
+)
 from tenantshift.catalog.servers import (
     build_unknown_server_error,
     get_server_keys,
@@ -63,14 +68,8 @@ def _read_server(
     if server is None:
         raise build_unknown_server_error(name)
     if server.incarnation == incarnation and rules.can_take_over(server.configuration, known):
-        return _put_server(transaction, _set_configuration(server, known))
+        return _put_server(transaction, set_configuration(server, known))
     return server
-
-
-def _set_configuration(server: ServerRecord, configuration: ReplicaConfiguration) -> ServerRecord:
-    """A member that can lead ends a quarantine, unless it is the one with the old disk."""
-    reason = server.quarantine_reason if server.has_diverged else None
-    return replace(server, configuration=configuration, quarantine_reason=reason)
 
 
 def _put_server(transaction: RecordTransaction, server: ServerRecord) -> ServerRecord:
@@ -117,7 +116,7 @@ def promote_member(
     promoted = rules.apply_promotion(
         current, server.members, request.member, request.log_end, transaction.boot_id
     )
-    return _put_server(transaction, _set_configuration(server, promoted)), None
+    return _put_server(transaction, set_configuration(server, promoted)), None
 
 
 def _lacks_generation(

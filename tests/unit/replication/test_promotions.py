@@ -3,16 +3,24 @@
 import pytest
 from msgspec.structs import replace
 
-from tenantshift.catalog.keys import CAPACITIES, REGION, SERVERS
+from tenantshift.catalog.keys import CAPACITIES, REGION, REMOVED_SERVERS, SERVERS
 from tenantshift.catalog.records import CapacityRecord, RegionRecord, ServerRecord
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.failover import change_in_sync, promote_member
+from tenantshift.orchestrator.recovery.detection import adopt_assignment
 from tenantshift.protocol.membership import (
     ProposeInSync,
     ReplicaConfiguration,
     RequestPromotion,
+    ServerAssignment,
 )
-from tenantshift.protocol.types import EMPTY_LOG_POSITION, DriverName, LogPosition, ServerLimits
+from tenantshift.protocol.types import (
+    EMPTY_LOG_POSITION,
+    CatalogVersion,
+    DriverName,
+    LogPosition,
+    ServerLimits,
+)
 from tenantshift.replication import rules
 
 MEMBERS = ("db-0", "db-1", "db-2")
@@ -33,6 +41,7 @@ def create_transaction(members=MEMBERS, placement_count=1, **capacity_fields):
     records = {
         REGION: RegionRecord(identity="catalog"),
         SERVERS["db"]: server,
+        REMOVED_SERVERS["db"]: None,
         CAPACITIES["db"]: CapacityRecord(placement_count=placement_count, **capacity_fields),
     }
     return RecordTransaction(records, "boot", 0.0)
@@ -89,6 +98,24 @@ def test_single_member_is_quarantined_until_its_latest_disk_returns(log_end, rep
     assert (server.quarantine_reason, server.configuration.generation) == (refusal, 4)
     server, refusal = request_promotion(transaction)
     assert (refusal, server.quarantine_reason, server.configuration.generation) == (None, None, 5)
+
+
+def test_recovery_ends_a_quarantine_that_a_delayed_request_caused_in_an_old_catalog():
+    transaction = create_transaction(MEMBERS[:1])
+    server, _ = request_promotion(transaction, LogPosition(5, 150))
+    assert server.quarantine_reason
+    assignment = ServerAssignment(
+        server="db",
+        driver=server.driver,
+        members=server.members,
+        configuration=replace(server.configuration, generation=5, version=10),
+        limits=server.limits,
+        labels={},
+        incarnation=1,
+        catalog=CatalogVersion("catalog", server.version + 1),
+    )
+    adopt_assignment(transaction, assignment, "recovered")
+    assert transaction.get(SERVERS["db"]).quarantine_reason is None
 
 
 def test_two_empty_members_cannot_outvote_the_member_with_the_data():

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tenantshift.catalog.keys import CAPACITIES, REGION, REMOVED_SERVERS, SERVERS
 from tenantshift.catalog.records import CapacityRecord, ServerRecord
+from tenantshift.catalog.rollbacks import set_configuration
 from tenantshift.catalog.servers import check_not_recovering, read_region
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.protocol.membership import ServerAssignment
@@ -68,13 +69,9 @@ def adopt_assignment(
         return
     server = _build_server_record(assignment)
     if known and known.incarnation == server.incarnation:
-        server = replace(
-            known,
-            labels=server.labels,
-            limits=server.limits,
-            version=server.version,
-            configuration=max(known.configuration, server.configuration, key=lambda c: c.order),
-        )
+        if server.configuration.order > known.configuration.order:
+            known = set_configuration(known, server.configuration)
+        server = replace(known, labels=server.labels, limits=server.limits, version=server.version)
     elif known and known.state is ServerState.REBUILDING and known.state_reason is None:
         # The operation sees the new incarnation, and finishes the conversion again.
         server = replace(server, state=known.state, operation_id=known.operation_id)
