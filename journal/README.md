@@ -320,6 +320,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A silent PgBouncer holds every move of its shard](silent-pgbouncer.md)
 - [simulation-1: A member whose disk has space again stays out of sync](simulation-1-outdated-flush-failure.md)
 - [simulation-2: An intact server stays quarantined after a catalog rollback](simulation-2-quarantine-after-recovery.md)
+- [simulation-3: A diverged standby never catches up](simulation-3-repeated-frame.md)
 - [Restores, webhooks, removals and revocations that did the wrong thing](small-operator-mistakes.md)
 - [Clients waited without limit on a superseded primary](superseded-primary-that-runs.md)
 - [A failed writeback is invisible before Linux 5.8](syncfs-on-old-kernels.md)

@@ -12,6 +12,6 @@ the target was down, the source acknowledged a write, which was lost when the co
 **Rejected.** Trusting a promoted standby that has streamed: it can have streamed from the restored primary.
 
 **Cost.** After a failover of its source, a moving tenant is down while its target is. A paused target delays the server's other
-tenants by up to 2.5 s.
+tenants by up to 2.5 s. An agent that knows no earlier position of the server serves only once the control plane answers.
 
 **Test.** `test_restored_source_with_a_synchronous_standby_is_no_second_writer` in `tests/postgres/test_unknown_handoffs.py`.

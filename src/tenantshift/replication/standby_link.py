@@ -230,9 +230,19 @@ class StandbyLink:
         log = self._log
         # The standby's entries after `applied` may be from a primary that never committed them.
         common = state.durable if log.contains(state.durable) else state.applied
-        previous_index = min(max(common.index, log.base.index), log.end.index)
-        frame = log.read_frame(log.get_position(previous_index))
-        self._sent_index = previous_index + len(frame.entries)
+        previous_index = common.index
+        while True:
+            previous_index = min(max(previous_index, log.base.index), log.end.index)
+            frame = log.read_frame(log.get_position(previous_index))
+            await self._send_frame_and_urgent_entries(frame)
+            # A frame that ends before the standby's first conflicting entry changes nothing there.
+            is_unchanged = self.state is not None and self.state.durable == state.durable
+            if not (frame.entries and is_unchanged) or log.contains(state.durable):
+                return
+            previous_index += len(frame.entries)
+
+    async def _send_frame_and_urgent_entries(self, frame: Frame) -> None:
+        self._sent_index = frame.previous.index + len(frame.entries)
         try:
             await self._send_frame(frame)
             while self._urgent_sends:

@@ -72,3 +72,10 @@ def test_log_with_urgent_entries_stays_linearizable(seeds, injector_type, monkey
         print(f"seed={seed}")
         schedule = partial(test_random_faults.run_fault_schedule, injector_type)
         run_scenario(schedule, seed, member_count=[3, 3, 3, 1, 2, 5][seed % 6])
+
+
+def test_standbys_that_diverge_after_a_whole_frame_catch_up(monkeypatch):
+    """In this schedule, the uncommitted entries that all members share fill one frame."""
+    monkeypatch.setattr(test_random_faults, "send_requests", send_bursts)
+    injector_type = test_random_faults.CatalogFaultInjector
+    run_scenario(partial(test_random_faults.run_fault_schedule, injector_type), seed=194)
