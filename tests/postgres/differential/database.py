@@ -31,6 +31,12 @@ WHERE (relkind = 'r' AND relnamespace = 'public'::regnamespace OR relname = 'pg_
     AND NOT EXISTS (SELECT FROM pg_index JOIN pg_depend ON objid = indexrelid
                     WHERE indrelid = c.oid AND refclassid = 'pg_proc'::regclass)
 ORDER BY 1"""
+# Foreign keys act in the text order of their triggers' names, which end with OIDs. Without leading
+# zeros, two equal databases differ if one server's counter passed a power of ten during the setup.
+_PAD_TRIGGER_NAMES = """
+UPDATE pg_trigger SET tgname = rtrim(tgname, '0123456789') || lpad(oid::text, width, '0')
+FROM (SELECT max(length(oid::text)) FROM pg_trigger) widths(width)
+WHERE tgisinternal AND length(oid::text) < width"""
 MAINTENANCE_INTERVAL_SECONDS = 0.2
 
 
@@ -103,6 +109,7 @@ class ScenarioDatabase:
                 superuser.execute(scenario.expand_sql(prefix, feature.server_setup))
                 owner.execute(scenario.expand_sql(prefix, feature.setup))
                 superuser.execute(scenario.expand_sql(prefix, feature.superuser_setup))
+            superuser.execute(_PAD_TRIGGER_NAMES)
 
     def rewrite_tables(self, is_stopped):
         """Run VACUUM FULL, which changes no result, until `is_stopped` or the cutover."""
