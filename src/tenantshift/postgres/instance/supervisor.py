@@ -20,6 +20,7 @@ from tenantshift.postgres.instance.data_guard import DataGuard, erase_tablespace
 from tenantshift.postgres.instance.erasure import DataEraser
 from tenantshift.postgres.instance.parameters import build_parameters, format_flags
 from tenantshift.postgres.instance.patroni import Patroni
+from tenantshift.postgres.instance.pid_file import replace_stale_pid
 from tenantshift.postgres.instance.postmaster_watchdog import PostmasterWatchdog
 from tenantshift.postgres.instance.promotion import has_all_commits
 from tenantshift.postgres.instance.replica import FORCE_FILE_NAME, PatroniReplica
@@ -249,6 +250,7 @@ class Supervisor:
         programs = find_server_directory(major_version)
         parameters = build_parameters(self._settings, self._directory)
         self._admission.reset_contents()
+        replace_stale_pid(self._pgdata)
         stamps = TablespaceStamps(
             self._files, format_stamp_owner(self._settings.name, system_identifier)
         )
