@@ -10,6 +10,7 @@ from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.extract_fields import UNPRINTABLE_FIELDS_QUERY
 from tenantshift.postgres.schema.stamp import KNOWN_CATALOGS
 from tenantshift.postgres.schema.stored_code import build_callers_query
+from tenantshift.postgres.schema.unquoted_names import UNQUOTED_NAMES_QUERY
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlSession
 from tenantshift.protocol.errors import FailureCause, RefusedError
@@ -108,6 +109,7 @@ UNION ALL SELECT format('catalog %s has objects that this release cannot verify'
         WHEN relname <> ALL('{{{",".join(sorted(KNOWN_CATALOGS))}}}')
         THEN pg_relation_size(oid) > 0 END
 UNION ALL {UNPRINTABLE_FIELDS_QUERY}
+UNION ALL {UNQUOTED_NAMES_QUERY}
 """
 
 _POSITION_CALLERS_QUERY = build_callers_query(
