@@ -15,6 +15,10 @@ templates are shared, and stored expressions contain them.
 **Cost.** Two small queries on the source and one on the target. Near a collision, the target skips tens of thousands of OIDs, about
 a million at most. A tenant that cannot use a template is restored in full.
 
-**Remainder.** A table that the tenant creates after the move can still get a former OID, if the target's counter reaches it.
+**Later tables.** Every second, the agent also skips its tenants' former OIDs that are within 100,000 of the counter. That costs two
+small queries and one OID. Lasting reservations were rejected: rows in `pg_class` would show in the tenant's catalog, and empty files
+would count toward the file budget and be missing on standbys.
+
+**Remainder.** A new table can get a former OID while no agent runs, or while the counter passes them, at 250,000 a second.
 
 **Test.** tests/postgres/test_relation_oids.py.

@@ -11,4 +11,7 @@ primary's position, they may stream. The databases stay closed until they are co
 **Cost and remainder.** Such a standby is unprotected against a primary that lacks only its last second or two. The agent
 recognizes this state by PostgreSQL's English message.
 
+**Rejected for the remainder, without an attempt.** Such a standby refuses replication connections too, and reports its position
+only once it streams, which overwrites its WAL. Waiting for an operator would bring back this outage for every intact primary.
+
 **Test.** `test_adopted_primary_opens_although_its_standby_needs_wal_first` in tests/postgres/test_subtransactions.py.

@@ -14,10 +14,12 @@ An index whose function reads `current_database()` is refused too, because an im
 A partial index must also have as many rows as its predicate selects.
 
 A GIN, GiST, SP-GiST or BRIN index must find each row by that row's own key, with `=`, `~=`, `@>` or `&&`, or by all lexemes
-of a `tsvector`. That takes quadratic time if many rows match one key, so it ends after 2 s and 1 s for each 10 MiB of the table.
+of a `tsvector`. That takes quadratic time if many rows match one key, so each key column gets 2 s, and 0.8 ms more for each page that
+the scan has passed. One limit for the whole table came first, and missed the newest rows. A `tsvector` index is also searched for
+each ASCII letter as a prefix, which reveals an additional entry such as a stop word.
 
 **Cost and remainder.** The first round evaluates such an index twice more. In those four methods, the check misses the rows
-after its time limit, additional entries such as a stop word, and operator classes without such an operator. No SQL lists an
+that it skips, other additional entries, and operator classes without such an operator. No SQL lists an
 index's entries. All methods cover only rows of the first snapshot whose key is not NULL. A check that fails or exceeds its timeout is logged, and the
 move continues.
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tenantshift.verification.polling import wait_until
 from tests.postgres.access.tenants import SOURCE, TARGET, AdoptedTenant
 from tests.postgres.support import (
     connect_to_server,
@@ -107,6 +108,18 @@ def test_tenant_whose_oids_span_millions_moves(cluster):
         earlier |= read_tables(tenant, server)
         with connect_to_server(cluster, server, tenant.name) as connection:
             assert fetch_value(connection, count_query) == 0
+
+
+def test_counter_skips_the_former_oids_that_it_approaches_after_a_move(cluster):
+    advance_counter(cluster, SOURCE, choose_unused_oid(cluster))
+    tenant = create_tenant(cluster, "approached")
+    earlier = read_tables(tenant, SOURCE)
+    tenant.move()
+    assert advance_counter(cluster, TARGET, 0) < min(earlier)
+
+    advance_counter(cluster, TARGET, min(earlier) - 50_000)
+
+    wait_until(lambda: advance_counter(cluster, TARGET, 0) > max(earlier), "the agent skips them")
 
 
 @pytest.mark.xfail(reason="drivers-5: a later table", raises=AssertionError)

@@ -6,6 +6,7 @@ Each `ALTER ROLE` picks its own salt, but PgBouncer has one hash per role name.
 import contextlib
 import itertools
 import math
+from collections import Counter
 from collections.abc import Collection, Sequence
 
 import structlog
@@ -43,6 +44,17 @@ def choose_common_verifier(histories: Collection[VerifierHistory]) -> str | None
     return min(changes)[1] if changes and max(changes)[0] < math.inf else None
 
 
+def choose_equivalent_verifier(histories: Collection[VerifierHistory]) -> str | None:
+    """Return the most common hash, or else the oldest, if all are hashes of the stored password.
+
+    A creation makes another one while the servers that have the role do not answer.
+    """
+    counts = Counter(history.current for history in histories)
+    if len(counts) < 2 or not all(history.is_stored_password for history in histories):
+        return None
+    return max(histories, key=lambda h: (counts[h.current], h.age_seconds, h.current)).current
+
+
 async def copy_verifier(
     core: OrchestratorCore, role: str, source: Recipient, recipients: Sequence[Recipient]
 ) -> list[str]:
@@ -68,7 +80,8 @@ async def complete_rotation(core: OrchestratorCore, role: str) -> None:
 
     recipients = list(map(get_recipient, core.fleet.list_pooled_servers()))
     histories = await gather_all(map(fetch_history, recipients))
-    if (verifier := choose_common_verifier(list(filter(None, histories)))) is None:
+    known = list(filter(None, histories))
+    if (verifier := choose_common_verifier(known) or choose_equivalent_verifier(known)) is None:
         return
     for recipient, history in zip(recipients, histories, strict=True):
         if history and history.current != verifier:

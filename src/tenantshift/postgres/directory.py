@@ -47,7 +47,7 @@ class Directory:
         self._query_slots = asyncio.Semaphore(MAX_CONCURRENT_QUERIES)
         self.confirmer = PrimaryConfirmer(driver.server, driver.get_passwords)
         self.shards = ShardDirectories(
-            driver.server, self._list_locations, driver.get_committed_position
+            driver.server, self._list_locations, driver.get_committed_position, driver.get_passwords
         )
 
     async def locate_database(

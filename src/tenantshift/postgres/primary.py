@@ -15,6 +15,7 @@ from tenantshift.postgres.hosts import PrimaryHost
 from tenantshift.postgres.preflight import Preflight
 from tenantshift.postgres.promotion_delay import PromotionDelayMonitor
 from tenantshift.postgres.resources import ResourceMonitor
+from tenantshift.postgres.schema.relation_oids import FormerOidMonitor
 from tenantshift.postgres.stale_primary import monitor_absent_standbys
 from tenantshift.postgres.transfer.messages import ApplyBatch
 from tenantshift.protocol import poolers, postgres, preflight, role_lookup
@@ -68,6 +69,7 @@ class AgentPrimary:
             "maintaining roles": _add_delay(driver.lifecycle.roles.run_maintenance),
             "measuring databases": _add_delay(driver.refresh_usage),
             "dropping idle templates": _add_delay(driver.templates.drop_idle_templates),
+            "skipping former OIDs": _add_delay(FormerOidMonitor(driver.server).advance_counter),
             "measuring the primary's resources": self.resources.monitor_primary,
             "measuring the standbys' disks": self.resources.monitor_standbys,
             "counting standbys": driver.standbys.monitor_count,

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -10,6 +10,7 @@ import xxhash
 
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.server import PostgresServer
+from tenantshift.protocol.password_hashes import SCRAM_VERIFIER, is_hash_of_password
 from tenantshift.protocol.poolers import (
     POOL_MODE_SETTING,
     GetVerifierHistory,
@@ -90,10 +91,12 @@ class ShardDirectories:
         server: PostgresServer,
         list_locations: Callable[[], Awaitable[dict[str, DatabaseLocation]]],
         get_version: Callable[[], object],
+        get_passwords: Callable[[], Mapping[str, str]] = dict,
     ) -> None:
         self._server = server
         self._list_locations = list_locations
         self._get_version = get_version
+        self._get_passwords = get_passwords
         self._get_time = asyncio.get_running_loop().time
         self._lock = asyncio.Lock()
         self._snapshot = _ServerSnapshot({}, {}, {})
@@ -120,8 +123,15 @@ class ShardDirectories:
                 role.earlier_verifiers,
                 now - role.changed_at,
                 copied if now < expiry_time else None,
+                await self._is_stored_password(request.role, role.verifier),
             )
         return None
+
+    async def _is_stored_password(self, name: str, verifier: str) -> bool:
+        password = self._get_passwords().get(name)
+        if password is None or not SCRAM_VERIFIER.fullmatch(verifier):
+            return False
+        return await asyncio.to_thread(is_hash_of_password, verifier, name, password)
 
     async def replace_verifier(self, request: ReplaceVerifier) -> None:
         """`ALTER ROLE` cannot compare and swap."""

@@ -133,6 +133,7 @@ class VerifierHistory(Struct, frozen=True):
     earlier: tuple[str, ...]
     age_seconds: float = math.inf  # of `current`; infinite if it is not known
     copied: str | None = None  # the hash of a recent `ReplaceVerifier`
+    is_stored_password: bool = False  # `current` is a SCRAM hash of the agent's stored password
 
 
 class GetVerifierHistory(ServerRequest[VerifierHistory | None], frozen=True):

@@ -1,7 +1,9 @@
 """A new tenant's roles get their current passwords on a server that they have left."""
 
 import uuid
+from contextlib import suppress
 
+import psycopg
 import pytest
 
 from tenantshift.verification.polling import wait_until
@@ -167,9 +169,11 @@ def test_stored_password_is_not_used_while_the_tenants_server_is_down(create_clu
     assert can_log_in(tenant, SOURCE, "{0}", "second", f"{tenant.name}_new")
 
 
-@pytest.mark.xfail(reason="recheck-3", strict=True, raises=AssertionError)
-def test_creation_while_another_server_is_down_makes_no_second_hash(create_cluster):
-    cluster = create_postgres_cluster(create_cluster, app_server_count=0, orchestrator_count=1)
+def create_tenant_during_outage(create_cluster):
+    """Return the tenant on TARGET, whose agents are down, and its owner's hash there."""
+    cluster = create_postgres_cluster(
+        create_cluster, app_server_count=0, orchestrator_count=1, pgbouncer={"shard_count": 1}
+    )
     tenant = AdoptedTenant(cluster, TARGET)
     store_password_on_agents(cluster, tenant.owner, "first")
     expected = tenant.execute(TARGET, VERIFIER_QUERY)
@@ -177,8 +181,27 @@ def test_creation_while_another_server_is_down_makes_no_second_hash(create_clust
         cluster.get_process(f"{TARGET}-{index}").kill()
 
     add_tenant(tenant, "create").check_returncode()
+    return tenant, expected
 
+
+@pytest.mark.xfail(reason="recheck-3", strict=True, raises=AssertionError)
+def test_creation_while_another_server_is_down_makes_no_second_hash(create_cluster):
+    tenant, expected = create_tenant_during_outage(create_cluster)
     assert tenant.execute(SOURCE, VERIFIER_QUERY) == expected
+
+
+def test_second_hash_of_a_stored_password_is_replaced(create_cluster):
+    tenant, expected = create_tenant_during_outage(create_cluster)
+    tenant.cluster.start()
+
+    def can_both_log_in():  # One can fail after its connection, while the hashes differ.
+        with suppress(psycopg.OperationalError):
+            assert_pooled_logins(tenant.cluster, tenant.owner, "first")
+            return True
+
+    wait_until(can_both_log_in, "both tenants accept the password")
+    for server in (SOURCE, TARGET):
+        assert tenant.execute(server, VERIFIER_QUERY) == expected
 
 
 def test_owner_gets_its_password_after_a_rebuild_that_keeps_the_data(create_cluster):

@@ -20,6 +20,15 @@ INSERT INTO sale VALUES ('{}');
 """
 INLINED = "sql", "SELECT $1::date"
 PROCEDURAL = "plpgsql", "BEGIN RETURN $1::date; END"
+# Probing each of the earlier rows, which have one key, would take minutes.
+LATE_SALES = f"""
+CREATE FUNCTION get_day(timestamptz) RETURNS date LANGUAGE plpgsql IMMUTABLE AS '{PROCEDURAL[1]}';
+CREATE TABLE sale (sold_at timestamptz) WITH (fillfactor = 10);
+CREATE INDEX by_day ON sale USING gin ((ARRAY[get_day(sold_at)])) WITH (fastupdate = off);
+INSERT INTO sale SELECT '2000-01-01 20:00+00' FROM generate_series(1, 50000);
+SET TimeZone = 'Australia/Sydney';
+INSERT INTO sale SELECT '2001-01-01 20:00+00' FROM generate_series(1, 150000);
+"""
 SECURED = "ALTER TABLE sale ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY"
 
 
@@ -40,14 +49,16 @@ def accept_difference(servers, pair, name):
         SALES.format(*PROCEDURAL, "USING gin ((ARRAY[get_day(sold_at)]))"),
         SALES.format(*PROCEDURAL, "USING gist (daterange(get_day(sold_at), NULL))"),
         SEARCH.format("running dogs"),
+        SEARCH.format("the dog"),
+        LATE_SALES,
         pytest.param(
-            SEARCH.format("the dog"),
+            SEARCH.format("the tree"),
             marks=pytest.mark.xfail(reason="journal 14: additional GIN entries", strict=True),
         ),
     ],
     ids=[
         *("btree", "hash", "missing_rows", "additional_rows", "secured", "citext"),
-        *("gin", "gist", "text_search", "additional_lexeme"),
+        *("gin", "gist", "text_search", "additional_lexeme", "late_rows", "same_initial"),
     ],
 )
 def test_index_that_was_written_under_other_settings_is_refused(servers, script):

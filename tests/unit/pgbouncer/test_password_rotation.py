@@ -2,7 +2,10 @@ import math
 
 import pytest
 
-from tenantshift.orchestrator.password_rotation import choose_common_verifier
+from tenantshift.orchestrator.password_rotation import (
+    choose_common_verifier,
+    choose_equivalent_verifier,
+)
 from tenantshift.protocol.poolers import VerifierHistory
 
 
@@ -31,3 +34,15 @@ from tenantshift.protocol.poolers import VerifierHistory
 )
 def test_only_the_password_that_was_set_last_is_copied(first, second, expected):
     assert choose_common_verifier([VerifierHistory(*first), VerifierHistory(*second)]) == expected
+
+
+@pytest.mark.parametrize(
+    ("verifiers", "expected"), [("ab", "b"), ("ba", "a"), ("aab", "a"), ("abX", None), ("aa", None)]
+)
+def test_hashes_of_the_stored_password_become_the_most_common_or_oldest(verifiers, expected):
+    """Each server's hash is older than the previous one's, and X is of another password."""
+    histories = [
+        VerifierHistory(verifier, (), age_seconds, is_stored_password=verifier != "X")
+        for age_seconds, verifier in enumerate(verifiers)
+    ]
+    assert choose_equivalent_verifier(histories) == expected

@@ -16,6 +16,9 @@ OID_MARGIN = 20_000
 OIDS_PER_FILE = 4
 MAX_SKIPPED_OID_COUNT = 1_000_000
 """About a second of work. Beyond it, a restore reserves the OIDs instead."""
+LOOKAHEAD_OID_COUNT = 100_000
+"""More than a server's restores use between two calls of `FormerOidMonitor.advance_counter`."""
+MAX_SKIPS_PER_CALL = 250_000
 
 _RELATIONS_QUERY = """
 SELECT oid FROM pg_class
@@ -24,6 +27,11 @@ WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relpersiste
 _EARLIER_OIDS_QUERY = f"""
 SELECT unnest(oids[:{MAX_EARLIER_OID_COUNT}])
 FROM tenantshift.former_relations JOIN pg_database ON oid = database_oid WHERE datname = %s
+"""
+# `OID_MARGIN` covers the rounding.
+_ROUNDED_OIDS_QUERY = """
+SELECT database_oid, ARRAY(SELECT DISTINCT id::int8 / 8192 * 8192 FROM unnest(oids) id)
+FROM tenantshift.former_relations WHERE database_oid NOT IN (SELECT unnest(%s::oid[])) LIMIT 100
 """
 _STORE_QUERY = f"""
 WITH orphans AS (
@@ -104,3 +112,23 @@ async def skip_former_oids(server: PostgresServer, oids: list[int], file_count: 
         (counter,) = await server.fetch_column(_SKIP_QUERY, skip_count)
         skip_count = _find_unused_range(oids, counter, OIDS_PER_FILE * file_count) - counter
     return True
+
+
+class FormerOidMonitor:
+    """Keeps the server's counter away from its tenants' former OIDs, for their later tables."""
+
+    def __init__(self, server: PostgresServer) -> None:
+        self._server = server
+        self._database_oids: list[int] = []
+        self._sorted_oids: list[int] = []
+
+    async def advance_counter(self) -> None:
+        server = self._server
+        if rows := await server.fetch_rows(_ROUNDED_OIDS_QUERY, _format_array(self._database_oids)):
+            self._database_oids += [database_oid for database_oid, _ in rows]
+            self._sorted_oids = sorted(set(self._sorted_oids).union(*(oids for _, oids in rows)))
+        if self._sorted_oids:
+            (counter,) = await server.fetch_column(_SKIP_QUERY, 1)
+            end = _find_unused_range(self._sorted_oids, counter, LOOKAHEAD_OID_COUNT)
+            if end > counter:
+                await server.fetch_column(_SKIP_QUERY, min(end - counter, MAX_SKIPS_PER_CALL))

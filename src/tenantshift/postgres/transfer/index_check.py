@@ -5,6 +5,7 @@ and it can have been replaced. Nothing records that. So the source looks each ke
 index, under the settings with which the target builds it.
 """
 
+import string
 from collections.abc import Mapping
 
 import structlog
@@ -20,14 +21,16 @@ MIN_TIMEOUT_SECONDS = 30
 MIN_BYTES_PER_SECOND = 100 << 10
 """A slower check has a plan that ignores the index, and would take quadratic time."""
 MIN_PROBE_SECONDS = 2
-PROBED_BYTES_PER_SECOND = 10 << 20
-"""Probing each row takes quadratic time if many have one key, so it ends after a linear time."""
+PROBE_SECONDS_PER_PAGE = 0.0008
+"""Probing each row takes quadratic time if many have one key. A scan that is behind skips rows."""
+MAX_ROWS_PER_INITIAL = 1000
 
 _KEY = """format('(%s) %s', pg_get_indexdef(indexrelid, position::int, false),
     'COLLATE ' || nullif(collation_id, 0)::regcollation::text)"""
 _KEY_CLASSES = """unnest(indclass::oid[], indcollation::oid[]) WITH ORDINALITY
         keys(opclass, collation_id, position)
     JOIN pg_opclass oc ON oc.oid = opclass JOIN pg_am am ON am.oid = opcmethod"""
+_ELAPSED_TIME = "clock_timestamp() - (SELECT clock_timestamp())"  # since its first evaluation
 _TEXT_SEARCH_OPERATOR = "OPERATOR(pg_catalog.@@)"
 _ALL_LEXEMES = r"""pg_catalog.regexp_replace(
     pg_catalog.strip(g.tenantshift_key)::text, '(''(?:[^'']|'''')*'') ', '\1 & ', 'g')::tsquery"""
@@ -90,32 +93,44 @@ def _build_key_query(scan: str, lookup: str, keys: list[list[str]]) -> str:
         WHERE tenantshift_count <> (SELECT pg_catalog.count(*) {lookup} AND {conditions})"""
 
 
-def _build_probe_query(scan: str, lookup: str, key: str, operator: str, size_bytes: int) -> str:
+def _build_probe_query(scan: str, lookup: str, key: str, operator: str) -> str:
     """Select each row that matches its own key, and that the index does not find by that key."""
     probe = _ALL_LEXEMES if operator == _TEXT_SEARCH_OPERATOR else "g.tenantshift_key"
-    seconds = MIN_PROBE_SECONDS + size_bytes // PROBED_BYTES_PER_SECOND
     return f"""
         SELECT FROM (
             SELECT t.ctid AS tenantshift_ctid, {key} AS tenantshift_key {scan}
-                AND clock_timestamp() < statement_timestamp() + interval '{seconds} s' OFFSET 0) g
+                AND {_ELAPSED_TIME} < interval '{MIN_PROBE_SECONDS} s'
+                    + (t.ctid::text::point)[0] * interval '{PROBE_SECONDS_PER_PAGE} s' OFFSET 0) g
         WHERE CASE WHEN g.tenantshift_key {operator} {probe} THEN NOT EXISTS (
             SELECT {lookup} AND {key} {operator} {probe}
                 AND CASE WHEN t.ctid = g.tenantshift_ctid THEN true END OFFSET 0) END"""
 
 
+def _build_initials_query(lookup: str, key: str) -> str:
+    """Select a row that the index finds by a letter with which none of its lexemes begins.
+
+    No SQL lists an index's entries, but this reveals additional ones, such as stop words.
+    """
+    condition = f"{key} {_TEXT_SEARCH_OPERATOR} g.tenantshift_prefix"
+    prefixes = ",".join(f"{letter}:*" for letter in string.ascii_lowercase)
+    return f"""
+        SELECT FROM pg_catalog.unnest('{{{prefixes}}}'::tsquery[]) g(tenantshift_prefix)
+        WHERE CASE WHEN {_ELAPSED_TIME} < interval '{MIN_PROBE_SECONDS} s' THEN EXISTS (
+            SELECT FROM (
+                SELECT {condition} {lookup} AND {condition} LIMIT {MAX_ROWS_PER_INITIAL}
+            ) found(is_match) WHERE NOT is_match) END"""
+
+
 def _build_mismatch_query(
-    source: str,
-    predicate: str,
-    keys: list[list[str]],
-    probed_keys: list[list[str]],
-    size_bytes: int,
-    path: str,
+    source: str, predicate: str, keys: list[list[str]], probed_keys: list[list[str]], path: str
 ) -> str:
     """The range of `ctid` and the CASE keep `scan` from using the index."""
     scan = f"FROM {source} t WHERE t.ctid >= '(0,0)'::tid AND CASE WHEN {predicate} THEN true END"
     lookup = f"FROM {source} t WHERE {predicate}"
     queries = [_build_key_query(scan, lookup, keys)] if keys else []
-    queries += [_build_probe_query(scan, lookup, k, call, size_bytes) for k, call in probed_keys]
+    queries += [_build_probe_query(scan, lookup, key, call) for key, call in probed_keys]
+    text_keys = [key for key, call in probed_keys if call == _TEXT_SEARCH_OPERATOR]
+    queries += [_build_initials_query(lookup, key) for key in text_keys]
     if predicate != ALL_ROWS:
         count = "SELECT pg_catalog.count(*)"
         queries.append(f"SELECT WHERE ({count} {scan}) <> ({count} {lookup})")
@@ -141,9 +156,7 @@ async def refuse_irreproducible_indexes(
         if (not keys and not probed_keys and predicate == ALL_ROWS) or difference in accepted:
             continue
         source = reader.get_source(table)
-        query = _build_mismatch_query(
-            source, predicate, keys, probed_keys, size_bytes, settings["search_path"]
-        )
+        query = _build_mismatch_query(source, predicate, keys, probed_keys, settings["search_path"])
         timeout = f"{MIN_TIMEOUT_SECONDS + size_bytes // MIN_BYTES_PER_SECOND}s"
         try:
             has_mismatch = await reader.has_row(
