@@ -82,6 +82,36 @@ def test_source_that_lacks_an_unseen_handoff_is_no_second_writer(cluster, step):
     assert f"{moving}.1.old" in list_databases(cluster, "db-0")
 
 
+@pytest.mark.parametrize("is_handed_off", [False, True])
+def test_catalog_loss_releases_no_copy_without_its_target(cluster, is_handed_off):
+    moving, resident = cluster.create_tenants("db-0", 2, file_count=0)
+    with cluster.pause_operation_at("server.before_freeze", "move", moving, "--to=db-1") as move:
+        assert move.id
+        kill_processes(*cluster.get_processes("orchestrator"))
+        backup = cluster.get_process("db-0-postgres-0").snapshot_disk()
+        if not is_handed_off:
+            kill_processes(*list_agents(cluster, "db-0"))
+    if is_handed_off:
+        wait_for_database(cluster, "db-1", moving)
+    kill_processes(*list_agents(cluster, "db-1"))
+    restore_source(cluster, backup)
+    wait_for_problem(cluster, "only the target knows")
+
+    (catalog,) = cluster.get_processes("catalog")
+    catalog.wipe_disk()
+    catalog.start()
+
+    wait_for_problem(cluster, "rebuilt from 1 of 2 servers")
+    wait_for_database(cluster, "db-0", resident)
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: accepts_connections(cluster, "db-0", moving), "a second writer", 5)
+    start_processes(*list_agents(cluster, "db-1"))
+    if is_handed_off:
+        wait_until(lambda: f"{moving}.1.old" in list_databases(cluster, "db-0"), "the fence")
+    else:
+        wait_for_database(cluster, "db-0", moving)
+
+
 def test_restored_source_with_a_synchronous_standby_is_no_second_writer(create_cluster):
     servers = [{"name": "db-0", "replica_count": 2}, {"name": "db-1"}]
     cluster = create_postgres_cluster(create_cluster, app_server_count=0, servers=servers)

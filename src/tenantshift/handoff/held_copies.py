@@ -4,7 +4,7 @@ import asyncio
 
 from tenantshift.handoff.ledger_check import (
     RequestVerdict,
-    list_unconfirmed_copies,
+    list_held_copies,
     request_repeated_verdict,
 )
 from tenantshift.handoff.primary import Primary
@@ -59,4 +59,4 @@ class HeldCopies:
             verdict = await request_repeated_verdict(
                 primary.driver, server, primary.incarnation, request_verdict, self.list_copies()
             )
-            self.set_copies(list_unconfirmed_copies(verdict))
+            self.set_copies(list_held_copies(primary.state, verdict, self.list_copies()))

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tenantshift.handoff.driver import Driver
 from tenantshift.handoff.records import CopyFenced, ExportAborted, Record
+from tenantshift.handoff.state import LedgerState
 from tenantshift.protocol.errors import RefusedError, TenantshiftError
 from tenantshift.protocol.membership import CheckLedger, LedgerVerdict
 from tenantshift.protocol.types import CopyId, CopyRole
@@ -60,6 +61,14 @@ async def request_repeated_verdict(
 def list_unconfirmed_copies(verdict: LedgerVerdict) -> list[CopyId]:
     """Return the active copies that are or may be superseded."""
     return [*verdict.undecided, *(move.source_copy for move in verdict.superseded)]
+
+
+def list_held_copies(
+    state: LedgerState, verdict: LedgerVerdict, moving_copies: list[CopyId]
+) -> list[CopyId]:
+    """Return the unconfirmed copies, and those of `moving_copies` that `verdict` cannot release."""
+    copies = [*list_unconfirmed_copies(verdict), *(moving_copies if verdict.may_lack_moves else [])]
+    return [copy for copy in copies if state.get_role(copy) is CopyRole.ACTIVE]
 
 
 async def _commit_unless_refused(driver: Driver, record: Record) -> None:

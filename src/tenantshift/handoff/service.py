@@ -8,7 +8,12 @@ from tenantshift.handoff.administration import Administration, RunHook
 from tenantshift.handoff.copies import CopyLifecycle
 from tenantshift.handoff.driver import Driver
 from tenantshift.handoff.held_copies import HeldCopies
-from tenantshift.handoff.ledger_check import RETRY_SECONDS, RequestVerdict, check_ledger
+from tenantshift.handoff.ledger_check import (
+    RETRY_SECONDS,
+    RequestVerdict,
+    check_ledger,
+    list_held_copies,
+)
 from tenantshift.handoff.primary import Primary
 from tenantshift.handoff.problems import ProblemBoard
 from tenantshift.handoff.source import Source
@@ -109,6 +114,8 @@ class ServerService:
             self._start_handlers(primary)
 
     async def _start_after_check(self, primary: Primary, request_verdict: RequestVerdict) -> None:
+        exports = primary.state.exports.values()
+        exported = [export.move.source_copy for export in exports if export.abort_reason is None]
         verdict = await self.problems.tasks.retry_action(
             "checking the ledger against the catalog",
             lambda: check_ledger(
@@ -117,7 +124,7 @@ class ServerService:
             max_delay_seconds=RETRY_SECONDS,
         )
         primary.set_suspension(verdict.quarantine_reason, verdict.revision)
-        self._held_copies.set_copies(verdict.undecided)
+        self._held_copies.set_copies(list_held_copies(primary.state, verdict, exported))
         self._start_handlers(primary)
         await self.problems.tasks.retry_action(
             "asking the catalog about undecided handoffs",

@@ -11,7 +11,7 @@ from collections.abc import Awaitable, Callable
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff.held_copies import POLL_INTERVAL_SECONDS, HeldCopies
 from tenantshift.handoff.ledger import LocalLedger
-from tenantshift.handoff.ledger_check import list_unconfirmed_copies
+from tenantshift.handoff.ledger_check import list_held_copies
 from tenantshift.handoff.problems import ProblemBoard
 from tenantshift.postgres.asynchronous_handoff import AsynchronousFreezes
 from tenantshift.postgres.closed_databases import OLD_LEDGER
@@ -91,8 +91,10 @@ class UnknownHandoffs:
         if not (copies := self.held.list_copies()):
             return
         verdict = await request_verdict(copies)
-        self._freezes.inherited.difference_update(move.source_copy for move in verdict.aborted)
-        unconfirmed = {*list_unconfirmed_copies(verdict), *self._freezes.inherited}
+        inherited = self._freezes.inherited
+        if not verdict.may_lack_moves:
+            inherited.difference_update(move.source_copy for move in verdict.aborted)
+        unconfirmed = {*list_held_copies(self._ledger.state, verdict, copies), *inherited}
         for copy in filter(self._is_active, copies):
             # An export's job ends its own freeze.
             if copy not in unconfirmed and copy.tenant not in self._ledger.state.exports:

@@ -178,6 +178,7 @@ class LedgerVerdict(AssignmentReply, frozen=True, kw_only=True):
     quarantine_reason: str | None
     revision: int  # of the server's record
     undecided: list[CopyId] = []  # may have been handed off to a target that does not answer
+    may_lack_moves: bool = False  # The catalog is old or incomplete, so it excludes no handoff.
 
 
 class CheckLedger(Request[LedgerVerdict], frozen=True, kw_only=True):

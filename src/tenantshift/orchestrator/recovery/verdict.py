@@ -39,7 +39,10 @@ async def build_verdict(core: OrchestratorCore, request: CheckLedger) -> LedgerV
         request.catalog.identity == core.fleet.identity
         or is_catalog_replaced(server, request.catalog)
     )
-    if follows_catalog and core.fleet.region.recovery_reason is None:
+    may_lack_moves = True
+    if request.catalog and follows_catalog and core.fleet.region.recovery_reason is None:
+        is_old = request.catalog.revision > core.fleet.get_capacity(server.name).version
+        may_lack_moves = is_old or bool(core.fleet.describe_absent_servers(core.fleet.region))
         superseded, undecided = await _list_superseded_copies(core, request)
         aborted = [move for move in request.exports if _has_ended(core, move)]
     reply = core.fleet.get_assignment_reply(server)
@@ -50,6 +53,7 @@ async def build_verdict(core: OrchestratorCore, request: CheckLedger) -> LedgerV
         superseded=superseded,
         aborted=aborted,
         undecided=undecided,
+        may_lack_moves=may_lack_moves,
         quarantine_reason=server.quarantine_reason if server.has_diverged else None,
         revision=server.version,
     )

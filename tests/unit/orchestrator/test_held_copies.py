@@ -1,0 +1,71 @@
+"""The disk of db-0 may lack the handoff of t0, its target db-1 is down, and the catalog fails."""
+
+import asyncio
+import itertools
+
+import pytest
+
+from tenantshift.protocol import admin
+from tests.simulation.cutover import InterruptedMove
+from tests.unit.orchestrator.region import simulate
+from tests.unit.orchestrator.test_old_disks import (
+    cut_over_unobserved,
+    get_roles,
+    list_acknowledging_epochs,
+    replace_disk,
+)
+
+NO_RECORD_OF_THE_MOVE = pytest.mark.xfail(reason="ledger-1", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize(
+    ("step", "is_held_first", "is_catalog_empty"),
+    [
+        *itertools.product(["before_freeze"], [False, True], [False, True]),
+        *itertools.product(["before_export_started"], [True], [False, True]),
+        pytest.param("before_export_started", False, True, marks=NO_RECORD_OF_THE_MOVE),
+    ],
+)
+@simulate
+async def test_catalog_that_lacks_the_move_releases_no_copy(
+    region, step, is_held_first, is_catalog_empty
+):
+    await asyncio.sleep(3)
+    catalog_snapshot = None if is_catalog_empty else region.fleet.catalog.snapshot_disk()
+    _, snapshot = await cut_over_unobserved(region, "db-0", f"server.{step}")
+    region.kill("db-1")
+    replace_disk(region, "db-0", snapshot)
+    if is_held_first:
+        region.start("orchestrator")
+        await region.write_value("t3")
+
+    epochs = list_acknowledging_epochs(region)
+    region.restart_catalog(catalog_snapshot)
+    region.start("orchestrator")
+    await InterruptedMove(region.fleet).measure_longest_gap(30, interval_seconds=0.1)
+
+    assert not epochs
+    await region.write_value("t3")
+    region.start("db-1")
+    await region.wait_for_tenant("t0", server="db-1")
+    await region.check_value()
+    await asyncio.sleep(10)
+    assert get_roles(region, "db-0") == {1: "fenced"}
+
+
+@pytest.mark.parametrize("does_target_return", [False, True])
+@simulate
+async def test_copy_is_released_once_the_catalog_is_complete(region, does_target_return):
+    await region.kill_during_move("server.before_freeze", "db-0", "db-1")
+    region.restart_catalog(None)
+    region.start("db-0")
+    await asyncio.sleep(30)
+
+    if does_target_return:
+        region.start("db-1")
+    else:
+        update = admin.RegionUpdate(moves_paused=False, forget_absent_servers=True)
+        await region.wait_for("region_admin.update_region", update)
+
+    await region.check_value()
+    await region.write_value()
