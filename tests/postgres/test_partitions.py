@@ -298,6 +298,37 @@ async def test_superseded_primary_answers_no_client_that_has_not_heard_of_the_pr
     )
 
 
+def test_superseded_primary_rejects_no_request(cluster, packet_filter, tenant):
+    """The cause of each rejection has been removed on the new primary."""
+    old_primary = get_primary_instance(cluster, "db-0")
+    standbys = find_processes(cluster, "source-standbys")
+    api, row = cluster.get_data_api(), (tenant, "load-0", "marker")
+    wait_until(lambda: api.put_row(*row, b"old").status == 204, "the old primary commits")
+    with connect_to_instance(cluster, old_primary, tenant) as connection:
+        connection.execute(
+            """ALTER TABLE "load-0" ADD CONSTRAINT is_old CHECK (value <> 'new');
+            CREATE FUNCTION audit_row() RETURNS trigger LANGUAGE plpgsql
+                AS 'BEGIN INSERT INTO audit_log VALUES (1); RETURN NULL; END';
+            CREATE TRIGGER audit AFTER DELETE ON "load-0" EXECUTE FUNCTION audit_row()"""
+        )
+    requests = [lambda: api.put_row(*row, b"new").status, lambda: api.delete_row(*row).status]
+    wait_until(lambda: [request() for request in requests] == [409, 409], "both are rejected")
+
+    with contextlib.ExitStack() as cleanup:
+        isolated = [old_primary, *map(cluster.get_process, ("db-0-0", "db-0-1"))]
+        cleanup.enter_context(partition_processes(packet_filter, isolated, standbys))
+        cleanup.callback(old_primary.kill)
+        new_primary = promote_standby(cluster, old_primary)
+        with connect_to_instance(cluster, new_primary, tenant) as connection:
+            connection.execute(
+                'ALTER TABLE "load-0" DROP CONSTRAINT is_old; DROP FUNCTION audit_row CASCADE'
+            )
+        with ThreadPoolExecutor(len(requests)) as executor:
+            statuses = list(executor.map(lambda request: request(), requests))
+
+    assert 409 not in statuses
+
+
 async def test_block_that_has_read_a_superseded_primary_fails(cluster, packet_filter, tenant):
     old_primary = get_primary_instance(cluster, "db-0")
     standbys = find_processes(cluster, "source-standbys")

@@ -80,6 +80,11 @@ async def execute_request(connection: Connection, request: RowRequest, server: s
             if request.operation is RowOperation.DELETE and not _is_precondition_met(request, None):
                 raise _build_precondition_error(None) from None
             raise _build_missing_row_error(request) from None
+        except psycopg.Error as error:
+            if not isinstance(error, psycopg.OperationalError):
+                await _roll_back_request(connection)
+            raise
+    await confirm_primary(connection)
     raise RefusedError(f"table {request.table}: {problem}")
 
 
