@@ -22,6 +22,7 @@ from tenantshift.catalog.rollbacks import (
 from tenantshift.catalog.servers import (
     build_unknown_server_error,
     get_server_keys,
+    read_region,
     start_next_incarnation,
 )
 from tenantshift.catalog.tables import Table
@@ -165,7 +166,9 @@ def _refuse_old_log(
     is_only_disk = len(server.members) == 1 or DRIVERS[server.driver].agent_count is not None
     is_only_disk = is_only_disk and not request.is_tentative
     is_confirmed = server.confirmed_boot_id == transaction.boot_id
-    if not has_tenants and (is_empty or (is_only_disk and is_confirmed)):
+    is_replaceable = not has_tenants and (is_empty or (is_only_disk and is_confirmed))
+    # During a recovery, the record may lack tenants, and only an operator can exclude that.
+    if is_replaceable and read_region(transaction).recovery_reason is None:
         # An empty disk confirms an empty record. The new incarnation fences delayed commands.
         _put_server(transaction, replace(server, confirmed_boot_id=transaction.boot_id))
         successor = start_next_incarnation(transaction, server.name)
@@ -177,7 +180,7 @@ def _refuse_old_log(
         if is_empty
         else f"is old: its log ends at position {request.log_end}, but {reported} was committed"
     )
-    if not is_only_disk:
+    if not (is_only_disk or is_replaceable):
         return server, (
             f"the disk of {request.member} {finding}, so another member must lead. Only if none "
             f"has that data, restore a disk or run `tenantshift server declare-lost {server.name}`"
