@@ -1,6 +1,7 @@
 """Regions are independent cells behind one command line."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -89,6 +90,20 @@ def test_repeated_fill_runs_again_in_the_region_that_had_finished(create_cluster
     cluster.run_json("cordon", "eu-1")
     assert cluster.start_operation("fill", "eu-1", "us-1") != first_id
     assert cluster.run_json("server", "show", "eu-1")["state"] == "active"
+
+
+def test_concurrent_creations_of_one_name_succeed_in_one_region(create_cluster):
+    cluster = create_cluster(servers=SERVERS[::2], orchestrator_count=2, app_server_count=0)
+    clients = [cluster.create_admin_client(region) for region in ("eu", "us")]
+
+    def create_tenant(client, name):
+        return client.send_request("POST", "/v1/tenants", {"tenants": [{"name": name}]})["errors"]
+
+    with ThreadPoolExecutor(len(clients)) as executor:
+        for name in (f"acme-{index}" for index in range(10)):
+            errors = list(filter(None, executor.map(create_tenant, clients, [name, name])))
+            assert len(errors) == 1
+            assert "already exists in region" in errors[0][name]["message"]
 
 
 @pytest.mark.xfail(reason="recovery-4", raises=AssertionError)

@@ -3,7 +3,8 @@
 import re
 import unicodedata
 from collections import Counter
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable, Sequence
+from contextlib import AbstractAsyncContextManager
 from fnmatch import fnmatchcase
 
 from msgspec.structs import replace
@@ -28,8 +29,8 @@ from tenantshift.protocol.postgres_admin import AdoptionSpec, AdoptionView
 
 LISTING_TIMEOUT_SECONDS = 120.0
 
-RegionLookup = Callable[[Sequence[str]], Awaitable[dict[str, str]]]
-"""Returns the other region that uses each of some tenant names, if any does."""
+NameReservation = Callable[[Sequence[str]], AbstractAsyncContextManager[dict[str, str]]]
+"""Yields the other region that uses each of some tenant names, if any does."""
 
 
 def get_postgres_recipient(core: OrchestratorCore, name: str) -> Recipient:
@@ -57,19 +58,22 @@ def derive_tenant_name(database: str) -> str:
 
 
 async def adopt_databases(
-    core: OrchestratorCore, server: str, spec: AdoptionSpec, find_regions: RegionLookup
+    core: OrchestratorCore, server: str, spec: AdoptionSpec, reserve_names: NameReservation
 ) -> list[AdoptionView]:
-    views = await _plan_adoption(core, await _select_databases(core, server, spec), find_regions)
-    requests = [
-        CreationRequest(tenant=view.tenant, server=server, adopted_database=view.database)
-        for view in views
-        if view.error is None
-    ]
-    if spec.dry_run or not requests:
-        return views
-    await wait_for_dropped_routes(core, [request.tenant for request in requests])
-    creation = TenantCreation(core, requests)
-    await creation.run()
+    databases = await _select_databases(core, server, spec)
+    names = {derive_tenant_name(database.name) for database in databases}
+    async with reserve_names(sorted(names - {""})) as regions:
+        views = await _plan_adoption(core, databases, regions)
+        requests = [
+            CreationRequest(tenant=view.tenant, server=server, adopted_database=view.database)
+            for view in views
+            if view.error is None
+        ]
+        if spec.dry_run or not requests:
+            return views
+        await wait_for_dropped_routes(core, [request.tenant for request in requests])
+        creation = TenantCreation(core, requests)
+        await creation.run()
     errors = {tenant: str(error) for tenant, error in creation.errors.items()}
     return [replace(view, error=view.error or errors.get(view.tenant)) for view in views]
 
@@ -99,12 +103,11 @@ async def _select_databases(
 
 
 async def _plan_adoption(
-    core: OrchestratorCore, databases: list[UnmanagedDatabase], find_regions: RegionLookup
+    core: OrchestratorCore, databases: list[UnmanagedDatabase], regions: dict[str, str]
 ) -> list[AdoptionView]:
     tenants = [derive_tenant_name(database.name) for database in databases]
     counts = Counter(tenants)
     placements = await core.catalog.read_records(PLACEMENTS, list(filter(None, counts)))
-    regions = await find_regions(list(filter(None, counts)))
 
     def find_error(name: str, tenant: str) -> str | None:
         if tenant in ("", CONSOLE_DATABASE) or not name.isprintable():

@@ -67,13 +67,12 @@ async def serve_admin_api(
         connector = aiohttp.TCPConnector(ssl=process.client_tls or True)
         fleet_http = await stack.enter_async_context(aiohttp.ClientSession(connector=connector))
         other_urls = {r: urls for r, urls in settings.region_urls.items() if r != settings.region}
-        other_regions = OtherRegions(other_urls, fleet_http, process.get_credentials)
         context = AdminContext(
             region=settings.region,
             region_urls=settings.region_urls,
             store=store,
             get_services=get_services,
-            find_tenant_regions=other_regions.find_tenant_regions,
+            other_regions=OtherRegions(other_urls, fleet_http, process.get_credentials),
         )
         runner = web.AppRunner(
             _build_application(context, process, fleet_http),

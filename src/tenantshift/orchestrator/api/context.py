@@ -1,9 +1,10 @@
 """What the orchestrator process gives to the admin API's handlers."""
 
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 from tenantshift.catalog.store import Store
+from tenantshift.orchestrator.api.other_regions import OtherRegions
 from tenantshift.orchestrator.services import Services
 
 
@@ -13,4 +14,4 @@ class AdminContext:
     region_urls: Mapping[str, Sequence[str]]  # orchestrator URLs of every region
     store: Store
     get_services: Callable[[], Services]  # raises `UnavailableError` between catalog sessions
-    find_tenant_regions: Callable[[Sequence[str]], Awaitable[dict[str, str]]]  # see `OtherRegions`
+    other_regions: OtherRegions

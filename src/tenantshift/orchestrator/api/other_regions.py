@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Mapping, Sequence
+import random
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 
 import aiohttp
 import msgspec
@@ -11,9 +13,12 @@ import structlog
 from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.protocol.admin import MAX_BATCH_SIZE, TenantSelection
+from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.runtime.credentials import Credentials
 
 LOOKUP_TIMEOUT = aiohttp.ClientTimeout(total=3)
+RESERVATION_TIMEOUT_SECONDS = 20.0
+MAX_RETRY_DELAY_SECONDS = 1.0
 
 
 class OtherRegions:
@@ -26,8 +31,33 @@ class OtherRegions:
         self._region_urls = region_urls
         self._http = http
         self._get_credentials = get_credentials
+        self._reservations: Counter[str] = Counter()
 
-    async def find_tenant_regions(self, names: Sequence[str]) -> dict[str, str]:
+    def list_reserved_names(self, names: Sequence[str]) -> list[str]:
+        return [name for name in names if name in self._reservations]
+
+    @contextlib.asynccontextmanager
+    async def reserve_names(self, names: Sequence[str]) -> AsyncIterator[dict[str, str]]:
+        """Yield the other region of each of `names` that has one. No region takes the rest.
+
+        The reservation precedes the lookup, so one of two concurrent requests sees the other.
+        """
+        deadline = asyncio.get_running_loop().time() + RESERVATION_TIMEOUT_SECONDS
+        while True:
+            self._reservations.update(names)
+            try:
+                regions = await self._find_tenant_regions(names)
+            except UnavailableError:
+                if asyncio.get_running_loop().time() > deadline:
+                    raise
+            else:
+                yield regions
+                return
+            finally:
+                self._reservations -= Counter(names)
+            await asyncio.sleep(random.uniform(0, MAX_RETRY_DELAY_SECONDS))
+
+    async def _find_tenant_regions(self, names: Sequence[str]) -> dict[str, str]:
         """Return a region for each of `names` that one uses.
 
         Regions fail independently, so one that does not answer is skipped.
@@ -41,17 +71,11 @@ class OtherRegions:
         return regions
 
     async def _query_region(self, region: str, body: bytes) -> list[str]:
-        """Return the first reply of any of the region's orchestrators."""
-        calls = [asyncio.create_task(self._query_url(u, body)) for u in self._region_urls[region]]
-        try:
-            for call in asyncio.as_completed(calls):
-                if (names := await call) is not None:
-                    return names
-        finally:
-            for task in calls:
-                task.cancel()
-        structlog.get_logger().warning("tenant_names_not_checked", region=region)
-        return []
+        """Ask every orchestrator, because each knows only its own reservations."""
+        replies = await gather_all(self._query_url(url, body) for url in self._region_urls[region])
+        if all(names is None for names in replies):
+            structlog.get_logger().warning("tenant_names_not_checked", region=region)
+        return [name for names in replies for name in names or ()]
 
     async def _query_url(self, url: str, body: bytes) -> list[str] | None:
         headers = {"Authorization": f"Bearer {self._get_credentials().read_only_tokens[0]}"}
@@ -59,6 +83,8 @@ class OtherRegions:
             async with self._http.post(
                 f"{url}/v1/used-tenant-names", data=body, headers=headers, timeout=LOOKUP_TIMEOUT
             ) as response:
+                if response.status == RefusedError.http_status:
+                    raise UnavailableError(f"{url} is creating a tenant of the same name")
                 response.raise_for_status()
                 return msgspec.json.decode(await response.read(), type=list[str])
         return None

@@ -20,7 +20,7 @@ async def adopt_databases(
 ) -> list[postgres_admin.AdoptionView]:
     """Make existing databases tenants, without copying, renaming or disconnecting them."""
     return await adoption.adopt_databases(
-        context.get_services().core, name, body, context.find_tenant_regions
+        context.get_services().core, name, body, context.other_regions.reserve_names
     )
 
 

@@ -20,25 +20,32 @@ async def list_tenants(context: AdminContext, query: admin.TenantQuery) -> admin
 async def create_tenants(context: AdminContext, body: admin.TenantBatch) -> admin.TenantBatchResult:
     """Create tenants, and wait until each accepts writes or has failed."""
     tenants = context.get_services().tenants
-    regions = await context.find_tenant_regions([spec.name for spec in body.tenants])
-    own_names = set(await tenants.list_used_names(list(regions)))
-    conflicts = {
-        name: admin.ErrorView(
-            code=RefusedError.code,
-            message=f"tenant {name} already exists in region {region}",
-            retryable=False,
-        )
-        for name, region in regions.items()
-        if name not in own_names
-    }
-    result = await tenants.create_tenants([s for s in body.tenants if s.name not in conflicts])
+    async with context.other_regions.reserve_names([spec.name for spec in body.tenants]) as regions:
+        own_names = set(await tenants.list_used_names(list(regions)))
+        conflicts = {
+            name: admin.ErrorView(
+                code=RefusedError.code,
+                message=f"tenant {name} already exists in region {region}",
+                retryable=False,
+            )
+            for name, region in regions.items()
+            if name not in own_names
+        }
+        result = await tenants.create_tenants([s for s in body.tenants if s.name not in conflicts])
     return replace(result, errors=result.errors | conflicts)
 
 
 @routes.add_route("POST", "/v1/used-tenant-names", is_read_only=True)
 async def list_used_tenant_names(context: AdminContext, body: admin.TenantSelection) -> list[str]:
-    """List those of the given names that tenants of this region have."""
-    return await context.get_services().tenants.list_used_names(body.tenants)
+    """List those of the given names that tenants of this region have.
+
+    It is refused while a request for one of the other names is undecided.
+    """
+    reserved_names = context.other_regions.list_reserved_names(body.tenants)
+    used_names = await context.get_services().tenants.list_used_names(body.tenants)
+    if undecided := set(reserved_names).difference(used_names):
+        raise RefusedError(f"tenant {min(undecided)} is being created in region {context.region}")
+    return used_names
 
 
 @routes.add_route("GET", "/v1/tenants/{name}")
