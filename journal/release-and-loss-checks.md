@@ -12,6 +12,6 @@ Found by a model that reviewed the design.
 | A refused `fill` had uncordoned servers. | It did that before it stored its record. | Both are one transaction, for up to 40 servers. |
 
 **Remainder.** An orchestrator reaches PostgreSQL only through its agents, so `declare-lost` accepts a server
-whose agents are both down. It drops no database there.
+whose agents are both down. It drops no database there. [ledger-3](ledger-3-running-postgres-declared-lost.md) adds a check to the command.
 
 **Test.** `tests/unit/orchestrator/test_concurrent_requests.py`.

@@ -1,6 +1,7 @@
 """The ledger's entry for a copy is no evidence of its database, nor a name of its owner."""
 
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -78,6 +79,39 @@ def test_instance_cannot_be_added_through_a_second_database(create_cluster):
         result = cluster.run_command("server", "add", "db-1", f"--connection-string={url}")
         assert "belongs to server=db-0" in result.stderr
         assert list(cluster.get_servers()) == ["db-0"]
+
+
+@pytest.mark.parametrize("has_old_marks", [False, True])
+def test_instance_cannot_be_added_under_two_names_at_once(create_cluster, has_old_marks):
+    """`DROP SCHEMA tenantshift` leaves an old mark."""
+    databases = ["postgres", "other"]
+    with run_external_server(standby_count=0) as (primary,), ThreadPoolExecutor(1) as executor:
+        url = f"postgresql://postgres@{primary.address}"
+        servers = [
+            {"name": f"db-{index}", "driver": "postgres", "connection_string": f"{url}/{database}"}
+            for index, database in enumerate(databases)
+        ]
+        cluster = create_cluster(
+            0, app_server_count=0, orchestrator_count=1, servers=servers, start=False
+        )
+        with primary.connect() as blocker, primary.connect() as observer:
+            blocker.execute("CREATE DATABASE other")
+            for database in databases if has_old_marks else []:
+                blocker.execute(f"ALTER DATABASE {database} SET tenantshift.has_ledger = 'on'")
+            blocker.execute("BEGIN; LOCK pg_db_role_setting IN SHARE MODE")
+            start = executor.submit(cluster.run_command, "up", cluster.fleet_file, "--timeout=20")
+            query = "SELECT count(DISTINCT datid) FROM pg_stat_activity WHERE wait_event='relation'"
+            wait_until(lambda: fetch_value(observer, query) == 2, "both servers found no ledger")
+
+        assert start.result().returncode == 1
+        wait_for_problem(cluster, "belongs to server=db-")
+        (owner,) = wait_until(
+            lambda: [name for name, view in cluster.get_servers().items() if view["healthy"]],
+            "one server serves",
+        )
+        (duplicate,) = {"db-0", "db-1"} - {owner}
+        cluster.run_json("server", "declare-lost", duplicate, "--yes")
+        cluster.run_json("tenant", "create", "acme")
 
 
 def test_old_disk_with_a_prepared_transaction_is_fenced(create_cluster):

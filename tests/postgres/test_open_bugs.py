@@ -9,7 +9,6 @@ import psycopg
 import pytest
 
 from tenantshift.verification.polling import wait_until
-from tests.postgres.external_server import run_external_server
 from tests.postgres.replicated_server import COUNT_QUERY, create_server, execute_when_available
 from tests.postgres.support import (
     connect_to_server,
@@ -91,28 +90,14 @@ def test_tenant_keeps_its_name_if_the_target_gets_a_namesake_during_the_handoff(
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(reason="release-and-loss-checks", raises=AssertionError)
-def test_running_server_without_agents_cannot_be_declared_lost(create_cluster):
+@pytest.mark.xfail(reason="ledger-3", raises=AssertionError)
+def test_api_cannot_declare_a_running_server_without_agents_lost(create_cluster):
     cluster = create_postgres_cluster(create_cluster, app_server_count=0)
     kill_processes(*list_agents(cluster, "db-0"))
     wait_until(lambda: not cluster.get_servers()["db-0"]["healthy"], "db-0 is unhealthy")
-    assert cluster.run_command("server", "declare-lost", "db-0", "--yes").returncode == 1
-
-
-@pytest.mark.extended
-@pytest.mark.xfail(reason="reports-3", raises=AssertionError)
-def test_instance_cannot_be_added_under_two_names_at_once(create_cluster):
-    with run_external_server(standby_count=0) as (primary,):
-        with primary.connect() as connection:
-            connection.execute("CREATE DATABASE other")
-        url = f"postgresql://postgres@{primary.address}"
-        servers = [
-            {"name": f"db-{index}", "driver": "postgres", "connection_string": f"{url}/{database}"}
-            for index, database in enumerate(["postgres", "other"])
-        ]
-        cluster = create_cluster(0, app_server_count=0, servers=servers, start=False)
-        result = cluster.run_command("up", cluster.fleet_file, "--timeout=30")
-        assert result.returncode == 1, result
+    endpoints = cluster.get_endpoints()
+    remote = ("--api-url", endpoints.orchestrator_urls[0], "--token", endpoints.admin_token)
+    assert cluster.run_command("server", "declare-lost", "db-0", "--yes", *remote).returncode == 1
 
 
 @pytest.mark.extended

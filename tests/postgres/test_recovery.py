@@ -92,6 +92,20 @@ def test_retired_copy_is_revived_when_the_target_is_lost(cluster):
     assert_nothing_leaked(cluster)
 
 
+def test_running_server_without_agents_cannot_be_declared_lost(cluster):
+    for index in range(2):
+        cluster.get_process(f"db-0-{index}").kill()
+    wait_until(lambda: not cluster.get_servers()["db-0"]["healthy"], "db-0 is unhealthy")
+    declaration = ("server", "declare-lost", "db-0", "--yes")
+
+    result = cluster.run_command(*declaration)
+
+    assert result.returncode == 1
+    assert "still runs" in result.stderr
+    cluster.get_process("db-0-postgres-0").kill()
+    wait_until(lambda: cluster.run_command(*declaration).returncode == 0, "db-0 is declared lost")
+
+
 def test_handoff_waits_for_a_standby_outside_the_synchronous_quorum(create_cluster):
     postgres = {"parameters": {"wal_sender_timeout": "10min"}}
     servers = [{"name": "db-0", "replica_count": 3}, {"name": "db-1"}]

@@ -32,7 +32,7 @@ from tenantshift.postgres.hosts import (
     connect_to_primaries,
 )
 from tenantshift.postgres.import_names import restore_original_names
-from tenantshift.postgres.instance_marker import mark_instance, refuse_other_ledgers
+from tenantshift.postgres.instance_marker import mark_instance, plan_instance_claim
 from tenantshift.postgres.ledger_store import LedgerStore, read_identity, start_generation
 from tenantshift.postgres.lost_commits import (
     clear_lost_commits,
@@ -64,7 +64,6 @@ from tenantshift.protocol.network import Dispatcher
 from tenantshift.protocol.postgres import (
     GetServerFacts,
     ServerFacts,
-    format_password_key,
 )
 from tenantshift.protocol.resources import ServerResources
 from tenantshift.protocol.types import EMPTY_LOG_POSITION, CopyId, LogPosition
@@ -230,8 +229,7 @@ class Agent:
             raise
 
     def _get_connection_parameters(self) -> dict[str, Any]:
-        key = self._settings.password_key or format_password_key(self._settings.server)
-        password = self._get_passwords().get(key)
+        password = self._get_passwords().get(self._settings.get_password_key())
         return build_connection_parameters(self._settings.connection_string, password)
 
     async def _load_assignment(self) -> None:
@@ -286,8 +284,7 @@ class Agent:
             await (check := PrimaryCheck(session, host)).compare_standbys()
             asyncio.get_running_loop().call_later(TAKEOVER_TIMEOUT_SECONDS, session.close)
             stored = await read_identity(session)
-            if stored is None:
-                await refuse_other_ledgers(host)
+            claim = [] if stored else await plan_instance_claim(host)
             takeover.check_single_primary(await list_rival_primaries(primaries), stored)
             if stored and takeover.is_stored_assignment_newer(stored.assignment, assignment):
                 # The next heartbeat shows it to a catalog that has registered the server anew.
@@ -322,7 +319,7 @@ class Agent:
             )
             notify_clients = partial(self._promotion.publish, assignment, host, generation)
             await takeover.wait_for_lease_expiry(host, stored, notify_clients)
-            await start_generation(session, stored, assignment, generation, host.timeline)
+            await start_generation(session, stored, assignment, generation, host.timeline, claim)
             return PostgresServer(host.parameters, session.major_version, generation), host
 
     async def _yield_to_local_agent(self, session: SqlSession) -> bool:

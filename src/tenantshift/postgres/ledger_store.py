@@ -88,9 +88,10 @@ async def start_generation(
     assignment: ServerAssignment,
     generation: int,
     timeline: int,
+    claim_statements: Sequence[str],
 ) -> None:
     """Compare and swap the generation. A new incarnation starts with an empty ledger."""
-    statements = []
+    statements = [*claim_statements]
     if stored:
         statements.append(_build_fenced_update(stored.position.generation, generation))
     disabled_oids = "{}"  # The roles of departed tenants survive a rebuild that does not erase.

@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, field
 
+from tenantshift.protocol.postgres import format_password_key
 from tenantshift.runtime.settings import ProcessSettings
 
 DEFAULT_MAX_RETAINED_WAL_BYTES = 8 << 30
@@ -38,3 +39,6 @@ class AgentSettings(ProcessSettings, frozen=True, kw_only=True):
         dict[str, str], Meta(description="JSON object of environment variables for hooks")
     ] = field(default_factory=dict)
     hook_timeout_seconds: Annotated[float, Meta(gt=0)] = 3600.0
+
+    def get_password_key(self) -> str:
+        return self.password_key or format_password_key(self.server)

@@ -22,7 +22,7 @@ from tenantshift.protocol.errors import (
     UnavailableError,
 )
 from tenantshift.protocol.recovery import BackupPage, CopyQuery, LossDeclaration, LossReport
-from tenantshift.protocol.types import CopyId
+from tenantshift.protocol.types import CopyId, DriverName, ServerState
 from tenantshift.runtime.admin_client import AdminClient
 
 REMOVAL_TIMEOUT_SECONDS = 60.0
@@ -108,13 +108,14 @@ def declare_server_lost(
     A tenant that was moving continues from its copy on the other server, if that is complete.
     Make sure that no member of the server can run again. A script must pass --yes.
     """
-    client, _ = session.fleet.find_server(name)
+    client, server = session.fleet.find_server(name)
     report = client.get(f"/v1/servers/{name}/loss", LossReport)
     if dry_run:
         session.print_result(report, _format_report(report))
         return
     session.print_note(_format_report(report))
     session.confirm_data_loss(f"Declare server {name} lost?", assume_yes=yes)
+    _refuse_running_postgres(session, server)
     names = [tenant.name for tenant in report.tenants]
     declaration = LossDeclaration(incarnation=report.incarnation, tenants=names)
     client.call("POST", f"/v1/servers/{name}/loss", NoneType, declaration)
@@ -131,6 +132,22 @@ def declare_server_lost(
         f"Removed {name}: {len(lost)} tenants were deleted, and {len(surviving)} continue on "
         "other servers. Delete it from the fleet file too, or `up` adds it again.",
     )
+
+
+def _refuse_running_postgres(session: CommandSession, server: ServerView) -> None:
+    """The orchestrator refuses a healthy server, and a quarantined one has closed its databases."""
+    if session.api_url or server.driver != DriverName.POSTGRES:
+        return
+    if server.healthy or server.state == ServerState.QUARANTINED:
+        return
+    # psycopg is slow to import.
+    from tenantshift.launcher.running_primary import find_running_primary
+
+    if address := find_running_primary(session.state, server):
+        raise RefusedError(
+            f"PostgreSQL of server {server.name} still runs at {address}: start its agents with "
+            "`tenantshift up`, or stop it for good first"
+        )
 
 
 def accept_rollback(session: CommandSession, name: ServerArgument, yes: YesOption = False) -> None:

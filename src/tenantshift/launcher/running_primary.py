@@ -1,0 +1,45 @@
+"""Asks a PostgreSQL server itself whether it runs. An orchestrator reaches only its agents."""
+
+import asyncio
+import contextlib
+from typing import Any
+
+from tenantshift.launcher.deployment import read_deployment
+from tenantshift.launcher.layout import Layout
+from tenantshift.launcher.postgres import build_postgres_server
+from tenantshift.launcher.state import StateDirectory
+from tenantshift.postgres.hosts import (
+    SEARCH_TIMEOUT_SECONDS,
+    build_connection_parameters,
+    close_after_timeout,
+    connect_to_primaries,
+)
+from tenantshift.postgres.ledger_store import read_identity
+from tenantshift.postgres.settings import AgentSettings
+from tenantshift.protocol.admin import ServerView
+from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.types import DriverName
+from tenantshift.runtime.credentials import read_credentials
+
+
+def find_running_primary(state: StateDirectory, server: ServerView) -> str | None:
+    """Return the address of a primary that has the ledger of the server's incarnation."""
+    deployment = read_deployment(state)
+    config = next((item for item in deployment.fleet.servers if item.name == server.name), None)
+    if config is None or config.driver is not DriverName.POSTGRES:
+        return None
+    settings = build_postgres_server(Layout(deployment, state), config)[0].settings
+    assert isinstance(settings, AgentSettings)
+    password = read_credentials(state.credentials_file).passwords.get(settings.get_password_key())
+    parameters = build_connection_parameters(settings.connection_string, password)
+    with contextlib.suppress(TenantshiftError):
+        return asyncio.run(_find_ledger(parameters, server))
+    return None
+
+
+async def _find_ledger(parameters: dict[str, Any], server: ServerView) -> str | None:
+    async with connect_to_primaries(parameters) as (primary, *_):
+        with close_after_timeout(primary.session, SEARCH_TIMEOUT_SECONDS):
+            stored = await read_identity(primary.session)
+    identity = stored and (stored.assignment.server, stored.assignment.incarnation)
+    return str(primary) if identity == (server.name, server.incarnation) else None
