@@ -2,7 +2,7 @@
 
 Every table and view has a row type and an array type, and an index method can have a storage type,
 such as `gtrgm`. If a database has no other type, and nothing uses these, no row or expression
-contains their OIDs. The clients of any other database reconnect.
+contains their OIDs. Any other database needs `renumber_types`, and its clients reconnect.
 """
 
 from tenantshift.postgres.quoting import quote_literal
@@ -29,6 +29,11 @@ EXPRESSION_TREES = " UNION ALL ".join(
     + (_IS_PERMANENT_RULE if catalog == "pg_rewrite" else "")
     for catalog, columns in _EXPRESSION_COLUMNS.items()
 )
+TYPE_PARTS = """parts(whole, part) AS MATERIALIZED (
+    SELECT oid, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END FROM pg_type
+    UNION ALL SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_range
+    UNION ALL SELECT reltype, atttypid FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
+    WHERE c.oid >= 16384 AND reltype <> 0 AND attnum > 0)"""
 _TYPES = """
 SELECT t.oid, typarray, typrelid, typinput, typoutput FROM pg_type t
 WHERE t.oid >= 16384 AND typarray <> 0
@@ -141,7 +146,7 @@ _ANNOTATION_UPDATES = ", ".join(
 async def find_changing_type(session: SqlSession) -> str | None:
     """Return why a move must disconnect the database's clients, if it must."""
     cause = await session.fetch_value(_CHANGING_TYPE_QUERY)
-    return f"{cause} whose OID changes" if cause else None
+    return f"{cause} whose OID can change" if cause else None
 
 
 async def build_type_oid_assignment(session: SqlSession) -> str | None:
@@ -149,3 +154,8 @@ async def build_type_oid_assignment(session: SqlSession) -> str | None:
     if not await find_changing_type(session) and (oids := await session.fetch_value(_OIDS_QUERY)):
         return _ASSIGNMENT.format(document=quote_literal(oids), annotations=_ANNOTATION_UPDATES)
     return None
+
+
+async def read_used_type_oids(session: SqlSession) -> str | None:
+    """Return a JSON list of all types, unless `build_type_oid_assignment` covers them."""
+    return await session.fetch_value(_OIDS_QUERY) if await find_changing_type(session) else None

@@ -10,6 +10,7 @@ from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.extract_fields import UNPRINTABLE_FIELDS_QUERY
 from tenantshift.postgres.schema.stamp import KNOWN_CATALOGS
 from tenantshift.postgres.schema.stored_code import build_callers_query
+from tenantshift.postgres.schema.type_oids import TYPE_PARTS
 from tenantshift.postgres.schema.unquoted_names import UNQUOTED_NAMES_QUERY
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SqlSession
@@ -133,14 +134,10 @@ SELECT CASE catalog WHEN 'pg_attrdef'::regclass THEN (
     ELSE (pg_identify_object(catalog, oid, 0)).type END
 FROM ({_POSITION_CALLERS_QUERY}) callers
 """
-_SERVER_POSITION_COLUMNS_QUERY = """
-WITH RECURSIVE parts(whole, part) AS MATERIALIZED (
-    SELECT oid, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END FROM pg_type
-    UNION ALL SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_range
-    UNION ALL SELECT reltype, atttypid FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
-    WHERE c.oid >= 16384 AND reltype <> 0 AND attnum > 0),
+_SERVER_POSITION_COLUMNS_QUERY = f"""
+WITH RECURSIVE {TYPE_PARTS},
 types AS (
-    SELECT unnest('{xid, xid8, pg_snapshot, txid_snapshot, pg_lsn}'::regtype[]::oid[]) AS oid
+    SELECT unnest('{{xid, xid8, pg_snapshot, txid_snapshot, pg_lsn}}'::regtype[]::oid[]) AS oid
     UNION SELECT whole FROM parts JOIN types ON oid = part)
 SELECT format('%s.%I', attrelid::regclass, attname), 'column'
 FROM pg_class c JOIN pg_attribute ON attrelid = c.oid

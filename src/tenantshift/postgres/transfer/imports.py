@@ -21,6 +21,7 @@ from tenantshift.postgres.schema.relation_oids import store_former_oids
 from tenantshift.postgres.schema.restore import PACED_SERVER_SESSION_COUNT, verify_schema
 from tenantshift.postgres.schema.schema_roles import resolve_roles
 from tenantshift.postgres.schema.tablespaces import provide_tablespace
+from tenantshift.postgres.schema.type_renumbering import renumber_types
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
 from tenantshift.postgres.transfer import messages
@@ -332,10 +333,21 @@ class Import:
         self._collations.check_ascii()
         self._context.checkpointer.add_files(self._first_step.footprint.file_count)
 
+    async def _renumber_types(self) -> None:
+        server, step = self._context.server, self._first_step
+        if step.type_oids is None:
+            return
+        async with self._context.pacer.admit_statement():
+            session = await server.open_session(self._database, step.properties.client_encoding)
+            with contextlib.closing(session):
+                await session.execute(*_SESSION_SETUP)
+                await renumber_types(session, step.type_oids)
+
     async def _open_sessions(self) -> None:
         """Then give the database its properties, which also blocks other sessions."""
         context, step = self._context, self._first_step
         properties = step.properties
+        await self._renumber_types()
         context.loading_copies.add(self._copy)
         fair_count = max(MIN_SESSION_SHARE, SHARED_SESSION_COUNT // len(context.loading_copies))
         if context.usage.has_traffic():

@@ -35,6 +35,7 @@ class BeginImport(BaseStep, frozen=True):
     footprint: Footprint
     original_name: str | None  # of an adopted database, which `tenant release` restores
     former_oids: list[int] = []  # from `list_former_oids`
+    type_oids: str | None = None  # from `read_used_type_oids`
 
 
 class CreateDatabase(BaseStep, frozen=True):

@@ -20,6 +20,7 @@ from tenantshift.postgres.schema.tablespaces import (
     check_tablespaces_unchanged,
     read_used_tablespaces,
 )
+from tenantshift.postgres.schema.type_oids import read_used_type_oids
 from tenantshift.postgres.schema.unsupported import (
     refuse_shared_objects,
     refuse_unsupported_objects,
@@ -86,6 +87,7 @@ class SchemaExport:
             footprint,
             original_name,
             await list_former_oids(server, session, self._database),
+            await read_used_type_oids(session),
         )
 
     async def _dump_schema(self, snapshot: str, beginning: Awaitable[object]) -> CreateDatabase:

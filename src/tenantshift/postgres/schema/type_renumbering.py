@@ -1,0 +1,143 @@
+"""Gives every type of a restored schema its source's OID, before the database has rows.
+
+Django and SQLAlchemy cache a type's OID for the life of a process, so a reconnection is not enough.
+"""
+
+import asyncio
+from collections.abc import Iterable, Mapping
+
+import structlog
+
+from tenantshift.postgres.confinement import SUPPRESS_EVENT_TRIGGERS
+from tenantshift.postgres.schema.node_trees import ContainerType, replace_type_oids
+from tenantshift.postgres.schema.type_oids import TYPE_PARTS
+from tenantshift.postgres.session import SqlSession
+
+_CHANGES_QUERY = """
+SELECT changes.*
+FROM json_to_recordset(%s::text::json) source(type text, own_oid oid, array_oid oid)
+JOIN pg_type t ON t.oid = to_regtype(type),
+    LATERAL (VALUES (t.oid, own_oid), (typarray, array_oid)) changes(old_oid, new_oid)
+WHERE old_oid <> new_oid AND old_oid >= 16384
+"""
+_EXISTING_OIDS_QUERY = "SELECT oid FROM pg_type WHERE oid = ANY({})"
+_UNUSED_OIDS_QUERY = """
+SELECT pg_nextoid('pg_type', 'oid', 'pg_type_oid_index') FROM generate_series(1, %s::int)
+"""
+# Each own type whose values contain OIDs, whether it is an array of scalars, and its parts.
+_CONTAINERS_QUERY = f"""
+WITH RECURSIVE {TYPE_PARTS},
+scalars AS (SELECT oid, typarray FROM pg_type WHERE typtype IN ('b', 'e') AND typarray <> 0),
+contents(container, oid) AS (
+    SELECT oid, oid FROM pg_type WHERE oid >= 16384 AND oid NOT IN (SELECT oid FROM scalars)
+    UNION SELECT container, part FROM contents JOIN parts ON whole = oid)
+SELECT container, container IN (SELECT typarray FROM scalars), array_agg(oid)
+FROM contents GROUP BY container
+"""
+# Only an extension's script can have stored one.
+_STORED_VALUE_QUERY = """
+SELECT FROM pg_attribute WHERE attrelid >= 16384 AND CASE WHEN atttypid >= 16384 THEN atthasmissing
+    OR attrelid IN (SELECT starelid FROM pg_statistic)
+    OR attrelid IN (SELECT oid FROM pg_class WHERE relkind IN ('r', 'm'))
+        AND pg_relation_size(attrelid) > 0 END
+LIMIT 1
+"""
+# The first column of each of these catalogs is an OID.
+_TREE_COLUMNS_QUERY = """
+SELECT attrelid::regclass::text, tree.attname, key.attname
+FROM pg_attribute tree JOIN pg_attribute key USING (attrelid) JOIN pg_class c ON c.oid = attrelid
+WHERE c.oid < 12000 AND relkind = 'r' AND tree.atttypid = 'pg_node_tree'::regtype AND key.attnum = 1
+"""
+_TREES_QUERY = """
+SELECT {key}, convert_to({column}::text, getdatabaseencoding()) FROM {catalog}
+WHERE {key} >= 16384 AND {column} IS NOT NULL
+"""
+# The type has no input function. `byteasend` returns a copy of its argument.
+_TREE_FUNCTION = "pg_temp.tenantshift_copy_tree"
+_CREATE_TREE_FUNCTION = f"""
+CREATE FUNCTION {_TREE_FUNCTION}(bytea) RETURNS pg_node_tree LANGUAGE internal STRICT AS 'byteasend'
+"""
+# Arrays come first: resolving `&&` reads the types of an extension that is in pg_catalog.
+_REFERENCES_QUERY = """
+SELECT fktable::text, attname, atttypid::regtype::text, 'true' FROM pg_get_catalog_foreign_keys()
+JOIN pg_attribute ON attrelid = fktable AND attname::text = fkcols[1]
+WHERE pktable = 'pg_type'::regclass
+UNION ALL SELECT catalog, id, 'oid', format(condition, 'pg_type'::regclass::oid, d.oid) FROM (VALUES
+    ('pg_type', 'oid', 'true'),
+    ('pg_depend', 'objid', 'classid = %L'), ('pg_depend', 'refobjid', 'refclassid = %L'),
+    ('pg_description', 'objoid', 'classoid = %L'), ('pg_seclabel', 'objoid', 'classoid = %L'),
+    ('pg_init_privs', 'objoid', 'classoid = %L'),
+    ('pg_shdepend', 'objid', 'classid = %L AND dbid = %L')
+) addresses(catalog, id, condition), pg_database d WHERE datname = current_database()
+ORDER BY 3 DESC
+"""
+
+logger = structlog.get_logger()
+
+
+async def renumber_types(session: SqlSession, source_oids: str) -> None:
+    """`source_oids` is from `read_used_type_oids`. No other session may have used the database.
+
+    Change nothing if a value of such a type is already stored.
+    """
+    if await session.fetch_rows(_STORED_VALUE_QUERY):
+        logger.warning("type_oids_not_kept", database=session.info.dbname)
+        return
+    changes: dict[int, int] = dict(await session.fetch_rows(_CHANGES_QUERY, source_oids))
+    required = set(changes.values())
+    occupied = await session.fetch_rows(_EXISTING_OIDS_QUERY.format(_format_oids(required)))
+    unused: list[int] = []
+    while len(unused) < len(occupied):
+        rows = await session.fetch_rows(_UNUSED_OIDS_QUERY, len(occupied))
+        unused += [oid for (oid,) in rows if oid not in required]
+    displacements = {oid: new_oid for (oid,), new_oid in zip(occupied, unused, strict=False)}
+    await _replace_oids(session, displacements)
+    await _replace_oids(session, {displacements.get(old, old): new for old, new in changes.items()})
+
+
+def _format_oids(oids: Iterable[int]) -> str:
+    return f"'{{{','.join(map(str, oids))}}}'::oid[]"
+
+
+async def _replace_oids(session: SqlSession, changes: Mapping[int, int]) -> None:
+    """No type has one of the values of `changes` as its OID."""
+    if not changes:
+        return
+    arrays = f"{_format_oids(changes)}, {_format_oids(changes.values())}"
+    references = await session.fetch_rows(_REFERENCES_QUERY)
+    await session.execute(
+        SUPPRESS_EVENT_TRIGGERS,
+        _CREATE_TREE_FUNCTION,
+        *await _build_tree_updates(session, changes),
+        f"DROP FUNCTION {_TREE_FUNCTION}",
+        *(_build_reference_update(f"unnest({arrays})", *row) for row in references),
+    )
+
+
+async def _build_tree_updates(session: SqlSession, changes: Mapping[int, int]) -> list[str]:
+    rows = await session.fetch_rows(_CONTAINERS_QUERY)
+    containers = {oid: ContainerType(*fields) for oid, *fields in rows}
+    statements = []
+    for catalog, column, key in await session.fetch_rows(_TREE_COLUMNS_QUERY):
+        query = _TREES_QUERY.format(catalog=catalog, column=column, key=key)
+        for oid, tree in await session.fetch_rows(query):
+            if (new_tree := replace_type_oids(tree, changes, containers)) != tree:
+                value = f"{_TREE_FUNCTION}(decode('{new_tree.hex()}', 'hex'))"
+                statements.append(f"UPDATE {catalog} SET {column} = {value} WHERE {key} = '{oid}'")
+            await asyncio.sleep(0)
+    return statements
+
+
+def _build_reference_update(
+    changes: str, catalog: str, column: str, column_type: str, condition: str
+) -> str:
+    changes += " changes(old_oid, new_oid)"
+    update = f"UPDATE {catalog} SET {column} ="
+    if column_type == "oid":
+        return f"{update} new_oid FROM {changes} WHERE {column} = old_oid AND {condition}"
+    value = f"""ARRAY(
+        SELECT coalesce(new_oid, id) FROM unnest({column}) WITH ORDINALITY items(id, position)
+        LEFT JOIN {changes} ON old_oid = id ORDER BY position)"""
+    if column_type == "oidvector":
+        value = f"array_to_string({value}, ' ')::oidvector"
+    return f"{update} {value} WHERE {column}::oid[] && ARRAY(SELECT old_oid FROM {changes})"
