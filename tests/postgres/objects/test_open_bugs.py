@@ -13,10 +13,10 @@ pytestmark = pytest.mark.extended
 
 
 @pytest.mark.xfail(reason="pgcopy-12", raises=AssertionError)
-def test_array_constant_that_names_an_index_moves(servers):
+def test_array_constant_that_names_an_index_of_its_own_table_moves(servers):
     case = """-- setup
     CREATE TABLE item (id int); CREATE INDEX item_id ON item (id);
-    CREATE VIEW indexes AS SELECT '{item_id}'::regclass[] AS names;
+    ALTER TABLE item ADD names regclass[] DEFAULT '{item_id}';
     """
     DatabasePair(servers, parse_case(case)).assert_move_succeeds("dump")
 

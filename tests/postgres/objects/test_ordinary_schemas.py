@@ -75,6 +75,15 @@ CASES = {
         CREATE TABLE a (id serial PRIMARY KEY, names regclass[] DEFAULT '{y}')""",
         """SELECT names[2] = '"z ""z"'::regclass FROM c""",
     ),
+    "array_constants_that_name_indexes_and_operators": (
+        """CREATE TABLE item (id int PRIMARY KEY); CREATE INDEX item_id ON item (id);
+        CREATE OPERATOR ## (RIGHTARG = int, FUNCTION = int4um);
+        CREATE DOMAIN calls AS regoperator[] DEFAULT '{"##(NONE,int)"}';
+        CREATE VIEW indexes AS SELECT '{item_id}'::regclass[] AS names;
+        CREATE TABLE a (id int PRIMARY KEY, calls calls, names regclass[] DEFAULT '{item_pkey}');
+        COMMENT ON INDEX a_pkey IS 'a'; CREATE TABLE b (id int REFERENCES a)""",
+        "SELECT names[1] = 'item_id'::regclass FROM indexes",
+    ),
     "foreign_key_with_the_next_generated_name": (
         "CREATE TABLE p (id int PRIMARY KEY) PARTITION BY LIST (id);"
         "CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1); CREATE TABLE c (id int REFERENCES p);"
@@ -84,6 +93,10 @@ CASES = {
     ),
     "function_that_needs_grants": (
         PRIVATE_FUNCTION,
+        "SELECT count(*) = 1 FROM person WHERE fold(name) = 'e7'",
+    ),
+    "function_that_needs_grants_under_row_security": (
+        f"{PRIVATE_FUNCTION} DROP FUNCTION get_one; ALTER TABLE person ENABLE ROW LEVEL SECURITY",
         "SELECT count(*) = 1 FROM person WHERE fold(name) = 'e7'",
     ),
 }

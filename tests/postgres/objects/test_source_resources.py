@@ -7,6 +7,7 @@ import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
+from tenantshift.postgres.transfer.lock_watchdog import BLOCKED_SECONDS_QUERY
 from tenantshift.verification.polling import wait_until
 from tests.postgres.objects.databases import (
     SOURCE,
@@ -113,6 +114,21 @@ def test_migration_with_a_short_lock_timeout_ends_the_first_round(servers):
     ):
         wait_until(try_migration, "the migration succeeds")
     assert "needs an exclusive lock" in pair.finish_move(operation_id)["error"]
+
+
+def test_move_yields_within_the_timeouts_of_a_migration_role(servers):
+    pair = DatabasePair(servers, MIGRATION_CASE)
+    role = f"{pair.role_prefix}_migration"
+    with open_connection(servers.get_conninfo(SOURCE, pair.tenant)) as connection:
+        for statement, expected_seconds in [
+            (f"CREATE ROLE {role}; ALTER ROLE {role} SET lock_timeout = 400", 0.5),
+            (f"ALTER TABLE account OWNER TO {role}", 0.2),
+            (f"ALTER ROLE {role} SET lock_timeout = 0", 0.5),
+            (f"ALTER ROLE {role} SET deadlock_timeout = '0.08 s'", 0.04),
+            (f'ALTER DATABASE "{pair.tenant}" SET lock_timeout = 30', 0.025),
+        ]:
+            connection.execute(statement)
+            assert fetch_value(connection, BLOCKED_SECONDS_QUERY) == expected_seconds
 
 
 @pytest.mark.parametrize("strategy", ["dump", "stream"])

@@ -6,20 +6,31 @@ A constant such as `'{a,b}'::regclass[]` records no dependency, so pg_dump can p
 import re
 from collections import deque
 
-from tenantshift.postgres.schema.script import QUALIFIED_NAME, STATEMENT_PREFIX, DumpEntry
+from tenantshift.postgres.schema.script import (
+    IDENTIFIER,
+    STATEMENT_PREFIX,
+    DumpEntry,
+    find_index_name,
+)
 
+_NAME = re.compile(rb"%s\.(?:%s|[-+*/<>=~!@#%%^&|`?]+)" % (IDENTIFIER, IDENTIFIER))
 _ARRAY_CONSTANT = re.compile(rb"""'((?:[^']|'')*+)'::"reg\w+"\[\]""")
 _CREATION = re.compile(
     STATEMENT_PREFIX
-    + rb"CREATE (?:[A-Z]+ )*?(?:TABLE|VIEW|SEQUENCE|TYPE|DOMAIN|FUNCTION|PROCEDURE|AGGREGATE) (%s)"
-    % QUALIFIED_NAME.pattern
+    + rb"CREATE (?:[A-Z]+ )*?(?:TABLE|VIEW|SEQUENCE|TYPE|DOMAIN|FUNCTION|PROCEDURE|AGGREGATE|OPERATOR)"
+    + rb" (%s)" % _NAME.pattern
 )
 
 
 def _list_constant_names(entry: DumpEntry) -> set[bytes]:
     constants = _ARRAY_CONSTANT.findall(entry.text) if b'"[]' in entry.text else []
     texts = (constant.replace(b'\\"', b"\0").replace(b'"', b"") for constant in constants)
-    return {name for text in texts for name in QUALIFIED_NAME.findall(text.replace(b"\0", b'"'))}
+    return {name for text in texts for name in _NAME.findall(text.replace(b"\0", b'"'))}
+
+
+def _find_created_name(entry: DumpEntry) -> bytes | None:
+    match = _CREATION.match(entry.text)
+    return match[1] if match else find_index_name(entry.text)
 
 
 def delay_array_constants(entries: list[DumpEntry]) -> list[DumpEntry]:
@@ -27,13 +38,13 @@ def delay_array_constants(entries: list[DumpEntry]) -> list[DumpEntry]:
     constant_names = [_list_constant_names(entry) for entry in entries]
     if not any(constant_names):
         return entries
-    created_names = [match and match[1] for match in (_CREATION.match(e.text) for e in entries)]
+    created_names = list(map(_find_created_name, entries))
     first_indexes = {name: i for i, name in reversed(list(enumerate(created_names))) if name}
     prerequisites = [
         {first_indexes.get(name, index) for name in constant_names[index]} - {index}
         | {
             first_indexes[name]
-            for name in QUALIFIED_NAME.findall(entry.text)
+            for name in _NAME.findall(entry.text)
             if first_indexes.get(name, index) < index
         }
         for index, entry in enumerate(entries)

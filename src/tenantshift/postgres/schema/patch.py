@@ -11,8 +11,10 @@ from typing import NamedTuple
 
 from tenantshift.postgres.schema.definition import RestoreEntry
 from tenantshift.postgres.schema.script import (
+    IDENTIFIER,
     QUALIFIED_NAME,
     STATEMENT_PREFIX,
+    find_index_name,
     has_storage_setting,
     split_script,
 )
@@ -20,7 +22,6 @@ from tenantshift.postgres.schema.script import (
 MAX_PATCHED_FRACTION = 0.4
 """Of the new schema's entries. A patch runs in one session, and a whole restore in several."""
 
-_IDENTIFIER = rb'(?:"[^"]*")++'
 _NAME = QUALIFIED_NAME.pattern
 _STATEMENT_START = re.compile(
     STATEMENT_PREFIX + rb"(?:SET search_path = [^\n]*;%s)?" % STATEMENT_PREFIX
@@ -30,14 +31,7 @@ _CREATION = re.compile(
     rb"|FUNCTION|PROCEDURE) (%s)" % _NAME
 )
 _ROUTINE_OWNER = re.compile(
-    STATEMENT_PREFIX + rb"ALTER (?:FUNCTION|PROCEDURE) (.*) OWNER TO %s;" % _IDENTIFIER, re.DOTALL
-)
-_INDEX = re.compile(
-    rb"CREATE (?:UNIQUE )?INDEX (?P<index>%s) ON (?:ONLY )?(?P<schema>%s)"
-    % (_IDENTIFIER, _IDENTIFIER)
-)
-_CONSTRAINT = re.compile(
-    rb"ALTER TABLE ONLY (?P<schema>%s)\.%s\s+ADD CONSTRAINT (?P<index>%s)" % ((_IDENTIFIER,) * 3)
+    STATEMENT_PREFIX + rb"ALTER (?:FUNCTION|PROCEDURE) (.*) OWNER TO %s;" % IDENTIFIER, re.DOTALL
 )
 # Dropping the other object of such a statement also drops this one.
 _ATTACHMENT = re.compile(rb"(?:^ALTER SEQUENCE|SEQUENCE NAME|ATTACH PARTITION) (%s)" % _NAME)
@@ -117,8 +111,8 @@ def _parse_entry(entry: RestoreEntry) -> _Statement:
     text = entry.script[start.end() if start else 0 :]
     if creation := _CREATION.match(text):
         return _Statement(entry, text, [creation[2]])
-    if index := _INDEX.match(text) or _CONSTRAINT.match(text):
-        return _Statement(entry, text, [b"%s.%s" % (index["schema"], index["index"])])
+    if index_name := find_index_name(text):
+        return _Statement(entry, text, [index_name])
     return _Statement(entry, text, _ATTACHMENT.findall(text) if text.startswith(b"ALTER ") else [])
 
 

@@ -11,7 +11,16 @@ OPAQUE_TOKEN = rb"""(?:--|\\)[^\n]*|'[^']*'|"[^"]*"|(\$\w*\$).*?\1"""
 # A piece is a statement, or part of a rule or function body that has unquoted semicolons.
 _PIECE = re.compile(rb"""(?:%s|[^;'"$\\-]+|[^;])*;?""" % OPAQUE_TOKEN, re.DOTALL)
 STATEMENT_PREFIX = rb"(?:\s|(?:--|\\)[^\n]*\n)*+"
+IDENTIFIER = rb'(?:"[^"]*")++'
 QUALIFIED_NAME = re.compile(rb'(?:"[^"]*")++\.(?:"[^"]*")++')
+_INDEX = re.compile(
+    STATEMENT_PREFIX
+    + rb"CREATE (?:UNIQUE )?INDEX (?P<index>%s) ON (?:ONLY )?(?P<schema>%s)" % ((IDENTIFIER,) * 2)
+)
+_CONSTRAINT = re.compile(
+    STATEMENT_PREFIX
+    + rb"ALTER TABLE ONLY (?P<schema>%s)\.%s\s+ADD CONSTRAINT (?P<index>%s)" % ((IDENTIFIER,) * 3)
+)
 _ENTRY_HEADER = re.compile(rb"(?:\s|--[^\n]*\n)*-- TOC entry \d+ \(class (\d+) OID (\d+)\)\n")
 _STORAGE_SETTING = re.compile(rb"""\nSET default_table(?:space|_access_method) = (?!'';|"heap";)""")
 _DEFAULT_STORAGE_SETTINGS = (
@@ -33,6 +42,12 @@ class DumpEntry(NamedTuple):
 def has_storage_setting(script: bytes) -> bool:
     """Return whether `script` selects a tablespace or an access method for later statements."""
     return bool(_STORAGE_SETTING.search(script))
+
+
+def find_index_name(text: bytes) -> bytes | None:
+    """Return the qualified name of the index or constraint that the first statement creates."""
+    match = _INDEX.match(text) or _CONSTRAINT.match(text)
+    return b"%s.%s" % (match["schema"], match["index"]) if match else None
 
 
 def split_script(script: bytes) -> list[bytes]:

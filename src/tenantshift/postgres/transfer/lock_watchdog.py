@@ -14,13 +14,30 @@ from tenantshift.postgres.server import APPLICATION_NAME, PostgresServer
 from tenantshift.postgres.session import SqlError, SqlSession
 from tenantshift.protocol.errors import RefusedError
 
+MIN_BLOCKED_SECONDS = 0.025
 MAX_BLOCKED_SECONDS = 0.5
 POLLS_PER_TIMEOUT = 5
 VERDICT_TIMEOUT_SECONDS = 0.2
 
 _BLOCKED_SQLSTATE = "TS003"
 _IS_AGENT = f"starts_with(application_name, '{APPLICATION_NAME}')"
-_TIMEOUT_QUERY = "SELECT setting::float8 / 1000 FROM pg_settings WHERE name = 'deadlock_timeout'"
+# Half of the shortest timeout of the database, or of a role that can alter one of its relations.
+# `set_config` gives a value its unit.
+BLOCKED_SECONDS_QUERY = f"""
+WITH owners AS (
+    SELECT DISTINCT relowner FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't'),
+timeouts(value) AS (
+    SELECT current_setting('deadlock_timeout')
+    UNION ALL SELECT set_config('lock_timeout', split_part(item, '=', 2), true)
+    FROM pg_db_role_setting, unnest(setconfig) item
+    WHERE item ~ '^(dead)?lock_timeout='
+        AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+        AND (setrole = 0 OR EXISTS (
+            SELECT FROM owners WHERE pg_has_role(setrole, relowner, 'MEMBER'))))
+SELECT greatest({MIN_BLOCKED_SECONDS},
+    least({MAX_BLOCKED_SECONDS}, min(nullif(extract(epoch FROM value::interval), 0)) / 2))::float8
+FROM timeouts
+"""
 # A schema change rolls the move back anyway, so it need not wait. A table's rewrite does not.
 _IS_MIGRATION = (
     "query ~* '(^|[;/\n])[[:space:]]*(alter|drop|create or replace)[[:space:]]' "
@@ -71,7 +88,7 @@ class LockWatchdog:
 
     async def start(self) -> asyncio.Task[None]:
         """Return the task that raises `LockConflictError`. `session` must be idle."""
-        seconds = min(MAX_BLOCKED_SECONDS, await self._session.fetch_value(_TIMEOUT_QUERY) / 2)
+        seconds = await self._session.fetch_value(BLOCKED_SECONDS_QUERY)
         own_session = await self._server.open_session(self._server.maintenance_database)
         body = _WATCH.format(pid=self._session.pid, timeout=seconds)
         self._watching = asyncio.create_task(_watch_locks(own_session, body))
