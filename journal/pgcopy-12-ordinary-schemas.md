@@ -10,9 +10,9 @@ the default of its base type silently.
 
 **Fix.** The SQL functions of an extension that an expression uses get stubs. `corrections.py` restores the members'
 privileges, a child's storage and compression, and the domain. The inventory ignores a `DEFAULT NULL` without effect.
-`constant_order.py` delays an object until those that its constants name exist.
+`constant_order.py` delays an object until those that its constants name exist, including indexes and operators.
 
-**Cost and remainder.** A constant that names an index or an operator, or a cycle of such constants, still rolls back.
+**Cost and remainder.** A cycle of such constants, such as a default that names its own table's index, still rolls back.
 The members' privileges count as granted afterwards, so a later `pg_dump` prints them.
 
 **Test.** `tests/postgres/objects/test_ordinary_schemas.py`: `test_schema_moves`.

@@ -12,8 +12,8 @@ and a dry run had none. `CREATE INDEX CONCURRENTLY` waited for the first round's
 5 s for a lock, and then reports a warning. The message no longer quotes the blocked statement, whose encoding could end
 the poll.
 
-**Cost and remainder.** One more connection for each export. The timeout is the database's, so a role with a lower one
-is not covered. A cycle through two of the application's sessions can still abort one, if its check falls within one
+**Cost and remainder.** One more connection for each export. The timeout is the lowest of the database and of the roles that can
+alter its relations. A session's own `SET` is not visible, and the watchdog polls at most every 5 ms. A cycle through two of the application's sessions can still abort one, if its check falls within one
 poll of the cycle's closing.
 
 **Test.** `tests/postgres/objects/test_source_resources.py`: `test_migration_succeeds_*` and

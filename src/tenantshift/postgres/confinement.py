@@ -28,17 +28,37 @@ DO $$ BEGIN
 EXCEPTION WHEN duplicate_object OR unique_violation THEN END $$
 """
 # Each row has a catalog change and its reverse. As SECURITY DEFINER, a tenant's function has its
-# owner's rights, and none on the table.
-_LOAN_QUERY = """
+# owner's rights, and none on the table. The substitute may use each schema that an ordinary role
+# was granted, and each superuser's function that has neither effects nor its owner's rights.
+_LOAN_QUERY = f"""
+WITH loans(oid, borrower) AS (SELECT * FROM unnest(%s::oid[], %s::text[])),
+substitute(id) AS (
+    SELECT DISTINCT borrower::regrole::oid FROM loans WHERE borrower = '{SUBSTITUTE_ROLE}')
 SELECT format(statement, borrower::regrole::oid, NULL, false, oid),
     format(statement, relowner, relacl, relrowsecurity, oid)
-FROM unnest(%s::oid[], %s::text[]) loans(oid, borrower) JOIN pg_class USING (oid),
+FROM loans JOIN pg_class USING (oid),
     concat('UPDATE pg_class SET relowner = %%s, relacl = %%L, relrowsecurity = %%L WHERE oid = %%s')
     statement
 UNION ALL SELECT format(statement, true, array_agg(oid)), format(statement, false, array_agg(oid))
 FROM pg_proc, concat('UPDATE pg_proc SET prosecdef = %%L WHERE oid = ANY(%%L)') statement
 WHERE oid >= 16384 AND NOT prosecdef AND proowner NOT IN (SELECT oid FROM pg_roles WHERE rolsuper)
 GROUP BY statement
+UNION ALL SELECT
+    format(statement, format('proacl || makeaclitem(%%L, proowner, %%L, false)', id, 'EXECUTE'),
+        array_agg(oid)),
+    format(statement, 'trim_array(proacl, 1)', array_agg(oid))
+FROM pg_proc, substitute, concat('UPDATE pg_proc SET proacl = %%s WHERE oid = ANY(%%L)') statement
+WHERE oid >= 16384 AND NOT has_function_privilege(id, oid, 'EXECUTE')
+    AND provolatile <> 'v' AND NOT prosecdef
+    AND proowner IN (SELECT oid FROM pg_roles WHERE rolsuper)
+GROUP BY statement, id
+UNION ALL SELECT format(statement, nspacl || makeaclitem(id, nspowner, 'USAGE', false), oid),
+    format(statement, nspacl, oid)
+FROM pg_namespace, substitute,
+    concat('UPDATE pg_namespace SET nspacl = %%L WHERE oid = %%s') statement
+WHERE NOT has_schema_privilege(id, oid, 'USAGE') AND EXISTS (
+    SELECT FROM aclexplode(nullif(nspacl, '{{}}')) JOIN pg_roles r ON r.oid = grantee
+    WHERE privilege_type = 'USAGE' AND NOT rolsuper)
 """
 
 _READ_FUNCTION = """(path text, preparation text, query text) RETURNS SETOF record

@@ -95,9 +95,10 @@ CASES = {
         PRIVATE_FUNCTION,
         "SELECT count(*) = 1 FROM person WHERE fold(name) = 'e7'",
     ),
-    "function_that_needs_grants_under_row_security": (
-        f"{PRIVATE_FUNCTION} DROP FUNCTION get_one; ALTER TABLE person ENABLE ROW LEVEL SECURITY",
-        "SELECT count(*) = 1 FROM person WHERE fold(name) = 'e7'",
+    "type_in_a_private_schema": (
+        "CREATE SCHEMA extensions; CREATE EXTENSION hstore SCHEMA extensions;"
+        "CREATE TABLE a AS SELECT 'b=>c'::extensions.hstore AS b; CREATE TABLE c (id int)",
+        "SELECT count(b) = 1 FROM a",
     ),
 }
 
@@ -125,6 +126,8 @@ def test_schema_moves(servers, name):
     "script",
     [
         f"-- superuser setup\n{PRIVATE_FUNCTION}",
+        f"-- superuser setup\n{PRIVATE_FUNCTION}"
+        "ALTER TABLE person ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON person USING (id = 0)",
         "-- setup\nCREATE TABLE person (id int PRIMARY KEY, name text);"
         "INSERT INTO person SELECT generate_series(1, 3000); CREATE INDEX ON person (lower(name));"
         "ALTER DATABASE :database SET temp_buffers = '64MB'",
@@ -133,7 +136,7 @@ def test_schema_moves(servers, name):
         "INSERT INTO person SELECT generate_series(1, 3000), 'a';"
         "CREATE CAST (kind AS text) WITH INOUT AS IMPLICIT",
     ],
-    ids=["function_that_needs_grants", "temp_buffers", "implicit_cast_of_key"],
+    ids=["function_that_needs_grants", "row_security", "temp_buffers", "implicit_cast_of_key"],
 )
 def test_late_row_gets_its_index_entry(servers, script):
     pair = DatabasePair(servers, parse_case(script))
@@ -145,10 +148,16 @@ def test_late_row_gets_its_index_entry(servers, script):
     pair.assert_equal()
 
 
-@pytest.mark.xfail(reason="pgcopy-18: no ordinary role reads every row", strict=True)
 def test_function_that_needs_grants_moves_under_row_security(servers):
     script = f"{PRIVATE_FUNCTION} ALTER TABLE person ENABLE ROW LEVEL SECURITY"
     DatabasePair(servers, parse_case(f"-- superuser setup\n{script}")).assert_move_succeeds("dump")
+
+
+@pytest.mark.xfail(reason="pgcopy-18: the source's planner inlines the function", strict=True)
+def test_public_function_that_needs_a_schema_moves_under_row_security(servers):
+    script = f"""-- superuser setup\n{PRIVATE_FUNCTION} GRANT ALL ON FUNCTION fold TO PUBLIC;
+    ALTER TABLE person ENABLE ROW LEVEL SECURITY"""
+    DatabasePair(servers, parse_case(script)).assert_move_succeeds("dump")
 
 
 @pytest.mark.parametrize("columns", ["LIKE event INCLUDING ALL", "id serial"])

@@ -17,8 +17,8 @@ _NAME = re.compile(rb"%s\.(?:%s|[-+*/<>=~!@#%%^&|`?]+)" % (IDENTIFIER, IDENTIFIE
 _ARRAY_CONSTANT = re.compile(rb"""'((?:[^']|'')*+)'::"reg\w+"\[\]""")
 _CREATION = re.compile(
     STATEMENT_PREFIX
-    + rb"CREATE (?:[A-Z]+ )*?(?:TABLE|VIEW|SEQUENCE|TYPE|DOMAIN|FUNCTION|PROCEDURE|AGGREGATE|OPERATOR)"
-    + rb" (%s)" % _NAME.pattern
+    + rb"CREATE (?:[A-Z]+ )*?(?:TABLE|VIEW|SEQUENCE|TYPE|DOMAIN|FUNCTION|PROCEDURE|AGGREGATE"
+    + rb"|OPERATOR) (%s)" % _NAME.pattern
 )
 
 

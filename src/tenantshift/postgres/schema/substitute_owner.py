@@ -4,8 +4,7 @@ from tenantshift.postgres.session import SqlError
 
 _PERMISSION_SQLSTATE = "42501"
 
-SUBSTITUTE_OWNER = """CASE WHEN c.relacl IS NOT NULL AND NOT (c.relrowsecurity AND EXISTS (
-    SELECT FROM pg_proc p JOIN pg_roles o ON o.oid = p.proowner WHERE NOT o.rolsuper)) AND EXISTS (
+SUBSTITUTE_OWNER = """CASE WHEN NOT c.relrowsecurity AND c.relacl IS NOT NULL AND EXISTS (
     SELECT FROM pg_index i JOIN pg_depend d ON d.objid = i.indexrelid
     WHERE i.indrelid = c.oid AND d.classid = 'pg_class'::regclass
         AND d.refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass))
@@ -22,11 +21,10 @@ THEN (
                 OR g.rolname ~ '^pg_' AND g.rolname <> 'pg_database_owner'))
     ORDER BY (SELECT count(*) FROM pg_namespace s WHERE has_schema_privilege(r.oid, s.oid, 'USAGE'))
         DESC, r.rolname LIMIT 1) END"""
-"""For the row `c` of `pg_class`: the OID of an ordinary role that can read and insert its rows.
+"""For the row `c` of `pg_class`: the OID of an ordinary role that can read and insert all its rows.
 
 That role's own statements evaluate the same expressions, so it has the privileges that they need,
-and their functions gain nothing. It is NULL if `SUBSTITUTE_ROLE` must do. Under row security, a
-function of an ordinary role could read the hidden rows through the move's view, so none may exist.
+and their functions gain nothing. It is NULL if `SUBSTITUTE_ROLE` must do.
 """
 
 

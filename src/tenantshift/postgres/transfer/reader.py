@@ -42,7 +42,8 @@ _UNDEFINED_OBJECT_SQLSTATES = ("42P01", "42703")  # a relation, a column
 _CATALOG_PREFIX = "pg_catalog.pg_"
 
 # The reading role is the owner, or a superuser's substitute. It is that superuser only if the
-# substitute cannot name the columns' types, and no other role has a function.
+# substitute cannot name the columns' types, and no other role has a function. The session's own
+# read functions do not count.
 _ACCESS_QUERY = f"""
 WITH RECURSIVE {BASE_TYPES},
 type_schemas AS (
@@ -63,7 +64,8 @@ LEFT JOIN type_schemas ON attrelid = c.oid, LATERAL (
         THEN coalesce({SUBSTITUTE_OWNER}, '{SUBSTITUTE_ROLE}'::regrole) END]::oid[]) reader
     WHERE CASE WHEN relowner NOT IN (TABLE superusers) THEN reader = relowner
         ELSE reader <> relowner OR NOT EXISTS (
-            SELECT FROM pg_proc WHERE oid >= 16384 AND proowner NOT IN (TABLE superusers)) END
+            SELECT FROM pg_proc WHERE oid >= 16384 AND proowner NOT IN (TABLE superusers)
+                AND pronamespace <> pg_my_temp_schema()) END
     ORDER BY EXISTS (
         SELECT FROM unnest(schemas) id WHERE NOT has_schema_privilege(reader, id, 'USAGE')),
         reader IN (TABLE superusers)

@@ -1,0 +1,21 @@
+# orm-1: After a move, Django and SQLAlchemy misread `hstore`
+
+**Found by** the tester of clients, a model. A dictionary or a `citext[]` came back as a string, without an error, and some writes
+failed, until the application restarted.
+
+**Cause.** A tenant's own types got new OIDs, and the move only disconnected its clients. These libraries cache OIDs for each process.
+
+**Fix.** The target gives every type its source's OID while the import has no rows. It updates each column that
+`pg_get_catalog_foreign_keys` lists, the dependencies, and the stored expressions, including the bytes of array, range and row constants.
+A type that has a required OID first gets an unused one. The inventory is compared afterwards.
+
+**Rejected.** An event trigger that changes each OID directly after `CREATE TYPE` needs no change to expressions. But tenants
+with different OIDs could then share no template.
+
+**Cost.** One more session and about 40 catalog updates for such a tenant, and one for each expression that uses its types.
+
+**Remainder.** The OIDs change as before if an agent has an older release, or if an extension's script fills a table that has a column
+of a type that is not built in. The latter logs `type_oids_not_kept`. So clients are still disconnected. Data in a row or range
+constant that equals the old OID of one of its types is replaced too, and that move rolls back.
+
+**Test.** tests/postgres/objects/test_type_oids.py.
