@@ -33,6 +33,7 @@ uses an import. The remaining risk is a wrong result, so the table names what ch
 | `index_builds.py`: `indislive`, `indisready`, `indisvalid`, `proconfig` | Indexes are built after their rows | `REINDEX` sets the flags. The inventory has all four. |
 | `confinement.py`: `relowner`, `relacl`, `prosecdef` | A superuser's table is built without its rights | The inventory has them. |
 | `type_oids.py`: the OIDs of row types | Pooled clients cache them | It is skipped if anything can contain one. The inventory and a second hash of the text columns follow it. |
+| `type_renumbering.py`: the OIDs of all types, also in expressions | [Clients cache them](orm-1-cached-type-oids.md) | It precedes every row. The inventory prints each expression afterwards. |
 | `statistics.py`: `pg_statistic`, `reltuples` | Plans after the cutover | Only for a table's or B-tree's column with one of PostgreSQL's own analysis functions, whose value types are fixed. Other tables are analyzed. |
 | `large_objects.py`: three catalogs and `pg_shdepend` | Large objects are copied as rows | They are hashed like tables. `lo_create` writes the same rows. |
 
