@@ -19,8 +19,9 @@ SELECT conname, length(tgname) FROM pg_trigger JOIN pg_constraint c ON c.oid = t
 ORDER BY tgtype, tgname"""
 
 
-@pytest.mark.parametrize(("server", "power_of_ten"), [(SOURCE, 100_000), (TARGET, 1_000_000)])
+@pytest.mark.parametrize(("server", "power_of_ten"), [(SOURCE, 1_000_000), (TARGET, 100_000)])
 def test_foreign_keys_keep_their_order_across_a_power_of_ten(servers, server, power_of_ten):
+    """No source OID is shortly after the target's counter, which its agent would then advance."""
     skip_count = f"{power_of_ten - KEY_COUNT * OIDS_PER_KEY // 2} - {NEXT_OID}"
     skip = f"SELECT max({NEXT_OID}) FROM generate_series(1, {skip_count})"
     execute_statements(servers, [server], skip)
