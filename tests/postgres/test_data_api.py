@@ -159,6 +159,30 @@ def test_missing_table_of_a_trigger_is_not_a_missing_row(cluster):
     assert api.get_row(*row).body == b"value"
 
 
+def test_write_that_a_trigger_skips_is_not_a_missing_row(cluster):
+    (tenant,) = cluster.create_tenants("db-0", file_count=0)
+    cluster.wait_for_write(tenant, "db-0")
+    api, row = cluster.get_data_api(), (tenant, "load-0", "key")
+    condition = {"If-Match": api.put_row(*row, b"value").headers["etag"]}
+    with connect_to_server(cluster, "db-0", tenant) as connection:
+        connection.execute(
+            "CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql "
+            "AS 'BEGIN RETURN NULL; END';"
+            'CREATE TRIGGER skip BEFORE INSERT OR DELETE ON "load-0" '
+            "FOR EACH ROW EXECUTE FUNCTION skip_row()"
+        )
+
+    for headers, expected_status in ((condition, 409), ({}, 504)):
+        for response in (
+            api.delete_row(*row, headers=headers),
+            api.put_row(*row, b"", headers=headers),
+        ):
+            assert response.status == expected_status
+            assert b"trigger" in response.body
+    assert api.delete_row(tenant, "load-0", "absent").status == 404
+    assert api.get_row(*row).body == b"value"
+
+
 def test_missing_sequence_is_not_a_missing_row(cluster):
     (tenant,) = cluster.create_tenants("db-0", file_count=0)
     cluster.wait_for_write(tenant, "db-0")

@@ -60,6 +60,7 @@ _STATEMENTS = {
         f"DELETE FROM {{table}} WHERE {_HAS_KEY} RETURNING {_NEXT_LSN}, lsn",
     ),
 }
+_REMAINING_ROW_QUERY = f"SELECT FROM {{table}} WHERE {_HAS_KEY}"
 
 _writing_connections: weakref.WeakSet[Connection] = weakref.WeakSet()
 
@@ -123,10 +124,17 @@ async def _write_row(connection: Connection, request: RowRequest) -> int:
         _writing_connections.add(connection)
     statements, precondition = await _format_statements(connection, request), request.precondition
     if precondition:
-        *_, result = await _run_statements(connection, statements)
+        results = await _run_statements(connection, statements)
     else:
-        *_, result, _ = await _run_statements(connection, [*statements, _COMMIT])
-    lsn, previous_lsn = _parse_lsn(result, 0), _parse_lsn(result, 1)
+        *results, _ = await _run_statements(connection, [*statements, _COMMIT])
+    expects_row = request.operation is RowOperation.PUT or results.pop().ntuples > 0
+    lsn, previous_lsn = _parse_lsn(results[-1], 0), _parse_lsn(results[-1], 1)
+    if expects_row and lsn is None:
+        problem = f"a trigger or policy of table {request.table} has skipped the write"
+        if not precondition:
+            raise OutcomeUnknownError(f"{problem}, and its own changes are committed")
+        await _roll_back_request(connection)
+        raise RefusedError(problem)
     if not _is_precondition_met(request, previous_lsn):
         await _roll_back_request(connection)
         raise _build_precondition_error(previous_lsn)
@@ -155,7 +163,10 @@ async def _format_statements(connection: Connection, request: RowRequest) -> lis
         "value": rf"E'\\x{request.value.hex()}'::pg_catalog.bytea",
     }
     *preparation, access = (item.format_map(arguments) for item in _STATEMENTS[request.operation])
-    return [*preparation, *await build_table_checks(connection, arguments["table"]), access]
+    statements = [*preparation, *await build_table_checks(connection, arguments["table"]), access]
+    if request.operation is RowOperation.DELETE:
+        statements.append(_REMAINING_ROW_QUERY.format_map(arguments))
+    return statements
 
 
 async def _run_statements(connection: Connection, statements: list[str]) -> list[PGresult]:
