@@ -42,6 +42,7 @@ class ServerRecord(Record, frozen=True, kw_only=True):
     labels: dict[str, str] = {}
     incarnation: int = 1
     erasable_incarnation: int = 0
+    erasure_identity: str | None = None  # of the catalog that ended `erasable_incarnation`
     state: ServerState = ServerState.ACTIVE  # never QUARANTINED; see `visible_state`
     state_reason: str | None = None
     operation_id: str | None = None  # the operation that is draining or rebuilding the server

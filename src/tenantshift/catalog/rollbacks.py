@@ -75,10 +75,17 @@ def check_position(
         )
 
 
-def accept_rollback(transaction: RecordTransaction, name: str) -> None:
-    """`server accept-rollback`: end the quarantine with the disk that the server has now."""
+def accept_rollback(
+    transaction: RecordTransaction,
+    name: str,
+    refused_configuration: ReplicaConfiguration | None = None,
+) -> None:
+    """`server accept-rollback`: end the quarantine with the disk that the server has now.
+
+    In `refused_configuration`, every member's disk was too old for a promotion.
+    """
     server = transaction.get(SERVERS[name])
-    if server and server.quarantine_reason:
+    if server and (server.quarantine_reason or server.configuration == refused_configuration):
         _write_decision(transaction, build_accepted_record(transaction, server))
     elif not server or server.accepted_workflow_ids is None:
         raise RefusedError(f"server {name} is not quarantined, so it has no rollback to accept")

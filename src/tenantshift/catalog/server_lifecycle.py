@@ -64,6 +64,7 @@ def add_server(
             server,
             incarnation=removed.incarnation + 1,
             erasable_incarnation=removed.erasable_incarnation,
+            erasure_identity=removed.erasure_identity,
             version=removed.version,
         )
         transaction.delete(REMOVED_SERVERS[server.name])
@@ -116,8 +117,10 @@ def remove_server(
     if not server.is_lost and (server.repair_requested_at is not None or server.tenant_problems):
         raise build_kept_copies_error(name)
     is_known_empty = server.confirmed_boot_id is not None and not server.is_lost
-    erasable = server.incarnation if is_known_empty else server.erasable_incarnation
-    removed = replace(server, erasable_incarnation=erasable, version=capacity.version)
+    removed = replace(server, version=capacity.version)
+    if is_known_empty:
+        identity = read_region(transaction).identity
+        removed = replace(removed, erasable_incarnation=incarnation, erasure_identity=identity)
     transaction.put(REMOVED_SERVERS[name], removed)
     transaction.delete_all([SERVERS[name], CAPACITIES[name]])
 

@@ -112,6 +112,7 @@ def start_next_incarnation(transaction: RecordTransaction, name: str) -> ServerR
         server,
         incarnation=server.incarnation + 1,
         erasable_incarnation=server.incarnation,
+        erasure_identity=read_region(transaction).identity,
         configuration=ReplicaConfiguration(server.members),
         needs_seal=server.state is ServerState.DRAINED,
         needs_unseal=False,

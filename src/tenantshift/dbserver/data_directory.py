@@ -76,6 +76,8 @@ class DataDirectory:
 
     async def prepare_incarnation(self, assignment: ServerAssignment) -> None:
         """Make the directory belong to `assignment.incarnation`, erasing an earlier one."""
+        if self._has_tenants():
+            assignment.refuse_later_catalog(self.read_assignment())
         header = self._read_header()
         if header is None:
             await self._prepare_without_header(assignment)

@@ -29,6 +29,7 @@ from tenantshift.catalog.tables import Table
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.wakeup import Wakeup
 from tenantshift.orchestrator.core import OrchestratorCore
+from tenantshift.orchestrator.recovery.accepted_rollback import OLD_MEMBER_FINDING
 from tenantshift.orchestrator.recovery.repair import RepairWorkflow
 from tenantshift.orchestrator.recovery.verdict import build_verdict
 from tenantshift.protocol.drivers import DRIVERS
@@ -173,7 +174,11 @@ def _refuse_old_log(
         _put_server(transaction, replace(server, confirmed_boot_id=transaction.boot_id))
         successor = start_next_incarnation(transaction, server.name)
         if not is_confirmed:  # The record may be old, and the real disk only unmounted.
-            successor = replace(successor, erasable_incarnation=server.erasable_incarnation)
+            successor = replace(
+                successor,
+                erasable_incarnation=server.erasable_incarnation,
+                erasure_identity=server.erasure_identity,
+            )
         return _put_server(transaction, successor), None
     finding = (
         "is empty, but the server has committed data"
@@ -182,8 +187,9 @@ def _refuse_old_log(
     )
     if not (is_only_disk or is_replaceable):
         return server, (
-            f"the disk of {request.member} {finding}, so another member must lead. Only if none "
-            f"has that data, restore a disk or run `tenantshift server declare-lost {server.name}`"
+            f"the disk of {request.member} {finding}, {OLD_MEMBER_FINDING}. Only if none has that "
+            f"data, start them all and run `tenantshift server accept-rollback {server.name}`, "
+            f"or run `tenantshift server declare-lost {server.name}`"
         )
     reason = build_quarantine_reason(server.name, request.member, finding)
     return _put_server(transaction, replace(server, quarantine_reason=reason)), reason

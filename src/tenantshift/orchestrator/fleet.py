@@ -175,6 +175,7 @@ class FleetView:
             limits=server.limits,
             configuration=server.configuration,
             erasable_incarnation=server.erasable_incarnation,
+            erasure_identity=server.erasure_identity,
             server_count=self._server_count,
             catalog=version if self.is_confirmed(server) else None,
         )

@@ -126,6 +126,7 @@ async def find_log_end(
         ledger, _ = await read_ledger(session)
         if not ledger.state.copies:
             return EMPTY_LOG_POSITION
+        assignment.refuse_later_catalog(stored.assignment)
         if (
             _is_same_fleet(ledger.state.catalog, assignment.catalog)
             and stored.assignment.incarnation < assignment.incarnation

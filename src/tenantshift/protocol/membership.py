@@ -84,6 +84,23 @@ class ServerAssignment(Struct, frozen=True, kw_only=True):
     catalog: CatalogVersion | None = None
     """The version of the server's record. None while it is unconfirmed after a catalog restart."""
     server_count: int = 0  # of the region; tells an emptied catalog that it lacks a server
+    erasure_identity: str | None = None  # of the catalog that ended `erasable_incarnation`
+
+    def refuse_later_catalog(self, stored: "ServerAssignment | None") -> None:
+        """Raise if the disk of `stored` follows a catalog that was created after its end.
+
+        That catalog has used the incarnation's number again. Identities sort by creation time.
+        """
+        if not (stored and stored.catalog and self.erasure_identity):
+            return
+        if stored.catalog.identity > self.erasure_identity and (
+            stored.incarnation <= self.erasable_incarnation
+        ):
+            raise RefusedError(
+                f"{self.erasure_identity} ended incarnation={stored.incarnation}, but this disk "
+                f"has tenants of a later catalog, {stored.catalog.identity}. Start the catalog "
+                "with its latest disk or an empty one, and restart this server's members"
+            )
 
 
 class AssignmentReply(Struct, frozen=True):

@@ -1,12 +1,10 @@
 """Routes for catalog backups, lost servers and unexpected copies."""
 
-from functools import partial
 
-from tenantshift.catalog import rollbacks
-from tenantshift.catalog.servers import get_server_keys
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.routes import HttpRouteTable
 from tenantshift.orchestrator.recovery import backup, forced_start, lost_server, unexpected_copies
+from tenantshift.orchestrator.recovery.accepted_rollback import accept_server_rollback
 from tenantshift.protocol.admin import Name
 from tenantshift.protocol.recovery import (
     BackupPage,
@@ -67,5 +65,4 @@ async def revive_copy(context: AdminContext, name: Name, tenant: Name, body: Cop
 @routes.add_route("POST", "/v1/servers/{name}/accept-rollback")
 async def accept_rollback(context: AdminContext, name: Name) -> None:
     """End a quarantine with the old disk that the server has now."""
-    accept = partial(rollbacks.accept_rollback, name=name)
-    await context.get_services().core.catalog.transact(get_server_keys(name), accept)
+    await accept_server_rollback(context.get_services().core, name)

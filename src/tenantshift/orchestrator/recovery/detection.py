@@ -106,5 +106,6 @@ def _build_server_record(assignment: ServerAssignment) -> ServerRecord:
         labels=assignment.labels,
         incarnation=assignment.incarnation,
         erasable_incarnation=assignment.erasable_incarnation,
+        erasure_identity=assignment.erasure_identity,
         version=assignment.catalog.revision if assignment.catalog else 0,
     )

@@ -1,0 +1,13 @@
+# runbook-1: A replicated stand-in server could not be restored from backups
+
+Found by the `runbook` tester, a model.
+
+**Symptom.** After all members were restored, none led. `accept-rollback` was refused, so only `declare-lost` was left.
+
+**Cause.** Only a server with one disk is quarantined, and the command required a quarantine.
+
+**Fix.** It is also accepted if every member sends heartbeats, none serves, and one reports that its log was too old for a promotion.
+
+**Rejected.** A quarantine at each such refusal would offer the command while the member with the latest data is only stopped.
+
+**Test.** `tests/unit/orchestrator/test_restored_members.py`.

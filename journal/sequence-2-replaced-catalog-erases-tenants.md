@@ -1,0 +1,22 @@
+# sequence-2: A replaced catalog made intact members erase their tenants
+
+Found by the `sequence` tester, a model.
+
+**Symptom.** A rebuilt server was reimaged, an empty catalog registered it with `incarnation=1` again, and it got tenants. When
+the earlier catalog's disk returned, all members erased them.
+
+**Cause.** `erasable_incarnation` was compared with an incarnation that another catalog had numbered.
+
+**Fix.** The record and the assignment name the catalog identity that ended that incarnation. A disk that has tenants and follows
+a later identity is not erased, and `status` says to start the catalog with its latest disk or an empty one. PostgreSQL's agents
+give the same advice, instead of telling the operator to drop the databases.
+
+**Rejected.** Requiring an equal identity would stop each member that was absent during a recovery and a rebuild. Lowering the
+catalog's incarnation would drop the tenants of the other history, if its disks were only unmounted.
+
+**Cost.** One optional field in two stored records. The server is down until an operator has replaced the catalog.
+
+**Remainder.** Identities are ordered by their wall-clock times. Nothing protects an incarnation that an earlier release ended, or a
+member that has not yet stored an identity, which takes one heartbeat after the server's confirmation.
+
+**Test.** `tests/unit/orchestrator/test_replaced_catalogs.py`.

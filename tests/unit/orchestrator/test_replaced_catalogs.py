@@ -1,0 +1,45 @@
+"""A catalog's disk returns after an empty catalog has numbered a server's incarnations again."""
+
+import asyncio
+
+import pytest
+
+from tenantshift.protocol import admin
+from tests.unit.orchestrator.region import simulate
+
+
+@pytest.mark.parametrize(
+    ("replica_count", "delay_seconds"),
+    [(1, 0), (3, 3), pytest.param(3, 0, marks=pytest.mark.xfail(reason="sequence-2"))],
+)
+@simulate
+async def test_replaced_catalog_erases_no_tenant_of_its_successor(region, replica_count, delay_seconds):
+    for name, spec_type in (("rebuild", admin.RebuildSpec), ("drain", admin.DrainSpec)):
+        await region.call("operations.submit_operation", name, spec_type(servers=["db-1"]))
+        await region.wait_for("operations.get_operation", name, state="succeeded")
+    await asyncio.sleep(5)
+    catalog_snapshot = region.fleet.catalog.snapshot_disk()
+    region.kill("db-1", "orchestrator")
+    for node in region.get_nodes("db-1"):
+        node.replace_disk(None)
+    region.restart_catalog(None)
+    region.start("db-1", "orchestrator")
+    await region.wait_for("servers.add_server", region.fleet.servers[1])
+    await region.wait_for_recovery()
+    await region.wait_for_server("db-1", healthy=True, incarnation=1)
+    await region.create_tenant("later", server="db-1")
+    await region.fleet.call_rows(lambda rows: rows.put_row("later", "table", b"key", b"value"))
+    await asyncio.sleep(delay_seconds)  # Each member stores the identity from a heartbeat's reply.
+
+    region.restart_catalog(catalog_snapshot)
+    await asyncio.sleep(30)
+
+    problems = (await region.wait_for("region_admin.get_region")).problems
+    region.kill("db-1", "orchestrator")
+    region.restart_catalog(None)
+    region.start("db-1", "orchestrator")
+    await region.wait_for_tenant("later", server="db-1")
+    await region.wait_for_recovery()
+    result = await region.fleet.call_rows(lambda rows: rows.get_row("later", "table", b"key"))
+    assert result.value == b"value"
+    assert any("a later catalog" in problem.message for problem in problems), problems

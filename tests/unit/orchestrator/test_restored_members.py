@@ -1,0 +1,46 @@
+"""Every member of db-0 is restored from a backup."""
+
+import asyncio
+
+import pytest
+
+from tenantshift.orchestrator.recovery.accepted_rollback import accept_server_rollback
+from tenantshift.protocol.errors import RefusedError
+from tests.unit.orchestrator.region import simulate
+
+
+async def restore_members(region):
+    """Return the members, which are stopped. Their disks have a row of t0, and lack one of t3."""
+    await region.write_value()
+    await asyncio.sleep(3)
+    nodes = region.get_nodes("db-0")
+    snapshots = [node.snapshot_disk() for node in nodes]
+    region.kill("db-0")
+    region.start("db-0")
+    await asyncio.sleep(10)
+    await region.fleet.call_rows(lambda rows: rows.put_row("t3", "other", b"key", b""))
+    await asyncio.sleep(3)
+    region.kill("db-0")
+    for node, snapshot in zip(nodes, snapshots, strict=True):
+        node.replace_disk(snapshot)
+    return nodes
+
+
+@pytest.mark.parametrize("replica_count", [2, 3])
+@simulate
+async def test_rollback_is_accepted_once_every_member_runs(region, replica_count):
+    _, *others = await restore_members(region)
+    region.start(*(node.name for node in others))
+    await asyncio.sleep(15)
+    with pytest.raises(RefusedError):
+        await region.call_with_core(accept_server_rollback, "db-0")
+    region.start("db-0")
+    await asyncio.sleep(15)
+    await region.wait_for_server("db-0", healthy=False)
+
+    await region.call_with_core(accept_server_rollback, "db-0")
+
+    await region.wait_for_server("db-0", healthy=True)
+    await region.check_value()
+    await region.move_tenant()
+    await region.wait_until_consistent()
