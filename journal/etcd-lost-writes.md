@@ -14,8 +14,11 @@ current if its log has the member's own promotion, which precedes every write th
 before the promotion was rejected: the learner may lack part of the log. (2) A directory is set aside only if etcd
 then starts on an empty one, and fails on this one again.
 
-**Cost and remainder.** A promotion that reaches the learner only inside a snapshot is not recognized; that needs a
-learner that falls 5,000 entries behind just after it had caught up. A memory limit that only the full database
+**Second fix.** A learner that falls 5,000 entries behind just after it had caught up gets its promotion only inside a
+snapshot. The voters in the file of each snapshot that the log names now count too.
+`tests/faults/test_etcd_promotion_snapshot.py` shows it with etcd alone.
+
+**Cost and remainder.** A memory limit that only the full database
 exceeds still counts as damage; the directory is kept.
 
 **Test.** `tests/faults/test_catalog_stores.py`: `test_write_that_only_a_just_promoted_member_confirmed_survives` and

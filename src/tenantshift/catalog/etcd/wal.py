@@ -63,12 +63,15 @@ def commit_whole_log(data_directory: Path) -> LogEnd:
 
 
 def has_own_promotion(data_directory: Path) -> bool:
-    """Whether the log has the entry that makes its member, a learner, a voter."""
+    """Whether the log has an entry or a snapshot that makes its member, a learner, a voter."""
     member_id = promotion_index = None
     for path in sorted(data_directory.glob("member/wal/*.wal")):
         for record in _read_records(path):
             if record.record_type == _METADATA_TYPE:
                 member_id = _decode_fields(record.data)[1]  # Metadata(node_id, cluster_id)
+            elif record.record_type == _SNAPSHOT_TYPE:
+                if member_id in _read_snapshot_voters(data_directory, record):
+                    return True
             elif record.record_type == _ENTRY_TYPE:
                 entry = _decode_fields(record.data)
                 if promotion_index is not None and entry[3] <= promotion_index:
@@ -78,6 +81,19 @@ def has_own_promotion(data_directory: Path) -> bool:
                     if (change[2], change[3]) == (_ADD_VOTER_CHANGE_TYPE, member_id):
                         promotion_index = entry[3]
     return promotion_index is not None
+
+
+def _read_snapshot_voters(data_directory: Path, record: _WalRecord) -> list[int]:
+    """Return no member IDs if the file of the snapshot in `record` is purged or damaged."""
+    term, index = _advance_log_end(LogEnd(0, 0), record)
+    try:
+        message = (data_directory / f"member/snap/{term:016x}-{index:016x}.snap").read_bytes()
+        # File(crc, snapshot), Snapshot(data, metadata), Metadata(conf_state), ConfState(voters)
+        for number in (2, 2, 1):
+            message = _decode_fields(message)[number]
+        return [value for number, value in _iterate_fields(message) if number == 1]
+    except (FileNotFoundError, LookupError, TypeError):
+        return []
 
 
 def _advance_log_end(log_end: LogEnd, record: _WalRecord) -> LogEnd:
@@ -137,17 +153,19 @@ def _append_state(path: Path, last_record: _WalRecord, state: bytes) -> None:
 
 def _decode_fields(message: bytes) -> dict[int, Any]:
     """Decode a protobuf message of integers and byte strings, by field number."""
-    fields: dict[int, Any] = {}
+    return dict(_iterate_fields(message))
+
+
+def _iterate_fields(message: bytes) -> Iterator[tuple[int, Any]]:
     offset = 0
     while offset < len(message):
         number, wire_type = divmod(message[offset], 8)
         value, offset = _decode_varint(message, offset + 1)
         if wire_type == _BYTES_WIRE_TYPE:
-            fields[number] = message[offset : offset + value]
+            yield number, message[offset : offset + value]
             offset += value
         else:
-            fields[number] = value
-    return fields
+            yield number, value
 
 
 def _decode_varint(message: bytes, offset: int) -> tuple[int, int]:
