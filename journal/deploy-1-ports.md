@@ -14,7 +14,8 @@ Hashing names would give a replaced machine of an existing fleet other ports. Th
 may have been on the lost machine.
 
 **Cost and remainder.** One more port between hosts. A silent host delays `up` by up to 5 s. A replaced host that
-starts while all others are down still computes its own ports, until its next `up`.
+starts while all others are down still computes its own ports, until its next `up`. It cannot be told from the first host of
+a new fleet, which must start alone, and the fleet file does not record the order of its edits.
 
 **Test.** `tests/operator/test_fleet_edits.py`: `test_replaced_host_gets_the_ports_that_the_others_use`,
 `test_host_that_skipped_an_edit_agrees_on_ports`.

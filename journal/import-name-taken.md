@@ -5,4 +5,5 @@
 - **Cause.** An activation must not fail, and nothing renamed the database later.
 - **Fix.** `status` lists `database_name_taken`, and the agent renames the database once the name is free, without ending its sessions.
 - **Remainder.** Until then `current_database()` differs. PostgreSQL can reserve a name only for a database, and waiting would keep the tenant down.
+- **Rejected.** A placeholder database would cost each move a `CREATE DATABASE` and its files. Renaming the other database needs its sessions ended, and changes data that no tenant owns.
 - **Test.** `test_tenant_gets_its_name_once_that_is_free` in `tests/postgres/test_copy_identity.py`.

@@ -11,7 +11,8 @@ Cost: one more read of the WAL since the checkpoint.
 
 **Remainder.** Zeros only after the last stored position are not found. Comparing every page's LSN with the WAL's end was not
 built: it reads every changed file before a start, and an index build writes pages before their WAL is flushed, so an intact
-instance could be erased.
+instance could be erased. Reading only the files modified since the stored position does not help: it still visits every file,
+and a power loss can keep a page without its file's modification time.
 
 **Test.** `test_old_primary_whose_pages_are_ahead_of_its_damaged_wal_is_cloned` in
 tests/postgres/test_clones.py, and tests/postgres/test_wal_damage.py.

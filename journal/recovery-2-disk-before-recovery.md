@@ -13,6 +13,6 @@ recoveries, so a lower one is an old disk: it adopts the identity again, and is 
 other. A rebuild also keeps a placement whose server has never had the copy, as `missing_copy`.
 
 **Cost and remainder.** A catalog that an earlier release rebuilt lacks that revision until its next rebuild. If
-the catalog and a server are both old, a deleted tenant can still return.
+the catalog and a server are both old, a deleted tenant can still return: only those two disks recorded the deletion.
 
 **Test.** `tests/unit/orchestrator/test_old_catalogs.py`.

@@ -15,7 +15,9 @@ a backup, a server on which this catalog has never had a copy continues from the
 rebuild.
 
 **Cost and remainder.** If every orchestrator has restarted too, the logs of two initializations of one
-incarnation cannot be told apart. So with several members, the real directories do not replace the empty ones.
+incarnation cannot be told apart. With several members, the real directories serve if they all return together, after
+`accept-rollback` ([runbook-1](runbook-1-all-members-restored.md)). One that returns alone is overwritten by the serving members.
+Preventing that needs an identity of the initialization in the WAL's header and in each replication message, which was not built.
 Until a restore or the disk's return, the tenants get 404.
 
 **Test.** `tests/unit/orchestrator/test_old_catalogs.py`. The remainder is an expected failure.

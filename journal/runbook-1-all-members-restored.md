@@ -7,6 +7,7 @@ Found by the `runbook` tester, a model.
 **Cause.** Only a server with one disk is quarantined, and the command required a quarantine.
 
 **Fix.** It is also accepted if every member sends heartbeats, none serves, and one reports that its log was too old for a promotion.
+The server must then confirm its records again. Without that, disks that followed an earlier catalog started no recovery.
 
 **Rejected.** A quarantine at each such refusal would offer the command while the member with the latest data is only stopped.
 

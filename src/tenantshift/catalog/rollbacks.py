@@ -17,6 +17,8 @@ from tenantshift.protocol.errors import RefusedError, UnavailableError
 from tenantshift.protocol.membership import ReplicaConfiguration
 from tenantshift.protocol.types import CopyId, LogPosition
 
+UNCONFIRMED_BOOT_ID = ""
+
 
 def set_configuration(server: ServerRecord, configuration: ReplicaConfiguration) -> ServerRecord:
     """A member that can lead ends a quarantine, unless it is the one with the old disk."""
@@ -86,7 +88,11 @@ def accept_rollback(
     """
     server = transaction.get(SERVERS[name])
     if server and (server.quarantine_reason or server.configuration == refused_configuration):
-        _write_decision(transaction, build_accepted_record(transaction, server))
+        accepted = build_accepted_record(transaction, server)
+        if refused_configuration and server.confirmed_boot_id == transaction.boot_id:
+            # The disks may follow another catalog or boot, and only a sole member reports that.
+            accepted = replace(accepted, confirmed_boot_id=UNCONFIRMED_BOOT_ID)
+        _write_decision(transaction, accepted)
     elif not server or server.accepted_workflow_ids is None:
         raise RefusedError(f"server {name} is not quarantined, so it has no rollback to accept")
 

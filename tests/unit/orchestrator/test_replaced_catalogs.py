@@ -13,7 +13,9 @@ from tests.unit.orchestrator.region import simulate
     [(1, 0), (3, 3), pytest.param(3, 0, marks=pytest.mark.xfail(reason="sequence-2"))],
 )
 @simulate
-async def test_replaced_catalog_erases_no_tenant_of_its_successor(region, replica_count, delay_seconds):
+async def test_replaced_catalog_erases_no_tenant_of_its_successor(
+    region, replica_count, delay_seconds
+):
     for name, spec_type in (("rebuild", admin.RebuildSpec), ("drain", admin.DrainSpec)):
         await region.call("operations.submit_operation", name, spec_type(servers=["db-1"]))
         await region.wait_for("operations.get_operation", name, state="succeeded")

@@ -7,16 +7,18 @@ import pytest
 from tenantshift.orchestrator.recovery.accepted_rollback import accept_server_rollback
 from tenantshift.protocol.errors import RefusedError
 from tests.unit.orchestrator.region import simulate
+from tests.unit.orchestrator.test_old_catalogs import run_with_empty_catalog_and_disks
 
 
-async def restore_members(region):
+async def restore_members(region, restarts_catalog):
     """Return the members, which are stopped. Their disks have a row of t0, and lack one of t3."""
     await region.write_value()
     await asyncio.sleep(3)
     nodes = region.get_nodes("db-0")
     snapshots = [node.snapshot_disk() for node in nodes]
-    region.kill("db-0")
-    region.start("db-0")
+    restarted_names = ["db-0", *["catalog"] * restarts_catalog]
+    region.kill(*restarted_names)
+    region.start(*restarted_names)
     await asyncio.sleep(10)
     await region.fleet.call_rows(lambda rows: rows.put_row("t3", "other", b"key", b""))
     await asyncio.sleep(3)
@@ -27,9 +29,10 @@ async def restore_members(region):
 
 
 @pytest.mark.parametrize("replica_count", [2, 3])
+@pytest.mark.parametrize("restarts_catalog", [False, True])
 @simulate
-async def test_rollback_is_accepted_once_every_member_runs(region, replica_count):
-    _, *others = await restore_members(region)
+async def test_rollback_is_accepted_once_every_member_runs(region, replica_count, restarts_catalog):
+    _, *others = await restore_members(region, restarts_catalog)
     region.start(*(node.name for node in others))
     await asyncio.sleep(15)
     with pytest.raises(RefusedError):
@@ -44,3 +47,21 @@ async def test_rollback_is_accepted_once_every_member_runs(region, replica_count
     await region.check_value()
     await region.move_tenant()
     await region.wait_until_consistent()
+
+
+@pytest.mark.parametrize("replica_count", [3])
+@pytest.mark.parametrize("has_backup", [False, True])
+@simulate
+async def test_real_disks_replace_empty_directories_together(region, replica_count, has_backup):
+    """recovery-8"""
+    snapshots = await run_with_empty_catalog_and_disks(region, has_backup)
+    region.kill("db-1")
+    for node, snapshot in zip(region.get_nodes("db-1"), snapshots, strict=True):
+        node.replace_disk(snapshot)
+    region.start("db-1")
+    await asyncio.sleep(15)
+
+    await region.call_with_core(accept_server_rollback, "db-1")
+
+    await region.wait_for_tenant("t1", server="db-1")
+    await region.check_value("t1")

@@ -1,6 +1,5 @@
 """Routes for catalog backups, lost servers and unexpected copies."""
 
-
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.routes import HttpRouteTable
 from tenantshift.orchestrator.recovery import backup, forced_start, lost_server, unexpected_copies

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from tenantshift.catalog.keys import PLACEMENTS, SERVERS, TENANT_INDEX
 from tenantshift.catalog.moves import MoveTransitions
 from tenantshift.catalog.records import MoveRecord, ServerRecord
-from tenantshift.catalog.rollbacks import report_rollback, request_repair
+from tenantshift.catalog.rollbacks import UNCONFIRMED_BOOT_ID, report_rollback, request_repair
 from tenantshift.catalog.servers import build_unknown_server_error, get_server_keys
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.concurrency.tasks import gather_all
@@ -24,7 +24,6 @@ from tenantshift.protocol.membership import CheckLedger, LedgerVerdict
 from tenantshift.protocol.types import CopyId, MoveParameters, MovePhase
 
 TARGET_TIMEOUT_SECONDS = 0.5
-UNCONFIRMED_BOOT_ID = ""
 
 
 async def build_verdict(core: OrchestratorCore, request: CheckLedger) -> LedgerVerdict:
