@@ -68,6 +68,7 @@ class LossReport(View, frozen=True, kw_only=True):
     server: str
     incarnation: int
     tenants: list[AffectedTenant]
+    is_provisional: bool = False  # The catalog is being rebuilt, so `tenants` may be wrong.
 
 
 class LossDeclaration(Input, frozen=True, kw_only=True):

@@ -127,10 +127,17 @@ def declare_server_lost(
         if tenant.other_server and _has_resource(client, f"/v1/tenants/{tenant.name}", TenantView)
     ]
     lost = sorted(set(names).difference(surviving))
+    outcome = f"{len(lost)} tenants were deleted, and {len(surviving)} continue on other servers"
+    if report.is_provisional:
+        outcome = "its tenants were unknown, so compare `tenantshift tenant list` with your records"
     session.print_result(
-        {"name": name, "lost_tenants": lost, "surviving_tenants": surviving},
-        f"Removed {name}: {len(lost)} tenants were deleted, and {len(surviving)} continue on "
-        "other servers. Delete it from the fleet file too, or `up` adds it again.",
+        {
+            "name": name,
+            "lost_tenants": lost,
+            "surviving_tenants": surviving,
+            "is_provisional": report.is_provisional,
+        },
+        f"Removed {name}: {outcome}. Delete it from the fleet file too, or `up` adds it again.",
     )
 
 
@@ -196,8 +203,14 @@ def delete_copy(
 
 def _format_report(report: LossReport) -> str:
     lines = [f"Server {report.server} affects {format_count(len(report.tenants), 'tenant')}."]
+    if report.is_provisional:
+        lines = [
+            f"The catalog is being rebuilt, so the tenants of {report.server} are unknown. "
+            "Each one that no other server has is lost, even if it is not listed."
+        ]
+    loss = "may be lost" if report.is_provisional else "is lost"
     for tenant in report.tenants:
-        outcome = f"may continue on {tenant.other_server}" if tenant.other_server else "is lost"
+        outcome = f"may continue on {tenant.other_server}" if tenant.other_server else loss
         lines.append(f"  {tenant.name} {outcome}")
     return "\n".join(lines)
 

@@ -8,14 +8,16 @@ from tenantshift.catalog.keys import CAPACITIES, REMOVED_SERVERS, TENANT_INDEX
 from tenantshift.catalog.records import ServerRecord
 from tenantshift.catalog.servers import get_server_keys
 from tenantshift.catalog.transaction import RecordTransaction
+from tenantshift.concurrency.tasks import gather_all
 from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import OrchestratorCore
-from tenantshift.protocol.commands import GetCatalogVersion
+from tenantshift.protocol.commands import GetCatalogVersion, GetInventory
 from tenantshift.protocol.errors import RefusedError, TenantshiftError, UnavailableError
 from tenantshift.protocol.recovery import AffectedTenant, LossDeclaration, LossReport
-from tenantshift.protocol.types import MovePhase
+from tenantshift.protocol.types import CopyRole, MovePhase
 
 SERVING_POLL_SECONDS = 0.2
+INVENTORY_TIMEOUT_SECONDS = 2.0
 
 
 async def build_loss_report(core: OrchestratorCore, name: str) -> LossReport:
@@ -27,9 +29,30 @@ async def build_loss_report(core: OrchestratorCore, name: str) -> LossReport:
         if (name == move.target and move.phase is not MovePhase.ABORTED)
         or (name == move.source and not move.is_decided)
     }
-    peers = dict.fromkeys(await core.catalog.read_table(TENANT_INDEX, f"{name}/")) | peers
+    indexed = set(await core.catalog.read_table(TENANT_INDEX, f"{name}/"))
+    is_provisional = core.fleet.region.recovery_reason is not None
+    if is_provisional and indexed:  # The index is from a backup or an old disk.
+        indexed -= await _fetch_active_tenants(core, excluded_server=name)
+    peers = dict.fromkeys(indexed) | peers
     tenants = [AffectedTenant(name=tenant, other_server=peers[tenant]) for tenant in sorted(peers)]
-    return LossReport(server=name, incarnation=server.incarnation, tenants=tenants)
+    return LossReport(
+        server=name, incarnation=server.incarnation, tenants=tenants, is_provisional=is_provisional
+    )
+
+
+async def _fetch_active_tenants(core: OrchestratorCore, excluded_server: str) -> set[str]:
+    """Return the tenants that have an active copy on another server that answers."""
+    tenants: set[str] = set()
+
+    async def add_tenants(server: ServerRecord) -> None:
+        with contextlib.suppress(TenantshiftError):
+            request = GetInventory(**get_recipient(server))
+            inventory = await core.commands.send(request, INVENTORY_TIMEOUT_SECONDS)
+            tenants.update(e.copy.tenant for e in inventory.copies if e.role is CopyRole.ACTIVE)
+
+    servers = core.fleet.servers.values()
+    await gather_all(add_tenants(s) for s in servers if s.name != excluded_server and not s.is_lost)
+    return tenants
 
 
 async def declare_server_lost(
