@@ -21,7 +21,7 @@ from tenantshift.postgres.replication_block import set_replication_blocked
 from tenantshift.postgres.saved_wal import discard_segments, restore_segment
 from tenantshift.postgres.server import PostgresServer
 from tenantshift.postgres.session import SessionLostError, SqlError, SqlSession
-from tenantshift.postgres.settings_check import read_settings_manager
+from tenantshift.postgres.settings_check import FENCED_TIMELINE_SETTING, read_settings_manager
 from tenantshift.postgres.standby_comparison import (
     ComparisonResult,
     StandbyComparison,
@@ -87,6 +87,7 @@ class PrimaryCheck:
             manager = await read_settings_manager(self._primary)
             self._is_launched, self._has_patroni = manager.is_launched, bool(manager.patroni_scope)
             if self._is_launched:  # Its supervisor has compared it.
+                self.may_lack_commits = not await self._was_elected_by_quorum()
                 return
             await self._read_start()
             error = await self._close_unless_current()
@@ -131,6 +132,15 @@ class PrimaryCheck:
                 return False
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
         return True
+
+    async def _was_elected_by_quorum(self) -> bool:
+        """Patroni promotes at each start. Unless that is forced, only old disks lose commits."""
+        query = "SELECT current_setting(%s, true), current_setting('synchronous_standby_names')"
+        ((approved, setting),) = await self._primary.fetch_rows(query, FENCED_TIMELINE_SETTING)
+        if not parse_synchronous_standbys(setting).quorum_size:
+            return False
+        ancestors = await read_timeline_ends(self._primary, self._host.timeline)
+        return bool(ancestors and approved == str(max(ancestors)))
 
     async def _read_start(self) -> None:
         (

@@ -22,6 +22,7 @@ from tenantshift.pgbouncer.instance.settings import (
     RESTART_SIGNAL,
     PoolerSettings,
 )
+from tenantshift.pgbouncer.instance.tls_files import TlsFileMonitor
 from tenantshift.pgbouncer.instance.watchdog import PROTOCOL_VERSION
 from tenantshift.pgbouncer.messages import ADDRESS_FILE_NAME, GetServerTlsParameters
 from tenantshift.protocol.errors import RefusedError, TenantshiftError, UnavailableError
@@ -61,6 +62,7 @@ class PoolerSupervisor:
         self._pooler = Pooler(
             directory, self._console, self._leases, self._get_passwords, tracks_server_parameters
         )
+        self._tls_files = TlsFileMonitor(service_directory, settings.parameters)
         self._service = PoolerService(
             network,
             self._console,
@@ -68,6 +70,7 @@ class PoolerSupervisor:
             self._leases,
             parameters["pool_mode"],
             self._get_passwords,
+            self._tls_files,
         )
         self._service.dispatcher.register(GetServerTlsParameters, self._get_tls_parameters)
         self._cancels = CancelForwarder(network, self._console, self._pooler, self._leases)
@@ -110,6 +113,7 @@ class PoolerSupervisor:
                 tasks.create_task(self._pooler.extend_deadline())
                 await self._is_ready.wait()
                 tasks.create_task(self._pooler.enforce_leases())
+                tasks.create_task(self._tls_files.monitor_files())
                 tasks.create_task(self._service.store_table_periodically(self._directory))
                 await self._context.serve_rpc(self._service.dispatcher)
                 async with serve_process_http(self._context, check_health=self._check_health):

@@ -56,6 +56,7 @@ class PrimaryKey(NamedTuple):
 class _RenewedLease:
     def __init__(self, key: PrimaryKey, expiry: float, notify: Callable[[], None]) -> None:
         self.expiry = expiry
+        self.successor_expiry = 0.0  # of a lease on the primary that has superseded this one
         self.endpoint: ServerEndpoint | None = None
         self.requested_at = get_boot_time()
         self.is_granted = asyncio.Event()
@@ -92,6 +93,7 @@ class _RenewedLease:
                 if start_time > self._superseded_until:
                     logger.warning("primary_superseded", primary=self._key, successor=key)
                 self._superseded_until = get_boot_time() + SUPERSEDED_SECONDS
+                self.successor_expiry = start_time - reply.age_seconds + PRIMARY_LEASE_SECONDS
             elif key == self._key and reply.age_seconds < math.inf:
                 self._database = reply.maintenance_database
                 self._extend(start_time - reply.age_seconds)
@@ -149,6 +151,9 @@ class PrimaryLeases:
     def get_expiry(self, key: PrimaryKey) -> float:
         """In the clock of `get_boot_time`. It never decreases while the lease is retained."""
         return self._leases[key].expiry if key in self._leases else 0.0
+
+    def has_confirmed_successor(self, key: PrimaryKey) -> bool:
+        return key in self._leases and self._leases[key].successor_expiry > get_boot_time()
 
     def request_lease(
         self, key: PrimaryKey, endpoint: ServerEndpoint | None, expiry: float = 0.0

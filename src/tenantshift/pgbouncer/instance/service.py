@@ -15,6 +15,7 @@ from tenantshift.pgbouncer.instance.console import Console
 from tenantshift.pgbouncer.instance.cutovers import CutoverFollower
 from tenantshift.pgbouncer.instance.leases import PrimaryKey, PrimaryLeases
 from tenantshift.pgbouncer.instance.pooler import Pooler
+from tenantshift.pgbouncer.instance.tls_files import TlsFileMonitor
 from tenantshift.protocol.network import Dispatcher, Network
 from tenantshift.protocol.poolers import PauseTenant
 from tenantshift.protocol.postgres import DatabaseLocation
@@ -40,7 +41,9 @@ class PoolerService:
         leases: PrimaryLeases,
         default_pool_mode: str,
         get_passwords: Callable[[], Mapping[str, str]],
+        tls_files: TlsFileMonitor,
     ) -> None:
+        self._tls_files = tls_files
         self._console = console
         self._pooler = pooler
         self._table = pooler.table
@@ -115,6 +118,7 @@ class PoolerService:
     def _list_problems(self, conflicting_roles: list[str]) -> Iterator[Problem]:
         table = self._table
         yield from self._leases.tasks.list_problems()
+        yield from self._tls_files.problems
         if self._pooler.last_error:
             yield Problem(
                 kind="pgbouncer_update_failed",
@@ -130,7 +134,25 @@ class PoolerService:
                 next_step="run it on Linux 5.6 or newer, and in a container with CAP_SYS_PTRACE",
                 is_critical=True,
             )
-        for server in {table.servers.get(t, "") for t in self._pooler.loaded.fenced_tenants}:
+        loaded = self._pooler.loaded
+        superseded = {
+            tenant
+            for tenant in loaded.fenced_tenants
+            if self._leases.has_confirmed_successor(
+                PrimaryKey.from_location(loaded.locations[tenant])
+            )
+        }
+        examples = {table.servers.get(t, ""): t for t in sorted(superseded, reverse=True)}
+        for server, tenant in examples.items():
+            yield Problem(
+                kind="pgbouncer_route_superseded",
+                message=f"has no route to the current primary of {server or 'a stored route'} for "
+                f"some tenants, such as {tenant}, so their queries wait",
+                next_step="resolve that server's missing copies, and check that a sidecar runs",
+                server=server or None,
+                is_critical=True,
+            )
+        for server in {table.servers.get(t, "") for t in loaded.fenced_tenants - superseded}:
             yield Problem(
                 kind="pgbouncer_lease_expired",
                 message=f"cannot confirm the primary of {server or 'a stored route'}, "

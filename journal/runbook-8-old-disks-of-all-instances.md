@@ -1,0 +1,17 @@
+# runbook-8: Old disks of all instances of a server were served silently
+
+**Found by** the `runbook` tester, a model. After earlier copies of all three data directories were put back, a read
+returned an overwritten value, and `status` had no problem.
+
+**Cause.** Patroni promotes at each start, and the agent allowed every new timeline of a server that `up` starts to lack commits.
+
+**Fix.** A promotion that the supervisor approved with a synchronous quorum must have every reported position, or the server is
+quarantined. The supervisor already recorded that approval, as `tenantshift.fenced_timeline`. Forced and asynchronous promotions
+may lose commits by design, so old disks of all instances still pass as one of those.
+
+After `accept-rollback`, a missing copy's route stayed on the old timeline, and `status` said that PgBouncer could not confirm
+the primary. It now names the route.
+
+**Cost.** Restoring a backup on such a server needs `server accept-rollback`.
+
+**Test.** tests/postgres/test_old_disks_of_all_instances.py.
