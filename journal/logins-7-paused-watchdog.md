@@ -11,3 +11,7 @@ a heartbeat was rejected: on a busy host that would disconnect every client of a
 that holds PgBouncer would.
 
 **Test.** `test_paused_watchdog_blocks_no_cancel_request_or_server_connection` in tests/postgres/test_cancellation.py.
+
+The fix weakened the `watchdog` case of `test_no_transaction_begins_after_the_lease`, which now stops it with ptrace. That case fails
+only if both the kill timer and the supervisor's fence are disabled, because either suffices. A second case stops the watchdog before a
+renewal, so that the supervisor waits for it, and fails without the timer alone.

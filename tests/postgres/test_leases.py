@@ -4,6 +4,8 @@ Agents serve a promoted standby only a lease after its first commit (test_promot
 """
 
 import contextlib
+import ctypes
+import os
 import signal
 import threading
 import time
@@ -39,6 +41,9 @@ from tests.postgres.support import (
     wait_for_standbys,
 )
 
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
+WAIT_ALL_THREADS = 0x40000000  # __WALL
+
 
 @pytest.fixture(scope="module")
 def cluster(create_shared_cluster):
@@ -71,6 +76,27 @@ def is_answered(connection, query="SELECT 1"):
     return True
 
 
+@contextlib.contextmanager
+def stop_with_ptrace(processes):
+    """Unlike after SIGSTOP, the parent sees no stop, and SIGCONT does not end it."""
+    ptrace = ctypes.CDLL(None, use_errno=True).ptrace
+
+    def detach_thread(thread_id):
+        if ptrace(PTRACE_DETACH, thread_id, None, None):  # It was killed.
+            os.waitpid(thread_id, WAIT_ALL_THREADS)
+
+    with contextlib.ExitStack() as cleanup:
+        for process in processes:
+            other_ids = {thread.id for thread in process.threads()} - {process.pid}
+            for thread_id in (process.pid, *other_ids):  # The main thread is reaped last.
+                if ptrace(PTRACE_SEIZE, thread_id, None, None):
+                    raise OSError(ctypes.get_errno(), f"PTRACE_SEIZE failed for {thread_id=}")
+                ptrace(PTRACE_INTERRUPT, thread_id, None, None)
+                os.waitpid(thread_id, WAIT_ALL_THREADS)
+                cleanup.callback(detach_thread, thread_id)
+        yield
+
+
 def find_fault_targets(cluster, name):
     supervisor, watchdog, pgbouncer = cluster.get_process(POOLER).list_process_tree()
     return {
@@ -79,6 +105,7 @@ def find_fault_targets(cluster, name):
         "agents": [cluster.get_process(f"db-0-{index}").find_process() for index in range(2)],
         "supervisor": [supervisor],
         "watchdog": [watchdog],
+        "watchdog before a renewal": [watchdog],
         "supervisor and watchdog": [supervisor, watchdog],
         "pgbouncer": [pgbouncer],
         "pooler host": [supervisor, watchdog, pgbouncer],
@@ -97,6 +124,7 @@ def find_fault_targets(cluster, name):
         ("pooler host", True),
         ("primary", True),
         pytest.param("watchdog", False, marks=pytest.mark.extended),
+        pytest.param("watchdog before a renewal", False, marks=pytest.mark.extended),
         pytest.param("pgbouncer", True, marks=pytest.mark.extended),
     ],
 )
@@ -120,10 +148,15 @@ def test_no_transaction_begins_after_the_lease(cluster, tenant, fault_target, re
         chained.execute("BEGIN")
         assert is_answered(idle)
         fault_targets = find_fault_targets(cluster, fault_target)
+        if fault_target == "watchdog before a renewal":  # The supervisor then waits for its reply.
+            cleanup.enter_context(stop_with_ptrace([fault_targets.pop()]))
+            time.sleep(PRIMARY_LEASE_SECONDS / 2)
         cleanup.enter_context(pause_standby(cluster))
         expiry_time = time.monotonic() + PRIMARY_LEASE_SECONDS
         pause = cleanup.enter_context(contextlib.ExitStack())
-        pause.enter_context(pause_processes(fault_targets))
+        # A running supervisor resumes a watchdog after SIGSTOP.
+        stop_processes = stop_with_ptrace if fault_target == "watchdog" else pause_processes
+        pause.enter_context(stop_processes(fault_targets))
         time.sleep(expiry_time - time.monotonic())
 
         with ThreadPoolExecutor() as executor:
