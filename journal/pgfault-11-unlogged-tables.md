@@ -9,11 +9,15 @@ shutdown checkpoint at its promotion, `recovery_end_command` links them back: af
 others yield to it at an equal position. A start as a primary was rejected, because it would bypass the promotion check.
 A hard link cannot cross file systems, so those of a tablespace are kept in its own location.
 
-**Cost and remainder.** Such a start lists every database's directory, and can take a second election. A database's
-unlogged tables are still emptied if one has a GiST index: recovery
-resets the counter that orders its page splits. Rewriting the index's pages, or a `REINDEX` before any access, was not built.
+At first, a database with an unlogged GiST index was still emptied, because recovery resets the counter that orders its page
+splits. With the files restored as they were, a scan returned 83,306 rows of 5,002. Each page's LSN and NSN are now lowered to those of
+a new index, with a new checksum. That is done in place, because a copy could fill the disk, and in two passes, so that a power loss
+tears no page. A `REINDEX` was rejected: it runs the tenant's code, and cannot precede every access.
+
+**Cost and remainder.** Such a start lists every database's directory, and can take a second election. It also rewrites
+each unlogged GiST index.
 A rolling `restart` fails over, and a standby has no unlogged data.
 
 **Test.** tests/postgres/test_reinstallation.py: `test_clean_restart_keeps_unlogged_tables`,
-`test_unlogged_rows_do_not_return_after_another_primary`, and an expected failure for GiST.
+`test_unlogged_rows_do_not_return_after_another_primary`, and `test_clean_restart_keeps_an_unlogged_table_with_a_gist_index`.
 tests/postgres/test_tablespace_directories.py: `test_clean_restart_keeps_an_unlogged_table`.

@@ -8,7 +8,9 @@ import signal
 
 import pytest
 
+from tenantshift.postgres.instance.control_file import read_control_fields, run_program
 from tenantshift.postgres.instance.settings import Installation, ReinstallInstance
+from tenantshift.postgres.programs import find_server_directory
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.runtime.credentials import read_credentials
 from tenantshift.runtime.rpc import TcpNetwork
@@ -143,12 +145,33 @@ def test_unlogged_rows_do_not_return_after_another_primary(create_cluster):
     assert not (first.data_directory / "unlogged-files").exists()
 
 
-@pytest.mark.xfail(reason="pgfault-11", strict=True, raises=AssertionError)
-def test_clean_restart_keeps_an_unlogged_table_with_a_gist_index(create_cluster):
-    cluster = create_server(create_cluster, 2)
-    tenant = create_unlogged_row(cluster, "CREATE INDEX ON note USING gist (int4range(id, id + 1))")
-
+def enable_checksums(cluster):
     cluster.stop()
+    for instance in list_instances(cluster, "db-0"):
+        pgdata, programs = instance.data_directory / "pgdata", find_server_directory(MAJOR_VERSION)
+        if read_control_fields(pgdata, programs)["Data page checksum version"] == "0":
+            run_program(programs / "pg_checksums", "--enable", "-N", pgdata).check_returncode()
     cluster.start()
 
-    assert execute_when_available(cluster, tenant, COUNT_QUERY) == 1
+
+@pytest.mark.parametrize("has_checksums", [False, True])
+def test_clean_restart_keeps_an_unlogged_table_with_a_gist_index(create_cluster, has_checksums):
+    cluster = create_server(create_cluster, 2)
+    if has_checksums:
+        enable_checksums(cluster)
+    insert_rows = "INSERT INTO note SELECT FROM generate_series(1, 5000)"  # It splits pages.
+    create_index = "CREATE INDEX ON note USING gist (int4range(id, id + 1))"
+    tenant = create_unlogged_row(cluster, create_index, insert_rows)
+
+    for row_count in (5001, 10002):
+        cluster.stop()
+        cluster.start()
+
+        assert execute_when_available(cluster, tenant, COUNT_QUERY) == row_count
+        with connect_to_instance(cluster, get_instances(cluster)[0], tenant) as connection:
+            connection.execute("SET enable_seqscan = off; SET enable_bitmapscan = off")
+            query = "SELECT count(*) FROM note WHERE int4range(id, id + 1) && '(,)'"
+            insert_row(cluster, tenant)  # The root page gets an LSN from the reset counter.
+            assert connection.execute(query).fetchone() == (row_count + 1,)
+            connection.execute(insert_rows)
+            assert connection.execute(query).fetchone() == (row_count + 5001,)

@@ -7,11 +7,9 @@ links before the start. PostgreSQL puts those back if it is promoted without any
 import os
 import secrets
 import shutil
-import sys
 from pathlib import Path
 
-import structlog
-
+from tenantshift.postgres.instance.gist_pages import is_gist_segment, reset_page_lsns
 from tenantshift.postgres.instance.settings import WalState
 from tenantshift.postgres.instance.wal_positions import parse_lsn
 from tenantshift.runtime.child_process import write_service_file
@@ -27,9 +25,6 @@ RESTORE_COMMAND = (
 )
 """As `recovery_end_command`, it follows the reset, and precedes any access. 127 ends PostgreSQL."""
 _MAX_CHECKPOINT_BYTES = 200  # with a page header
-_GIST_PAGE_ID = 0xFF81
-
-logger = structlog.get_logger()
 
 
 class UnloggedFiles:
@@ -47,7 +42,8 @@ class UnloggedFiles:
         self.discard_files()
         paths = [
             path.relative_to(self._pgdata)
-            for item in self._group_database_directories(control["Catalog version number"])
+            for pattern in ("base/*", f"pg_tblspc/*/PG_*_{control['Catalog version number']}/*")
+            for item in self._pgdata.glob(pattern)
             for path in _list_files(item)
         ]
         if not paths:
@@ -56,6 +52,8 @@ class UnloggedFiles:
         for directory in directories:
             self._create_directory(directory)
         for path in paths:
+            if is_gist_segment(self._pgdata / path):
+                reset_page_lsns(self._pgdata / path, control)
             os.link(self._pgdata / path, self._directory / path, follow_symlinks=False)
         for directory in directories:
             sync_directory(self._directory / directory)
@@ -82,14 +80,6 @@ class UnloggedFiles:
                     shutil.rmtree(link.readlink(), ignore_errors=True)  # Its disk can be absent.
             shutil.rmtree(self._directory)
 
-    def _group_database_directories(self, catalog_version: str) -> list[list[Path]]:
-        """Return each database's directories."""
-        directories: dict[str, list[Path]] = {}
-        for pattern in ("base/*", f"pg_tblspc/*/PG_*_{catalog_version}/*"):
-            for path in self._pgdata.glob(pattern):
-                directories.setdefault(path.name, []).append(path)
-        return list(directories.values())
-
     def _create_directory(self, relative_path: Path) -> None:
         """A hard link cannot cross file systems, so a tablespace's are in its own location."""
         path = self._directory / relative_path
@@ -104,23 +94,12 @@ class UnloggedFiles:
         os.chown(path, self._pgdata.stat().st_uid, -1)
 
 
-def _list_files(directories: list[Path]) -> list[Path]:
-    """Return the unlogged files of one database, unless some of them cannot be restored.
-
-    A GiST index needs a counter that recovery resets, or its scans return rows twice.
-    """
-    init_forks = {path for directory in directories for path in directory.glob("*_init")}
-    if any(map(_is_gist_index, init_forks)):
-        logger.warning("unlogged_tables_are_emptied", database_oid=directories[0].name)
-        return []
+def _list_files(directory: Path) -> list[Path]:
+    """Return the files of the unlogged relations, without their init forks."""
+    init_forks = set(directory.glob("*_init"))
     return [
         path
-        for directory in {init_fork.parent for init_fork in init_forks}
-        for path in directory.iterdir()
+        for path in (directory.iterdir() if init_forks else [])
         if directory / f"{path.name.partition('.')[0].partition('_')[0]}_init" in init_forks
         if path not in init_forks
     ]
-
-
-def _is_gist_index(init_fork: Path) -> bool:
-    return init_fork.read_bytes()[-2:] == _GIST_PAGE_ID.to_bytes(2, sys.byteorder)
