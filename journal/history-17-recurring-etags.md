@@ -12,5 +12,5 @@ the agent was rejected: it would have to open every database before serving.
 can recur until the clock has passed the sequence. The writes are still lost: without a synchronous standby, PostgreSQL
 acknowledges what only one disk has. Waiting for a standby would turn that setting into synchronous replication, which is the default.
 
-**Test.** tests/postgres/test_lost_commits.py: `test_etag_does_not_recur_after_an_asynchronous_promotion`, and an expected
-failure for the loss.
+**Test.** tests/postgres/test_lost_commits.py: `test_etag_does_not_recur_after_an_asynchronous_promotion`, and expected
+failures for the loss and for the clock step.

@@ -22,3 +22,4 @@ standby before an agent's check, the commits are gone, and those of the last sec
 
 **Test.** tests/postgres/test_restarted_primaries.py: `test_primary_that_is_promoted_at_its_restart_is_compared` and
 `test_promoted_old_disk_is_quarantined_although_its_standbys_were_cloned`.
+`test_old_disk_is_not_served_if_its_standbys_were_cloned_before_any_report` shows the remainder.

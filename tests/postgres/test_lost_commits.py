@@ -6,6 +6,7 @@ import contextlib
 import psycopg
 import pytest
 
+from tenantshift.protocol.postgres import LSN_SEQUENCE
 from tenantshift.verification.polling import wait_until
 from tests.postgres.replicated_server import (
     COUNT_QUERY,
@@ -17,6 +18,7 @@ from tests.postgres.replicated_server import (
 )
 from tests.postgres.support import (
     connect_to_instance,
+    connect_to_server,
     create_postgres_cluster,
     fetch_value,
     open_library_client,
@@ -29,11 +31,10 @@ WAITING_QUERY = (
 )
 
 
-@pytest.fixture(scope="module")
-def lost_write(create_shared_cluster):
-    """Yields the value after a promotion, the ETags of the lost writes, and later ETags."""
+def lose_writes(create_cluster, clock_step_seconds=0):
+    """Returns the value after a promotion, the ETags of the lost writes, and later ETags."""
     cluster = create_postgres_cluster(
-        create_shared_cluster,
+        create_cluster,
         1,
         {"replica_count": 2},
         app_server_count=1,
@@ -46,6 +47,10 @@ def lost_write(create_shared_cluster):
         return wait_until(lambda: api.put_row(*row, value).headers.get("etag"), "it is written")
 
     put_value(b"old")
+    if clock_step_seconds:  # A step back leaves the sequence this far ahead of the clock.
+        with connect_to_server(cluster, "db-0", tenant) as connection:
+            query = f"SELECT setval('{LSN_SEQUENCE}', nextval('{LSN_SEQUENCE}') + %s)"
+            connection.execute(query, [clock_step_seconds * 10**6])
     wait_for_standbys(cluster, "db-0")
     primary, _ = get_instances(cluster)
     with connect_to_instance(cluster, primary) as connection:
@@ -54,12 +59,24 @@ def lost_write(create_shared_cluster):
     crash_instances(primary)
     promote_standby(cluster, primary)
     wait_until(lambda: api.get_row(*row).status == 200, "the standby serves")
-    yield api.get_row(*row).body, etags, {put_value(b"other") for _ in range(40)}
+    result = api.get_row(*row).body, etags, {put_value(b"other") for _ in range(40)}
     cluster.stop()
+    return result
+
+
+@pytest.fixture(scope="module")
+def lost_write(create_shared_cluster):
+    return lose_writes(create_shared_cluster)
 
 
 def test_etag_does_not_recur_after_an_asynchronous_promotion(lost_write):
     _, lost_etags, later_etags = lost_write
+    assert not lost_etags & later_etags
+
+
+@pytest.mark.xfail(reason="history-17: a clock step", raises=AssertionError)
+def test_etag_does_not_recur_after_the_clock_has_stepped_back(create_cluster):
+    _, lost_etags, later_etags = lose_writes(create_cluster, clock_step_seconds=3600)
     assert not lost_etags & later_etags
 
 

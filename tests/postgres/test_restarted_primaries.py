@@ -160,6 +160,14 @@ def test_primary_that_is_promoted_at_its_restart_is_compared(cluster, instances,
     wait_for_status(cluster, f"{standbys[0].address} has WAL")
 
 
+def promote_and_clone(primary, standbys):
+    restart_through_promotion(primary)
+    for standby in standbys:
+        standby.clone(primary)
+        standby.start()
+    primary.change_setting("synchronous_standby_names", "*")
+
+
 def test_promoted_old_disk_is_quarantined_although_its_standbys_were_cloned(cluster, instances):
     primary, *standbys = instances
     copy_disk(primary, "backup")
@@ -167,17 +175,29 @@ def test_promoted_old_disk_is_quarantined_although_its_standbys_were_cloned(clus
     wait_until(lambda: cluster.run_command("tenant", "create", "later").returncode == 0, "a commit")
     kill_agents(cluster)
     restore_disk(primary, "backup")
-    restart_through_promotion(primary)
-    for standby in standbys:
-        standby.clone(primary)
-        standby.start()
-    primary.change_setting("synchronous_standby_names", "*")
+    promote_and_clone(primary, standbys)
 
     start_agents(cluster)
 
     wait_until(lambda: cluster.get_servers()["db-0"]["state"] == "quarantined", "quarantine")
     cluster.run_json("server", "accept-rollback", "db-0", "--yes")
     wait_until(lambda: count_rows(primary) == 0, "the database is open")
+
+
+@pytest.mark.xfail(reason="pgfault-1: no disk or report has the commit", raises=AssertionError)
+def test_old_disk_is_not_served_if_its_standbys_were_cloned_before_any_report(cluster, instances):
+    primary, *standbys = instances
+    lose_commit(cluster, primary, standbys[0])
+    promote_and_clone(primary, standbys)
+
+    start_agents(cluster)
+
+    def is_checked():
+        is_quarantined = cluster.get_servers()["db-0"]["state"] == "quarantined"
+        return is_quarantined or cluster.run_command("tenant", "create", "later").returncode == 0
+
+    wait_until(is_checked, "db-0 is quarantined or served")
+    assert count_rows(primary) != 0
 
 
 @pytest.mark.parametrize("is_lagging", [False, True])
