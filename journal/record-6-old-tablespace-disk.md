@@ -15,5 +15,8 @@ Storing the last checkpoint's position instead would be exact. It was rejected: 
 **Cost and remainder.** With tablespaces, one synced write a second on each disk. A disk from the last second before a crash,
 or from while the supervisor was paused, passes. It lacks rows only if a checkpoint ended in that time.
 
+`status` at first showed only a missing instance, because no agent can see the cause. On that instance's host it now asks the
+supervisor (`test_up_names_a_tablespace_that_all_instances_lack`). The admin API and other hosts still lack the cause.
+
 **Test.** `test_instance_with_a_replaced_tablespace_is_cloned` and `test_single_instance_does_not_start_without_its_tablespace`
 in tests/postgres/test_tablespace_directories.py.

@@ -245,6 +245,7 @@ def test_up_names_a_tablespace_that_all_instances_lack(cluster, tenant):
         return "has no data: mount its disk" in cluster.run_command("up", "--timeout=10").stderr
 
     wait_until(is_reported, "`up` names the tablespace", timeout_seconds=120)
+    wait_until(lambda: "mount its disk" in cluster.run_command("status").stdout, "`status` does")
 
 
 def test_only_own_unshared_directories_are_erased(tmp_path):

@@ -24,9 +24,11 @@ from tenantshift.protocol.errors import (
     TenantshiftError,
     UnavailableError,
 )
+from tenantshift.runtime.admin_client import start_thread
 from tenantshift.runtime.admin_transport import HttpTransport
 
 WATCH_INTERVAL_SECONDS = 1.0
+SUPERVISOR_TIMEOUT_SECONDS = 0.5
 EXIT_FAILURE = 1
 EXIT_BAD_INPUT = 2
 _CLEAR_SCREEN = "\x1b[H\x1b[2J"
@@ -110,6 +112,28 @@ class CommandSession:
         )
         problems = (problem for disk in disks if disk for problem in disk.list_problems())
         return [f"{problem.message}. Next: add disk space" for problem in problems]
+
+    def list_tablespace_problems(self) -> list[str]:
+        """Ask the local PostgreSQL supervisors. An agent sees only that their instance is down."""
+        if self.api_url or not self.state.cluster_file.exists():
+            return []
+        send_request = next(iter(self.fleet.regions.values())).transport.send_request
+        probes = {
+            record.name: start_thread(
+                send_request, "GET", record.url, "/healthz", None, SUPERVISOR_TIMEOUT_SECONDS
+            )
+            for record in self.state.read_cluster_file().processes
+            if record.name.startswith(f"{record.server}-postgres-")
+            if self.options.region in (None, record.region)
+        }
+        problems = []
+        for name, probe in probes.items():
+            try:
+                probe.result()
+            except TenantshiftError as error:
+                if "the tablespace" in str(error):
+                    problems.append(f"{name} does not start: {error}")
+        return problems
 
     def confirm_action(self, question: str, *, assume_yes: bool) -> None:
         """On a terminal, abort unless the user agrees. A script is never asked."""

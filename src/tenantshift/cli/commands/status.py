@@ -45,6 +45,8 @@ def show_status(session: CommandSession, watch: WatchOption = False) -> None:
             regions.append(RegionStatus(name=name, available=False, problems=[message]))
         problems = [problem for region in regions for problem in region.problems]
         problems[:0] = [*filter(None, [stopped.result()]), *session.list_full_catalog_disks()]
+        if problems:
+            problems[:0] = session.list_tablespace_problems()
         document = {
             "healthy": not problems,
             "problems": problems,

@@ -125,7 +125,8 @@ class DataGuard:
         for path in paths:
             if any(path.glob("*")) or (path.exists() and list_stamp_files(path)):
                 self._set_tablespace_problem(
-                    f"a clone needs {path}, which another instance may use. If none does, remove it"
+                    f"a clone needs the tablespace directory {path}, "
+                    "which another instance may use. If none does, remove it"
                 )
                 return False
         self._set_tablespace_problem(None)
