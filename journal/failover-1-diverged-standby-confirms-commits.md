@@ -15,4 +15,7 @@ each commit, and PostgreSQL refuses one whose WAL ends in a later segment.
 **Cost and remainder.** Up to 16 MB of WAL for each promotion. A direct client can commit before that switch: for about 0.1 s
 under `up`, and until an agent connects on an adopted server. PostgreSQL has no hook between a promotion and the first commit.
 
+Delaying only the confirmations until the switch, by `pg_hba.conf` or `synchronous_standby_names`, would not help: a commit that
+waits is already below the diverged standby's position. Excluding clients at every promotion would, under `up`. It was not tried.
+
 **Test.** tests/postgres/test_diverged_standbys.py, which forces the race.

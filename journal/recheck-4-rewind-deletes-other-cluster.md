@@ -7,7 +7,8 @@
 **Fix.** If a location has any entry besides this cluster's directory and the supervisor's files, an approved rewind is marked as
 incomplete before it runs. It then changes nothing, and the instance is cloned, which replaces only its own directory.
 
-**Cost.** Such an instance needs a full copy after it has diverged.
+**Cost.** Such an instance needs a full copy after it has diverged. That includes a location with root's `lost+found`. An exception for
+it would gain nothing: `pg_rewind` itself fails there with "Permission denied". A subdirectory of the mount point avoids both.
 
 **Remainder.** A rewind still copies other files from the source's location. They take space, and turn later rewinds into clones.
 
