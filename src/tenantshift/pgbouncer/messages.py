@@ -2,11 +2,11 @@
 
 from pathlib import Path
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from tenantshift.protocol.errors import UnreachableError
 from tenantshift.protocol.network import Network, ReplyT, Request
-from tenantshift.protocol.postgres import DatabaseDirectory
+from tenantshift.protocol.postgres import DatabaseDirectory, DatabaseLocation
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.routing import RouteSet
 from tenantshift.protocol.types import ServerEndpoint
@@ -15,11 +15,21 @@ ADDRESS_FILE_NAME = "supervisor.address"
 REQUEST_TIMEOUT_SECONDS = 5.0
 
 
-class AddRoutes(Request[None], frozen=True):
-    """Older locations and password hashes than those that the supervisor has are ignored."""
+class StoredRoute(Struct, frozen=True):
+    server: str | None
+    location: DatabaseLocation
+
+
+class AddRoutes(Request[dict[str, StoredRoute]], frozen=True):
+    """Older locations and password hashes than those that the supervisor has are ignored.
+
+    The reply has the stored route of each tenant whose location was ignored.
+    """
 
     endpoint: ServerEndpoint
     directory: DatabaseDirectory
+    lost_routes: dict[str, StoredRoute] = field(default_factory=dict)
+    """By tenant, the stored routes that `directory` replaces although it is older."""
 
 
 class RemoveRoutes(Request[None], frozen=True):

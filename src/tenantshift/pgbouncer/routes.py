@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -14,21 +14,24 @@ from tenantshift.concurrency.batching import split_batches
 from tenantshift.concurrency.retry import retry_transient_errors
 from tenantshift.concurrency.supervision import TaskSupervisor
 from tenantshift.concurrency.wakeup import Wakeup
+from tenantshift.pgbouncer.lost_routes import find_lost_routes
 from tenantshift.pgbouncer.messages import (
     AddRoutes,
     GetStoredRoutes,
     RemoveRoutes,
+    StoredRoute,
     SupervisorClient,
 )
 from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import (
     TRANSIENT_ERRORS,
+    NotPrimaryError,
     StaleIncarnationError,
     TenantshiftError,
     UnavailableError,
 )
 from tenantshift.protocol.poolers import WaitForRoutes
-from tenantshift.protocol.postgres import GetDatabaseDirectory, get_shard_index
+from tenantshift.protocol.postgres import DatabaseDirectory, GetDatabaseDirectory, get_shard_index
 from tenantshift.protocol.routing import MAX_LOOKUP_TENANTS, LookupRoutes, Route, RouteSet
 from tenantshift.protocol.types import DriverName, ServerEndpoint
 from tenantshift.router.feed import follow_feed, list_routes
@@ -76,6 +79,7 @@ class RouteFollower:
         self._wakeups: dict[_AgentAddress, Wakeup] = {}
         self._serving_agents: set[_AgentAddress] = set()
         self._loaded_epochs: dict[str, int] = {}  # by tenant
+        self._later_routes: dict[_AgentAddress, dict[str, StoredRoute]] = {}
         self._tasks = asyncio.TaskGroup()
         self.failures = TaskSupervisor()
 
@@ -122,23 +126,28 @@ class RouteFollower:
     async def _load_complete_routes(self) -> None:
         stored = await self._supervisor.call(GetStoredRoutes())
         epochs = {route.tenant: route.epoch for route in (*self._routes.values(), *stored.routes)}
-        unlisted = epochs.keys() - await self._load_routes(allows_incomplete=False)
+        unlisted = epochs.keys() - await self._load_routes(False, replaced_epochs=epochs)
         await self._apply_routes(RouteSet([Route(t, None, epochs[t]) for t in unlisted], []))
 
-    async def _load_routes(self, allows_incomplete: bool) -> set[str]:
-        """Return the listed tenants of this shard."""
+    async def _load_routes(
+        self, allows_incomplete: bool, replaced_epochs: Mapping[str, int] = {}
+    ) -> set[str]:
+        """Return the listed tenants of this shard. An earlier epoch replaces `replaced_epochs`."""
         tenants: set[str] = set()
         async for page in list_routes(self._orchestrators, allows_incomplete):
-            await self._apply_routes(page)
+            await self._apply_routes(page, replaced_epochs)
             tenants.update(route.tenant for route in page.routes if route.tenant in self._routes)
         return tenants
 
-    async def _apply_routes(self, route_set: RouteSet) -> None:
+    async def _apply_routes(
+        self, route_set: RouteSet, replaced_epochs: Mapping[str, int] = {}
+    ) -> None:
         self._endpoints |= {endpoint.name: endpoint for endpoint in route_set.endpoints}
         deleted = {}
         for route in route_set.routes:
-            is_in_shard = self._is_in_shard(route.tenant)
-            if not is_in_shard or route.epoch < self._routes.get(route.tenant, route).epoch:
+            known_epoch = self._routes.get(route.tenant, route).epoch
+            is_outdated = max(route.epoch, replaced_epochs.get(route.tenant, 0)) < known_epoch
+            if is_outdated or not self._is_in_shard(route.tenant):
                 continue
             if previous := self._routes.pop(route.tenant, None):
                 self._tenant_counts[previous.server] -= 1
@@ -213,19 +222,57 @@ class RouteFollower:
         self._serving_agents.discard(agent)
         del self._wakeups[agent]
 
-    async def _forward_directory(self, agent: _AgentAddress) -> None:
-        endpoint = self._endpoints[agent.server]
+    async def _fetch_directory(
+        self, agent: _AgentAddress, known_version: bytes = b""
+    ) -> DatabaseDirectory | None:
         request = GetDatabaseDirectory(
             self._shard_index,
             self._shard_count,
-            self._sent_versions.setdefault(agent, b""),
+            known_version,
             server=agent.server,
-            incarnation=endpoint.incarnation,
+            incarnation=self._endpoints[agent.server].incarnation,
         )
-        if directory := await self._network.call(agent.address, request, DIRECTORY_TIMEOUT_SECONDS):
+        return await self._network.call(agent.address, request, DIRECTORY_TIMEOUT_SECONDS)
+
+    async def _fetch_directories(
+        self, required_server: str, server: str
+    ) -> list[DatabaseDirectory]:
+        """Every agent of `required_server` must answer, since one may have a later primary."""
+        addresses = self._endpoints[server].addresses if server in self._endpoints else ()
+        calls = (self._fetch_directory(_AgentAddress(server, item)) for item in addresses)
+        replies = await asyncio.gather(*calls, return_exceptions=True)
+        is_complete = all(isinstance(r, DatabaseDirectory | NotPrimaryError) for r in replies)
+        if server == required_server and not is_complete:
+            raise UnavailableError(f"an agent of {server} does not answer")
+        return [reply for reply in replies if isinstance(reply, DatabaseDirectory)]
+
+    async def _add_routes(self, agent: _AgentAddress, request: AddRoutes) -> None:
+        """A directory that is behind a stored route is fetched again, since it may be delayed."""
+        previous = self._later_routes.pop(agent, {})
+        if later := await self._supervisor.call(request):
+            self._later_routes[agent] = later
+            self._sent_versions.pop(agent, None)
+            repeated = dict(later.items() & previous.items())
+            with contextlib.suppress(*TRANSIENT_ERRORS):
+                if lost := await find_lost_routes(
+                    self._orchestrators,
+                    partial(self._fetch_directories, agent.server),
+                    agent.server,
+                    request.directory,
+                    repeated,
+                ):
+                    await self._supervisor.call(replace(request, lost_routes=lost))
+                    self.resend_directories()  # An agent that did not answer may have them.
+
+    async def _forward_directory(self, agent: _AgentAddress) -> None:
+        endpoint, version = (
+            self._endpoints[agent.server],
+            self._sent_versions.setdefault(agent, b""),
+        )
+        if directory := await self._fetch_directory(agent, version):
             locations = {t: item for t, item in directory.locations.items() if t in self._routes}
-            await self._supervisor.call(
-                AddRoutes(endpoint, replace(directory, locations=locations))
+            await self._add_routes(
+                agent, AddRoutes(endpoint, replace(directory, locations=locations))
             )
             self._loaded_epochs.update((t, item.epoch) for t, item in locations.items())
             if agent in self._sent_versions:  # Otherwise it must be sent again.

@@ -5,6 +5,8 @@ from collections.abc import Mapping
 
 from msgspec import Struct
 
+from tenantshift.pgbouncer.lost_routes import get_location_order
+from tenantshift.pgbouncer.messages import StoredRoute
 from tenantshift.protocol.postgres import NO_VERIFIER, DatabaseDirectory, DatabaseLocation
 from tenantshift.protocol.routing import Route, RouteSet
 from tenantshift.protocol.types import ServerEndpoint
@@ -37,7 +39,7 @@ class RouteTable(Struct):
     def add_location(self, tenant: str, new: DatabaseLocation, endpoint: ServerEndpoint) -> bool:
         """Return False if `new` is an earlier copy, or a primary that has been superseded."""
         old = self.locations.get(tenant, new)
-        if (new.epoch, new.generation, new.timeline) < (old.epoch, old.generation, old.timeline):
+        if get_location_order(new) < get_location_order(old):
             return False
         self.locations[tenant], self.servers[tenant] = new, endpoint.name
         known = self.endpoints.get(endpoint.name, endpoint)
@@ -58,6 +60,23 @@ class RouteTable(Struct):
             RoleSet(server, sequence, tenants, directory.verifiers, directory.used_roles)
         )
         self.choose_verifiers()
+
+    def list_later_routes(self, directory: DatabaseDirectory) -> dict[str, StoredRoute]:
+        return {
+            tenant: StoredRoute(self.servers.get(tenant), self.locations[tenant])
+            for tenant, new in directory.locations.items()
+            if get_location_order(new) < get_location_order(self.locations.get(tenant, new))
+        }
+
+    def remove_lost_routes(self, server: str, routes: Mapping[str, StoredRoute]) -> None:
+        """Remove those that are unchanged. The directory of `server` must be added next."""
+        if epochs := {
+            tenant: route.location.epoch
+            for tenant, route in routes.items()
+            if self.locations.get(tenant) == route.location
+        }:
+            self.remove_routes(epochs)
+            self.endpoints.pop(server, None)
 
     def remove_routes(self, max_epochs: Mapping[str, int]) -> None:
         tenants = {

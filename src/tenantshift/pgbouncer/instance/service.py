@@ -81,11 +81,13 @@ class PoolerService:
             self._leases.request_lease(key, endpoint)
             await self._leases.wait_for_first_grant(key, LEASE_WAIT_SECONDS)
 
-    async def _add_routes(self, request: messages.AddRoutes) -> None:
+    async def _add_routes(self, request: messages.AddRoutes) -> dict[str, messages.StoredRoute]:
         if location := next(iter(request.directory.locations.values()), None):
             await self._acquire_lease(location, request.endpoint)
+        self._table.remove_lost_routes(request.endpoint.name, request.lost_routes)
         self._table.add_directory(request.endpoint, request.directory)
         await self._pooler.apply_changes()
+        return self._table.list_later_routes(request.directory)
 
     async def _remove_routes(self, request: messages.RemoveRoutes) -> None:
         self._table.remove_routes(request.max_epochs)
