@@ -10,8 +10,13 @@ from tenantshift.launcher.deployment import read_deployment
 from tenantshift.launcher.layout import Layout
 from tenantshift.launcher.postgres import list_instances
 from tenantshift.launcher.state import StateDirectory
-from tenantshift.postgres.instance.settings import Installation, InstanceStatus, ReinstallInstance
+from tenantshift.postgres.instance.settings import (
+    ChooseEndedIncarnation,
+    Installation,
+    ReinstallInstance,
+)
 from tenantshift.protocol.errors import InvalidRequestError, TenantshiftError
+from tenantshift.protocol.network import ReplyT, Request
 from tenantshift.runtime.credentials import read_credentials
 from tenantshift.runtime.rpc import TcpNetwork
 from tenantshift.runtime.tls import create_client_context
@@ -22,9 +27,7 @@ RESTART_TIMEOUT_SECONDS = 300.0
 """An instance that does not answer for this long fails the hook."""
 
 
-async def _request_reinstallation(
-    network: TcpNetwork, address: str, request: ReinstallInstance
-) -> InstanceStatus:
+async def _call_supervisor(network: TcpNetwork, address: str, request: Request[ReplyT]) -> ReplyT:
     deadline = time.monotonic() + RESTART_TIMEOUT_SECONDS
 
     def raise_after_deadline(error: TenantshiftError) -> None:
@@ -33,6 +36,18 @@ async def _request_reinstallation(
 
     send_request = partial(network.call, address, request, REPLY_TIMEOUT_SECONDS)
     return await retry_transient_errors(send_request, raise_after_deadline)
+
+
+async def _choose_ended_incarnation(
+    network: TcpNetwork, addresses: list[str], query: ChooseEndedIncarnation
+) -> int:
+    """Wait for absent instances only if none answers."""
+    calls = (network.call(address, query, REPLY_TIMEOUT_SECONDS) for address in addresses)
+    replies = await asyncio.gather(*calls, return_exceptions=True)
+    return max(
+        [reply for reply in replies if isinstance(reply, int)]
+        or await asyncio.gather(*(_call_supervisor(network, item, query) for item in addresses))
+    )
 
 
 async def reinstall_instances(state: StateDirectory, name: str, installation: Installation) -> None:
@@ -48,10 +63,13 @@ async def reinstall_instances(state: StateDirectory, name: str, installation: In
         raise InvalidRequestError(f"{name} is not a PostgreSQL server that `up` started")
     token = read_credentials(state.credentials_file).cluster_tokens[0]
     tls = create_client_context(state.tls_directory) if layout.fleet.uses_tls else None
-    request = ReinstallInstance(installation)
+    query = ChooseEndedIncarnation(installation.ended_incarnation)
     with contextlib.closing(TcpNetwork(lambda: token, tls)) as network:
+        ended_incarnation = await _choose_ended_incarnation(network, addresses, query)
+        installation = Installation(ended_incarnation, installation.major_version)
+        request = ReinstallInstance(installation, query.incarnation)
         while True:
-            calls = (_request_reinstallation(network, address, request) for address in addresses)
+            calls = (_call_supervisor(network, address, request) for address in addresses)
             statuses = await asyncio.gather(*calls)
             if all(
                 status.is_ready and status.installation.satisfies_request(installation)

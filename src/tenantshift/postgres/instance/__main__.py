@@ -1,6 +1,7 @@
 """The supervisor process of one PostgreSQL instance."""
 
 from tenantshift.postgres.instance.settings import (
+    ChooseEndedIncarnation,
     InstanceSettings,
     ProbeInstance,
     ReinstallInstance,
@@ -18,6 +19,7 @@ async def serve_instance(settings: InstanceSettings, context: ProcessContext) ->
         dispatcher = Dispatcher()
         dispatcher.register(ProbeInstance, supervisor.report_status)
         dispatcher.register(ReinstallInstance, supervisor.reinstall)
+        dispatcher.register(ChooseEndedIncarnation, supervisor.choose_ended_incarnation)
         await context.serve_rpc(dispatcher)
         async with serve_process_http(context, check_health=supervisor.check_health):
             await supervisor.run()

@@ -135,3 +135,13 @@ class ReinstallInstance(Request[InstanceStatus], frozen=True):
     """Erase the instance, unless it already has this installation or a later one."""
 
     installation: Installation
+    incarnation: int | None = None  # that is being rebuilt, unless it is `ended_incarnation`
+
+
+class ChooseEndedIncarnation(Request[int], frozen=True):
+    """The reply is the lowest `ended_incarnation` of an installation that follows `incarnation`.
+
+    It is higher than `incarnation` if a new catalog has numbered the server from 1 again.
+    """
+
+    incarnation: int

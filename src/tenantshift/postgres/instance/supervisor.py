@@ -25,6 +25,7 @@ from tenantshift.postgres.instance.postmaster_watchdog import PostmasterWatchdog
 from tenantshift.postgres.instance.promotion import has_all_commits
 from tenantshift.postgres.instance.replica import FORCE_FILE_NAME, PatroniReplica
 from tenantshift.postgres.instance.settings import (
+    ChooseEndedIncarnation,
     CopySource,
     Installation,
     InstanceAddress,
@@ -133,12 +134,19 @@ class Supervisor:
             return self._guard is not None and self._guard.is_damaged
         return not self._files.is_empty and not self._files.is_incomplete
 
+    async def choose_ended_incarnation(self, request: ChooseEndedIncarnation) -> int:
+        current = self._installation.ended_incarnation
+        if current >= request.incarnation and self._files.read_system_identifier():
+            with contextlib.suppress(UnavailableError):  # The other instances decide.
+                return current + (await self._wal_reader.read_incarnation() == request.incarnation)
+        return max(current, request.incarnation)
+
     async def reinstall(self, request: ReinstallInstance) -> InstanceStatus:
         """The status is not ready until the old files are deleted."""
         installation = request.installation
         if self._is_new_installation(installation):
             find_server_directory(installation.major_version)
-            await self._check_incarnation(installation.ended_incarnation)
+            await self._check_incarnation(request.incarnation or installation.ended_incarnation)
             self._request_installation(installation)
         status = await self._read_status()
         return status if self._eraser.is_finished else msgspec.structs.replace(status, wal=None)
