@@ -2,15 +2,19 @@
 
 Two mechanisms do that. `ALLOW_CONNECTIONS false` needs no configuration, and survives restarts.
 The admission file, which `pg_hba.conf` includes, is reset before PostgreSQL starts, so it also
-covers the time before an agent has seen the server.
+covers the time before an agent has seen the server. A database whose row in `pg_database` is locked
+gets a `LoginBlock` instead of the first.
 """
 
+import contextlib
 from collections.abc import Collection
 from typing import NamedTuple
 
-from tenantshift.postgres.quoting import quote_identifier, quote_literal
+from tenantshift.postgres.catalog_text import has_invalid_bytes
+from tenantshift.postgres.login_block import LoginBlock
+from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.server import APPLICATION_NAME
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.session import SqlBusyError, SqlSession
 from tenantshift.postgres.settings_check import ADMISSION_FILE_SETTING
 from tenantshift.protocol.types import LogPosition
 
@@ -36,13 +40,23 @@ _OPEN_DATABASES_QUERY = """
 SELECT datname FROM pg_database
 WHERE datallowconn AND NOT datistemplate AND datname NOT IN (current_database(), 'postgres')
 """
+# ALTER DATABASE would wait for a locked row, and fail for the rest of an interrupted DROP.
+_CLOSE_UNLOCKED_DATABASES = f"""
+WITH closed AS (
+    UPDATE pg_database SET datallowconn = false
+    WHERE datname = ANY(ARRAY({_OPEN_DATABASES_QUERY} FOR NO KEY UPDATE SKIP LOCKED))
+    RETURNING datname)
+INSERT INTO {{table}} SELECT datname, '', {{timeline}} FROM closed
+"""
+_SET_LOCK_TIMEOUT = "SET LOCAL lock_timeout = '100ms'"
 
 
 class DatabaseClosure(NamedTuple):
     """The databases that were closed for one reason.
 
     `table` lists them. A disk can be too old to have the agents' schema, so it is in
-    `information_schema`, in which only superusers can create objects.
+    `information_schema`, in which only superusers can create objects. A database's row has
+    `standby = ''` for `ALLOW_CONNECTIONS false`, and NULL for a `LoginBlock`.
     """
 
     table_name: str
@@ -61,23 +75,46 @@ class DatabaseClosure(NamedTuple):
         """Close nothing if the statement `precondition` fails. `standbys` are the cause."""
         names = [name for (name,) in await session.fetch_rows(_OPEN_DATABASES_QUERY)]
         new_standbys = {*standbys} - await self.list_standbys(session, timeline)
+        # The lock keeps an agent from skipping the rows that the other agent is updating.
+        preamble = (
+            _LOCAL_COMMIT,
+            precondition,
+            f"CREATE TABLE IF NOT EXISTS {self.table} (datname name, standby text, timeline int)",
+            f"LOCK {self.table} IN EXCLUSIVE MODE",
+        )
         if names or new_standbys:
             await session.execute(
-                _LOCAL_COMMIT,
-                precondition,
-                f"CREATE TABLE IF NOT EXISTS {self.table} "
-                "(datname name, standby text, timeline int)",
-                f"INSERT INTO {self.table} SELECT datname, '', {timeline} "
-                f"FROM ({_OPEN_DATABASES_QUERY}) open_databases",
+                *preamble,
                 *(
                     f"INSERT INTO {self.table} VALUES (NULL, {quote_literal(standby)}, {timeline})"
                     for standby in new_standbys
                 ),
-                *(_build_access_statement(name, is_allowed=False) for name in names),
+                _CLOSE_UNLOCKED_DATABASES.format(table=self.table, timeline=timeline),
             )
         if await self._has_table(session):
             condition = f"NOT datallowconn AND d.datname IN (SELECT datname FROM {self.table})"
             await session.execute(TERMINATE_CLIENTS.format(condition=condition))
+            for (name,) in await session.fetch_rows(_OPEN_DATABASES_QUERY):
+                if not has_invalid_bytes(name):
+                    await self._block_logins(session, name, timeline, preamble)
+
+    async def _block_logins(
+        self, session: SqlSession, name: str, timeline: int, preamble: Collection[str]
+    ) -> None:
+        """The next call also terminates the logins that were in progress during this one."""
+        block, literal = LoginBlock(session, name), quote_literal(name)
+        if await block.has_terminated_sessions():
+            return
+        if not (was_installed := await block.is_installed()):
+            insertion = f"INSERT INTO {self.table} VALUES ({literal}, NULL, {timeline})"
+            for is_per_role in (False, True):
+                with contextlib.suppress(SqlBusyError):
+                    statement = block.build_block(is_per_role)
+                    await session.execute(*preamble, _SET_LOCK_TIMEOUT, statement, insertion)
+                    break
+        await session.execute(TERMINATE_CLIENTS.format(condition=f"d.datname = {literal}"))
+        if was_installed:
+            await block.record_termination()
 
     async def list_standbys(self, session: SqlSession, first_timeline: int) -> set[str]:
         """Return the `standbys` arguments of `close_databases` since `first_timeline`."""
@@ -97,10 +134,18 @@ class DatabaseClosure(NamedTuple):
     async def open_databases(self, session: SqlSession) -> None:
         """A database that has been renamed since, as a fenced copy is, stays closed."""
         if await self._has_table(session):
-            query = f"SELECT DISTINCT datname FROM {self.table} JOIN pg_database USING (datname)"
-            rows = await session.fetch_rows(query)
-            statements = [_build_access_statement(name, is_allowed=True) for (name,) in rows]
-            await session.execute(_LOCAL_COMMIT, *statements, f"DROP TABLE {self.table}")
+            query = f"SELECT datname FROM {self.table} WHERE standby IS NULL"
+            blocks = [LoginBlock(session, name) for (name,) in await session.fetch_rows(query)]
+            await session.execute(
+                _LOCAL_COMMIT,
+                f"LOCK {self.table}",
+                # This fails if the other agent has added a block meanwhile.
+                f"SELECT 1 / (count(*) = {len(blocks)})::int FROM ({query}) blocks",
+                "UPDATE pg_database SET datallowconn = true WHERE NOT datallowconn "
+                f"AND datname IN (SELECT datname FROM {self.table} WHERE standby = '')",
+                *(block.build_removal() for block in blocks),
+                f"DROP TABLE {self.table}",
+            )
 
     async def _has_table(self, session: SqlSession) -> bool:
         legacy_table = f"public.{self.table_name}"  # as stored with version 2 of the agents' schema
@@ -113,10 +158,6 @@ class DatabaseClosure(NamedTuple):
 
 STALE_PRIMARY = DatabaseClosure("tenantshift_stale_primary")
 OLD_LEDGER = DatabaseClosure("tenantshift_old_ledger")
-
-
-def _build_access_statement(database: str, is_allowed: bool) -> str:
-    return f"ALTER DATABASE {quote_identifier(database)} ALLOW_CONNECTIONS {is_allowed}"
 
 
 async def close_old_disk(session: SqlSession, timeline: int, log_end: LogPosition) -> None:

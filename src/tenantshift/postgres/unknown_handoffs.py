@@ -69,19 +69,21 @@ class UnknownHandoffs:
         for copy in filter(self._is_active, self.held.list_copies()):
             name = self._names.get_name(copy)
             fence = Fence(self._server, name)
+            block = fence.login_block
             async with self._server.borrow_session() as session:
                 is_quarantined = await OLD_LEDGER.has_database(session, name)
-            if is_quarantined:
-                await fence.set_access(is_allowed=False)
-                await self._server.execute(OLD_LEDGER.build_removal(name))
-            elif not (await fence.is_blocked() or await fence.login_block.is_effective()):
+            if is_quarantined or not (await fence.is_blocked() or await block.is_effective()):
                 try:
                     await fence.close_database()
                 except SqlBusyError:
-                    if not await fence.login_block.is_effective():
+                    if not await block.is_effective():
                         raise
-            with contextlib.suppress(SqlBusyError):  # A paused backend exits once it resumes.
-                await fence.terminate_sessions()
+            if is_quarantined:
+                await self._server.execute(OLD_LEDGER.build_removal(name))
+            if not await block.has_terminated_sessions():
+                with contextlib.suppress(SqlBusyError):  # A paused backend exits once it resumes.
+                    await fence.terminate_sessions()
+                    await block.record_termination()
 
     async def release_copies(
         self, request_verdict: Callable[[list[CopyId]], Awaitable[LedgerVerdict]]
