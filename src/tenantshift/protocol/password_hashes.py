@@ -5,6 +5,8 @@ import functools
 import hashlib
 import hmac
 import re
+import stringprep
+import unicodedata
 
 DEFAULT_ITERATION_COUNT = 4096
 MAX_ITERATION_COUNT = 100_000
@@ -15,11 +17,30 @@ SCRAM_VERIFIER = re.compile(
         "_", "[A-Za-z0-9+/]"
     )
 )
+_PROHIBITED_CHARACTER_TESTS = (
+    *(stringprep.in_table_a1, stringprep.in_table_c21_c22, stringprep.in_table_c3),
+    *(stringprep.in_table_c4, stringprep.in_table_c5, stringprep.in_table_c6),
+    *(stringprep.in_table_c7, stringprep.in_table_c8, stringprep.in_table_c9),
+)
+
+
+def _normalize_password(password: str) -> str:
+    """Apply SASLprep as PostgreSQL does: it checks before NFKC, and keeps a rejected `password`."""
+    spaced = (" " if stringprep.in_table_c12(character) else character for character in password)
+    mapped = "".join(character for character in spaced if not stringprep.in_table_b1(character))
+    if not mapped or any(any(map(test, mapped)) for test in _PROHIBITED_CHARACTER_TESTS):
+        return password
+    right_to_left = list(map(stringprep.in_table_d1, mapped))
+    has_left_to_right = any(map(stringprep.in_table_d2, mapped))
+    if any(right_to_left) and (has_left_to_right or not (right_to_left[0] and right_to_left[-1])):
+        return password
+    return unicodedata.normalize("NFKC", mapped)
 
 
 def _compute_keys(password: str, salt: bytes, iteration_count: int) -> tuple[bytes, bytes]:
     """Return SCRAM's stored key and server key."""
-    salted = hashlib.pbkdf2_hmac("sha256", password.encode(), salt, iteration_count)
+    normalized = _normalize_password(password).encode()
+    salted = hashlib.pbkdf2_hmac("sha256", normalized, salt, iteration_count)
     client_key = hmac.digest(salted, b"Client Key", "sha256")
     return hashlib.sha256(client_key).digest(), hmac.digest(salted, b"Server Key", "sha256")
 
@@ -35,7 +56,7 @@ def is_hash_of_password(verifier: str, role: str, password: str) -> bool:
 
 
 def derive_verifier(role: str, password: str, salt_key: str) -> str:
-    """Return the same hash on each server. `password` must be ASCII, which needs no SASLprep."""
+    """Return the same hash on each server."""
     salt = hmac.digest(salt_key.encode(), f"{role}\0{password}".encode(), "sha256")[:16]
     fields = salt, *_compute_keys(password, salt, DEFAULT_ITERATION_COUNT)
     encoded = [base64.b64encode(field).decode() for field in fields]

@@ -162,7 +162,7 @@ class AbsentRoles:
         for verifier in sorted({r.role.verifier for r in reports if r.role.verifier}):
             if await asyncio.to_thread(is_hash_of_password, verifier, name, password):
                 return verifier
-        if (salt_key := self._get_passwords().get(POOLER_ADMIN_ROLE)) and password.isascii():
+        if salt_key := self._get_passwords().get(POOLER_ADMIN_ROLE):
             return derive_verifier(name, password, salt_key)
         async with self._server.borrow_session() as session:
             return session.compute_verifier(name, password)
