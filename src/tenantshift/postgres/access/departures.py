@@ -6,7 +6,7 @@ here is then superseded. After a deletion it is still current, and a restored te
 
 from collections.abc import Collection
 
-from tenantshift.postgres.access.role_history import PASSWORD_DIGEST
+from tenantshift.postgres.access.password_changes import PASSWORD_DIGEST
 from tenantshift.postgres.migrations import DEPARTED_TENANTS_TABLE
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.server import PostgresServer

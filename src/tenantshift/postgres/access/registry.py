@@ -11,7 +11,7 @@ from collections.abc import Callable, Mapping
 import structlog
 
 from tenantshift.handoff.ledger import LocalLedger
-from tenantshift.postgres.access import departures, role_history
+from tenantshift.postgres.access import departures, password_changes, role_history
 from tenantshift.postgres.access.absent_roles import AbsentRoles, choose_definition
 from tenantshift.postgres.access.logins import delete_orphaned_logins, record_logins, store_logins
 from tenantshift.postgres.access.role_uses import find_using_databases
@@ -68,16 +68,19 @@ class RoleRegistry:
         await self._server.execute(
             role_history.HISTORY_TABLE,
             role_history.OWNER_MEMBERS_TABLE,
+            password_changes.PASSWORD_CHANGES_TABLE,
             *departures.DEPARTURE_TABLES,
         )
 
     async def run_maintenance(self) -> None:
         """The cleanup covers a deletion that a crash interrupted, and an operator's changes."""
         await record_logins(self._server)
+        await password_changes.record_password_changes(self._server, [])
         if (now := asyncio.get_running_loop().time()) >= self._next_cleanup_time:
             self._next_cleanup_time = now + CLEANUP_INTERVAL_SECONDS
             await delete_orphaned_logins(self._server)
             await role_history.delete_orphaned_history(self._server)
+            await password_changes.delete_orphaned_changes(self._server)
             await role_history.record_owner_members(self._server, None)
             async with self._lock:
                 await self._server.execute(_FORGET_STATEMENT)

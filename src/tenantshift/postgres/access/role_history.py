@@ -9,6 +9,8 @@ A role that is dropped or loses LOGIN is revoked with any hash: no row shows its
 import shlex
 from collections.abc import Iterable
 
+from tenantshift.postgres.access import password_changes
+from tenantshift.postgres.access.password_changes import PASSWORD_DIGEST
 from tenantshift.postgres.catalog_text import has_invalid_bytes
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.roles import DatabaseRoles, RoleHistory
@@ -23,7 +25,6 @@ OWNER_MEMBERS_TABLE = """CREATE TABLE IF NOT EXISTS tenantshift.owner_members (
     owner_oid oid, member_name name, PRIMARY KEY (owner_oid, member_name))"""
 """A tenant that has never moved has no history, but another one can carry its owner's members."""
 ANY_DIGEST = "*"
-PASSWORD_DIGEST = "encode(sha256(textsend(coalesce(rolpassword, ''))), 'hex')"
 
 _CAN_LOG_IN = "(rolcanlogin AND coalesce(rolvaliduntil > now(), true))"
 _IS_DISABLED = "EXISTS (SELECT FROM tenantshift.roles WHERE role_oid = r.oid AND is_disabled)"
@@ -83,6 +84,10 @@ def _select_valid_names(names: Iterable[str]) -> set[str]:
     return {name for name in names if not has_invalid_bytes(name)}
 
 
+def _list_public_names(required: DatabaseRoles) -> list[str]:
+    return [r.name for r in required.roles if r.kind is RoleKind.PUBLIC and r.name != OWNER_ROLE]
+
+
 async def read_history(
     server: PostgresServer, database: str, current: DatabaseRoles, has_public_access: bool
 ) -> RoleHistory:
@@ -94,7 +99,8 @@ async def read_history(
     revoked_logins = [
         (name, digest) for name, digest, is_revoked in rows if is_revoked and name in names
     ]
-    return RoleHistory(sorted(former_names), revoked_logins, has_public_access)
+    rotations = await password_changes.read_rotations(server, _list_public_names(current))
+    return RoleHistory(sorted(former_names), revoked_logins, has_public_access, rotations=rotations)
 
 
 async def has_history(server: PostgresServer, database: str, name: str) -> bool:
@@ -129,6 +135,8 @@ async def record_roles(server: PostgresServer, database: str, current: DatabaseR
     ]
     if names:
         await server.fetch_rows(_RECORD_QUERY, database, names)
+    if public_names := _list_public_names(current):
+        await password_changes.record_password_changes(server, public_names)
     if any(role.memberships for role in current.roles):
         await record_owner_members(server, database)
 
@@ -167,10 +175,11 @@ async def refuse_revoked_logins(server: PostgresServer, required: DatabaseRoles)
         for name, digest in history.revoked_logins
         if name not in roles or roles[name].kind is not RoleKind.TENANT
     ]
-    if not (revoked and history.has_public_access):
+    if not history.has_public_access:
         return
     columns = map(list, zip(*revoked, strict=True))
-    for name in await server.fetch_column(_REVOKED_LOGINS_QUERY, *columns):
+    names = await server.fetch_column(_REVOKED_LOGINS_QUERY, *columns) if revoked else []
+    for name in names or await password_changes.list_missed_rotations(server, history.rotations):
         fix = f"run ALTER ROLE {quote_identifier(name)} NOLOGIN there"
         is_rotated = (name, ANY_DIGEST) not in revoked and name in roles and roles[name].can_log_in
         if is_rotated and roles[name].kind is RoleKind.PUBLIC:

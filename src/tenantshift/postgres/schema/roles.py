@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from tenantshift.postgres.catalog_text import build_restoring_statements
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.privileges import build_annotation_statements, build_set_clause
 from tenantshift.postgres.server import PostgresServer
@@ -175,6 +176,7 @@ class RoleHistory(Struct, frozen=True):
     revoked_logins: list[tuple[str, str]] = []  # a role, and the digest of a password hash
     has_public_access: bool = False  # Every login role can use some of its data.
     other_names: list[str] = []  # of the source's roles that are in none of its groups
+    rotations: dict[str, list[str]] = {}  # as from `read_rotations`
 
 
 class DatabaseRoles(Struct, frozen=True):
@@ -371,6 +373,7 @@ def build_role_statements(role: DatabaseRole, existing: DatabaseRole | None = No
         f"{'ALTER' if existing else 'CREATE'} ROLE {name} {role.attributes}",
         *build_password_statements(role, existing),
         *(f"ALTER ROLE {name} {build_set_clause(setting)}" for setting in role.settings),
+        *build_restoring_statements(role.settings),
         *build_annotation_statements(f"ROLE {name}", role.comment, role.security_labels),
     ]
 
