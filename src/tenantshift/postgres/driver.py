@@ -6,8 +6,6 @@ import math
 from collections.abc import Callable, Mapping
 from typing import Any
 
-import msgspec
-
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff import records
 from tenantshift.handoff.driver import ProgressCallback
@@ -482,8 +480,8 @@ class PostgresDriver:
 
     async def provide_access(self, request: ProvideAccess) -> None:
         self._require_import(request.copy)
-        roles = msgspec.json.encode([request.access.roles, request.access.logins]).decode()
-        refuse_invalid_text(roles, "the name, comment or a setting of one of the tenant's roles")
+        names = [*(role.name for role in request.access.roles.roles), *request.access.logins]
+        refuse_invalid_text(" ".join(names), "the name of one of the tenant's roles")
         hba = HbaCheck(self.server, self._export_context.poolers, request.move)
         access = AccessImport(self.server, self.names, self.lifecycle.roles, hba, request.copy)
         await self._access_imports.setdefault(request.copy, access).provide_access(request.access)

@@ -5,7 +5,7 @@ A transaction in any database can make one, so the fence does not exclude it.
 
 import hashlib
 
-from tenantshift.postgres.catalog_text import refuse_invalid_text
+from tenantshift.postgres.catalog_text import refuse_invalid_text, restore_bytes
 from tenantshift.postgres.ownership import OWNER_EXPRESSION
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.server import PostgresServer
@@ -19,6 +19,7 @@ SELECT ROW(
           WHERE setdatabase = d.oid ORDER BY setrole))::text
 FROM pg_database d WHERE datname = {{}}
 """
+_GRANTS_QUERY = "SELECT concat(datacl) FROM pg_database WHERE datname = %s"
 # An uncommitted ALTER DATABASE ... SET keeps no lock on the database, but its row conflicts.
 _CHECK = """
 DECLARE is_changed bool := false;
@@ -38,8 +39,9 @@ END
 async def read_property_digest(server: PostgresServer, database: str) -> str:
     """Call this before the copy's last comparison of the properties."""
     text = "".join(await server.fetch_column(_PROPERTIES_QUERY.format("%s"), database))
-    refuse_invalid_text(text, f'the comment, a setting or a grantee of database "{database}"')
-    return hashlib.sha256(text.encode()).hexdigest()
+    for grants in await server.fetch_column(_GRANTS_QUERY, database):
+        refuse_invalid_text(grants, f'the name of a grantee of database "{database}"')
+    return hashlib.sha256(restore_bytes(text)).hexdigest()
 
 
 def build_property_check(database: str, digest: str) -> str:

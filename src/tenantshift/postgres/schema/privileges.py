@@ -4,6 +4,7 @@ import re
 
 from msgspec import Struct
 
+from tenantshift.postgres.catalog_text import build_restoring_statements
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 
 CATALOG_LOCK_TIMEOUT_SECONDS = 60
@@ -64,6 +65,7 @@ def build_annotation_statements(
             f"SECURITY LABEL FOR {quote_identifier(provider)} ON {target} IS {quote_literal(label)}"
             for provider, label in security_labels.items()
         ),
+        *build_restoring_statements([comment or "", *security_labels.values()]),
     ]
 
 

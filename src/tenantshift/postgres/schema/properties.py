@@ -5,6 +5,7 @@ import structlog
 from msgspec import Struct
 from msgspec.structs import replace
 
+from tenantshift.postgres.catalog_text import build_restoring_statements
 from tenantshift.postgres.ownership import OWNER_EXPRESSION, build_ownership_statement
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.schema.privileges import (
@@ -106,6 +107,7 @@ async def apply_properties(
     for role, settings in properties.settings.items():
         subject = f"ROLE {quote_identifier(role)} IN {target}" if role else target
         statements += [_build_setting_change(subject, setting) for setting in settings]
+        statements += build_restoring_statements(settings)
     await server.execute(*statements, build_ownership_statement(database, is_active=False))
     if "ICU_LOCALE" in properties.creation_options:
         # Since version 16 the name is canonicalized. `CollationCheck` compares its effect.

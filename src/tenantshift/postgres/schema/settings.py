@@ -7,6 +7,7 @@ depend on them, so index entries must be computed with the values that the appli
 import re
 from collections.abc import Mapping
 
+from tenantshift.postgres.catalog_text import has_invalid_bytes, restore_bytes
 from tenantshift.postgres.ownership import OWNER_EXPRESSION
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.server import PostgresServer
@@ -31,6 +32,11 @@ FROM pg_database d, LATERAL (SELECT coalesce((
 ), {OWNER_EXPRESSION})) chosen(owner)
 WHERE datname = %s
 """
+# A session reads a setting's bytes in its database's encoding. See `client_encoding` for SQL_ASCII.
+_DECODING_QUERY = """
+SELECT convert_from(%s, CASE WHEN name IN ('SQL_ASCII', 'UTF8') THEN 'LATIN1' ELSE name END)
+FROM pg_database, pg_encoding_to_char(encoding) name WHERE datname = %s
+"""
 RESULT_SETTINGS = (
     *OVERRIDDEN_SETTINGS,
     *("default_text_search_config", "lc_numeric", "lc_time", "timezone_abbreviations"),
@@ -54,6 +60,10 @@ async def read_owner_settings(server: PostgresServer, database: str) -> dict[str
     for name, _, value in (item.partition("=") for item in items):
         if "." in name or name.lower() in _APPLIED_SETTINGS:
             settings[name.lower()] = value
+    for name, value in settings.items():
+        if has_invalid_bytes(value):
+            original = restore_bytes(value)
+            (settings[name],) = await server.fetch_column(_DECODING_QUERY, original, database)
     owner = quote_identifier(owner_name)
     settings["search_path"] = _USER_SCHEMA.sub(lambda m: m[1] + owner, settings["search_path"])
     return settings
