@@ -16,6 +16,7 @@ roles --exclude` accepts it.
 **Rejected.** Comparing the two servers' hashes would refuse a monitoring role with its own password on each. Changing
 the target's role could lock out a use that no catalog shows.
 
-**Remainder.** A login that was dropped before this version has no digest.
+**Remainder.** A login that was dropped before this version, or before the tenant's first move, has no digest. Refusing
+every login that the source lacks would refuse each server's own roles. `tests/postgres/access/test_open_bugs.py` shows it.
 
 **Test.** `tests/postgres/access/test_revocations.py` and `test_role_changes.py`.

@@ -6,5 +6,6 @@
 - **Fix.** Sessions on the maintenance database escape invalid bytes (`catalog_text.py`). `TaskSupervisor` runs the monitors, deletions, the token's delivery, the unfreeze and the ledger check. It survives any exception, and lists `task_failing` after 5 s of failures. The takeover loop reports any exception too.
 - **Rejected.** `surrogateescape`: a lone surrogate fails later, in a reply or a log line.
 - **Follow-up.** Such a name among a tenant's former roles, or the source's other roles, also refused the move, even after a rename. Those lists now omit it.
-- **Remainder.** A move whose own role, comment or setting has such bytes is refused with that reason, because the target would store the escapes.
+- **Second follow-up.** Comments, labels and settings with such bytes refused the move too. The transaction that stores their escapes now replaces them with the original bytes, through a temporary function, because `convert_from` rejects them. Index builds decode a setting in the database's encoding.
+- **Remainder.** A role's *name* with such bytes still rolls the move back. Every lookup and every `GRANT` on the maintenance database would need its OID instead, which was not attempted.
 - **Test.** `tests/postgres/test_foreign_encodings.py`, `tests/unit/concurrency/test_supervision.py`.

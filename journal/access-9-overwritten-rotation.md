@@ -11,8 +11,12 @@ passwords are equal.
 change on an updated server continues that rotation. `role sync` now also compares and swaps, so a delayed request
 cannot restore an older password.
 
-**Remainder.** Agents read the hashes once a second. Of two different passwords that are set within that time on two
-servers, either can win.
+**Follow-up.** With `track_commit_timestamp`, a hash's age counts from its commit. `up` does not turn that on: it needs a restart, and
+adds files and a lock to every commit, which was not measured. See `tests/postgres/access/test_password_rotation.py`.
+
+**Remainder.** Otherwise agents read the hashes once a second. Of two different passwords that are set within that time on two
+servers, either can win. So it can if an agent's reply is delayed for longer than the time between them. Copying neither would stop
+logins after each script that sets one password on all servers.
 
 **Test.** `tests/unit/pgbouncer/test_password_rotation.py`, and `test_late_synchronization_keeps_a_newer_password` in
 `tests/postgres/access/test_revocations.py`.

@@ -9,9 +9,14 @@ both servers, and a third only on the tenant's. After the move back, the second 
 
 **Cost.** One scan of the history on each server for a `role sync`.
 
-**Remainder.** `ALTER ROLE` on each server gives each its own salt, so no digest from the tenant's server matches the target's hash.
-A tenant that has not moved since the role was created has no history of it.
+**Follow-up.** `ALTER ROLE` on each server gives each its own salt, so no digest matched, and a tenant had no history before its first move.
+Now `tenantshift.password_changes` lists the digests of each login that a move has carried for `PUBLIC`. A target is refused if it has
+had fewer changes than the source since their last common hash. That costs one query each second, and a `role sync` after a password was
+set twice on the source and once on the target.
+
+**Remainder.** Changes within one second, or while no agent serves, count as one. Equal counts do not prove equal passwords. A rebuild erases the list.
 
 **Rejected, without an attempt.** Refusing every other hash after a rotation would also refuse a role that was rotated correctly on all servers.
 
 **Test.** `test_intermediate_password_blocks_the_return` in tests/postgres/access/test_revocations.py. Its case `alter` is expected to fail.
+`test_rotation_that_the_target_missed_blocks_a_move` covers the follow-up.

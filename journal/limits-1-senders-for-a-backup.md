@@ -9,6 +9,6 @@ and `pg_basebackup` needs two.
 count toward the `CONNECTION LIMIT` and could refuse a client, whereas a stream only waits. No attempt failed.
 
 **Cost.** Four concurrent streams instead of five with 10 senders. Only one sender stays free if just three are available,
-or if streams alone take the others on a server without a limited database.
+or if streams alone take the others on a server without a limited database. The manual promises no more.
 
 **Test.** tests/postgres/test_wal_sender_quota.py.

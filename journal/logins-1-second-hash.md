@@ -19,6 +19,7 @@ hash before the creation leaves it behind if that fails, so the agent holds it i
 **Cost.** One more request for each batch with an owner or an adoption. If a role is absent, one to every server, which waits
 5 s for a silent one.
 
-**Remainder.** A non-ASCII password still gets a random salt in step 3, because it needs libpq's normalization.
+**Follow-up.** A non-ASCII password still got a random salt in step 3, and step 2 did not recognize one that SASLprep changes.
+Both now normalize it as PostgreSQL does. tests/postgres/access/test_password_hashes.py compares that with libpq.
 
 **Test.** `test_stored_password_gets_no_second_hash` and its neighbours in tests/postgres/access/test_departed_roles.py.

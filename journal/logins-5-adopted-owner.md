@@ -8,5 +8,6 @@
 no password is found for the owner, the adoption is refused with the statement to run.
 
 **Remainder.** Another role stays without a password if none is found, or if one of its memberships here was revoked since.
+That breaks no promise: no server has the password in the first case, and it would undo a revocation in the second.
 
 **Test.** The cases `adopt` in tests/postgres/access/test_departed_roles.py.

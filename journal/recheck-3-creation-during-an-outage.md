@@ -11,6 +11,9 @@ would stop every creation with a new owner in its region.
 **Fix.** When PgBouncer reports a conflict, each agent says whether its hash is one of the stored password. If all are, the
 orchestrator gives every server the most common one, or else the oldest. That changes no password.
 
+**Follow-up.** A model's review found that each host stores its own password, so hashes of different ones were unified. An agent now
+accepts only a hash of the password that it stores. See tests/postgres/access/test_password_rotation.py.
+
 **Remainder.** PgBouncer reports a conflict only for a role that clients use, so logins fail for some seconds first. If the stored
 password has changed meanwhile, the conflict needs `role sync`.
 

@@ -1,9 +1,12 @@
 """Regions are independent cells behind one command line."""
 
 import json
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+
+from tenantshift.verification.cluster import write_fleet_file
 
 SERVERS = [{"name": f"{r}-{index}", "region": r} for r in ("eu", "us") for index in range(2)]
 
@@ -112,3 +115,14 @@ def test_name_stays_unique_while_its_region_is_down(create_cluster):
     cluster.run_json("tenant", "create", "acme", "--region=eu")
     cluster.get_process("orchestrator-eu-0").kill()
     assert cluster.run_command("tenant", "create", "acme", "--region=us").returncode != 0
+
+
+@pytest.mark.xfail(reason="verify-5", raises=AssertionError)
+def test_api_refuses_a_name_of_a_region_that_was_added_later(create_cluster):
+    cluster = create_cluster(servers=SERVERS[:1], orchestrator_count=1, app_server_count=0)
+    fleet = tomllib.loads(cluster.fleet_file.read_text())
+    write_fleet_file(cluster.fleet_file, fleet | {"servers": SERVERS[::2]})
+    cluster.start()
+    cluster.run_json("tenant", "create", "acme", "--region=us")
+    body = {"tenants": [{"name": "acme"}]}
+    assert cluster.create_admin_client("eu").send_request("POST", "/v1/tenants", body)["errors"]

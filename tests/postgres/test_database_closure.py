@@ -141,7 +141,7 @@ async def test_end_of_a_closure_keeps_the_login_block_of_a_held_copy(instance):
         ["DATABASE locked"],
         pytest.param(
             ["DATABASE locked", "ROLE postgres IN DATABASE locked"],
-            marks=pytest.mark.xfail(reason="closure-1", strict=True, raises=AssertionError),
+            marks=pytest.mark.xfail(reason="runbook-5", strict=True, raises=AssertionError),
         ),
     ],
 )

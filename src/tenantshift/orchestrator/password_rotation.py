@@ -81,11 +81,14 @@ async def complete_rotation(core: OrchestratorCore, role: str) -> None:
     recipients = list(map(get_recipient, core.fleet.list_pooled_servers()))
     histories = await gather_all(map(fetch_history, recipients))
     known = list(filter(None, histories))
-    if (verifier := choose_common_verifier(known) or choose_equivalent_verifier(known)) is None:
+    rotated = choose_common_verifier(known)
+    if (verifier := rotated or choose_equivalent_verifier(known)) is None:
         return
     for recipient, history in zip(recipients, histories, strict=True):
         if history and history.current != verifier:
             with contextlib.suppress(TenantshiftError):
-                request = ReplaceVerifier(role, history.current, verifier, **recipient)
+                request = ReplaceVerifier(
+                    role, history.current, verifier, is_stored_password=not rotated, **recipient
+                )
                 await core.commands.send(request, REPLY_TIMEOUT_SECONDS)
                 logger.info("role_verifier_unified", role=role, server=recipient["server"])

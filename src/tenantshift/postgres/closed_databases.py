@@ -55,8 +55,8 @@ class DatabaseClosure(NamedTuple):
     """The databases that were closed for one reason.
 
     `table` lists them. A disk can be too old to have the agents' schema, so it is in
-    `information_schema`, in which only superusers can create objects. A database's row has
-    `standby = ''` for `ALLOW_CONNECTIONS false`, and NULL for a `LoginBlock`.
+    `information_schema`, in which only superusers can create objects. `standby` is NULL in the
+    row for a `LoginBlock`.
     """
 
     table_name: str
@@ -142,7 +142,7 @@ class DatabaseClosure(NamedTuple):
                 # This fails if the other agent has added a block meanwhile.
                 f"SELECT 1 / (count(*) = {len(blocks)})::int FROM ({query}) blocks",
                 "UPDATE pg_database SET datallowconn = true WHERE NOT datallowconn "
-                f"AND datname IN (SELECT datname FROM {self.table} WHERE standby = '')",
+                f"AND datname IN (SELECT datname FROM {self.table} WHERE standby IS NOT NULL)",
                 *(block.build_removal() for block in blocks),
                 f"DROP TABLE {self.table}",
             )

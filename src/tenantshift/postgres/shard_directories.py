@@ -10,6 +10,7 @@ import xxhash
 
 from tenantshift.postgres.quoting import quote_literal
 from tenantshift.postgres.server import PostgresServer
+from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.password_hashes import SCRAM_VERIFIER, is_hash_of_password
 from tenantshift.protocol.poolers import (
     POOL_MODE_SETTING,
@@ -55,6 +56,10 @@ FROM pg_authid r LEFT JOIN granted ON granted.role = r.oid
     LEFT JOIN pg_database d ON d.oid = dbid
 WHERE rolcanlogin AND NOT rolsuper AND rolname <> '{POOLER_ADMIN_ROLE}'
     AND coalesce(rolvaliduntil > now(), true) ORDER BY 1
+"""
+_PASSWORD_AGE_QUERY = """
+SELECT date_part('epoch', clock_timestamp() - pg_xact_commit_timestamp(xmin)) FROM pg_authid
+WHERE rolname = %s AND rolpassword = %s AND current_setting('track_commit_timestamp')::bool
 """
 _POOL_MODES_QUERY = f"""
 SELECT oid, split_part(setting, '=', 2) FROM pg_database LEFT JOIN (
@@ -116,14 +121,16 @@ class ShardDirectories:
         await self._refresh_snapshot()
         role = self._snapshot.roles.get(request.role)
         if role and role.used_databases and role.verifier != NO_VERIFIER:
+            is_stored_password = await self._is_stored_password(request.role, role.verifier)
+            ages = await self._server.fetch_column(_PASSWORD_AGE_QUERY, request.role, role.verifier)
             now = self._get_time()
             copied, expiry_time = self._copied_verifiers.get(request.role, (None, now))
             return VerifierHistory(
                 role.verifier,
                 role.earlier_verifiers,
-                now - role.changed_at,
+                max([now - role.changed_at, *filter(None, ages)]),  # Each is a lower bound.
                 copied if now < expiry_time else None,
-                await self._is_stored_password(request.role, role.verifier),
+                is_stored_password,
             )
         return None
 
@@ -135,6 +142,10 @@ class ShardDirectories:
 
     async def replace_verifier(self, request: ReplaceVerifier) -> None:
         """`ALTER ROLE` cannot compare and swap."""
+        if request.is_stored_password and not await self._is_stored_password(
+            request.role, request.verifier
+        ):
+            raise RefusedError(f"this host stores another password for role={request.role}")
         role, expected, new = map(quote_literal, (request.role, request.expected, request.verifier))
         self._copied_verifiers[request.role] = request.verifier, self._get_time() + ROTATION_SECONDS
         async with self._server.borrow_session() as session:

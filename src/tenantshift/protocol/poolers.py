@@ -148,6 +148,7 @@ class ReplaceVerifier(ServerRequest[None], frozen=True):
     role: str
     expected: str
     verifier: str
+    is_stored_password: bool = False  # Refused unless this agent stores the password of `verifier`.
 
 
 class GetRoleVersion(ServerRequest[str | None], frozen=True):

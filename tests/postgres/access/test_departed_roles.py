@@ -217,8 +217,6 @@ def test_owner_gets_its_password_after_a_rebuild_that_keeps_the_data(create_clus
     assert_pooled_logins(cluster, tenant.owner, "first")
 
 
-@pytest.mark.extended
-@pytest.mark.xfail(reason="logins-1: the salt is random", raises=AssertionError)
 def test_servers_compute_the_same_hash_of_a_non_ascii_password(cluster, tenant):
     """The hash is erased, because concurrent creations cannot see each other's."""
     role, verifiers = f"{tenant.name}_app", []

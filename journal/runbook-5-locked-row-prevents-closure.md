@@ -1,0 +1,23 @@
+# runbook-5: One prepared `GRANT` kept a quarantine from closing any database
+
+**Found by** a model, as a lead, and by the `runbook` tester, also a model. An adopted server started from an old backup and was
+quarantined, but a departed tenant's copy acknowledged a direct write.
+
+**Cause.** One transaction ran `ALTER DATABASE` for every database, so one failure closed none. A prepared or open `GRANT`, the rest
+of an interrupted `DROP DATABASE`, and a name in another encoding each caused that.
+
+**Fix.** An `UPDATE` of `pg_database` skips the locked rows. Each of those databases gets the
+[login block](restore-2-prepared-grant-of-a-held-copy.md), for each login role if its own settings are locked too. The end of a closure
+removes only its own blocks.
+
+A second lead also reproduced: each new generation of the agent ended the superuser's session that had overridden a held copy's block
+to resolve the transaction. A block now records that the earlier sessions were terminated, and later ones stay.
+
+**Rejected, without an attempt.** A subtransaction for each database would [overflow](pgcheck-3-overflowed-subtransactions.md).
+
+**Cost.** One more query for each closure, and one for each locked database.
+
+**Remainder.** If the transaction has also changed a role's settings in that database, both catalogs are locked. The agent then only
+terminates that database's sessions at each check.
+
+**Test.** tests/postgres/test_database_closure.py. One case of `test_database_whose_settings_are_locked_too_is_closed` is expected to fail.
