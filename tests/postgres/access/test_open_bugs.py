@@ -136,7 +136,8 @@ def test_index_on_an_owners_unlisted_setting_keeps_its_entries(cluster, tenant):
     tenant.execute(SOURCE, "ALTER DATABASE {0} SET work_mem = '5MB'")
     with connect_to_server(cluster, SOURCE, tenant.name) as connection:
         connection.execute(f"""SET ROLE {tenant.owner};
-            CREATE FUNCTION tag(int) RETURNS text IMMUTABLE RETURN $1 || current_setting('work_mem');
+            CREATE FUNCTION tag(int) RETURNS text IMMUTABLE
+                RETURN $1 || current_setting('work_mem');
             CREATE INDEX ON note (tag(id))""")
 
     cluster.run_command("move", tenant.name, f"--to={TARGET}")
