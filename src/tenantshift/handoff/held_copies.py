@@ -24,11 +24,15 @@ def describe_held_copy(copy: CopyId) -> str:
 
 
 class HeldCopies:
-    """Volatile: each generation calls `set_copies` before it serves."""
+    """Volatile: each generation calls `set_copies` before it serves.
+
+    A held copy's export stays open, so that a later generation finds it without the catalog.
+    """
 
     def __init__(self, problems: ProblemBoard) -> None:
         self._problems = problems
         self._copies: dict[str, CopyId] = {}
+        self._superseded_copies: set[CopyId] = set()
 
     def list_copies(self) -> list[CopyId]:
         return [*self._copies.values()]
@@ -50,13 +54,20 @@ class HeldCopies:
         if copy := self._copies.get(tenant):
             raise UnavailableError(describe_held_copy(copy))
 
+    async def wait_for_decision(self, copy: CopyId) -> None:
+        """Return once `copy` is not held, or is known to be superseded."""
+        while self._copies.get(copy.tenant) == copy and copy not in self._superseded_copies:
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
     async def release_copies(
         self, primary: Primary, server: str, request_verdict: RequestVerdict
     ) -> None:
         """Return once no copy is held. The move's workflow fences one that was handed off."""
+        self._superseded_copies = set()
         while self._copies:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             verdict = await request_repeated_verdict(
                 primary.driver, server, primary.incarnation, request_verdict, self.list_copies()
             )
+            self._superseded_copies = {move.source_copy for move in verdict.superseded}
             self.set_copies(list_held_copies(primary.state, verdict, self.list_copies()))

@@ -40,10 +40,12 @@ from tenantshift.protocol.types import (
 
 
 class _Handlers:
-    def __init__(self, primary: Primary, environment: Environment, run_hook: RunHook) -> None:
+    def __init__(
+        self, primary: Primary, environment: Environment, run_hook: RunHook, held_copies: HeldCopies
+    ) -> None:
         self.primary = primary
         self.copies = CopyLifecycle(primary)
-        self.source = Source(primary, environment)
+        self.source = Source(primary, environment, held_copies)
         self.target = Target(primary, self.copies)
         self.administration = Administration(primary, self.copies, run_hook)
 
@@ -114,8 +116,7 @@ class ServerService:
             self._start_handlers(primary)
 
     async def _start_after_check(self, primary: Primary, request_verdict: RequestVerdict) -> None:
-        exports = primary.state.exports.values()
-        exported = [export.move.source_copy for export in exports if export.abort_reason is None]
+        exported = [export.move.source_copy for export in primary.state.exports.values()]
         verdict = await self.problems.tasks.retry_action(
             "checking the ledger against the catalog",
             lambda: check_ledger(
@@ -133,7 +134,7 @@ class ServerService:
         )
 
     def _start_handlers(self, primary: Primary) -> None:
-        self._handlers = _Handlers(primary, self._environment, self._run_hook)
+        self._handlers = _Handlers(primary, self._environment, self._run_hook, self._held_copies)
         self._handlers.source.resume_exports()
         self._handlers.copies.resume_deletions()
 

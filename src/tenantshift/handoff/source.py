@@ -6,6 +6,7 @@ import structlog
 
 from tenantshift.concurrency.tasks import gather_all
 from tenantshift.handoff.cutover import Cutover
+from tenantshift.handoff.held_copies import HeldCopies
 from tenantshift.handoff.primary import Primary
 from tenantshift.handoff.records import (
     CopyFenced,
@@ -37,7 +38,8 @@ logger = structlog.get_logger()
 
 
 class Source:
-    def __init__(self, primary: Primary, environment: Environment) -> None:
+    def __init__(self, primary: Primary, environment: Environment, held_copies: HeldCopies) -> None:
+        self._held_copies = held_copies
         self._primary = primary
         self._random = environment.random
         self._get_wall_time = environment.get_wall_time
@@ -157,6 +159,7 @@ class Source:
         await primary.problems.tasks.retry_action(f"unfreezing {move.tenant}", cutover.unfreeze)
         await self._close_export(move)
         cutover.abort_reason = reason
+        await self._held_copies.wait_for_decision(move.source_copy)
         await primary.commit(ExportClosed(move))
 
     async def _wait_for_status(self, move: MoveParameters, wait_seconds: float) -> ExportStatus:

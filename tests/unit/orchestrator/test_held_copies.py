@@ -53,6 +53,53 @@ async def test_catalog_that_lacks_the_move_releases_no_copy(
     assert get_roles(region, "db-0") == {1: "fenced"}
 
 
+@pytest.mark.parametrize(
+    "step", [pytest.param("before_export_started", marks=NO_RECORD_OF_THE_MOVE), "before_freeze"]
+)
+@pytest.mark.parametrize("hold_seconds", [5, 90])
+@simulate
+async def test_hold_outlasts_a_restart_after_the_catalog_loss(region, step, hold_seconds):
+    """The recovery aborts the export, unless it has failed after 60 s without progress."""
+    _, snapshot = await cut_over_unobserved(region, "db-0", f"server.{step}")
+    region.kill("db-1")
+    replace_disk(region, "db-0", snapshot)
+    region.start("orchestrator")
+    await asyncio.sleep(hold_seconds)
+    region.restart_catalog(None)
+    await asyncio.sleep(30)
+    epochs = list_acknowledging_epochs(region)
+
+    region.kill("db-0")
+    region.start("db-0")
+    await InterruptedMove(region.fleet).measure_longest_gap(15, interval_seconds=0.1)
+
+    assert not epochs
+    await region.write_value("t3")
+    region.start("db-1")
+    await region.wait_for_tenant("t0", server="db-1")
+    await region.check_value()
+    await asyncio.sleep(10)
+    assert get_roles(region, "db-0") == {1: "fenced"}
+
+
+@pytest.mark.parametrize("is_handed_off", [False, True])
+@simulate
+async def test_move_ends_after_the_export_of_a_held_copy_has_failed(region, is_handed_off):
+    if is_handed_off:
+        move, snapshot = await cut_over_unobserved(region, "db-0", "server.before_freeze")
+        region.kill("db-1")
+        replace_disk(region, "db-0", snapshot)
+    else:
+        move = await region.kill_during_move("server.before_freeze", "db-0", "db-1")
+    region.start("db-0", "orchestrator")
+    await asyncio.sleep(90)
+
+    region.start("db-1")
+
+    await region.wait_for_move(move, "succeeded" if is_handed_off else "rolled_back")
+    await region.check_value()
+
+
 @pytest.mark.parametrize("does_target_return", [False, True])
 @simulate
 async def test_copy_is_released_once_the_catalog_is_complete(region, does_target_return):
