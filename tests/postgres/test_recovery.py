@@ -92,10 +92,15 @@ def test_retired_copy_is_revived_when_the_target_is_lost(cluster):
     assert_nothing_leaked(cluster)
 
 
-def test_running_server_without_agents_cannot_be_declared_lost(cluster):
+@pytest.mark.parametrize("condition", ["unhealthy", "recent_heartbeat", "rejected_login"])
+def test_running_server_without_agents_cannot_be_declared_lost(cluster, condition):
     for index in range(2):
         cluster.get_process(f"db-0-{index}").kill()
-    wait_until(lambda: not cluster.get_servers()["db-0"]["healthy"], "db-0 is unhealthy")
+    if condition == "rejected_login":
+        with connect_to_server(cluster, "db-0") as connection:
+            connection.execute("ALTER ROLE CURRENT_USER PASSWORD 'changed'")
+    if condition != "recent_heartbeat":
+        wait_until(lambda: not cluster.get_servers()["db-0"]["healthy"], "db-0 is unhealthy")
     declaration = ("server", "declare-lost", "db-0", "--yes")
 
     result = cluster.run_command(*declaration)

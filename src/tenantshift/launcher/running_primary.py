@@ -1,8 +1,10 @@
 """Asks a PostgreSQL server itself whether it runs. An orchestrator reaches only its agents."""
 
 import asyncio
-import contextlib
 from typing import Any
+
+from psycopg import pq
+from psycopg.conninfo import make_conninfo
 
 from tenantshift.launcher.deployment import read_deployment
 from tenantshift.launcher.layout import Layout
@@ -22,8 +24,8 @@ from tenantshift.protocol.types import DriverName
 from tenantshift.runtime.credentials import read_credentials
 
 
-def find_running_primary(state: StateDirectory, server: ServerView) -> str | None:
-    """Return the address of a primary that has the ledger of the server's incarnation."""
+def describe_running_server(state: StateDirectory, server: ServerView) -> str | None:
+    """Return None if no instance answers, or the primary lacks this incarnation's ledger."""
     deployment = read_deployment(state)
     config = next((item for item in deployment.fleet.servers if item.name == server.name), None)
     if config is None or config.driver is not DriverName.POSTGRES:
@@ -32,9 +34,12 @@ def find_running_primary(state: StateDirectory, server: ServerView) -> str | Non
     assert isinstance(settings, AgentSettings)
     password = read_credentials(state.credentials_file).passwords.get(settings.get_password_key())
     parameters = build_connection_parameters(settings.connection_string, password)
-    with contextlib.suppress(TenantshiftError):
-        return asyncio.run(_find_ledger(parameters, server))
-    return None
+    try:
+        address = asyncio.run(_find_ledger(parameters, server))
+    except TenantshiftError as error:
+        status = pq.PGconn.ping(make_conninfo(**parameters).encode())  # It needs no login.
+        return f"still runs, and cannot be checked ({error})" if status == pq.Ping.OK else None
+    return address and f"still runs at {address}"
 
 
 async def _find_ledger(parameters: dict[str, Any], server: ServerView) -> str | None:

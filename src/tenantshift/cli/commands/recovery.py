@@ -142,18 +142,18 @@ def declare_server_lost(
 
 
 def _refuse_running_postgres(session: CommandSession, server: ServerView) -> None:
-    """The orchestrator refuses a healthy server, and a quarantined one has closed its databases."""
+    """A quarantined server has closed its databases."""
     if session.api_url or server.driver != DriverName.POSTGRES:
         return
-    if server.healthy or server.state == ServerState.QUARANTINED:
+    if server.state == ServerState.QUARANTINED:
         return
     # psycopg is slow to import.
-    from tenantshift.launcher.running_primary import find_running_primary
+    from tenantshift.launcher.running_primary import describe_running_server
 
-    if address := find_running_primary(session.state, server):
+    if finding := describe_running_server(session.state, server):
         raise RefusedError(
-            f"PostgreSQL of server {server.name} still runs at {address}: start its agents with "
-            "`tenantshift up`, or stop it for good first"
+            f"PostgreSQL of server {server.name} {finding}: start its agents with "
+            "`tenantshift up` and drain it, or stop it for good first"
         )
 
 
