@@ -9,6 +9,10 @@ Found by the `runbook` tester, a model.
 **Fix.** It is also accepted if every member sends heartbeats, none serves, and one reports that its log was too old for a promotion.
 The server must then confirm its records again. Without that, disks that followed an earlier catalog started no recovery.
 
+**It caused a bug,** which the `retest` tester, a model, found (retest-3). Only a sole member checked its ledger before it served,
+so a departed tenant's old copy took writes until the repair. Replies now have `has_accepted_rollback`, and each generation begins
+with the check while that holds. Until the repair has ended, a failover therefore needs the control plane.
+
 **Rejected.** A quarantine at each such refusal would offer the command while the member with the latest data is only stopped.
 
 **Test.** `tests/unit/orchestrator/test_restored_members.py`.

@@ -24,6 +24,7 @@ from tenantshift.protocol.environment import Environment
 from tenantshift.protocol.errors import NotPrimaryError, RefusedError, TenantshiftError
 from tenantshift.protocol.membership import (
     AssignmentReply,
+    ConfigurationOrder,
     Heartbeat,
     MemberReport,
     ServerAssignment,
@@ -88,6 +89,7 @@ class Member:
         )
         self._assignment_wakeup = Wakeup()
         self._limits_wakeup = Wakeup()
+        self._rollback_order: ConfigurationOrder | None = None  # while a rollback is accepted
         self._closed_report = MemberReport()  # says why no incarnation is open
 
     async def run(self) -> None:
@@ -154,11 +156,18 @@ class Member:
 
     def _receive_assignment(self, reply: AssignmentReply) -> None:
         self._assignment = merge_assignment(self._assignment, reply.assignment)
+        self._observe_rollback(reply)
         if self._assignment != self._stored_assignment:
             self._assignment_wakeup.notify()
         if self.incarnation is not None:
             self.incarnation.replica.observe_assignment(reply)
             self._limits_wakeup.notify()
+
+    def _observe_rollback(self, reply: AssignmentReply) -> None:
+        """A stale reply from before the acceptance has a lower order than the next promotion."""
+        order = reply.assignment.configuration.order
+        if order >= (self._rollback_order or order):
+            self._rollback_order = order if reply.has_accepted_rollback else None
 
     async def _run_incarnation(self, assignment: ServerAssignment) -> None:
         """Serve until the incarnation ends, or report for a while why that is impossible."""
@@ -171,6 +180,7 @@ class Member:
                 await self._handle_damage(assignment, error)
             else:
                 await self._serve_incarnation(incarnation)
+                self._rollback_order = None
                 self._before_reuse()
 
     async def _open_incarnation(
@@ -187,14 +197,14 @@ class Member:
         own = Peer(self._settings.name, self._settings.rpc_address)
         replica = Replica(own, assignment, self._environment, self._control_plane)
         replica.group.is_always_autonomous = self._settings.always_autonomous
-        # Only the catalog can tell a member without peers that its disk is old.
-        request_verdict = self._control_plane.call if len(assignment.members) == 1 else None
         service = ServerService(
             assignment.server,
             self._environment,
             self._run_hook,
-            request_verdict,
+            self._control_plane.call,
             self._get_resources,
+            # Only the catalog knows what a disk lacks if no peer has a later one.
+            needs_check=lambda: len(assignment.members) == 1 or self._rollback_order is not None,
         )
         engine = StorageEngine(
             server=assignment.server,

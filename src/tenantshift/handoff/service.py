@@ -89,8 +89,10 @@ class ServerService:
         run_hook: RunHook,
         request_verdict: RequestVerdict | None = None,
         get_resources: Callable[[], ServerResources] = ServerResources,
+        needs_check: Callable[[], bool] = lambda: True,
     ) -> None:
-        """With `request_verdict`, each generation begins with `check_ledger`."""
+        """With `request_verdict`, a generation begins with `check_ledger` if `needs_check`."""
+        self._needs_check = needs_check
         self._request_verdict = request_verdict
         self._ledger_check: asyncio.Task[None] | None = None
         self._get_resources = get_resources
@@ -109,10 +111,11 @@ class ServerService:
         """Serve commands and resume open work. `driver.ledger` must hold all committed records."""
         self.stop_primary()
         primary = Primary(driver, incarnation, generation, self.problems, self._get_resources)
-        if self._request_verdict:
+        if self._request_verdict and self._needs_check():
             check = self._start_after_check(primary, self._request_verdict)
             self._ledger_check = asyncio.create_task(check)
         else:
+            self._held_copies.set_copies([])
             self._start_handlers(primary)
 
     async def _start_after_check(self, primary: Primary, request_verdict: RequestVerdict) -> None:

@@ -179,7 +179,12 @@ class FleetView:
             server_count=self._server_count,
             catalog=version if self.is_confirmed(server) else None,
         )
-        return AssignmentReply(assignment, self.get_member_addresses(server), self.boot_id)
+        return AssignmentReply(
+            assignment,
+            self.get_member_addresses(server),
+            self.boot_id,
+            has_accepted_rollback=server.accepted_workflow_ids is not None,
+        )
 
     def get_move_totals(self, operation_id: str) -> dict[str, MoveTotals]:
         """Return the operation's records in `MOVE_TOTALS`, by name. The operation deletes them."""

@@ -5,9 +5,11 @@ import asyncio
 import pytest
 
 from tenantshift.orchestrator.recovery.accepted_rollback import accept_server_rollback
+from tenantshift.orchestrator.recovery.repair import RepairWorkflow
 from tenantshift.protocol.errors import RefusedError
 from tests.unit.orchestrator.region import simulate
 from tests.unit.orchestrator.test_old_catalogs import run_with_empty_catalog_and_disks
+from tests.unit.orchestrator.test_old_disks import get_roles
 
 
 async def restore_members(region, restarts_catalog):
@@ -65,3 +67,34 @@ async def test_real_disks_replace_empty_directories_together(region, replica_cou
 
     await region.wait_for_tenant("t1", server="db-1")
     await region.check_value("t1")
+
+
+@pytest.mark.parametrize("replica_count", [3])
+@simulate
+async def test_departed_tenant_is_fenced_before_the_members_serve(
+    region, replica_count, monkeypatch
+):
+    await region.write_value()
+    await asyncio.sleep(3)
+    nodes = region.get_nodes("db-0")
+    snapshots = [node.snapshot_disk() for node in nodes]
+    await region.move_tenant()
+    await asyncio.sleep(3)
+    region.kill("db-0")
+    for node, snapshot in zip(nodes, snapshots, strict=True):
+        node.replace_disk(snapshot)
+    region.start("db-0")
+    await asyncio.sleep(15)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(RepairWorkflow, "run_step", lambda *_: asyncio.sleep(1))
+        await region.call_with_core(accept_server_rollback, "db-0")
+        await region.write_value("t3")
+        await asyncio.sleep(3)
+        assert get_roles(region, "db-0") == {1: "fenced"}
+
+    await asyncio.sleep(15)
+    region.kill("orchestrator")  # A later failover needs no control plane.
+    await asyncio.sleep(10)
+    next(node for node in nodes if node.member.build_report().is_serving).kill()
+    await region.write_value("t3")

@@ -49,6 +49,7 @@ async def build_verdict(core: OrchestratorCore, request: CheckLedger) -> LedgerV
         reply.assignment,
         reply.member_addresses,
         reply.boot_id,
+        has_accepted_rollback=reply.has_accepted_rollback,
         superseded=superseded,
         aborted=aborted,
         undecided=undecided,
