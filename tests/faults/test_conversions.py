@@ -63,3 +63,21 @@ def test_drained_server_can_be_erased_while_its_members_run(create_cluster, repl
         member.kill()
     cluster.start()
     assert cluster.get_data_api().get_row(tenant, "table", "key").body == b"value"
+
+
+@pytest.mark.parametrize(("replica_count", "erased_count"), [(1, 1), (3, 1), (3, 2), (3, 3)])
+def test_hook_that_fails_after_an_erasure_is_retried(create_cluster, replica_count, erased_count):
+    script = "test -e repaired || { xargs rm -rf < erased-directories; exit 1; }"
+    cluster = create_cluster(
+        2, server_defaults={"replica_count": replica_count}, hooks={"erase": ["sh", "-c", script]}
+    )
+    tenants = cluster.create_tenants("db-0")
+    paths = [cluster.get_process(f"db-0-{index}").data_directory for index in range(erased_count)]
+    (cluster.directory / "erased-directories").write_text("\n".join(map(str, paths)))
+    operation_id = cluster.start_operation("rebuild", "db-0", "--hook", "erase")
+    cluster.assert_operation_reaches(operation_id, "paused")
+    (cluster.directory / "repaired").touch()
+    cluster.run_json("resume", operation_id)
+    cluster.assert_operation_reaches(operation_id, "succeeded")
+    cluster.assert_seeded_rows(tenants)
+    cluster.assert_converged()

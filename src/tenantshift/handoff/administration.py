@@ -46,6 +46,8 @@ class Administration:
     async def set_sealed(self, command: SetSealed) -> UsageReport:
         if command.sealed and not self._primary.state.conversion_started:
             await self._refuse_unmanaged_databases()
+        elif command.sealed and not self._primary.state.is_ready_for_hook():
+            return self._primary.build_report()  # It is sealed, and `_convert_server` deletes.
         await self._primary.commit(
             records.SealSet(command.sealed, command.catalog.revision, catalog=command.catalog)
         )
@@ -83,8 +85,10 @@ class Administration:
         if self._primary.state.copies and not command.erases_copies:
             await self._primary.commit(records.DeferralsEnded())
             self._copies.resume_deletions()
-            while copy := next(iter(self._primary.state.copies), None):
-                await self._copies.wait_for_deletion(copy, command.wait_seconds)
+        while not self._primary.state.is_ready_for_hook():
+            entries = self._primary.state.copies.values()
+            copy = next(entry.copy for entry in entries if not entry.is_deferred)
+            await self._copies.wait_for_deletion(copy, command.wait_seconds)
         if command.hook is not None:
             await self._refuse_unmanaged_databases()
             await self._run_hook(command.hook, command.server, command.incarnation)

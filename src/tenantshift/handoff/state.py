@@ -80,6 +80,10 @@ class LedgerState(Struct):
             self.epoch_floors.pop(copy.tenant, None)
             self.epoch_floors[copy.tenant] = copy.epoch
 
+    def is_ready_for_hook(self) -> bool:
+        """Whether the conversion has started, and has no copy to delete before its hook."""
+        return self.conversion_started and all(entry.is_deferred for entry in self.copies.values())
+
     def end_deferrals(self) -> None:
         for entry in list(self.copies.values()):
             if entry.is_deferred:

@@ -48,7 +48,7 @@ from tenantshift.postgres.primary import REQUEST_ROUTES, AgentPrimary
 from tenantshift.postgres.promotion_notice import PromotionNotice
 from tenantshift.postgres.saved_wal import WalSaver
 from tenantshift.postgres.server import PostgresServer
-from tenantshift.postgres.session import SessionLostError, SqlBusyError, SqlSession
+from tenantshift.postgres.session import SessionLostError, SqlBusyError, SqlError, SqlSession
 from tenantshift.postgres.settings import AgentSettings
 from tenantshift.postgres.stale_primary import PrimaryCheck, check_primary_is_current
 from tenantshift.postgres.standbys import StandbyMonitor
@@ -58,7 +58,12 @@ from tenantshift.postgres.transfer.messages import ApplyBatch
 from tenantshift.protocol import membership
 from tenantshift.protocol.commands import ServerRequest
 from tenantshift.protocol.environment import Environment
-from tenantshift.protocol.errors import TRANSIENT_ERRORS, NotPrimaryError, TenantshiftError
+from tenantshift.protocol.errors import (
+    TRANSIENT_ERRORS,
+    NotPrimaryError,
+    TenantshiftError,
+    UnavailableError,
+)
 from tenantshift.protocol.membership import ServerAssignment
 from tenantshift.protocol.network import Dispatcher
 from tenantshift.protocol.postgres import (
@@ -211,7 +216,12 @@ class Agent:
         primary = self._require_primary(request)
         if isinstance(request, ApplyBatch):
             self._get_resources().check_disk_space(0)
-        return await REQUEST_ROUTES[type(request)](primary)(request)
+        try:
+            return await REQUEST_ROUTES[type(request)](primary)(request)
+        except SqlError as error:
+            if primary.driver.ledger.state.conversion_started:  # Its hook may erase the ledger.
+                raise UnavailableError(f"{request.server} is being converted: {error}") from None
+            raise
 
     async def _collect_facts(self, request: GetServerFacts) -> ServerFacts:
         driver = self._require_primary(request).driver

@@ -1,7 +1,7 @@
 """Orders a generation's ledger commits, and ends the generation when it has lost its server.
 
 A conversion hook may stop or erase the server, which holds nothing by then. So once a conversion
-has started, the ledger continues in memory.
+has started, the ledger continues in memory, except while the conversion deletes copies itself.
 """
 
 import asyncio
@@ -58,7 +58,7 @@ class LedgerCommitter:
         self._update_volatile_state = update_volatile_state
         self._covered_transaction_count = 0
         self.lock = asyncio.Lock()
-        server.is_restart_expected = lambda: self._ledger.state.conversion_started
+        server.is_restart_expected = lambda: self._ledger.state.is_ready_for_hook()
 
     async def commit_record(self, record: Record, build_effects: BuildEffects) -> None:
         await asyncio.shield(self._commit_in_order(record, build_effects))
@@ -104,7 +104,7 @@ class LedgerCommitter:
             is_preemptive = isinstance(record, _PREEMPTIVE_RECORDS)
             standby_count = await self._store.append_record(record, effects, is_preemptive)
         except (SessionLostError, SqlError):
-            if not self._ledger.state.conversion_started:
+            if not self._ledger.state.is_ready_for_hook():
                 raise
             return
         if type(record) is HandoffCommitted:  # Applying it releases the target's token.
@@ -136,6 +136,6 @@ class LedgerCommitter:
             await asyncio.sleep(CONFIRMATION_INTERVAL_SECONDS)
 
     def _handle_lost_server(self, cause: str) -> None:
-        if not self._ledger.state.conversion_started:
+        if not self._ledger.state.is_ready_for_hook():
             self._server.close()
             raise NotPrimaryError(cause) from None

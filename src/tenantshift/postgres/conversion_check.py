@@ -10,13 +10,28 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 from tenantshift.postgres.audit import list_built_in_data
+from tenantshift.postgres.closed_databases import ALL_DATABASES
 from tenantshift.postgres.databases import DatabaseNames, list_user_databases
 from tenantshift.postgres.hosts import close_after_timeout, connect_to_primaries
-from tenantshift.postgres.session import SqlSession
+from tenantshift.postgres.quoting import quote_literal
+from tenantshift.postgres.session import ConnectionFailedError, SqlSession
+from tenantshift.postgres.settings_check import ADMISSION_FILE_SETTING
 from tenantshift.protocol.errors import TenantshiftError, UnavailableError
 
 INSPECTION_TIMEOUT_SECONDS = 30.0
 MONITOR_INTERVAL_SECONDS = 1.0
+
+
+async def _admit_database(session: SqlSession, database: str) -> None:
+    """A restart resets the admission file. Add only `database`: no agent has checked the disk."""
+    if path := await session.fetch_value(
+        "SELECT current_setting(%s, true)", ADMISSION_FILE_SETTING
+    ):
+        lines = (await session.fetch_value("SELECT pg_read_file(%s)", path)).splitlines()
+        if not {ALL_DATABASES, database}.intersection(lines):
+            rows = ", ".join(f"({quote_literal(line)})" for line in (*lines, database))
+            await session.execute(f"COPY (VALUES {rows}) TO {quote_literal(path)}")
+        await session.execute("SELECT pg_reload_conf()")
 
 
 class ConversionCheck:
@@ -53,6 +68,9 @@ class ConversionCheck:
             session, parameters = primaries[0].session, primaries[0].parameters
 
             async def open_session(database: str) -> SqlSession:
+                with contextlib.suppress(ConnectionFailedError):
+                    return await SqlSession.connect(parameters | {"dbname": database})
+                await _admit_database(session, database)
                 return await SqlSession.connect(parameters | {"dbname": database})
 
             with close_after_timeout(session, INSPECTION_TIMEOUT_SECONDS):
