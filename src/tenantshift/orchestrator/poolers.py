@@ -17,19 +17,22 @@ from tenantshift.orchestrator.password_rotation import complete_rotation
 from tenantshift.orchestrator.pooler_registry import NO_SIDECAR
 from tenantshift.protocol import postgres
 from tenantshift.protocol.admin import TenantView
-from tenantshift.protocol.errors import TenantshiftError
+from tenantshift.protocol.errors import RefusedError, TenantshiftError
 from tenantshift.protocol.network import Dispatcher, ReplyT, Request
 from tenantshift.protocol.poolers import (
     AnnouncePoolers,
     GetLeaseDatabase,
     GetPoolers,
     LoginMethod,
+    PoolMode,
     ProbeLogins,
+    WaitForPoolMode,
     WaitForRoutes,
 )
 from tenantshift.protocol.postgres import PoolerShards
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.types import CopyId
+from tenantshift.runtime.addresses import is_postgres_answering
 
 REPLY_TIMEOUT_SECONDS = 2.0
 ROUTE_TIMEOUT_SECONDS = 5.0
@@ -133,6 +136,23 @@ async def wait_for_pooler_routes(
         for shard_index, request in requests.items()
         for instance in shards[shard_index]
     )
+
+
+async def confirm_pool_mode(core: OrchestratorCore, tenant: str, pool_mode: PoolMode) -> None:
+    """Raise `RefusedError` unless each of the tenant's serving PgBouncers loads `pool_mode`."""
+    request = WaitForPoolMode(tenant, pool_mode, ROUTE_TIMEOUT_SECONDS)
+
+    async def confirm_instance(instance: postgres.PoolerInstance) -> None:
+        is_loaded = await _call_any_sidecar(core, instance, request)
+        if not is_loaded and await is_postgres_answering(instance.address, REPLY_TIMEOUT_SECONDS):
+            raise RefusedError(
+                f"{pool_mode} pooling is stored for {tenant}, but PgBouncer at {instance.address} "
+                "has not loaded it yet: see `tenantshift status`, then repeat this command"
+            )
+
+    if shards := await _wait_for_shards(core):
+        instances = shards[postgres.get_shard_index(tenant, len(shards))]
+        await gather_all(map(confirm_instance, instances))
 
 
 async def _call_any_sidecar(

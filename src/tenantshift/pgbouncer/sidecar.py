@@ -27,6 +27,7 @@ from tenantshift.protocol.poolers import (
     ProbeLogins,
     ProbeSidecar,
     RemoveRoute,
+    WaitForPoolMode,
     WaitForRoutes,
 )
 from tenantshift.protocol.postgres import GetPrimaryAddress, PrimaryAddress
@@ -69,6 +70,7 @@ class Sidecar:
         self.dispatcher.register(ProbeSidecar, self._probe_target)
         self.dispatcher.register(ProbeLogins, self._probe_logins)
         self.dispatcher.register(WaitForRoutes, self._routes.wait_for_routes)
+        self.dispatcher.register(WaitForPoolMode, self._wait_for_pool_mode)
         self.dispatcher.register(PauseTenant, self._pause_tenant)
         self.dispatcher.register(RemoveRoute, self._remove_route)
 
@@ -133,6 +135,10 @@ class Sidecar:
 
             methods = await map_concurrently(probe_role, request.roles, MAX_CONCURRENT_LOGINS)
         return dict(zip(request.roles, methods, strict=True))
+
+    async def _wait_for_pool_mode(self, request: WaitForPoolMode) -> bool:
+        timeout_seconds = request.timeout_seconds + REPORT_TIMEOUT_SECONDS
+        return await self._supervisor.call(request, timeout_seconds)
 
     async def _pause_tenant(self, request: PauseTenant) -> bool:
         timeout_seconds = request.timeout_seconds + REPORT_TIMEOUT_SECONDS

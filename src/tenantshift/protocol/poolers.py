@@ -79,6 +79,14 @@ class WaitForRoutes(Request[None], frozen=True):
     timeout_seconds: float
 
 
+class WaitForPoolMode(Request[bool], frozen=True):
+    """Orchestrator to sidecar: whether PgBouncer has loaded the mode within `timeout_seconds`."""
+
+    tenant: str
+    pool_mode: PoolMode
+    timeout_seconds: float
+
+
 class PauseTenant(Request[bool], frozen=True):
     """Source to sidecar: queue the tenant's transactions in PgBouncer until the cutover ends.
 

@@ -107,7 +107,7 @@ def set_pool_mode(
     client, _ = session.fleet.find_tenant(name)
     spec = PoolModeSpec(pool_mode=pool_mode)
     client.call("PUT", f"/v1/tenants/{name}/pool-mode", PoolModeSpec, spec)
-    session.print_result(spec, f"{name} has {pool_mode} pooling. It applies within 2 s.")
+    session.print_result(spec, f"{name} has {pool_mode} pooling.")
 
 
 def accept_difference(

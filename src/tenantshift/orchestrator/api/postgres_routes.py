@@ -4,6 +4,7 @@ from tenantshift.orchestrator.admin import adoption, doctor
 from tenantshift.orchestrator.admin.attempts import check_request_is_current
 from tenantshift.orchestrator.api.context import AdminContext
 from tenantshift.orchestrator.api.routes import HttpRouteTable
+from tenantshift.orchestrator.poolers import confirm_pool_mode
 from tenantshift.protocol import admin, postgres_admin
 from tenantshift.protocol.errors import RefusedError
 from tenantshift.protocol.poolers import SetPoolMode
@@ -72,6 +73,7 @@ async def set_pool_mode(
     request = SetPoolMode(CopyId(name, tenant.epoch), body.pool_mode, **recipient)
     await check_request_is_current(services.core)
     await services.core.commands.send(request)
+    await confirm_pool_mode(services.core, name, body.pool_mode)
     return body
 
 

@@ -20,6 +20,7 @@ from tenantshift.pgbouncer.instance.leases import PrimaryKey, PrimaryLeases, get
 from tenantshift.pgbouncer.instance.route_table import RouteTable
 from tenantshift.protocol.errors import RefusedError, TenantshiftError, UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
+from tenantshift.protocol.poolers import WaitForPoolMode
 from tenantshift.protocol.postgres import DatabaseLocation
 
 FENCE_MARGIN_SECONDS = 1.5
@@ -143,6 +144,17 @@ class Pooler:
                     logger.warning("pgbouncer_update_failed", error=self.last_error)
                 raise UnavailableError(self.last_error) from None
             self._is_outdated, self.last_error = False, None
+
+    async def wait_for_pool_mode(self, request: WaitForPoolMode) -> bool:
+        tenant, pool_mode = request.tenant, request.pool_mode
+        try:
+            async with asyncio.timeout(request.timeout_seconds):
+                while self.table.pool_modes.get(tenant) != pool_mode:
+                    await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+        except TimeoutError:
+            return False
+        await self.apply_changes()
+        return True
 
     async def enforce_leases(self) -> None:
         """Run forever. Whenever this fails or is late, the watchdog ends PgBouncer."""

@@ -17,7 +17,7 @@ from tenantshift.pgbouncer.instance.leases import PrimaryKey, PrimaryLeases
 from tenantshift.pgbouncer.instance.pooler import Pooler
 from tenantshift.pgbouncer.instance.tls_files import TlsFileMonitor
 from tenantshift.protocol.network import Dispatcher, Network
-from tenantshift.protocol.poolers import PauseTenant
+from tenantshift.protocol.poolers import PauseTenant, WaitForPoolMode
 from tenantshift.protocol.postgres import DatabaseLocation
 from tenantshift.protocol.problems import Problem
 from tenantshift.protocol.routing import RouteSet
@@ -60,6 +60,7 @@ class PoolerService:
         self.dispatcher.register(messages.GetStoredRoutes, self._get_stored_routes)
         self.dispatcher.register(messages.GetPoolerReport, self._build_report)
         self.dispatcher.register(PauseTenant, cutovers.pause_tenant)
+        self.dispatcher.register(WaitForPoolMode, pooler.wait_for_pool_mode)
 
     async def store_table_periodically(self, directory: Path) -> None:
         """A slow disk delays no cutover. An old table only names copies that are fenced."""
