@@ -9,6 +9,10 @@ Found by a model that tested deployments.
 **Fix.** A cursor in the catalog marks where its reads end, and advances only when everything before it is
 delivered.
 
-**Cost and remainder.** An operation that leaves the history of about 10,000 is still skipped.
+Operations were still skipped once they left the history of about 10,000. Its trimming now keeps those before the cursor, for up to
+`history_max_age_seconds`. The age limit is needed because the cursor of a removed webhook never advances. Deleting the cursor was
+rejected, because an orchestrator without a URL cannot know that no other has one.
+
+**Cost.** After an outage or a removal of the webhook, the catalog holds up to 30 days of operations. Each delivery attempt reads the backlog.
 
 **Test.** `tests/simulation/operations/test_goals.py`.

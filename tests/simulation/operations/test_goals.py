@@ -5,12 +5,14 @@ import contextlib
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from tenantshift.catalog.store import MAX_READ_KEYS
 from tenantshift.catalog.stores.remote import RemoteStore
 from tenantshift.orchestrator.api.webhook import WebhookNotifier
 from tenantshift.orchestrator.operations import archive
 from tenantshift.orchestrator.operations.rebalancer import Rebalancer
+from tenantshift.orchestrator.operations.records import DELIVERY_CURSOR
 from tenantshift.protocol import admin
 from tenantshift.protocol.commands import CreateTenants
 from tenantshift.protocol.errors import RefusedError, UnavailableError
@@ -304,12 +306,35 @@ async def test_webhook_delivers_more_than_a_page_of_operations_after_an_outage(r
     assert len(delivered) == 1
 
 
-@pytest.mark.extended
-@pytest.mark.xfail(reason="ops-6", raises=AssertionError)
 def test_webhook_delivers_operations_that_exceed_the_history(monkeypatch):
     monkeypatch.setattr(archive, "MAX_FINISHED_OPERATIONS", MAX_READ_KEYS)
     monkeypatch.setattr(archive, "_ARCHIVE_COUNT_PER_TRIM", MAX_READ_KEYS + 15)
     test_webhook_delivers_more_than_a_page_of_operations_after_an_outage(monkeypatch)
+
+
+@simulate_region([1])
+async def test_history_exceeds_its_limit_only_for_the_webhook(region):
+    async def is_operation_kept(cursor, max_age_seconds=600):
+        async def trim_history(api):
+            catalog = api.core.catalog
+            if cursor:
+                await catalog.transact([], lambda writer: writer.put(DELIVERY_CURSOR, cursor))
+            settings = replace(api.core.settings, history_max_age_seconds=max_age_seconds)
+            with (
+                mock.patch.object(archive, "MAX_FINISHED_OPERATIONS", 0),
+                mock.patch.object(api.core, "settings", settings),
+            ):
+                await archive.ArchiveWorkflow(api.operations._context)._delete_oldest_records()
+            return await archive.read_finished_operation(catalog, operation_id)
+
+        operation_id = await region.submit_operation(admin.MoveSpec(tenant="t0-0", target="db-0"))
+        await asyncio.sleep(10)
+        return await region.call_admin(trim_history) is not None
+
+    assert not await is_operation_kept(cursor=None)
+    assert not await is_operation_kept(cursor="a")
+    assert await is_operation_kept(cursor="z")
+    assert not await is_operation_kept(cursor="z", max_age_seconds=1)
 
 
 @pytest.mark.xfail(reason="journal 38", strict=True)

@@ -21,9 +21,9 @@ from tenantshift.catalog.store import (
     Transaction,
     open_session,
 )
-from tenantshift.catalog.tables import Table
 from tenantshift.catalog.transaction import RecordTransaction
 from tenantshift.orchestrator.api.context import AdminContext
+from tenantshift.orchestrator.operations.records import DELIVERY_CURSOR
 from tenantshift.protocol.admin import OperationState, OperationView
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.runtime.credentials import Credentials
@@ -33,9 +33,6 @@ DELIVERY_PREFIX = "webhook/"
 POLL_INTERVAL_SECONDS = 2.0
 POST_TIMEOUT = aiohttp.ClientTimeout(total=10)
 RETRY_INTERVAL_SECONDS = 30.0
-
-_DELIVERY_CURSOR = Table("webhook-cursor/", str)["finished"]
-"""The finished operations from this name on, which are the older ones, need no delivery."""
 
 
 class DeliveryRecord(msgspec.Struct, frozen=True):
@@ -70,9 +67,9 @@ class WebhookNotifier:
         entries = {entry.key: entry for entry in snapshot.entries}
         services = self._context.get_services()
         catalog = services.core.catalog
-        cursor = await catalog.read_record(_DELIVERY_CURSOR)
+        cursor = await catalog.read_record(DELIVERY_CURSOR)
         operations, next_cursor = await services.operations.list_recent_operations(cursor)
-        write_cursor = partial(RecordTransaction.put, key=_DELIVERY_CURSOR, record=next_cursor)
+        write_cursor = partial(RecordTransaction.put, key=DELIVERY_CURSOR, record=next_cursor)
         if cursor is None:
             await catalog.transact([], write_cursor)
         is_delivered = True

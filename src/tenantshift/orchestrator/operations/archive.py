@@ -15,6 +15,7 @@ from tenantshift.orchestrator.operations.context import (
     SchedulingWorkflow,
 )
 from tenantshift.orchestrator.operations.records import (
+    DELIVERY_CURSOR,
     FINISHED_OPERATION_NAMES,
     FINISHED_OPERATIONS,
     OPERATION_ALIASES,
@@ -116,10 +117,19 @@ class ArchiveWorkflow(SchedulingWorkflow[OperationRecord]):
         await self._catalog.transact([name_key], archive)
 
     async def _delete_oldest_records(self) -> None:
+        """Keep a page that the webhook may still need, for up to `history_max_age_seconds`."""
+        core, cursor = self._context.core, await self._catalog.read_record(DELIVERY_CURSOR)
+        oldest_time = core.environment.get_wall_time() - core.settings.history_max_age_seconds
         kept_count = 0
         async for page in self._catalog.scan_pages(FINISHED_OPERATIONS):
             if kept_count < MAX_FINISHED_OPERATIONS:
                 kept_count += len(page)
+                continue
+            if cursor and any(
+                name < cursor
+                and (entry.record.finished_at or entry.record.created_at) > oldest_time
+                for name, entry in page.items()
+            ):
                 continue
             name_keys = [FINISHED_OPERATION_NAMES[entry.record.id] for entry in page.values()]
             await self._delete_aliases({entry.record.id for entry in page.values()})

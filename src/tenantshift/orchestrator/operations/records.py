@@ -85,6 +85,8 @@ FINISHED_OPERATIONS = Table("history/operation/", FinishedOperation)  # see `get
 FINISHED_OPERATION_NAMES = Table("history/operation-name/", str)  # by operation ID
 OPERATION_ALIASES = Table("history/operation-alias/", str)
 """By the ID of a submission that attached to an open operation, the ID of that operation."""
+DELIVERY_CURSOR = Table("webhook-cursor/", str)["finished"]
+"""The finished operations from this name on, which are the older ones, need no delivery."""
 
 
 class OperationStoppedError(RefusedError):
