@@ -13,6 +13,8 @@ A login probe was rejected without a trial: it also fails on a busy host, with f
 
 **Cost.** A smart shutdown waits 3 s for its sessions.
 
-**Open.** Adopted servers have no supervisor, and SIGCONT does not end a debugger's stop. A report in `status` needs a login probe in the agents.
+**Adopted servers** have no supervisor, and SIGCONT does not end a debugger's stop. So the primary agent reads `postmaster.pid` and the
+postmaster's `/proc` entry through an open session, at a cost of two queries every 2 s. `status` reports the state after three samples. The agent sends
+no signal, and does not sample standbys.
 
 **Test.** tests/postgres/test_postmaster_signals.py.

@@ -87,8 +87,7 @@ def test_long_shutdown_is_reported_and_stays_clean(single_cluster):
     assert "database system was shut down at" in read_log()
 
 
-@pytest.mark.xfail(reason="trace-3", strict=False)
-def test_smart_shutdown_without_a_supervisor_is_reported(create_cluster):
+def test_postmaster_without_a_supervisor_is_reported(create_cluster):
     """An adopted server has no supervisor either."""
     cluster = create_server(create_cluster, replica_count=1)
     wait_until(lambda: not cluster.run_json("status")["problems"], "status has no problem")
@@ -97,6 +96,12 @@ def test_smart_shutdown_without_a_supervisor_is_reported(create_cluster):
         pause_processes([instance.find_process()]),
         contextlib.closing(connect_to_instance(cluster, instance)) as connection,
     ):
-        find_checkpointer(connection).parent().terminate()
-
-        wait_until(lambda: cluster.run_json("status")["problems"], "status has a problem", 15)
+        postmaster = find_checkpointer(connection).parent()
+        with pause_processes([postmaster]):
+            wait_for_problem(cluster, "postmaster is suspended")
+        wait_until(
+            lambda: "postmaster is suspended" not in str(cluster.run_json("status")["problems"]),
+            "the problem is cleared",
+        )
+        postmaster.terminate()
+        wait_for_problem(cluster, "PostgreSQL is shutting down")

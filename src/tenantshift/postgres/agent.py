@@ -44,6 +44,7 @@ from tenantshift.postgres.lost_commits import (
 from tenantshift.postgres.patroni_monitor import PatroniMonitor
 from tenantshift.postgres.peers import AgentStatus, ProbeAgent, probe_agents
 from tenantshift.postgres.poolers import PoolerClient
+from tenantshift.postgres.postmaster_monitor import monitor_postmaster
 from tenantshift.postgres.primary import REQUEST_ROUTES, AgentPrimary
 from tenantshift.postgres.promotion_notice import PromotionNotice
 from tenantshift.postgres.saved_wal import WalSaver
@@ -447,6 +448,7 @@ class Agent:
                     driver.unknown_handoffs.release_copies,
                     partial(self._request_repeated_verdict, driver, incarnation),
                 ),
+                "checking the postmaster": partial(monitor_postmaster, server, problems),
                 "finding blocked drops": partial(report_blocked_drops, server, problems),
                 "watching the converted server": driver.conversion_check.monitor_return,
             }
