@@ -14,3 +14,4 @@ that keeps committing transactions over 64 MB needs a higher `logical_decoding_w
 
 **Test.** `tests/postgres/objects/test_source_resources.py`:
 `test_large_transaction_spills_no_file_for_each_subtransaction`.
+`tests/postgres/objects/test_large_transactions.py` has an expected failure for the remainder.

@@ -13,3 +13,4 @@ A pull could not resume inside a table.
 **Cost and remainder.** The member rejoins only if it can copy faster than the tenant's files change.
 
 **Test.** `tests/unit/dbserver/test_tenant_isolation.py`: `test_only_a_member_outside_in_sync_discards_changes`.
+`tests/unit/dbserver/test_nonconverging_copies.py` has an expected failure for the remainder.

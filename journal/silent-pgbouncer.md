@@ -15,3 +15,4 @@ would be left on the old copy. One that reaches its clients and servers, but no 
 clients errors for the moved tenants until that ends.
 
 **Test.** `tests/postgres/test_pooler_faults.py`: `test_move_goes_on_without_a_paused_pgbouncer_which_then_follows_it`.
+`tests/postgres/test_partitions.py` has an expected failure for a PgBouncer without the control plane.

@@ -390,3 +390,20 @@ def test_query_that_pgbouncer_sends_to_an_unreachable_primary_fails(cluster, pac
         with partition_processes(packet_filter, *sides):
             error = executor.submit(connection.execute, "SELECT").exception(timeout=90)
     assert isinstance(error, psycopg.OperationalError)
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="silent-pgbouncer: no route arrives", raises=psycopg.OperationalError)
+def test_pgbouncer_without_the_control_plane_serves_a_moved_tenant(cluster, packet_filter, tenant):
+    wait_for_route(cluster, tenant, get_primary_instance(cluster, "db-0"))
+    host = find_processes(cluster, "pgbouncer") + find_processes(cluster, "sidecars")
+    control_plane = [p for p in cluster.get_processes() if "-postgres-" not in p.name]
+    with (
+        contextlib.closing(connect_to_tenant(cluster, tenant)) as connection,
+        partition_processes(packet_filter, host, control_plane),
+    ):
+        wait_until(
+            lambda: cluster.run_command("move", tenant, "--to=db-1").returncode == 0,
+            f"{tenant=} moves",
+        )
+        connection.execute("SELECT 1")
