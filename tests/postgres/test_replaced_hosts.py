@@ -1,11 +1,13 @@
 """ops-7: a lost host of a PostgreSQL server is replaced by one with another name and address."""
 
+import contextlib
 import re
 import subprocess
 from types import SimpleNamespace
 
 import pytest
 
+from tenantshift.verification.cluster import CommandError
 from tenantshift.verification.polling import wait_until
 from tests.postgres.patroni import run_patronictl
 from tests.postgres.support import MAJOR_VERSION, connect_to_url, execute_with_timeout
@@ -15,12 +17,16 @@ from tests.support.hosts import build_host, build_server, open_host_fleet
 @pytest.fixture
 def fleet(create_cluster):
     with open_host_fleet(create_cluster) as fleet:
-        write_fleet_file(fleet, "abc")
-        fleet.start_hosts("abce")
-        fleet.tenant_url = fleet.run_json("e", "tenant", "create", "acme")["connection_url"]
-        with connect_to_tenant(fleet) as connection:
-            connection.execute("CREATE TABLE note AS SELECT 1 AS id")
+        start_fleet(fleet, "abc")
         yield fleet
+
+
+def start_fleet(fleet, names):
+    write_fleet_file(fleet, names)
+    fleet.start_hosts(f"{names}e")
+    fleet.tenant_url = fleet.run_json("e", "tenant", "create", "acme")["connection_url"]
+    with connect_to_tenant(fleet) as connection:
+        connection.execute("CREATE TABLE note AS SELECT 1 AS id")
 
 
 def write_fleet_file(fleet, names):
@@ -101,3 +107,19 @@ def test_other_hosts_restart_in_turn(fleet):
         fleet.start_hosts(host)
         fleet.run_json(host, "restart")
     wait_for_write(fleet)
+
+
+@pytest.mark.extended
+def test_restart_repairs_a_server_whose_other_host_was_replaced(create_cluster):
+    """Host a has the primary, and two of the three etcd members."""
+    with open_host_fleet(create_cluster) as fleet:
+        start_fleet(fleet, "ac")
+        fleet.erase_host("a")
+        write_fleet_file(fleet, "dc")
+        for host in "dc":
+            with contextlib.suppress(CommandError):  # The server has no primary yet.
+                fleet.start_hosts(host, "--timeout=5")
+
+        fleet.run_json("c", "restart")
+
+        wait_for_write(fleet)

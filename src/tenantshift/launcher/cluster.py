@@ -137,6 +137,16 @@ class Cluster:
         names = {record.name for record in self.file.processes}
         return not names.isdisjoint(self.list_outdated_processes(_ADDRESS_FLAGS))
 
+    def list_unhealthy_outdated_members(self) -> list[str]:
+        """Return the servers' members that may need the new addresses to become healthy."""
+        outdated_names = self.list_outdated_processes()
+        return [
+            record.name
+            for record in self.file.processes
+            if record.role in (ProcessRole.DB_SERVER, ProcessRole.PATRONI_ETCD)
+            if record.name in outdated_names and self._check_process(record)
+        ]
+
     def check_redundancy(self, name: str) -> None:
         """Refuse to stop a healthy member of a server or catalog that already lacks another."""
         processes = {p.name: p for p in (*self.file.processes, *self.file.remote_processes)}

@@ -244,8 +244,10 @@ def restart_fleet(
     _renew_outdated_supervisors(session)
     deployment = read_deployment(session.state)
     _warn_of_edited_fleet_file(session, deployment)
-    is_changing_addresses = Cluster(session.state, deployment).has_outdated_addresses()
-    running_names = find_processes(session.state).keys()
+    cluster = Cluster(session.state, deployment)
+    running_names = set(find_processes(session.state))
+    if is_changing_addresses := cluster.has_outdated_addresses():  # These count as stopped.
+        running_names.difference_update(cluster.list_unhealthy_outdated_members())
     # Together, because one stopped process may need another to become healthy.
     if stopped_names := [name for name in names if name not in running_names]:
         _restart_processes(session, stopped_names, timeout, is_changing_addresses)
