@@ -96,6 +96,7 @@ class CreationRequest(Struct, frozen=True, kw_only=True):
     pinned: bool = False
     selector: dict[str, str] = {}
     adopted_database: str | None = None
+    adopted_identity: str = ""  # as in `UnmanagedDatabase`
     owner: str | None = None
     template: str | None = None
 
@@ -170,6 +171,7 @@ def admit_creations(
         except AdmissionError as error:
             refusals[request.tenant] = error
             continue
+        identity = request.adopted_identity
         placement = Placement(
             epoch=previous.epoch,
             first_epoch=copy.epoch,
@@ -178,6 +180,7 @@ def admit_creations(
             pinned=request.pinned,
             selector=request.selector,
             has_pin_decision=previous.epoch > 0,  # A backup may have the pin of a namesake.
+            adopted_database=(server_name, identity) if identity else None,
         )
         write_placement(transaction, request.tenant, placement)
         specs.append(_build_tenant_spec(request, copy))

@@ -149,6 +149,7 @@ class Placement(Record, frozen=True, kw_only=True, gc=False):
     selector: dict[str, str] = {}  # labels that the tenant's server must have
     has_pin_decision: bool = False  # since the last recovery, so a backup's pin is obsolete
     is_from_backup: bool = False  # until the next recovery has compared it with the servers
+    adopted_database: tuple[str, str] | None = None  # its server and identity, at `first_epoch`
     moved_at: float | None = None
     revival_epoch: int | None = None  # a copy that is active at this epoch gets the route
     creation_error: tuple[str, str] | None = None  # code and message

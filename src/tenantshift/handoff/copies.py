@@ -14,6 +14,7 @@ from tenantshift.protocol.commands import (
     CreationStatus,
     DeleteTenant,
     DropRetiredCopy,
+    FenceDatabase,
     KeepCopy,
     ReviveCopy,
     is_final_refusal,
@@ -57,6 +58,13 @@ class CopyLifecycle:
     async def _create_copy(self, spec: InitialCopySpec) -> None:
         await self._primary.driver.create_copy(spec)
         await self._primary.commit_activation(records.CreationFinished(spec.copy), spec.copy)
+
+    async def fence_database(self, command: FenceDatabase) -> None:
+        primary, spec = self._primary, command.spec
+        await primary.commit(records.CreationStarted(spec, catalog=command.catalog))
+        if primary.state.get_role(spec.copy) is CopyRole.CREATING:
+            await primary.driver.create_copy(spec)
+            await primary.commit(records.CopyFenced(command.move, catalog=command.catalog))
 
     async def revive_copy(self, command: ReviveCopy) -> CopyStatus:
         revived = CopyId(command.copy.tenant, command.epoch)

@@ -33,6 +33,7 @@ from tenantshift.protocol.types import (
 IMPORT_ROLES = (CopyRole.IMPORTING, CopyRole.PREPARED)
 ACTIVATED_ROLES = (CopyRole.ACTIVE, CopyRole.RETIRED)
 COMPLETE_INACTIVE_ROLES = (CopyRole.RETIRED, CopyRole.PREPARED)
+FENCEABLE_ROLES = (CopyRole.ACTIVE, CopyRole.CREATING)
 REVIVABLE_ROLES = (CopyRole.RETIRED, CopyRole.FENCED, CopyRole.PREPARED)
 
 
@@ -285,7 +286,7 @@ class CopyFenced(HandoffCommitted, frozen=True):
     """
 
     def check(self, state: LedgerState) -> None:
-        _require_role(state, self.move.source_copy, CopyRole.ACTIVE)
+        _require_role(state, self.move.source_copy, *FENCEABLE_ROLES)
 
     def apply(self, state: LedgerState) -> None:
         move = self.move

@@ -56,6 +56,7 @@ _ROUTES: dict[type, Callable[[_Handlers], Callable[[Any], Awaitable[Any]]]] = {
     commands.DropRetiredCopy: lambda handlers: handlers.copies.drop_retired_copy,
     commands.ConfirmCopy: lambda handlers: handlers.copies.confirm_copy,
     commands.ReviveCopy: lambda handlers: handlers.copies.revive_copy,
+    commands.FenceDatabase: lambda handlers: handlers.copies.fence_database,
     commands.KeepCopy: lambda handlers: handlers.copies.keep_copy,
     commands.RunExport: lambda handlers: handlers.source.run_export,
     commands.AbortExport: lambda handlers: handlers.source.abort_export,

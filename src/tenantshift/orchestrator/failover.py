@@ -179,6 +179,8 @@ def _refuse_old_log(
                 erasable_incarnation=server.erasable_incarnation,
                 erasure_identity=server.erasure_identity,
             )
+        if DRIVERS[server.driver].has_named_databases:  # A disk without a ledger can have some.
+            successor = replace(successor, repair_requested_at=transaction.wall_time)
         return _put_server(transaction, successor), None
     finding = (
         "is empty, but the server has committed data"

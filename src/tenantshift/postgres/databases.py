@@ -230,6 +230,14 @@ class DatabaseNames:
         managed = {name for name, copy in rows if copy in copies}
         return list(dict.fromkeys(name for name, _ in rows if name not in managed))
 
+    async def read_identities(self) -> dict[str, str]:
+        """Return `UnmanagedDatabase.identity` for each database's name."""
+        query = (
+            "SELECT datname, concat(system_identifier, '/', oid) "
+            "FROM pg_database, pg_control_system()"
+        )
+        return dict(await self._server.fetch_rows(query))
+
     async def _read_databases(self) -> list[tuple[str, CopyId | None]]:
         """One snapshot has both names, even while a rename commits."""
         rows = await self._server.fetch_rows(_DATABASES_QUERY)

@@ -145,7 +145,11 @@ class Directory:
         usage = self._driver.usage
         names = await self._names.list_unmanaged_databases()
         await usage.measure_new_databases(names)
-        return [postgres.UnmanagedDatabase(name, usage.get_footprint(name)) for name in names]
+        identities = await self._names.read_identities()
+        return [
+            postgres.UnmanagedDatabase(name, usage.get_footprint(name), identities.get(name, ""))
+            for name in names
+        ]
 
     async def _read_databases(self, copies: list[CopyId]) -> dict[CopyId, _Database]:
         tenants, epochs = [copy.tenant for copy in copies], [copy.epoch for copy in copies]

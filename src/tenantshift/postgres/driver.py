@@ -214,7 +214,7 @@ class PostgresDriver:
         """The copy then stays closed, even if `record` is refused."""
         copy = record.move.source_copy
         self._superseded_copies.add(copy)
-        while self.ledger.state.get_role(copy) is CopyRole.ACTIVE:
+        while self.ledger.state.get_role(copy) in records.FENCEABLE_ROLES:
             fence = self._get_fence(record.move)
             try:
                 with self._tasks.track_failures(f"fencing {copy}"):

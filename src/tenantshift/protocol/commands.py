@@ -176,6 +176,13 @@ class FenceCopy(Command[CopyStatus], frozen=True):
     move: MoveParameters
 
 
+class FenceDatabase(Command[None], frozen=True):
+    """Adopt the database of `spec` as a fenced copy, without activating it."""
+
+    spec: InitialCopySpec
+    move: MoveParameters
+
+
 class KeepCopy(Command[None], frozen=True):
     """Mark a retired or prepared copy with `CopyEntry.is_kept`. Any other copy is unchanged."""
 

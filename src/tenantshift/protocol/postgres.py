@@ -173,6 +173,7 @@ class GetReleaseName(ServerRequest[str], frozen=True):
 class UnmanagedDatabase(Struct, frozen=True):
     name: str
     footprint: Footprint
+    identity: str = ""  # SYSTEM_IDENTIFIER/OID
 
 
 class ListUnmanagedDatabases(ServerRequest[list[UnmanagedDatabase]], frozen=True):

@@ -49,6 +49,11 @@ async def fetch_directory(core: OrchestratorCore, server: str) -> DatabaseDirect
     return directory
 
 
+async def fetch_unmanaged_databases(core: OrchestratorCore, server: str) -> list[UnmanagedDatabase]:
+    request = ListUnmanagedDatabases(**get_postgres_recipient(core, server))
+    return await core.commands.send(request, LISTING_TIMEOUT_SECONDS)
+
+
 def derive_tenant_name(database: str) -> str:
     """A valid name is kept. In any other, accents are dropped and other characters become '-'."""
     if NAME_PATTERN.fullmatch(database):
@@ -65,8 +70,13 @@ async def adopt_databases(
     async with reserve_names(sorted(names - {""})) as regions:
         views = await _plan_adoption(core, databases, regions)
         requests = [
-            CreationRequest(tenant=view.tenant, server=server, adopted_database=view.database)
-            for view in views
+            CreationRequest(
+                tenant=view.tenant,
+                server=server,
+                adopted_database=view.database,
+                adopted_identity=database.identity,
+            )
+            for view, database in zip(views, databases, strict=True)
             if view.error is None
         ]
         if spec.dry_run or not requests:
@@ -85,8 +95,7 @@ def _is_selected(name: str, patterns: set[str]) -> bool:
 async def _select_databases(
     core: OrchestratorCore, server: str, spec: AdoptionSpec
 ) -> list[UnmanagedDatabase]:
-    request = ListUnmanagedDatabases(**get_postgres_recipient(core, server))
-    databases = await core.commands.send(request, LISTING_TIMEOUT_SECONDS)
+    databases = await fetch_unmanaged_databases(core, server)
     names = {database.name for database in databases}
     names |= {
         location.database for location in (await fetch_directory(core, server)).locations.values()

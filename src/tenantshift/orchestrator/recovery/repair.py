@@ -19,13 +19,15 @@ from tenantshift.orchestrator.command_sender import get_recipient
 from tenantshift.orchestrator.core import OrchestratorCore
 from tenantshift.orchestrator.engine import Workflow
 from tenantshift.orchestrator.recovery.live_copy import fetch_copy_status, fetch_placement
-from tenantshift.orchestrator.recovery.tenant_repair import repair_copy
+from tenantshift.orchestrator.recovery.lost_adoptions import find_lost_adoptions, repeat_adoption
+from tenantshift.orchestrator.recovery.tenant_repair import get_current_header, repair_copy
 from tenantshift.protocol.commands import (
     CopyEntry,
     GetInventory,
     PruneFloors,
     ServerInventory,
     SetSuspended,
+    is_final_refusal,
 )
 from tenantshift.protocol.errors import TenantshiftError
 from tenantshift.protocol.problems import Problem
@@ -94,6 +96,7 @@ class _RepairPass:
         workflows = get_open_workflows(self._core, self._name).values()
         busy = {copy for workflow_copies in workflows for copy in workflow_copies}
         self._has_mismatch = bool(copies)
+        busy |= await self._repeat_adoptions(inventory, busy)
 
         async def repair_reporting_errors(copy: CopyId) -> None:
             try:
@@ -104,6 +107,41 @@ class _RepairPass:
 
         idle = [copy for copy in copies if copy not in busy]
         await map_concurrently(repair_reporting_errors, idle, MAX_CONCURRENT_REPAIRS)
+
+    async def _repeat_adoptions(self, inventory: ServerInventory, busy: set[CopyId]) -> set[CopyId]:
+        """Return the copies that the rest of this pass must skip."""
+        try:
+            header = get_current_header(self._core, self._name)
+            adoptions = await find_lost_adoptions(self._core, self._server, inventory)
+        except TenantshiftError:  # The ledger's other copies must be fenced regardless.
+            self._has_mismatch = True
+            return {entry.copy for entry in inventory.copies if entry.role is CopyRole.CREATING}
+        self._has_mismatch |= bool(adoptions)
+        skipped = set(adoptions)
+
+        async def repeat_reporting_errors(copy: CopyId) -> None:
+            try:
+                await repeat_adoption(self._core, self._name, copy, adoptions[copy], header)
+                self.has_progress = True
+            except TenantshiftError as error:
+                database, placement = adoptions[copy]
+                next_step = "resolve that cause"
+                if is_final_refusal(error):
+                    skipped.discard(copy)
+                    next_step = (
+                        "it is superseded: save what you need, then drop or rename it"
+                        if placement.epoch > copy.epoch
+                        else f"run `tenantshift tenant delete {copy.tenant}`, then `tenant adopt`"
+                    )
+                message = (
+                    f'server {self._name} has the database "{database or copy.tenant}" of tenant '
+                    f"{copy.tenant} from before its adoption, and cannot take it over: {error}"
+                )
+                self._add_problem("repair_waiting", copy, message, next_step)
+
+        idle = [copy for copy in skipped - busy if not adoptions[copy].placement.workflow_id]
+        await map_concurrently(repeat_reporting_errors, sorted(idle), MAX_CONCURRENT_REPAIRS)
+        return skipped
 
     async def _repair(
         self, copy: CopyId, entry: CopyEntry | None, placement: Placement | None

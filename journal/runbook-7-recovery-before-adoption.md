@@ -1,0 +1,16 @@
+# runbook-7: A recovery to before `tenant adopt` left a departed tenant's database open
+
+**Found by** the `runbook` tester, a model. The restored database acknowledged direct writes, and `status` had no problem.
+A tenant that had stayed was reported as absent.
+
+**Cause.** The repair compared only the ledger's copies, and the restored disk had the database as an unmanaged one.
+
+**Fix.** A placement records the server, system identifier and OID of its adopted database. The repair repeats the adoption of an
+unmanaged database that matches. If the tenant has left, the copy goes from `creating` to `fenced`, because an old route could
+reach an active one. If the server refuses, `status` names the database. Matching by name alone was rejected: it would close
+a released or unrelated database.
+
+**Cost.** One field in each adopted tenant's placement, and one request in each repair pass. A rebuilt catalog, and an
+adoption by 0.1.0, lack that field.
+
+**Test.** tests/postgres/test_lost_adoptions.py.

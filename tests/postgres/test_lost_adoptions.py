@@ -1,0 +1,96 @@
+"""A server returns with a backup from before its databases were adopted."""
+
+import contextlib
+import subprocess
+
+import psycopg
+import pytest
+
+from tenantshift.verification.polling import wait_until
+from tests.postgres.external_server import add_external_server, run_external_server
+from tests.postgres.test_old_disks import wait_for_problems
+from tests.postgres.test_recovery import wait_for_state
+
+
+@pytest.fixture
+def instances():
+    with run_external_server(0) as (source,), run_external_server(0) as (target,):
+        with source.connect() as connection:
+            connection.execute("CREATE ROLE app LOGIN PASSWORD 'secret'")
+            for name in ("Departed", "released", "resident"):
+                connection.execute(f'CREATE DATABASE "{name}" OWNER app')
+        yield source, target
+
+
+def add_servers(create_cluster, source, target):
+    cluster = add_external_server(create_cluster, [source])
+    url = f"postgresql://postgres@{target.address}/postgres"
+    cluster.run_json("server", "add", "db-1", f"--connection-string={url}")
+    return cluster
+
+
+def take_backup(instance):
+    instance.crash()
+    subprocess.run(["cp", "-a", "pgdata", "backup"], cwd=instance.data_directory, check=True)
+    instance.start()
+
+
+def restore_backup(instance):
+    instance.crash()
+    instance.pgdata.rename(instance.data_directory / "latest")
+    (instance.data_directory / "backup").rename(instance.pgdata)
+    instance.start()
+
+
+def read_database_access(instance):
+    with instance.connect() as connection:
+        query = "SELECT datname, datallowconn FROM pg_database WHERE datname ~* '^(dep|re)'"
+        return dict(connection.execute(query).fetchall())
+
+
+@pytest.mark.parametrize("has_ledger", [True, False])
+def test_only_the_departed_tenant_is_fenced(instances, create_cluster, has_ledger):
+    source, _ = instances
+    if not has_ledger:
+        take_backup(source)
+    cluster = add_servers(create_cluster, *instances)
+    if has_ledger:
+        take_backup(source)
+        cluster.wait_until_in_sync()
+    cluster.run_json("tenant", "adopt", "--server=db-0")
+    cluster.run_json("tenant", "release", "released", "--yes")
+    cluster.run_json("tenant", "create", "released", "--server=db-1")
+    cluster.run_json("move", "departed", "--to=db-1")
+    wait_until(lambda: not cluster.create_admin_client().list_moves(), "the move has ended")
+
+    restore_backup(source)
+    wait_for_state(cluster, "db-0", "quarantined")
+    cluster.run_json("server", "accept-rollback", "db-0", "--yes")
+
+    wait_for_problems(cluster, ("kept_copy", "departed"))
+    expected = {"departed.1.old": False, "released": True, "resident": True}
+    assert read_database_access(source) == expected
+    cluster.run_json("server", "delete-copy", "db-0", "departed.1", "--yes")
+    wait_for_problems(cluster)
+    cluster.run_json("move", "resident", "--to=db-1")
+
+
+def test_server_without_tenants_and_ledger_is_fenced_unattended(instances, create_cluster):
+    source, _ = instances
+    take_backup(source)
+    cluster = add_servers(create_cluster, *instances)
+    cluster.run_json("tenant", "adopt", "--server=db-0", "Departed")
+    cluster.run_json("move", "departed", "--to=db-1")
+    wait_until(lambda: not cluster.create_admin_client().list_moves(), "the move has ended")
+    for agent in cluster.get_processes(server="db-0"):
+        agent.kill()
+    restore_backup(source)
+
+    with contextlib.closing(source.connect("Departed")) as connection:
+        for agent in cluster.get_processes(server="db-0"):
+            agent.start()
+        wait_for_problems(cluster, ("kept_copy", "departed"))
+
+        with pytest.raises(psycopg.OperationalError):
+            connection.execute("CREATE TABLE written ()")
+    assert read_database_access(source)["departed.1.old"] is False
