@@ -29,6 +29,14 @@ def add_servers(create_cluster, source, target):
     return cluster
 
 
+def move_adopted_tenant(create_cluster, instances):
+    cluster = add_servers(create_cluster, *instances)
+    cluster.run_json("tenant", "adopt", "--server=db-0", "Departed")
+    cluster.run_json("move", "departed", "--to=db-1")
+    wait_until(lambda: not cluster.create_admin_client().list_moves(), "the move has ended")
+    return cluster
+
+
 def take_backup(instance):
     instance.crash()
     subprocess.run(["cp", "-a", "pgdata", "backup"], cwd=instance.data_directory, check=True)
@@ -78,10 +86,7 @@ def test_only_the_departed_tenant_is_fenced(instances, create_cluster, has_ledge
 def test_server_without_tenants_and_ledger_is_fenced_unattended(instances, create_cluster):
     source, _ = instances
     take_backup(source)
-    cluster = add_servers(create_cluster, *instances)
-    cluster.run_json("tenant", "adopt", "--server=db-0", "Departed")
-    cluster.run_json("move", "departed", "--to=db-1")
-    wait_until(lambda: not cluster.create_admin_client().list_moves(), "the move has ended")
+    cluster = move_adopted_tenant(create_cluster, instances)
     for agent in cluster.get_processes(server="db-0"):
         agent.kill()
     restore_backup(source)
@@ -94,3 +99,18 @@ def test_server_without_tenants_and_ledger_is_fenced_unattended(instances, creat
         with pytest.raises(psycopg.OperationalError):
             connection.execute("CREATE TABLE written ()")
     assert read_database_access(source)["departed.1.old"] is False
+
+
+@pytest.mark.xfail(reason="runbook-7", strict=True, raises=TimeoutError)
+def test_rebuilt_catalog_fences_the_departed_tenant(instances, create_cluster):
+    source, _ = instances
+    take_backup(source)
+    cluster = move_adopted_tenant(create_cluster, instances)
+    cluster.stop()
+    cluster.get_processes("catalog")[0].wipe_disk()
+    cluster.start()
+    wait_until(cluster.get_tenants, "the catalog has recovered")
+
+    restore_backup(source)
+
+    wait_until(lambda: not read_database_access(source).get("Departed"), "it is fenced", 20)
