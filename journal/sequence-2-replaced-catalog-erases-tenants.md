@@ -11,6 +11,9 @@ the earlier catalog's disk returned, all members erased them.
 a later identity is not erased, and `status` says to start the catalog with its latest disk or an empty one. PostgreSQL's agents
 give the same advice, instead of telling the operator to drop the databases.
 
+The members must be stopped first. The `retest` tester, a model, found that PostgreSQL's recovery stayed open otherwise
+(retest-4), probably because running agents report the replaced catalog's incarnation to the new one.
+
 **Rejected.** Requiring an equal identity would stop each member that was absent during a recovery and a rebuild. Lowering the
 catalog's incarnation would drop the tenants of the other history, if its disks were only unmounted.
 

@@ -98,8 +98,8 @@ class ServerAssignment(Struct, frozen=True, kw_only=True):
         ):
             raise RefusedError(
                 f"{self.erasure_identity} ended incarnation={stored.incarnation}, but this disk "
-                f"has tenants of a later catalog, {stored.catalog.identity}. Start the catalog "
-                "with its latest disk or an empty one, and restart this server's members"
+                f"has tenants of a later catalog, {stored.catalog.identity}. Stop this server's "
+                "members, start the catalog with its latest disk or an empty one, then start them"
             )
 
 
