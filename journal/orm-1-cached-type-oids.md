@@ -15,7 +15,6 @@ with different OIDs could then share no template.
 **Cost.** One more session and about 40 catalog updates for such a tenant, and one for each expression that uses its types.
 
 **Remainder.** The OIDs change as before if an agent has an older release, or if an extension's script fills a table that has a column
-of a type that is not built in. The latter logs `type_oids_not_kept`. So clients are still disconnected. Data in a row or range
-constant that equals the old OID of one of its types is replaced too, and that move rolls back.
+of a type that is not built in. The latter logs `type_oids_not_kept`. So clients are still disconnected. See also [types-2](types-2-data-in-constants.md).
 
 **Test.** tests/postgres/objects/test_type_oids.py.

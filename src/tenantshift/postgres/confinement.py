@@ -14,6 +14,7 @@ from xxhash import xxh3_128_hexdigest
 from tenantshift.postgres.binary_copy import fetch_fields, format_copy_out
 from tenantshift.postgres.ownership import BEGIN_TEMPORARY_OWNERSHIP, END_TEMPORARY_OWNERSHIP
 from tenantshift.postgres.quoting import quote_literal
+from tenantshift.postgres.schema.empty_acls import build_valid_acl
 from tenantshift.postgres.schema.settings import build_setting_statement
 from tenantshift.postgres.session import SqlSession
 from tenantshift.protocol.errors import FailureCause, RefusedError
@@ -37,8 +38,8 @@ substitute(id) AS (
 SELECT format(statement, borrower::regrole::oid, NULL, false, oid),
     format(statement, relowner, relacl, relrowsecurity, oid)
 FROM loans JOIN pg_class USING (oid),
-    concat('UPDATE pg_class SET relowner = %%s, relacl = %%L, relrowsecurity = %%L WHERE oid = %%s')
-    statement
+    concat('UPDATE pg_class SET relowner = %%s, relacl = {build_valid_acl("%%L")},
+        relrowsecurity = %%L WHERE oid = %%s') statement
 UNION ALL SELECT format(statement, true, array_agg(oid)), format(statement, false, array_agg(oid))
 FROM pg_proc, concat('UPDATE pg_proc SET prosecdef = %%L WHERE oid = ANY(%%L)') statement
 WHERE oid >= 16384 AND NOT prosecdef AND proowner NOT IN (SELECT oid FROM pg_roles WHERE rolsuper)
@@ -46,7 +47,7 @@ GROUP BY statement
 UNION ALL SELECT
     format(statement, format('proacl || makeaclitem(%%L, proowner, %%L, false)', id, 'EXECUTE'),
         array_agg(oid)),
-    format(statement, 'trim_array(proacl, 1)', array_agg(oid))
+    format(statement, '{build_valid_acl("trim_array(proacl, 1)")}', array_agg(oid))
 FROM pg_proc, substitute, concat('UPDATE pg_proc SET proacl = %%s WHERE oid = ANY(%%L)') statement
 WHERE oid >= 16384 AND NOT has_function_privilege(id, oid, 'EXECUTE')
     AND provolatile <> 'v' AND NOT prosecdef

@@ -1,5 +1,7 @@
 """CREATE OR REPLACE VIEW can make a view select from itself, which no dump restores."""
 
+import pytest
+
 from tests.postgres.objects.databases import DatabasePair, parse_case
 
 CASE = """
@@ -20,3 +22,30 @@ def test_only_a_view_that_selects_from_itself_is_refused(servers):
 
     pair.write_to_both("CREATE OR REPLACE VIEW report AS SELECT 1 AS id")
     pair.assert_move_succeeds("dump")
+
+
+CYCLE_CASE = """
+-- setup
+CREATE TYPE "a USING b" AS ENUM ('yes', 'no');
+CREATE VIEW route AS
+    WITH RECURSIVE step(id, name) AS (SELECT 1, 'a' UNION ALL SELECT id, name FROM step)
+    CYCLE id, name SET mark {} USING path SELECT id, mark FROM step;
+COMMENT ON VIEW route IS $$) CYCLE "id" SET "mark" TO NULL::"text" DEFAULT 1 USING "path"$$;
+-- check
+TABLE route
+"""
+
+
+@pytest.mark.parametrize(
+    "marks",
+    [
+        "TO 'Y' DEFAULT 'N'",
+        "TO ''' DEFAULT ''::a' DEFAULT NULL",
+        "TO int '-1' DEFAULT 0",
+        """TO "a USING b" 'yes' DEFAULT 'no'""",
+    ],
+)
+def test_view_with_cycle_marks_moves(servers, versions, marks):
+    pair = DatabasePair(servers, parse_case(CYCLE_CASE.format(marks)))
+    pair.assert_move_succeeds("dump")
+    pair.assert_equal_on_source_version(versions)

@@ -68,3 +68,14 @@ def test_type_gets_an_oid_that_the_restore_gave_to_another(servers, versions):
     pair.assert_move_succeeds("dump")
     assert read_type_oids(servers, TARGET, pair) == expected
     pair.assert_equal_on_source_version(versions)
+
+
+def test_data_that_equals_an_oid_of_its_type_is_kept(servers, versions):
+    oid = advance_counter(servers.cluster, TARGET, 0)
+    numbers = ",".join(map(str, range(oid, oid + 2000)))
+    script = f"""-- setup
+    CREATE DOMAIN code AS int; CREATE DOMAIN codes AS code[] DEFAULT '{{{numbers}}}';
+    CREATE TYPE area AS (codes int[]); CREATE DOMAIN region AS area DEFAULT '("{{{numbers}}}")'"""
+    pair = DatabasePair(servers, parse_case(script))
+    pair.assert_move_succeeds("dump")
+    pair.assert_equal_on_source_version(versions)

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from tenantshift.postgres.schema.amendments import REACTIVATION_SCRIPT, read_amendments
 from tenantshift.postgres.schema.constant_order import delay_array_constants
 from tenantshift.postgres.schema.corrections import build_correction_script
+from tenantshift.postgres.schema.cycle_marks import correct_cycle_marks
 from tenantshift.postgres.schema.extract_fields import quote_extract_fields
 from tenantshift.postgres.schema.features import read_required_features
 from tenantshift.postgres.schema.index_order import order_indexes, read_index_orders
@@ -99,7 +100,7 @@ async def build_definition(
     normalize = create_normalizer(roles)
 
     def hash_and_compress() -> SchemaDefinition:
-        dumped = split_entries(quote_extract_fields(script))
+        dumped = split_entries(correct_cycle_marks(quote_extract_fields(script)))
         dumped = order_indexes(delay_array_constants(dumped), index_orders)
         amendments.attach_extension_stubs(dumped)
         entries = [

@@ -6,11 +6,12 @@ Django and SQLAlchemy cache a type's OID for the life of a process, so a reconne
 import asyncio
 from collections.abc import Iterable, Mapping
 
+import msgspec
 import structlog
 
 from tenantshift.postgres.confinement import SUPPRESS_EVENT_TRIGGERS
-from tenantshift.postgres.schema.node_trees import ContainerType, replace_type_oids
-from tenantshift.postgres.schema.type_oids import TYPE_PARTS
+from tenantshift.postgres.schema.node_trees import replace_type_oids
+from tenantshift.postgres.schema.stored_values import ContainerType
 from tenantshift.postgres.session import SqlSession
 
 _CHANGES_QUERY = """
@@ -24,15 +25,20 @@ _EXISTING_OIDS_QUERY = "SELECT oid FROM pg_type WHERE oid = ANY({})"
 _UNUSED_OIDS_QUERY = """
 SELECT pg_nextoid('pg_type', 'oid', 'pg_type_oid_index') FROM generate_series(1, %s::int)
 """
-# Each own type whose values contain OIDs, whether it is an array of scalars, and its parts.
-_CONTAINERS_QUERY = f"""
-WITH RECURSIVE {TYPE_PARTS},
-scalars AS (SELECT oid, typarray FROM pg_type WHERE typtype IN ('b', 'e') AND typarray <> 0),
-contents(container, oid) AS (
-    SELECT oid, oid FROM pg_type WHERE oid >= 16384 AND oid NOT IN (SELECT oid FROM scalars)
-    UNION SELECT container, part FROM contents JOIN parts ON whole = oid)
-SELECT container, container IN (SELECT typarray FROM scalars), array_agg(oid)
-FROM contents GROUP BY container
+_CONTAINERS_QUERY = """
+WITH elements(whole, element) AS (
+    SELECT oid, typbasetype FROM pg_type WHERE typtype = 'd'
+    UNION ALL SELECT typarray, oid FROM pg_type
+    UNION ALL SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_range),
+containers(oid, parts) AS (
+    SELECT whole, json_build_array(json_build_array(oid::int8, typlen, typalign))
+    FROM elements JOIN pg_type ON oid = element
+    UNION ALL SELECT reltype, to_json(ARRAY(
+        SELECT json_build_array(atttypid::int8, attlen, attalign) FROM pg_attribute
+        WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum))
+    FROM pg_class c WHERE reltype >= 16384)
+SELECT json_object_agg(oid, json_build_array(typtype, parts))::text
+FROM containers JOIN pg_type USING (oid) WHERE oid >= 16384 OR oid = 'regtype[]'::regtype
 """
 # Only an extension's script can have stored one.
 _STORED_VALUE_QUERY = """
@@ -115,8 +121,8 @@ async def _replace_oids(session: SqlSession, changes: Mapping[int, int]) -> None
 
 
 async def _build_tree_updates(session: SqlSession, changes: Mapping[int, int]) -> list[str]:
-    rows = await session.fetch_rows(_CONTAINERS_QUERY)
-    containers = {oid: ContainerType(*fields) for oid, *fields in rows}
+    document = await session.fetch_value(_CONTAINERS_QUERY)
+    containers = msgspec.json.decode(document, type=dict[int, ContainerType])
     statements = []
     for catalog, column, key in await session.fetch_rows(_TREE_COLUMNS_QUERY):
         query = _TREES_QUERY.format(catalog=catalog, column=column, key=key)

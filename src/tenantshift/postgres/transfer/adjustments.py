@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from tenantshift.postgres.confinement import SUBSTITUTE_ROLE
+from tenantshift.postgres.schema.empty_acls import build_valid_acl
 from tenantshift.postgres.schema.index_builds import IS_INDEPENDENT_OF_BUILD_TIME
 from tenantshift.postgres.schema.substitute_owner import SUBSTITUTE_OWNER
 from tenantshift.postgres.schema.tables import COMPILED_LANGUAGES
@@ -128,7 +129,8 @@ SELECT (SELECT items FROM adjustments WHERE oid = 0)::text,
             format(statement, relacl, relrowsecurity, c.oid)) END))), '[]')::text
 FROM relations c JOIN pg_namespace n ON n.oid = relnamespace
 LEFT JOIN adjustments ON adjustments.oid = c.oid,
-    concat('UPDATE pg_class SET relacl = %L, relrowsecurity = %L WHERE oid = %s') statement,
+    concat('UPDATE pg_class SET relacl = {build_valid_acl("%L")},
+        relrowsecurity = %L WHERE oid = %s') statement,
     -- An expression of a superuser's table can call a function that another role owns.
     LATERAL (SELECT relowner IN (TABLE superusers) AND c.oid IN (TABLE relations_with_code)
         AND EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND proowner NOT IN (TABLE superusers))

@@ -19,13 +19,14 @@ DELETE FROM pg_shdepend USING changed
 WHERE (dbid, classid, objid) = ({_DATABASE}, {_CLASS}, changed.oid)
 """
 
+ACL_COLUMN = Column("lomacl", "aclitem[]", "text")
 _TABLES = (
     SqlTable(
         "pg_catalog.pg_largeobject_metadata",
         [
             Column("oid", "oid"),
             Column("lomowner", "regrole", "text"),
-            Column("lomacl", "aclitem[]", "text"),
+            ACL_COLUMN,
         ],
         [KeyColumn("oid", "oid")],
         oid=2995,

@@ -6,8 +6,10 @@ Polymorphic functions are qualified, because a tenant's function could be a bett
 
 from collections.abc import Iterable, Sequence
 
+from tenantshift.postgres.schema.empty_acls import build_valid_acl
 from tenantshift.postgres.schema.tables import ALL_ROWS, Column, KeyColumn, SqlTable
 from tenantshift.postgres.session import embed_bytes
+from tenantshift.postgres.transfer.large_objects import ACL_COLUMN
 
 _OBJECT_CATALOGS = ("pg_class", "pg_proc", "pg_type", "pg_namespace", "pg_constraint", "pg_roles")
 # PostgreSQL cannot read the binary form of an empty tsquery.
@@ -63,6 +65,8 @@ def build_input_expression(column: Column, value: str) -> str:
         return _replace_query(column, value, _EMPTY_QUERY_PLACEHOLDER, _EMPTY_QUERY)
     if column.form == "box":
         return f"{column.type_name}({value}::{column.type_name.rpartition('.')[0]}.geometry)"
+    if column == ACL_COLUMN:
+        return build_valid_acl(value)
     document = f"pg_catalog.jsonb_build_object('v', {value})"
     return f"(SELECT v FROM pg_catalog.jsonb_to_record({document}) r(v {column.type_name}))"
 
