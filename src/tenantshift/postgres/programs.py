@@ -18,6 +18,14 @@ def _read_major_version(program: Path) -> int:
     return int(match[1]) if match else 0
 
 
+@functools.cache
+def _lacks_restricted_mode(psql: Path) -> bool:
+    """Since 15.14, 16.10 and 17.6, pg_dump's script needs that mode."""
+    return (
+        rb"\restrict" not in subprocess.run([psql, "--help=commands"], capture_output=True).stdout
+    )
+
+
 def list_programs(name: str) -> dict[int, Path]:
     """Return the installed programs called `name`, by major version."""
     directories = [
@@ -33,10 +41,13 @@ def list_programs(name: str) -> dict[int, Path]:
 
 
 def find_client_program(name: str, server_version: int) -> Path:
-    """Return the oldest `name` that supports a server of the major version `server_version`."""
-    for version, path in sorted(list_programs(name).items()):
-        if version >= server_version:
-            return path
+    """Return the oldest `name` that supports a server of the major version `server_version`.
+
+    A `psql` without the restricted mode is the last choice.
+    """
+    programs = sorted(list_programs(name).items())
+    if paths := [path for version, path in programs if version >= server_version]:
+        return min(paths, key=_lacks_restricted_mode) if name == "psql" else paths[0]
     raise RefusedError(
         f"{name} {server_version} or newer is not installed on the agent's host: "
         f"install postgresql-client-{server_version}, or add its directory to PATH"
