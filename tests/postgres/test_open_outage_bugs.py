@@ -1,5 +1,6 @@
 """Known outages of PostgreSQL tenants and their moves. See the known issues in README.md."""
 
+import asyncio
 import contextlib
 import random
 import select
@@ -16,7 +17,13 @@ from psycopg.pq import ConnStatus
 
 from tenantshift.verification.polling import wait_until
 from tests.postgres.external_server import add_external_server, run_external_server, run_program
-from tests.postgres.poolers import POOLER, find_pgbouncer_process, get_pooler_address, list_sidecars
+from tests.postgres.poolers import (
+    POOLER,
+    find_pgbouncer_process,
+    get_pooler_address,
+    list_sidecars,
+    open_mock_source,
+)
 from tests.postgres.support import (
     connect_to_server,
     connect_to_tenant,
@@ -178,6 +185,27 @@ def test_cancelling_clients_stay_connected_during_moves(cluster, tenant):
             is_finished.set()
     for client in clients:
         client.result()
+
+
+@pytest.mark.parametrize(
+    "is_paused",
+    [False, pytest.param(True, marks=pytest.mark.xfail(reason="limits-2", raises=AssertionError))],
+)
+async def test_cancel_request_ends_a_statement_that_a_pause_waits_for(cluster, tenant, is_paused):
+    sleep_query = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+    with (
+        connect_to_server(cluster, "db-0") as server,
+        contextlib.closing(connect_to_tenant(cluster, tenant)) as client,
+        ThreadPoolExecutor() as executor,
+    ):
+        statement = executor.submit(client.execute, "SELECT pg_sleep(10)")
+        wait_until(lambda: fetch_value(server, sleep_query), "the statement runs")
+        async with open_mock_source(cluster) as source:
+            if is_paused:
+                await source.pause_tenant(tenant, timeout_seconds=1)
+            executor.submit(client.cancel_safe)
+            error = await asyncio.to_thread(statement.exception)
+    assert isinstance(error, psycopg.errors.QueryCanceled)
 
 
 @pytest.mark.xfail(reason="limits-3", raises=subprocess.CalledProcessError)
