@@ -35,9 +35,7 @@ copy are the same bytes and the same records. Deleting one deletes the other, so
 
 ## Open
 
-- **cutover-4: steady two-phase commits through PgBouncer.** The pause holds `COMMIT PREPARED`, which the fence awaits. PgBouncer cannot
-  release one kind of statement. Repeated short pauses release the next `PREPARE` with it. A fix needs to carry prepared transactions
-  to the target. The error now names the remedy.
+- **Steady two-phase commits through PgBouncer:** see [cutover-4](cutover-4-two-phase-commits.md).
 - **A tenant's own DDL exceeds the file budget.** PostgreSQL has no quota. An event trigger in each tenant's database would change
   its schema, and would miss the files that rows and `VACUUM` create. None was built.
 
