@@ -15,6 +15,7 @@ from tenantshift.pgbouncer.instance.cancellation import CancelForwarder
 from tenantshift.pgbouncer.instance.child import WatchdogProcess
 from tenantshift.pgbouncer.instance.console import Console
 from tenantshift.pgbouncer.instance.leases import PrimaryLeases
+from tenantshift.pgbouncer.instance.missed_moves import follow_missed_moves
 from tenantshift.pgbouncer.instance.pooler import Pooler
 from tenantshift.pgbouncer.instance.service import LEASE_WAIT_SECONDS, PoolerService
 from tenantshift.pgbouncer.instance.settings import (
@@ -138,6 +139,8 @@ class PoolerSupervisor:
 
     async def _run_pgbouncer(self, previous: handover.Handover | None) -> None:
         """Start PgBouncer again whenever it has ended."""
+        if previous is None:
+            await follow_missed_moves(self._context.environment.network, self._pooler.table)
         for key, expiry in previous.lease_expiries.items() if previous else ():
             self._leases.request_lease(key, None, expiry)
         keys = self._pooler.request_leases()

@@ -8,6 +8,7 @@ import structlog
 
 from tenantshift.pgbouncer.instance.console import Console
 from tenantshift.pgbouncer.instance.pooler import CutoverPause, Pooler
+from tenantshift.pgbouncer.instance.route_table import RouteTable
 from tenantshift.pgbouncer.instance.sessions import SessionCloser
 from tenantshift.protocol.errors import UnavailableError
 from tenantshift.protocol.failpoints import reach_failpoint
@@ -15,7 +16,7 @@ from tenantshift.protocol.network import Network
 from tenantshift.protocol.poolers import PauseTenant
 from tenantshift.protocol.postgres import DatabaseLocation
 from tenantshift.protocol.server_client import ServerClient
-from tenantshift.protocol.types import Redirect, ServerEndpoint
+from tenantshift.protocol.types import CopyId, Redirect, ServerEndpoint
 from tenantshift.router.postgres_pool import locate_database
 from tenantshift.router.route_cache import Destination
 
@@ -25,6 +26,23 @@ MAX_PAUSE_SECONDS = 30.0
 """After this, queued clients get the server's error rather than no answer."""
 
 logger = structlog.get_logger()
+
+
+async def follow_redirects(
+    client: ServerClient, table: RouteTable, copy: CopyId, source: ServerEndpoint
+) -> tuple[DatabaseLocation, ServerEndpoint] | None:
+    """Return where the tenant is active, or None once `table` has a later epoch than `copy`."""
+    tenant, destination = copy.tenant, Destination(source, copy.epoch, b"")
+    while tenant not in table.locations or table.locations[tenant].epoch <= copy.epoch:
+        try:
+            reply = await locate_database(client, tenant, destination)
+        except UnavailableError:
+            await asyncio.sleep(LOCATE_RETRY_SECONDS)
+            continue
+        if not isinstance(reply, Redirect):
+            return reply.location, destination.endpoint
+        destination = Destination(reply.target, reply.epoch, reply.token)
+    return None
 
 
 class CutoverFollower:
@@ -117,17 +135,7 @@ class CutoverFollower:
 
     async def _follow_cutover(self, request: PauseTenant) -> None:
         """Return once the tenant is no longer frozen, and the table has its location."""
-        tenant, table = request.copy.tenant, self._pooler.table
-        destination = Destination(request.source, request.copy.epoch, b"")
-        while tenant not in table.locations or table.locations[tenant].epoch <= request.copy.epoch:
-            try:
-                reply = await locate_database(self._client, tenant, destination)
-            except UnavailableError:
-                await asyncio.sleep(LOCATE_RETRY_SECONDS)
-                continue
-            if isinstance(reply, Redirect):
-                destination = Destination(reply.target, reply.epoch, reply.token)
-            else:
-                await self._acquire_lease(reply.location, destination.endpoint)
-                table.add_location(tenant, reply.location, destination.endpoint)
-                return
+        table = self._pooler.table
+        if route := await follow_redirects(self._client, table, request.copy, request.source):
+            await self._acquire_lease(*route)
+            table.add_location(request.copy.tenant, *route)
