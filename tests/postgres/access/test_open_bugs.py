@@ -129,20 +129,3 @@ def test_login_that_is_dropped_before_the_first_move_gains_no_access(cluster, te
     is_moved = cluster.run_command("move", tenant.name, f"--to={TARGET}").returncode == 0
 
     assert not (is_moved and can_log_in(tenant, TARGET, "{0}_analyst"))
-
-
-@pytest.mark.xfail(reason="pgcopy-10", raises=AssertionError, strict=True)
-def test_index_on_an_owners_unlisted_setting_keeps_its_entries(cluster, tenant):
-    tenant.execute(SOURCE, "ALTER DATABASE {0} SET work_mem = '5MB'")
-    with connect_to_server(cluster, SOURCE, tenant.name) as connection:
-        connection.execute(f"""SET ROLE {tenant.owner};
-            CREATE FUNCTION tag(int) RETURNS text IMMUTABLE
-                RETURN $1 || current_setting('work_mem');
-            CREATE INDEX ON note (tag(id))""")
-
-    cluster.run_command("move", tenant.name, f"--to={TARGET}")
-
-    server = cluster.get_tenants()[tenant.name]["server"]
-    with connect_to_server(cluster, server, tenant.name) as connection:
-        connection.execute("SET enable_seqscan = off")
-        assert fetch_value(connection, "SELECT count(*) FROM note WHERE tag(id) = '15MB'") == 1

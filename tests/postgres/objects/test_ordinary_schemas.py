@@ -148,6 +148,40 @@ def test_late_row_gets_its_index_entry(servers, script):
     pair.assert_equal()
 
 
+@pytest.mark.parametrize(
+    ("body", "argument"),
+    [
+        ("RETURN $1 || current_setting('Work_Mem')", ""),
+        ("LANGUAGE plpgsql AS $$ BEGIN RETURN $1 || current_setting('Work_Mem'); END $$", ""),
+        ("RETURN $1 || current_setting($2)", "work_mem"),
+        pytest.param(
+            "RETURN $1 || current_setting('work_' || $2)",
+            "mem",
+            marks=pytest.mark.xfail(reason="pgcopy-10", raises=AssertionError),
+        ),
+    ],
+    ids=["sql_body", "plpgsql", "argument", "computed_name"],
+)
+def test_index_that_reads_a_setting_by_name_keeps_its_entries(servers, body, argument):
+    """pgcopy-10."""
+    script = f"""-- setup
+    ALTER DATABASE :database SET work_mem = '5MB'; SET work_mem = '5MB';
+    ALTER DATABASE :database SET temp_buffers = '64MB';
+    CREATE FUNCTION get_buffers() RETURNS text RETURN current_setting('temp_buffers');
+    CREATE FUNCTION tag(int, text) RETURNS text IMMUTABLE {body};
+    CREATE TABLE note (id int PRIMARY KEY); INSERT INTO note SELECT generate_series(1, 3000);
+    CREATE INDEX ON note (tag(id, '{argument}'))"""
+    pair = DatabasePair(servers, parse_case(script))
+    with pair.pause_before_freeze("stream") as operation_id:
+        pair.write_to_tenant("INSERT INTO note VALUES (0)")
+    move = pair.finish_move(operation_id)
+    assert move["phase"] == "succeeded", move["error"]
+    with open_connection(servers.get_conninfo(TARGET, pair.tenant)) as connection:
+        connection.execute("SET enable_seqscan = off")
+        query = f"SELECT FROM note WHERE tag(id, '{argument}') IN ('05MB', '15MB')"
+        assert connection.execute(query).rowcount == 2
+
+
 def test_function_that_needs_grants_moves_under_row_security(servers):
     script = f"{PRIVATE_FUNCTION} ALTER TABLE person ENABLE ROW LEVEL SECURITY"
     DatabasePair(servers, parse_case(f"-- superuser setup\n{script}")).assert_move_succeeds("dump")

@@ -118,7 +118,7 @@ class IndexBuilder:
         """
         if not self.has_suspended_indexes and not analyzed_tables:
             return
-        settings = await read_owner_settings(self._server, self._database)
+        settings = await read_owner_settings(self._server, self._database, admin_session)
         rows = await admin_session.fetch_rows(_SUSPENDED_INDEXES_QUERY)
         indexes = [_SuspendedIndex(*row) for row in rows]
         borrowers = {oid: role for loan in loans.values() for oid, role in loan.items()}

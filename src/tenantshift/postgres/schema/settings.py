@@ -11,6 +11,7 @@ from tenantshift.postgres.catalog_text import has_invalid_bytes, restore_bytes
 from tenantshift.postgres.ownership import OWNER_EXPRESSION
 from tenantshift.postgres.quoting import quote_identifier, quote_literal
 from tenantshift.postgres.server import PostgresServer
+from tenantshift.postgres.session import SqlSession
 
 OVERRIDDEN_SETTINGS = (
     *("search_path", "standard_conforming_strings", "quote_all_identifiers", "DateStyle"),
@@ -44,21 +45,43 @@ RESULT_SETTINGS = (
 )
 """The built-in settings on which the value of an expression can depend."""
 _APPLIED_SETTINGS = {name.lower() for name in (*RESULT_SETTINGS, "maintenance_work_mem")}
+# The excluded settings control the agent's session, or cannot change within it. A node tree has a
+# constant's bytes as numbers, and printing it as SQL would lock tables.
+_IS_NAMED_QUERY = """
+SELECT FROM (SELECT %s::text, %s::text) patterns(word, bytes), pg_settings
+WHERE lower(name) = word AND source NOT IN ('client', 'session')
+    AND name !~ 'transaction_|^temp_buffers$' AND (
+    EXISTS (SELECT FROM pg_index WHERE concat(indexprs, indpred) ~ bytes) OR EXISTS (
+        SELECT FROM pg_proc WHERE oid >= 16384 AND (prosrc ~* word OR prosqlbody::text ~ bytes)))
+"""
 _USER_SCHEMA = re.compile(r'(^|,)\s*(?:"\$user"|\$user)\s*(?=,|$)')
 
 
-async def read_owner_settings(server: PostgresServer, database: str) -> dict[str, str]:
+async def _is_setting_named(session: SqlSession, name: str) -> bool:
+    """Whether a function or an index contains `name`, and an agent's session may apply it."""
+    byte_pattern = " ".join(f"({ord(item.lower())}|{ord(item.upper())})" for item in name)
+    return bool(await session.fetch_rows(_IS_NAMED_QUERY, name.lower(), byte_pattern))
+
+
+async def read_owner_settings(
+    server: PostgresServer, database: str, session: SqlSession
+) -> dict[str, str]:
     """Return the settings of a session of the owner of `database`, by lowercase name.
 
     If that role owns no relation, the login role that owns the most relations replaces it.
-    Of the built-in settings, only `RESULT_SETTINGS` and an index build's memory count. `"$user"`
-    in `search_path` is replaced with the owner's name.
+    Of the built-in settings, only `RESULT_SETTINGS`, an index build's memory and those that a
+    function names count. `"$user"` in `search_path` is replaced with the owner's name. `session`
+    is connected to `database`.
     """
     defaults = await server.read_default_settings()
     ((owner_name, items),) = await server.fetch_rows(_SETTINGS_QUERY, database)
     settings = {name.lower(): defaults[name] for name in OVERRIDDEN_SETTINGS}
     for name, _, value in (item.partition("=") for item in items):
-        if "." in name or name.lower() in _APPLIED_SETTINGS:
+        if (
+            "." in name
+            or name.lower() in _APPLIED_SETTINGS
+            or await _is_setting_named(session, name)
+        ):
             settings[name.lower()] = value
     for name, value in settings.items():
         if has_invalid_bytes(value):
