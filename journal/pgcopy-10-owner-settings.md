@@ -13,7 +13,7 @@ because only the source's session inherits the database's settings. Both sides n
 function or an index contains, except the agent's own start-up options, transaction modes and `temp_buffers`.
 
 **Cost and remainder.** One query for each other setting of the owner. An index can still get wrong entries if its function
-computes the setting's name, or reads `temp_buffers` or a transaction mode.
+computes the setting's name, or reads `temp_buffers`, a transaction mode or a server-wide value that differs on the target.
 
 **Test.** `tests/postgres/objects/test_ordinary_schemas.py`: `test_late_row_gets_its_index_entry` and
 `test_index_that_reads_a_setting_by_name_keeps_its_entries`, whose computed name is an expected failure.
