@@ -175,3 +175,23 @@ def test_clean_restart_keeps_an_unlogged_table_with_a_gist_index(create_cluster,
             assert connection.execute(query).fetchone() == (row_count + 1,)
             connection.execute(insert_rows)
             assert connection.execute(query).fetchone() == (row_count + 5001,)
+
+
+@pytest.mark.extended
+def test_superseded_primary_starts_without_rewriting_a_gist_index(create_cluster):
+    cluster = create_server(create_cluster, 2)
+    create_index = "CREATE INDEX ranges ON note USING gist (int4range(id, id + 1))"
+    tenant = create_unlogged_row(cluster, create_index)
+    first = get_instances(cluster)[0]
+    with connect_to_instance(cluster, first, tenant) as connection:
+        (path,) = connection.execute("SELECT pg_relation_filepath('ranges')").fetchone()
+    first.kill(signal.SIGTERM)
+    promote_standby(cluster, first)
+    link = cluster.directory / "index"
+    link.hardlink_to(first.data_directory / "pgdata" / path)
+    expected = link.read_bytes()
+
+    cluster.start()
+
+    assert execute_when_available(cluster, tenant, COUNT_QUERY) == 0
+    assert link.read_bytes() == expected

@@ -28,6 +28,8 @@ _CHECKSUM_SEEDS = struct.unpack(
     ),
 )
 _FNV_PRIME = 16777619
+_LANES = struct.Struct("32Q")
+_LANE_MASK = int.from_bytes(_LANES.pack(*[0xFFFFFFFF] * 32), sys.byteorder)
 
 
 def is_gist_segment(path: Path) -> bool:
@@ -36,9 +38,10 @@ def is_gist_segment(path: Path) -> bool:
     return init_fork.exists() and init_fork.read_bytes().endswith(_PAGE_ID)
 
 
-def reset_page_lsns(path: Path, control: dict[str, str]) -> None:
-    """`control` has the fields of `pg_control`. PostgreSQL must be stopped.
+def reset_page_lsns(path: Path, control: dict[str, str]) -> Iterator[None]:
+    """Yield before each write, so that the caller can give up the index.
 
+    `control` has the fields of `pg_control`. PostgreSQL must be stopped.
     It can be repeated after a power loss: each write is within one sector, and a page's final
     checksum is durable before its NSN changes. A page with an invalid checksum keeps it.
     """
@@ -58,10 +61,12 @@ def reset_page_lsns(path: Path, control: dict[str, str]) -> None:
             _lower_lsn(page, _NSN_OFFSET)
             if has_checksums:
                 _CHECKSUM.pack_into(page, _LSN.size, _compute_checksum(page, block))
+            yield
             os.pwrite(descriptor, page[: _LSN.size + _CHECKSUM.size], offset)
         os.fsync(descriptor)
         for offset, page in _read_pages(descriptor, page_size):
             if _LSN.unpack_from(page) == _BUILD_LSN and _lower_lsn(page, _NSN_OFFSET):
+                yield
                 os.pwrite(descriptor, page[_NSN_OFFSET:], offset + page_size + _NSN_OFFSET)
         os.fsync(descriptor)
     finally:
@@ -80,14 +85,20 @@ def _lower_lsn(page: bytearray, offset: int) -> bool:
     return is_higher
 
 
+def _unpack_lanes(row: bytes | bytearray) -> int:
+    """Give each 32-bit word of `row` a 64-bit lane, so that one operation acts on all of them."""
+    value = int.from_bytes(row, sys.byteorder)
+    return (value | value >> 32 << 1024) & _LANE_MASK
+
+
 def _compute_checksum(page: bytearray, block: int) -> int:
     data = page + bytes(2 * _CHECKSUM_ROW.size)
     _CHECKSUM.pack_into(data, _LSN.size, 0)
+    state, size = _unpack_lanes(_CHECKSUM_ROW.pack(*_CHECKSUM_SEEDS)), _CHECKSUM_ROW.size
+    for offset in range(0, len(data), size):
+        state ^= _unpack_lanes(data[offset : offset + size])
+        state = (state * _FNV_PRIME ^ state >> 17) & _LANE_MASK
     result = block
-    for state, *words in zip(_CHECKSUM_SEEDS, *_CHECKSUM_ROW.iter_unpack(data), strict=True):
-        value = state
-        for word in words:
-            value ^= word
-            value = (value * _FNV_PRIME ^ value >> 17) & 0xFFFFFFFF
+    for value in _LANES.unpack(state.to_bytes(_LANES.size, sys.byteorder)):
         result ^= value
     return result % 0xFFFF + 1

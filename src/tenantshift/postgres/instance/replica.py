@@ -241,6 +241,9 @@ class PatroniReplica:
             if status.wal and status.wal.is_primary
             if self._guard.is_replaceable_from(peer.sql_address, peers)
         ]
+        self._guard.files.unlogged.is_superseded = any(
+            status.wal and status.wal.is_primary for status in peers.values()
+        )
         if own.wal:
             self._guard.start_count = 0
         if own.is_ready:

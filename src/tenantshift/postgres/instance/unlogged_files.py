@@ -34,6 +34,8 @@ class UnloggedFiles:
         self._pgdata = directory / "pgdata"
         self._directory = directory / _DIRECTORY_NAME
         self._checkpoint_file = self._directory / "checkpoint"
+        self.is_superseded = False
+        """Whether another instance is the primary. Its commits may wait for this one's start."""
 
     def save_files(self, control: dict[str, str]) -> None:
         """Call this before each start, with the fields of `pg_control`."""
@@ -53,7 +55,10 @@ class UnloggedFiles:
             self._create_directory(directory)
         for path in paths:
             if is_gist_segment(self._pgdata / path):
-                reset_page_lsns(self._pgdata / path, control)
+                for _ in reset_page_lsns(self._pgdata / path, control):
+                    if self.is_superseded:
+                        self.discard_files()
+                        return
             os.link(self._pgdata / path, self._directory / path, follow_symlinks=False)
         for directory in directories:
             sync_directory(self._directory / directory)
