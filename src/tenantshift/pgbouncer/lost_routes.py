@@ -19,16 +19,20 @@ async def find_lost_routes(
     orchestrators: OrchestratorClient,
     fetch_directories: Callable[[str], Awaitable[list[DatabaseDirectory]]],
     server: str,
+    agent_address: str,
     directory: DatabaseDirectory,
     later_routes: Mapping[str, StoredRoute],
 ) -> dict[str, StoredRoute]:
     """Return the `later_routes` that no agent has, if the catalog confirms `directory`.
 
-    They must have been stored before `directory` was requested from `server`.
+    They must have been stored before `directory` was requested from `agent_address`. Unless that
+    is the catalog's primary agent of `server`, it may serve a superseded primary.
     """
     lost = {}
     for batch in split_batches(list(later_routes), MAX_LOOKUP_TENANTS):
         reply = await orchestrators.call(LookupRoutes(list(batch)), LOOKUP_TIMEOUT_SECONDS)
+        if (server, agent_address) not in {(e.name, *e.addresses[:1]) for e in reply.endpoints}:
+            continue
         for route in reply.routes:
             if (route.server, route.epoch) == (server, directory.locations[route.tenant].epoch):
                 lost[route.tenant] = later_routes[route.tenant]

@@ -258,6 +258,7 @@ class RouteFollower:
                     self._orchestrators,
                     partial(self._fetch_directories, agent.server),
                     agent.server,
+                    agent.address,
                     request.directory,
                     repeated,
                 ):
