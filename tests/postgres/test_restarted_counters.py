@@ -8,6 +8,7 @@ import pytest
 
 from tenantshift.verification.cluster import DEFAULT_EXECUTABLE
 from tenantshift.verification.polling import wait_until
+from tests.postgres.access.tenants import AdoptedTenant
 from tests.postgres.support import (
     MAJOR_VERSION,
     connect_to_server,
@@ -57,6 +58,28 @@ def test_pgbouncer_serves_a_tenant_of_restored_servers(create_cluster, counter):
     cluster.run_json("move", tenant, "--to=db-1")
     with connect_to_tenant(cluster, tenant) as connection:
         assert fetch_value(connection, "TABLE note") == "before"
+
+
+def test_pgbouncer_follows_passwords_after_a_generation_has_recurred(create_cluster):
+    def change_password(password):
+        tenant.execute("db-0", f"ALTER ROLE {{0}} PASSWORD '{password}'")
+        tenant.assert_can_read(password=password)
+
+    cluster = create_postgres_cluster(create_cluster, 1, app_server_count=0)
+    tenant, instance = AdoptedTenant(cluster), cluster.get_process("db-0-postgres-0")
+    cluster.run_json("down")
+    backup = instance.snapshot_disk()
+    cluster.start()
+    for index in range(5):
+        change_password(f"lost-{index}")
+    cluster.run_json("down")
+
+    instance.restore_disk(backup)
+    cluster.get_process("catalog-default-0").wipe_disk()
+    cluster.start()
+
+    tenant.assert_can_read()
+    change_password("second")
 
 
 @pytest.mark.parametrize("replica_count", [1, 2])

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple
 
@@ -105,7 +106,7 @@ class ShardDirectories:
         self._get_time = asyncio.get_running_loop().time
         self._lock = asyncio.Lock()
         self._snapshot = _ServerSnapshot({}, {}, {})
-        self._snapshot_index = 0
+        self._snapshot_index = time.time_ns() // 1000  # A generation can recur after a restore.
         self._read_at, self._read_version = -math.inf, get_version()
         self._directories: dict[tuple[int, int], DatabaseDirectory] = {}
         self._snapshot_time = -math.inf
